@@ -25,7 +25,11 @@ pub fn expand(interface: &Interface) -> TokenStream {
             #(#cfg)* #name => ::grano::glue::Method { index: #index, exclusive: #exclusive, is_async: #is_async },
         }
     });
-    let late = methods.iter().zip(0u32..).filter(|(method, _)| method.output.later).map(|(_, index)| index);
+    let late = methods
+        .iter()
+        .zip(0u32..)
+        .filter(|(method, _)| method.output.later || method.output.forwards)
+        .map(|(_, index)| index);
     let detached =
         methods.iter().zip(0u32..).filter(|(method, _)| method.is_detached).map(|(_, index)| index);
     let entry = |signature: TokenStream, takes: fn(&Method) -> bool| {
@@ -125,6 +129,8 @@ fn answer(output: &Output) -> TokenStream {
     let result = quote_spanned!(span=> result);
     let success = if output.later {
         quote!(answer.later(#result, &request))
+    } else if output.forwards {
+        quote!(answer.forward(#result))
     } else if types::is_bytes(&output.value) {
         quote!(answer.bytes(&#result))
     } else {

@@ -30,21 +30,36 @@ impl Interface {
             quote!(impl #params ::grano::Interface for #ty #bounds)
         };
         let (client, oneway) = (format_ident!("{name}Client"), format_ident!("{name}Oneway"));
+        let (forwarder, forwards) = (format_ident!("{name}Forwarder"), methods.iter().map(forward));
+        // An object's own method of that name comes first.
+        let to_forwarder = methods.iter().all(|method| method.name() != "forward").then(|| {
+            quote! {
+                /// The object's methods as forwards, for a facet's method to return.
+                pub fn forward(&self) -> &#forwarder #arguments {
+                    <#ty as ::grano::Interface>::forwarder(&self.0)
+                }
+            }
+        });
         let marker = quote!(::core::marker::PhantomData<fn() -> ::std::boxed::Box<#ty>>);
         let (calls, sends) = (methods.iter().map(call), methods.iter().map(send));
         let (name, descriptions) = (name.to_string(), methods.iter().map(description));
         quote! {
             #[repr(transparent)]
             pub struct #client #params (::grano::glue::Target, #marker) #bounds;
-            impl #params #client #arguments #bounds { #(#calls)* }
+            impl #params #client #arguments #bounds { #(#calls)* #to_forwarder }
 
             #[repr(transparent)]
             pub struct #oneway #params (::grano::glue::Target, #marker) #bounds;
             impl #params #oneway #arguments #bounds { #(#sends)* }
 
+            #[repr(transparent)]
+            pub struct #forwarder #params (::grano::glue::Target, #marker) #bounds;
+            impl #params #forwarder #arguments #bounds { #(#forwards)* }
+
             #header {
                 type Client = #client #arguments;
                 type Oneway = #oneway #arguments;
+                type Forwarder = #forwarder #arguments;
 
                 const NAME: &'static str = #name;
 
@@ -54,6 +69,11 @@ impl Interface {
                 }
 
                 fn oneway_client(target: &::grano::glue::Target) -> &Self::Oneway {
+                    // SAFETY: as above.
+                    unsafe { &*::core::ptr::from_ref(target).cast() }
+                }
+
+                fn forwarder(target: &::grano::glue::Target) -> &Self::Forwarder {
                     // SAFETY: as above.
                     unsafe { &*::core::ptr::from_ref(target).cast() }
                 }
@@ -80,6 +100,14 @@ fn call(method: &Method) -> TokenStream {
 
 fn send(method: &Method) -> TokenStream {
     stub(method, quote!(::grano::Result<()>), quote!(send))
+}
+
+fn forward(method: &Method) -> TokenStream {
+    let value = &method.output.value;
+    match method.output.promised() {
+        Some(object) => stub(method, quote!(::grano::Forward<::grano::Ref<#object>>), quote!(forward)),
+        None => stub(method, quote!(::grano::Forward<#value>), quote!(forward)),
+    }
 }
 
 fn stub(method: &Method, returns: TokenStream, how: TokenStream) -> TokenStream {

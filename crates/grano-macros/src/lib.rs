@@ -7,6 +7,7 @@ mod dispatch;
 mod interface;
 mod method;
 mod object;
+mod returned;
 mod trace;
 mod types;
 

@@ -51,6 +51,8 @@ pub struct Output {
     pub fallible: bool,
     /// The method returns a `Reply` around the value.
     pub later: bool,
+    /// It returns a `Forward` around the value.
+    pub forwards: bool,
     /// What the caller gets.
     pub value: Type,
 }
@@ -100,7 +102,7 @@ impl Param {
 }
 
 impl Output {
-    fn of(returned: &Type) -> Self {
+    pub fn of(returned: &Type) -> Self {
         let unit = parse_quote!(());
         let (fallible, inner) = match types::split(returned) {
             Some((name, arguments)) if name == "Result" || name == "Fallible" => {
@@ -108,8 +110,9 @@ impl Output {
             }
             _ => (false, returned),
         };
-        let later = types::inside(inner, "Reply");
-        Self { fallible, later: later.is_some(), value: types::owned(later.unwrap_or(inner)) }
+        let (later, forwarded) = (types::inside(inner, "Reply"), types::inside(inner, "Forward"));
+        let value = types::owned(later.or(forwarded).unwrap_or(inner));
+        Self { fallible, later: later.is_some(), forwards: forwarded.is_some(), value }
     }
 
     /// The `T` of a result that is exactly one reference, on which the caller can pipeline.
@@ -135,6 +138,11 @@ pub fn arguments(sig: &Signature) -> impl Iterator<Item = &syn::PatType> {
         FnArg::Typed(typed) => Some(typed),
         FnArg::Receiver(_) => None,
     })
+}
+
+/// For a function of a type's own `impl` block.
+pub fn is_callable(function: &syn::ImplItemFn) -> bool {
+    matches!(function.vis, syn::Visibility::Public(_)) && is_method(&function.sig)
 }
 
 pub fn returned(sig: &Signature) -> Type {
@@ -176,6 +184,12 @@ fn check_shape(sig: &Signature) -> Result<()> {
         let text = "a method called through a reference cannot be generic: name concrete types, \
                     and leave lifetimes out";
         return Err(Error::new_spanned(&sig.generics, text));
+    }
+    let is_plain = sig.asyncness.is_none() && sig.receiver().is_some_and(|it| it.mutability.is_none());
+    if !is_plain && Output::of(&returned(sig)).forwards {
+        let text = "a forward may never start, so only a synchronous `&self` method can return one. A method that \
+                    changes something makes a call of its own: return `Reply::later(self.doc.append(line))`";
+        return Err(Error::new_spanned(&sig.output, text));
     }
     match sig.unsafety {
         Some(keyword) => Err(Error::new_spanned(

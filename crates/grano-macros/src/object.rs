@@ -9,13 +9,15 @@ use syn::{
 
 use crate::interface::Interface;
 use crate::method::{self, Method};
-use crate::{dispatch, types};
+use crate::{dispatch, returned, types};
 
 pub fn expand(options: TokenStream, item: TokenStream) -> Result<TokenStream> {
     if !options.is_empty() {
         return Err(Error::new_spanned(options, "write `#[grano::object]`: it takes no options"));
     }
-    let (item, generated) = match syn::parse2(item)? {
+    let item = syn::parse2(item)?;
+    let returned_calls = returned::check(&item);
+    let (item, generated) = match item {
         Item::Impl(item) => (quote!(#item), on_impl(&item)?),
         Item::Trait(mut item) => {
             let generated = on_trait(&mut item)?;
@@ -31,6 +33,7 @@ pub fn expand(options: TokenStream, item: TokenStream) -> Result<TokenStream> {
     DropMarks.visit_item_mut(&mut item);
     Ok(quote! {
         #item
+        #returned_calls
         #[allow(dead_code, unused, unreachable_code, private_interfaces, private_bounds, clippy::all)]
         const _: () = { #generated };
     })
@@ -55,9 +58,7 @@ fn on_impl(item: &ItemImpl) -> Result<TokenStream> {
         return Ok(object(item, name, &parse_quote!(dyn #implemented)));
     }
     let methods = item.items.iter().filter_map(|member| match member {
-        ImplItem::Fn(function)
-            if matches!(function.vis, syn::Visibility::Public(_)) && method::is_method(&function.sig) =>
-        {
+        ImplItem::Fn(function) if method::is_callable(function) => {
             Some(Method::parse(&function.attrs, &function.sig, ty))
         }
         _ => None,

@@ -6,6 +6,7 @@ use grano_wire::{
     CallOptions, Error, ExportId, Identity, Note, ObjectId, Payload, PublicKey, Result, Signature, Time,
 };
 
+use crate::duty::{Duty, Stake};
 use crate::gatekeeper::{Arrival, Gatekeeper, Outward};
 use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet};
 
@@ -50,10 +51,6 @@ pub trait Host: Gatekeeper + Sized {
     fn has_room(&mut self, session: &Self::Session);
     /// Whether any one-way message waits for the answer that it was sent on, and so may yet be sent.
     fn has_unsent(&self) -> bool;
-    /// Whether a call may be passing a one-way message on. Like that, it is queued or else its session breaks.
-    fn is_passed_on(caller: &Self::Caller) -> bool;
-    /// Whether nobody waits for a call, though it has to start. A stop or a move treats it as a one-way message.
-    fn is_unheard(caller: &Self::Caller) -> bool;
     /// The local peer's root object.
     fn root(&self, session: &Self::Session) -> Result<Self::Cap>;
 
@@ -194,8 +191,8 @@ pub struct Message<H: Host> {
     pub caller: Option<H::Caller>,
     /// Messages may be piped on the answer.
     pub pipelined: bool,
-    /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
-    pub accepted: bool,
+    pub duty: Duty,
+    /// The endpoint fills in [`CallOptions::behalf`].
     pub options: CallOptions,
     /// The object that sent it. It stays on this node, and comes back if the message is [`Declined`].
     pub from: Option<ObjectId>,
@@ -225,6 +222,7 @@ pub struct Receipt {
     pub number: u64,
     /// It wants an answer.
     pub is_call: bool,
+    pub stake: Stake,
     /// It is a step of a hand-off.
     pub is_urgent: bool,
     /// The deadline is on this node's clock.

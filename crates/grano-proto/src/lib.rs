@@ -9,6 +9,7 @@
 
 mod accounts;
 mod config;
+mod duty;
 pub mod effort;
 mod endpoint;
 mod errors;
@@ -29,6 +30,7 @@ mod table;
 
 pub use accounts::{Accounts, Resource};
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
+pub use duty::{Duty, Reason, Stake};
 pub use endpoint::Endpoint;
 pub use errors::{absent, cancelled, moving, shutting_down, timed_out, too_late, withdrawn};
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Outward};

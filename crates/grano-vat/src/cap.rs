@@ -146,10 +146,9 @@ impl Cap {
             self.behind_ended(&guard, why).failure()
         });
         ended.or_else(|| match &cap.0 {
-            Kind::Object(_) | Kind::Gated(_) => cap
-                .holder()
-                .and_then(|it| it.absence())
-                .or_else(|| cap.hosted()?.1.failure_through(cap.gates())),
+            Kind::Object(_) | Kind::Gated(_) => {
+                cap.holders_break().or_else(|| cap.hosted()?.1.failure_through(cap.gates()))
+            }
             Kind::Remote(remote) => remote.failure(),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),

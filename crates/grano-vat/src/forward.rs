@@ -1,32 +1,276 @@
-//! A call whose reply a method has returned as its own. When that method's caller goes, so has this call's.
+//! A message that a facet passes on, and that is still its caller's.
 //!
-//! The call still starts, since a started method's calls are its own. But a long poll must not wait for nobody.
+//! It goes behind the gates that she came through, with her deadline, and ends when she withdraws it. It is never
+//! refused for want of room. It waits instead, and her later messages to the facet wait behind it (`parking`).
 
-use grano_wire::ErrorKind;
+use std::future::pending;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Waker};
+use std::time::Duration;
 
-use crate::model::{Forwarded, Payload, Stage};
-use crate::turn;
+use grano_proto::rules::mark;
+use grano_proto::{Duty, Resource, Stake, WINDOW, cancelled};
+use grano_wire::{Error, ErrorKind, Result};
 
-impl Forwarded {
-    /// Tells the call's method that its caller has gone, once it has started.
-    pub fn abandon(self: Box<Self>) {
-        self.control.orphan();
-        let Some(peer) = turn::peer().filter(|_| self.target.object().is_none()) else { return };
-        let vat = peer.vat.clone();
-        let cancel = async move {
-            while !self.control.is_finished() && self.target.object().is_none() {
-                // A cancellation would keep it from starting, so a call that names no method goes behind it first.
-                let is_sent = matches!(self.control.state.lock().stage, Stage::Sent(..));
-                if is_sent {
-                    match self.target.call(Payload::default()).await.map_err(|error| error.kind()) {
-                        Err(ErrorKind::Invalid) if !turn::is_peer_removed() => return self.control.cancel(),
-                        Err(ErrorKind::Overloaded) => {}
-                        _ => return,
-                    }
-                }
-                vat.ticked.listen().await;
-            }
+use crate::gate::Gates;
+use crate::held::spawn_late;
+use crate::model::{
+    Cap, Charge, Command, Control, GatedImport, Hold, Kind, Membrane, Passing, Payload, Peer, Responder,
+    Stage,
+};
+use crate::reply::Reply;
+use crate::turn::{self, Options, Origin, Turn};
+use crate::wait::either;
+
+/// What waiting for the answer takes, beyond what any running method does.
+const FORWARD_BYTES: usize = 1024;
+/// A [`GatedImport`] that has not been used for this long is let go, since it keeps its object.
+const KEPT_FOR: Duration = Duration::from_secs(20);
+/// How often that is looked at, and how long one that has broken goes on failing its messages.
+const REVIEW: Duration = Duration::from_secs(1);
+
+/// What a forward takes from the message that it passes on.
+struct Forward {
+    peer: Arc<Peer>,
+    target: Cap,
+    gates: Gates,
+    options: Options,
+    stake: Stake,
+}
+
+/// A forward that has been sent on `route`.
+struct Sent {
+    route: Cap,
+    reply: Reply,
+    control: Option<Arc<Control>>,
+}
+
+impl Cap {
+    /// Passes the message being served on to this reference, as `payload`. The result goes to `responder`.
+    ///
+    /// Call it last, in a synchronous method that [answers later](crate::Servant::answers_later). That must have
+    /// changed nothing that depends on the message, which may never start.
+    pub fn forward(&self, payload: Payload, responder: Responder) {
+        let forward = turn::with_turn(|turn| Some(Forward::of(turn, self))).expect("a method is starting");
+        let counted = forward.peer.count_late_answer(FORWARD_BYTES);
+        let started = match forward.route_now().transpose() {
+            Some(route) => Ok(forward.send(route.unwrap_or_else(Cap::broken), payload)),
+            None => Err((forward.park(&payload), payload)),
         };
-        peer.spawn(cancel).detach();
+        // On a saved object one that is sent later must wait for saves, as its method's output does.
+        let (is_work, gone) = (started.is_err(), turn::caller_gone());
+        let rest = async move {
+            let mut gone = pin!(gone);
+            let mut why = None;
+            let sent = match started {
+                Ok(sent) => Ok(sent),
+                Err((_parked, payload)) => {
+                    let withdrawn = async {
+                        let is_withdrawn = why.insert(gone.as_mut().await).kind() == ErrorKind::Cancelled;
+                        if is_withdrawn { Err(cancelled()) } else { pending().await }
+                    };
+                    let route = Box::pin(either(withdrawn, forward.route_later())).await;
+                    route.map(|route| forward.send(route, payload))
+                }
+            };
+            let gone = async { if let Some(why) = why { why } else { gone.await } };
+            let result = match sent {
+                Ok(sent) => sent.result(gone).await,
+                Err(error) => Err(error),
+            };
+            drop(counted);
+            responder.reply(result.map_err(|error| forward.fail(error)));
+        };
+        spawn_late(rest, is_work);
+    }
+}
+
+impl Forward {
+    fn of(turn: &Turn, target: &Cap) -> Forward {
+        let peer = turn.target.local_peer().expect("it is hosted");
+        let (trace, env) = (turn::trace(), &peer.vat.env);
+        let (deadline, is_binding) = match &turn.origin {
+            Origin::Local(_, Some(control), _) => (control.deadline, control.is_binding),
+            _ => match turn.options.as_ref().and_then(|options| options.deadline) {
+                Some(end) => (Some(env.instant() + (end.at - env.now())), end.is_binding),
+                None => (None, false),
+            },
+        };
+        Forward {
+            target: target.clone(),
+            gates: turn.target.gates().clone(),
+            options: Options { deadline, is_binding, trace },
+            stake: if turn.tally.stake.is_for_one_way() { Stake::PassedOn } else { Stake::Forwarded },
+            peer,
+        }
+    }
+
+    /// The target behind the caller's gates. It is a promise while they are on their way to another node.
+    fn gated(&self) -> Result<Cap> {
+        self.target.failure().map_or(Ok(()), Err)?;
+        match &self.target.end().0 {
+            Kind::Object(_) | Kind::Gated(_) => self.target.through_all(&self.gates),
+            Kind::Remote(_) if self.gates.is_revocable() => {
+                self.target.map_end(|import| Ok(self.peer.gated_import(import, &self.gates)))
+            }
+            _ => Ok(self.target.clone()),
+        }
+    }
+
+    /// What to send on, if that is known and has room.
+    fn route_now(&self) -> Result<Option<Cap>> {
+        // First, so that a promise which settles meanwhile is not taken for one that has its gates.
+        let is_unsettled = self.target.is_pending();
+        let route = self.gated()?;
+        let is_known = self.gates.is_empty() || !is_unsettled && !route.is_pending();
+        let has_room = || match route.hosted() {
+            Some(_) => route.has_room_to_forward(WINDOW, false),
+            None => pin!(route.ready()).poll(&mut Context::from_waker(Waker::noop())).is_ready(),
+        };
+        Ok((is_known && has_room()).then_some(route))
+    }
+
+    /// Holds the caller's later messages, and charges for this one, until the result is dropped.
+    fn park(&self, payload: &Payload) -> (Option<Hold>, Charge) {
+        mark("a forward was parked");
+        self.peer.vat.command(Command::Charge(self.peer.clone(), Resource::WaitingBytes, payload.cost()));
+        (Hold::take(&self.target), Charge(self.peer.clone(), payload.cost()))
+    }
+
+    async fn route_later(&self) -> Result<Cap> {
+        let route = async {
+            let route = if self.gates.is_empty() {
+                self.target.clone()
+            } else {
+                self.target.settled().await?;
+                self.gated()?.settled().await?
+            };
+            route.room_to_forward().await;
+            Ok(route)
+        };
+        either(async { Err(self.peer.when_closed(self.gates.clone()).await) }, route).await
+    }
+
+    fn send(&self, route: Cap, payload: Payload) -> Sent {
+        let (responder, reply) = Responder::pair();
+        let post = || {
+            route.post_as(payload, responder, |message| {
+                message.duty = Duty::accepted(self.stake);
+                if self.stake == Stake::PassedOn {
+                    message.pass_on(Passing { upstream: turn::upstream(), _room: None, _hold: None });
+                }
+            })
+        };
+        let control = turn::with_options(self.options, post).1.pop();
+        Sent { route, reply, control }
+    }
+
+    /// What the caller is told. Only a refusal keeps its kind: any other would say that her own reference has ended.
+    fn fail(&self, error: Error) -> Error {
+        let is_lost = error.kind() == ErrorKind::Overloaded
+            // Only the way through the gates has broken, so later messages will find another.
+            || error.is_broken() && self.target.failure().is_none() && self.gates.failure(self.peer.vat.now()).is_none();
+        if let Some(upstream) = turn::upstream().filter(|_| is_lost) {
+            upstream.cut_off(&error);
+        }
+        match error.kind() {
+            ErrorKind::Overloaded | ErrorKind::Invalid | ErrorKind::Cancelled | ErrorKind::Failed => error,
+            _ => Error::failed(error),
+        }
+    }
+}
+
+impl Sent {
+    /// Tells the target's method if the caller goes before that has answered.
+    async fn result(self, gone: impl Future<Output = Error>) -> Result<Payload> {
+        let Sent { route, reply, control } = self;
+        let tell = async {
+            match (gone.await.kind(), control) {
+                (_, None) => {}
+                (ErrorKind::Cancelled, Some(control)) => control.cancel(),
+                (_, Some(control)) => Box::pin(abandon(route, control)).await,
+            }
+            pending().await
+        };
+        either(reply, tell).await
+    }
+}
+
+/// For a call whose caller has been cut off. It still starts, since her later messages may have been passed on too.
+async fn abandon(route: Cap, control: Arc<Control>) {
+    control.orphan();
+    let vat = turn::peer().expect("it is part of a call").vat.clone();
+    while route.object().is_none() {
+        // A cancellation would keep it from starting, so a call that names no method goes behind it first.
+        let is_sent = matches!(control.state.lock().stage, Stage::Sent(..));
+        if is_sent {
+            match route.call_behind(Payload::default()).await.map_err(|error| error.kind()) {
+                Err(ErrorKind::Invalid) if !turn::is_peer_removed() => return control.cancel(),
+                Err(ErrorKind::Overloaded) => {}
+                _ => return,
+            }
+        }
+        vat.ticked.listen().await;
+    }
+}
+
+impl Cap {
+    /// For a local object, at which fewer than `limit` bytes may wait. A forward that `has_waited` joins its peer's
+    /// queue however long that is, or other senders could keep it out for ever.
+    fn has_room_to_forward(&self, limit: usize, has_waited: bool) -> bool {
+        let (object, host) = self.hosted().expect("it is hosted");
+        let mut state = host.vat.lock();
+        let has_quota = state.accounts.admit(host.id, Resource::InboxBytes, 0).is_ok();
+        let mailbox = &mut state.host.tenant(host.id).mailbox;
+        let (backlog, is_short) = (mailbox.backlog_bytes(object.id()), mailbox.queue_bytes < WINDOW);
+        // The inbox may be full of what waits behind this forward.
+        let is_admitted = if has_quota { is_short || has_waited } else { is_short && backlog == 0 };
+        let has_room = is_admitted && backlog < limit && !mailbox.parks_this_node(object.id());
+        mailbox.wants_room |= !has_room;
+        has_room
+    }
+
+    async fn room_to_forward(&self) {
+        let Some((_, host)) = self.hosted() else { return self.ready().await };
+        let (mut tick, mut has_waited) = (host.vat.ticked.listen(), false);
+        loop {
+            let room = host.room.listen();
+            // Waking has every held message looked at again, so it waits until many can go.
+            if self.has_room_to_forward(WINDOW / 2, has_waited) || self.failure().is_some() {
+                return;
+            }
+            if either(async { ((&mut tick).await, true).1 }, async { (room.await, false).1 }).await {
+                (tick, has_waited) = (host.vat.ticked.listen(), true);
+            }
+        }
+    }
+}
+
+impl Peer {
+    /// `import` behind `gates`, which its host then holds. That takes two round trips, so it is kept for a while.
+    fn gated_import(self: &Arc<Self>, import: &Cap, gates: &Gates) -> Cap {
+        let key = (gates.serial(), import.address().addr());
+        if let Some(known) = self.gated_imports.lock().get(&key).and_then(|known| known.upgrade()) {
+            known.is_used.store(true, Relaxed);
+            return known.gated.clone();
+        }
+        let gated =
+            gates.revocable_part().map(|gates| Membrane::new(self, gates).let_out(import, Some(self)));
+        let (gated, _keys) = (gated.unwrap_or_else(Cap::broken), (import.clone(), gates.clone()));
+        let entry = Arc::new(GatedImport { gated: gated.clone(), is_used: false.into(), _keys });
+        self.gated_imports.lock().insert(key, Arc::downgrade(&entry));
+        let peer = self.clone();
+        let keep = async move {
+            let mut idle = Duration::ZERO;
+            while idle < KEPT_FOR && entry.gated.failure().is_none() {
+                peer.vat.sleep_until(peer.vat.now() + REVIEW).await;
+                idle = if entry.is_used.swap(false, Relaxed) { Duration::ZERO } else { idle + REVIEW };
+            }
+            peer.gated_imports.lock().remove(&key);
+        };
+        self.vat.spawn(keep).detach();
+        gated
     }
 }

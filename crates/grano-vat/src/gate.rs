@@ -554,6 +554,12 @@ impl Gates {
         self.iter().filter(|gate| (gate.spec.is_membrane || gate.spec.tag != 0) && !excused.covers(gate))
     }
 
+    /// All of those, with their ancestors.
+    pub(crate) fn revocable_part(&self) -> Result<Gates> {
+        self.revocable(&Excused::ClosedWith(Vec::new()))
+            .try_fold(Gates::default(), |part, gate| part.with(gate))
+    }
+
     /// The failure, if one of those gates is to blame.
     pub(crate) fn loss_of_access(&self, now: Time, excused: &Excused) -> Option<Error> {
         self.failure(now).filter(|_| self.revocable(excused).any(|gate| gate.has_failed(now)))

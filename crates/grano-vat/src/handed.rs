@@ -9,7 +9,7 @@ use grano_proto::rules::mark;
 use grano_proto::{Hand, PeerId};
 use grano_wire::ObjectId;
 
-use crate::model::{Handed, Mailbox, Sender, Tables};
+use crate::model::{Handed, Mailbox, Sender, Tables, Tenant};
 use crate::owed::count_down;
 
 /// A message that has waited through more than this holds up everybody, since its followers are no longer known.
@@ -72,7 +72,7 @@ impl Mailbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty() && self.backlogs.is_empty() && self.aside.is_empty()
+        self.queue.is_empty() && self.backlogs.is_empty() && self.aside.is_empty() && self.parked.is_empty()
     }
 }
 
@@ -86,13 +86,15 @@ impl Tables {
         [giver, recipient]: [Sender; 2],
         has_sent: bool,
     ) -> bool {
-        let mailbox = &mut self.tenant(host).mailbox;
-        if mailbox.is_empty() {
+        // A method that is starting may be about to park her message.
+        let Tenant { mailbox, starting, .. } = self.tenant(host);
+        if mailbox.is_empty() && *starting == 0 {
             (mailbox.handed.latest, mailbox.handed.recipients) = (VecDeque::new(), BTreeMap::new());
             return false;
         }
         let [is_held, was_held] = [giver, recipient].map(|it| mailbox.aside_lanes.contains(&(it, object)));
-        let follows = has_sent || is_held || mailbox.handed.recipients.contains_key(&(giver, object));
+        let follows =
+            has_sent || *starting > 0 || is_held || mailbox.handed.recipients.contains_key(&(giver, object));
         if follows {
             mailbox.handed.push(object, giver, recipient);
         }

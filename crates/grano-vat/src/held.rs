@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use grano_proto::{Resource, WINDOW};
+use grano_proto::{Reason, Resource, WINDOW};
 use grano_wire::{Error, Result};
 
 use crate::model::{
@@ -131,11 +131,11 @@ impl Cap {
         let (end, cost) = (self.end(), payload.cost());
         // First, so that a drain either counts it or refuses it.
         let token = self.token_for_held(message, turn::peer().as_ref());
-        let unless_owed = |room: Result<()>| if message.must_go() { Ok(()) } else { room };
+        let unless_owed = |room: Result<()>| message.duty.check(Reason::Room, || room);
         if let Kind::Remote(remote) = &end.0 {
             let (session, held) = (&remote.session, remote.session.held.load(Relaxed));
             let mut state = session.vat.lock();
-            state.admit_held(remote.import(), payload, is_call.then_some(&message.responder), held)?;
+            state.admit_held(remote.import(), payload, message.duty, held)?;
             state.accounts.add(session.local.id, Resource::WaitingBytes, cost);
             session.held.fetch_add(cost, Relaxed);
             return Ok(Room {
@@ -152,7 +152,7 @@ impl Cap {
             }
         } else if let Some((_, host)) = end.hosted() {
             let state = host.vat.lock();
-            state.host.admit_local(end, !is_call)?;
+            message.duty.check(Reason::Stop, || state.host.admit_local(end, !is_call).map(drop))?;
             unless_owed(state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0))?;
         }
         let Some(sender) = turn::peer() else {
@@ -208,7 +208,7 @@ impl Output {
                         message.note_dropped_reply();
                         let _until_sent = (room.copy.take(), room.token.take());
                         drop(room);
-                        let _ = target.dispatch_new(Message { accepted: true, ..message });
+                        let _ = target.dispatch_new(message.accept());
                     }
                     Held::Reply(responder, result) => responder.pass_on(result),
                     Held::Resolution(resolver, target) => resolver.resolve(target),

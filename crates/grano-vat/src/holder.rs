@@ -2,13 +2,15 @@
 //!
 //! So it breaks when that peer is removed, whatever code uses it, and code that runs as no peer calls as that peer.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use grano_wire::{Error, ErrorKind, Result};
 
+use crate::flat;
 use crate::gate::{Entered, Gate, GateSpec, Gates, OnItsWay};
 use crate::model::{Cap, Gated, Kind, Peer};
+use crate::wait::{either, notify_all};
 
 /// A gate that closes when its peer is removed.
 pub(crate) fn presence() -> Gates {
@@ -31,8 +33,19 @@ impl Peer {
         self.presence.visible_failure(self.vat.now())
     }
 
-    pub(crate) async fn when_absent(self: Arc<Self>) -> Error {
-        self.when(&self.presence, || self.absence()).await
+    /// Completes with the [break](Cap::holders_break) of one of those.
+    pub(crate) async fn when_cut_off(self: Arc<Self>, reference: Weak<Gated>) -> Error {
+        let gap = || reference.upgrade()?.gap();
+        let has_gap = async {
+            loop {
+                let change = self.gaps.changed.listen();
+                match gap() {
+                    Some(why) => return why,
+                    None => change.await,
+                }
+            }
+        };
+        either(self.when(&self.presence, || self.absence()), has_gap).await
     }
 
     /// Lets a message go on one of those.
@@ -56,6 +69,30 @@ impl Peer {
     }
 }
 
+impl Gated {
+    /// Breaks it, since a call for one of its holder's one-way messages has been refused.
+    pub(crate) fn leave_gap(self: Arc<Self>) {
+        let holder = self.holder.clone().expect("it is a neighbour's");
+        let mut references = holder.gaps.references.lock();
+        references.retain(|_, it| it.strong_count() > 0);
+        references.insert(Arc::as_ptr(&self).addr(), Arc::downgrade(&self));
+        holder.gaps.has_any.store(true, SeqCst);
+        drop(references);
+        flat::run(move || notify_all(&holder.gaps.changed));
+    }
+
+    #[inline]
+    pub(crate) fn gap(&self) -> Option<Error> {
+        let gaps =
+            self.holder.as_ref().map(|holder| &holder.gaps).filter(|gaps| gaps.has_any.load(SeqCst))?;
+        let why = "a call for a one-way message on this reference was refused as overloaded";
+        gaps.references
+            .lock()
+            .contains_key(&std::ptr::from_ref(self).addr())
+            .then(|| Error::not_delivered(why))
+    }
+}
+
 impl Cap {
     #[inline]
     pub(crate) fn holder(&self) -> Option<&Arc<Peer>> {
@@ -63,6 +100,12 @@ impl Cap {
             Kind::Gated(gated) => gated.holder.as_ref(),
             _ => None,
         }
+    }
+
+    /// Why it is broken for its holder, though its object may be well.
+    pub(crate) fn holders_break(&self) -> Option<Error> {
+        let Kind::Gated(gated) = &self.end().0 else { return None };
+        gated.holder.as_ref()?.absence().or_else(|| gated.gap())
     }
 
     /// This reference, which has no guard, with another holder or none.
@@ -82,6 +125,6 @@ impl Cap {
 
     /// The same for one that is passed on, which mends no break.
     pub(crate) fn passed_to(&self, holder: Option<&Arc<Peer>>) -> Cap {
-        self.holder().and_then(|old| old.absence()).map_or_else(|| self.held_by(holder), Cap::broken)
+        self.holders_break().map_or_else(|| self.held_by(holder), Cap::broken)
     }
 }

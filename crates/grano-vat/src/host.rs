@@ -120,16 +120,6 @@ impl Host for Tables {
         self.owed.tokens.rounds.has_promised()
     }
 
-    #[inline]
-    fn is_passed_on(caller: &Responder) -> bool {
-        caller.is_passed_on()
-    }
-
-    #[inline]
-    fn is_unheard(caller: &Responder) -> bool {
-        caller.is_unheard()
-    }
-
     fn root(&self, session: &Arc<Session>) -> Result<Cap> {
         session.local.root()
     }
@@ -143,7 +133,7 @@ impl Host for Tables {
                 if !Arc::ptr_eq(&host.vat, &sender.vat) {
                     return Described::Broken(foreign());
                 }
-                if let Some(why) = cap.holder().and_then(|holder| holder.absence()) {
+                if let Some(why) = cap.holders_break() {
                     return Described::Broken(why);
                 }
                 let (path, note) = (cap.path_hash(), cap.note());

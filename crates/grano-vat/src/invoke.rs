@@ -5,13 +5,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::ready;
 
-use grano_proto::Resource;
+use grano_proto::{Duty, Reason, Resource};
 use grano_wire::{Error, ErrorKind, Result};
 
 use crate::flat::contain_panic;
 use crate::hollow::WITNESS;
 use crate::mailbox::Cleared;
-use crate::model::{Call, Claim, Command, Method, Object, Peer, State};
+use crate::model::{Call, Command, Method, Object, Peer, State};
 use crate::object::{BACKLOGGED, READ};
 use crate::turn::{Context, Origin, Turn};
 use crate::vat::Links;
@@ -60,7 +60,9 @@ impl Peer {
         // and is trusted, so its message runs, as does a call that passes one on.
         match (admitted, &turn.origin) {
             (Ok(()), _) => Ok(state),
-            (Err(_), Origin::Local(..)) if turn.tally.claim == Claim::Place => Ok(state),
+            (Err(_), Origin::Local(..)) if !Duty::accepted(turn.tally.stake).may_refuse(Reason::Calls) => {
+                Ok(state)
+            }
             (Err(error), Origin::Remote(session, ..)) if !wants_reply => {
                 let why = "a one-way message found the host at its quota of running methods";
                 state.break_session(session.id, why);
@@ -118,7 +120,6 @@ impl Cleared {
         };
         let answers_later = !method.is_async && servant.is_some_and(|it| it.answers_later(method.index));
         let is_detached = method.is_async && servant.is_some_and(|it| it.is_detached(method.index));
-        turn.tally.may_forward = answers_later && !method.exclusive && responder.wants_reply();
         // Before the exit is put on, where a refusal could wait for a lease while the next message starts.
         let running = (answers_later || method.is_async).then(|| {
             let peer = object.owner().expect("it is hosted");

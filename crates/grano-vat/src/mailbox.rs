@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use grano_proto::effort::touch;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{JAM_DEPTH, PeerId, Resource, Start, Verdict, WINDOW, absent};
-use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
+use grano_proto::{Duty, JAM_DEPTH, PeerId, Reason, Resource, Start, Verdict, WINDOW, absent};
+use grano_wire::{CallOptions, Error, ObjectId, Result, Time};
 
 use crate::drain::Intake;
 use crate::gate::{Entered, OnItsWay};
 use crate::model::{
-    Backlog, Claim, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State,
-    Tables,
+    Backlog, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State, Tables,
+    Upstream,
 };
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::owed::count_down;
@@ -37,17 +37,11 @@ pub(crate) struct Cleared {
 }
 
 impl Source {
-    /// What its message is owed, and so are the calls that may pass that on.
     #[inline]
-    fn claim(&self) -> Claim {
+    fn duty(&self) -> Duty {
         match self {
-            Source::Remote(_, receipt) => {
-                let is_relayed = receipt.options.as_ref().is_some_and(|it| it.is_relayed);
-                if !receipt.is_call || is_relayed { Claim::Place } else { Claim::None }
-            }
-            Source::Local { responder, .. } if !responder.wants_reply() => Claim::Place,
-            Source::Local { slip: Some(_), .. } => Claim::NotShed,
-            Source::Local { claim, .. } => *claim,
+            Source::Remote(_, receipt) => Duty::accepted(receipt.stake),
+            Source::Local { duty, .. } => *duty,
         }
     }
 
@@ -81,7 +75,7 @@ impl Delivery {
     }
 
     fn may_be_shed(&self) -> bool {
-        self.source.claim() == Claim::None
+        self.source.duty().may_refuse(Reason::Jam)
             && !matches!(&self.source, Source::Remote(_, receipt) if receipt.was_parked)
     }
 
@@ -137,7 +131,11 @@ impl Mailbox {
 
     /// Whether a message to this object would not join a long queue.
     pub fn has_room(&self, object: ObjectId) -> bool {
-        self.queue_bytes < WINDOW && self.backlogs.get(&object).is_none_or(|backlog| backlog.bytes < WINDOW)
+        self.queue_bytes < WINDOW && self.backlog_bytes(object) < WINDOW && !self.parks_this_node(object)
+    }
+
+    pub fn backlog_bytes(&self, object: ObjectId) -> usize {
+        self.backlogs.get(&object).map_or(0, |backlog| backlog.bytes)
     }
 
     /// Whether a call to this object is at risk of being shed.
@@ -225,6 +223,9 @@ impl Mailbox {
             self.list(object);
         }
         self.is_putting_back = !self.aside.is_empty() || !self.aside_lanes.is_empty();
+        if !self.is_putting_back {
+            self.hold_parked_lanes();
+        }
     }
 
     /// Any message, for a peer that will start no more.
@@ -319,7 +320,7 @@ pub(crate) trait Deliver {
         peer: PeerId,
         source: Source,
         cost: usize,
-    ) -> (Responder, Origin, Option<Box<TraceContext>>);
+    ) -> (Responder, Origin, Option<Box<CallOptions>>);
     fn refuse(&mut self, peer: PeerId, delivery: Delivery, error: Option<Error>);
     /// Refuses a slice of the messages of a peer that is ending. Returns whether that was all of them.
     fn empty_mailbox(&mut self, peer: PeerId) -> bool;
@@ -356,19 +357,21 @@ impl Deliver for State {
                     }
                 }
                 object.set(BUSY, true);
-                let Delivery { target, payload, mut source, token, .. } = delivery;
-                let mut tally = Tally::new(source.is_for_share(), source.claim());
+                let Delivery { target, payload, mut source, token, handed, .. } = delivery;
+                let mut tally = Tally::new(source.is_for_share(), source.duty().stake, handed);
                 tally.token = token;
                 let (start, on_its_way) = match &mut source {
                     Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), None),
-                    Source::Local { on_its_way, responder, slip, .. } => {
-                        tally.upstream = responder.upstream(slip.as_deref());
+                    Source::Local { on_its_way, responder, slip, duty, from, via, .. } => {
+                        tally.upstream =
+                            Upstream::of_local(responder, duty.stake, slip.as_deref(), via.as_ref());
+                        tally.from = *from;
                         (None, on_its_way.take())
                     }
                 };
-                let (responder, origin, trace) = self.open(peer, source, payload.cost());
+                let (responder, origin, options) = self.open(peer, source, payload.cost());
                 return Some(Cleared {
-                    turn: Turn { target, origin, trace, tally },
+                    turn: Turn { target, origin, options, tally },
                     payload,
                     responder,
                     _entered: (entered, on_its_way),
@@ -399,17 +402,17 @@ impl Deliver for State {
         peer: PeerId,
         source: Source,
         cost: usize,
-    ) -> (Responder, Origin, Option<Box<TraceContext>>) {
+    ) -> (Responder, Origin, Option<Box<CallOptions>>) {
         match source {
-            Source::Remote(session, receipt) => {
+            Source::Remote(session, mut receipt) => {
                 let question = receipt.is_call.then_some(receipt.number);
-                let trace = receipt.options.as_ref().and_then(|options| options.trace).map(Box::new);
+                let options = receipt.options.take();
                 self.consume(receipt);
                 let recipient = question.map(|question| Recipient::Remote(session.clone(), question));
                 (
                     Responder(recipient.unwrap_or_default()),
                     Origin::Remote(session, question, Default::default()),
-                    trace,
+                    options,
                 )
             }
             Source::Local { responder, relay, trace, .. } => {
@@ -419,7 +422,11 @@ impl Deliver for State {
                     _ => None,
                 };
                 let origin = Origin::Local(caller, responder.control().cloned(), relay);
-                (responder, origin, trace)
+                (
+                    responder,
+                    origin,
+                    trace.map(|it| Box::new(CallOptions { trace: Some(*it), ..CallOptions::default() })),
+                )
             }
         }
     }
@@ -516,7 +523,9 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
         let kin = if matches!(sender, Sender::Remote(_)) { sender } else { Sender::Here };
         [sender, kin, Sender::Anyone].iter().any(|&it| mailbox.aside_lanes.contains(&(it, object)))
     };
-    let follows_aside = !mailbox.aside.is_empty() && is_held(delivery.lane());
+    let follows_aside = !(mailbox.aside.is_empty() && mailbox.parked.is_empty())
+        && is_held(delivery.lane())
+        && !mailbox.is_call_back(delivery);
     let idles = mailbox.idles;
     let intake = state.host.intake(&delivery.target);
     let is_remote_call = matches!(delivery.source, Source::Remote(..)) && delivery.token.is_none();
@@ -547,7 +556,8 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
             }
             verdict => verdict == Verdict::Run,
         },
-        Source::Local { slip, .. } => {
+        Source::Local { slip, via, .. } => {
+            via.as_ref().and_then(|via| via.gap()).map_or(Ok(()), Err)?;
             slip.as_ref().map_or(Ok(()), |slip| slip.admit())?;
             // A relay's own messages to its proxies count on passing no party's.
             let is_relayed = || delivery.target.keepsake::<Screen>().is_some();

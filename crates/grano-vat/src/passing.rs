@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use grano_proto::Reason;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, ErrorKind, PublicKey, Result};
 
@@ -126,15 +127,14 @@ impl Cap {
     /// One that cannot be judged yet is replaced by a promise, which breaks if it must.
     #[inline]
     pub(crate) fn pass_arguments(&self, message: &mut Message) -> Result<()> {
-        // Nobody would hear that such a message was lost.
-        let must_go = message.accepted && !message.responder.wants_reply();
+        let may_refuse = message.duty.may_refuse(Reason::References);
         for argument in &mut message.payload.caps {
             match argument.verdict(self) {
                 Verdict::Passes => {}
                 Verdict::GoesHome => *argument = argument.sent_home(self),
                 Verdict::Dead(why) => *argument = Cap::broken(why),
-                Verdict::Refused if must_go => *argument = Cap::broken(came_in()),
-                Verdict::Refused => return Err(came_in()),
+                Verdict::Refused if may_refuse => return Err(came_in()),
+                Verdict::Refused => *argument = Cap::broken(came_in()),
                 Verdict::Unknown => {
                     if let Some(judge) = self.judge_of_arguments(message.sender.as_ref()) {
                         *argument = judge.pass_later(argument, self.clone(), true);

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{Resource, WINDOW, cancelled};
+use grano_proto::{Reason, Resource, WINDOW, cancelled};
 use grano_wire::{Error, MAX_MESSAGE, Result};
 use parking_lot::Mutex;
 
@@ -89,7 +89,7 @@ impl Promise {
             return target.dispatch(message);
         }
         pending.sweep();
-        let is_new_send = !message.accepted && !message.responder.wants_reply();
+        let is_new_send = !message.duty.is_accepted && message.duty.stake.is_unheard();
         // First, so that a drain either counts it or refuses it.
         let token = pending.token_for(&message);
         let admitted = if is_new_send { pending.admit_one_way(&message) } else { Ok(()) };
@@ -101,7 +101,7 @@ impl Promise {
             pending.kept.get_or_insert_with(|| self.clone());
         }
         pending.count(&message, token);
-        pending.parked.push_back(Message { accepted: true, ..message });
+        pending.parked.push_back(message.accept());
         pending.pipe(self);
         let is_wanted = pending.parked.len() == 1;
         drop(pending);
@@ -258,13 +258,11 @@ impl Pending {
 
     /// Charges a message to its sender until the promise resolves, which whoever made it can put off for ever.
     fn charge(&mut self, message: &Message) -> Result<()> {
-        let (cost, must_go) = (message.payload.cost(), message.must_go());
-        if !must_go {
-            self.check_room()?;
-        }
+        let (cost, duty) = (message.payload.cost(), message.duty);
+        duty.check(Reason::Room, || self.check_room())?;
         if let Some(sender) = message.sender.as_ref().filter(|_| self.sent_bytes + cost > FREE_BYTES) {
             let mut state = sender.vat.lock();
-            if !must_go {
+            if duty.may_refuse(Reason::Room) {
                 state.accounts.admit_many(sender.id, Resource::WaitingBytes, cost, self.sent_bytes)?;
             }
             state.accounts.add(sender.id, Resource::WaitingBytes, cost);

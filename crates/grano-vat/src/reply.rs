@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::task::{Context, Poll};
 
-use grano_proto::Declined;
+use grano_proto::{Declined, Stake};
 use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
@@ -13,8 +13,8 @@ use crate::flat;
 use crate::gate::Gates;
 use crate::held::{self, Held};
 use crate::model::{
-    Cap, Claim, Control, Footing, Forwarded, Membrane, Message, Payload, Promise, Recipient, Resolver,
-    Responder, Route, Slot, Stage, Tables, Waiter,
+    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage,
+    Tables, Waiter,
 };
 use crate::turn;
 
@@ -35,7 +35,7 @@ impl Responder {
     #[inline]
     pub fn pair() -> (Responder, Reply) {
         let slot = Arc::new(Mutex::new(Slot::default()));
-        (Responder(Recipient::Future(slot.clone())), Reply(slot, None))
+        (Responder(Recipient::Future(slot.clone())), Reply(slot))
     }
 
     /// False for a one-way message, whose result need not be encoded.
@@ -168,12 +168,7 @@ impl Responder {
                 let (payload, trace, sender) =
                     (message.payload, message.options.trace.map(Box::new), sender.clone());
                 let (from, is_for_share) = (message.from, message.options.is_for_share);
-                let claim = match responder.is_passed_on() {
-                    true => Claim::Place,
-                    false if message.options.is_relayed => Claim::NotShed,
-                    false => Claim::None,
-                };
-                let cause = responder.is_passed_on().then(Default::default);
+                let cause = (message.duty.stake == Stake::PassedOn).then(Default::default);
                 let message = Message {
                     payload,
                     responder,
@@ -181,8 +176,7 @@ impl Responder {
                     from,
                     trace,
                     is_for_share,
-                    accepted: true,
-                    claim,
+                    duty: message.duty,
                     cause,
                     slip: None,
                 };
@@ -257,8 +251,10 @@ impl Recipient {
             Recipient::Outside(exit) => exit.give(result),
             Recipient::Serving(mut serving) => std::mem::take(&mut serving.1.0).give(result),
             Recipient::PassedOn(mut passed) => {
-                if let ((Footing::Ordinary, _, Some(upstream)), Err(why)) = (&*passed, &result) {
-                    upstream.cut_off_if_refused(why);
+                if let (Some(upstream), Err(why)) = (&passed.0.upstream, &result)
+                    && why.kind() == ErrorKind::Overloaded
+                {
+                    upstream.cut_off(why);
                 }
                 std::mem::take(&mut passed.1.0).give(result);
             }
@@ -283,14 +279,9 @@ impl Drop for Responder {
 }
 
 /// The result of a call that is already on its way. Dropping this discards only the result.
-pub struct Reply(Arc<Mutex<Slot>>, pub(crate) Option<Box<Forwarded>>);
+pub struct Reply(Arc<Mutex<Slot>>);
 
 impl Reply {
-    /// Present if a synchronous `&self` method that answers later has made the call.
-    pub fn take_forwarded(&mut self) -> Option<Box<Forwarded>> {
-        self.1.take()
-    }
-
     /// Gives the result to `callback`, here if it has come, and otherwise on the thread that brings it. A panic
     /// in the callback harms nothing else.
     #[inline]

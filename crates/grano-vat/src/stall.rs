@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use grano_proto::Resource;
 use grano_proto::rules::mark;
+use grano_proto::{Reason, Resource};
 use grano_wire::Result;
 
 use crate::model::{Cap, Charge, Kind, Message, Peer, Stalled, Step};
@@ -21,20 +21,20 @@ impl Peer {
 
     pub(crate) fn stall(self: &Arc<Self>, target: &Cap, message: Message) -> Result<()> {
         mark("a guarded message waited for a ledger's lease");
-        let (cost, must_go) = (message.payload.cost(), message.must_go());
+        let (cost, may_refuse) = (message.payload.cost(), message.duty.may_refuse(Reason::Room));
         let copy = match target.screen_held(&message) {
-            Err(error) if !must_go => return message.responder.refuse(error),
+            Err(error) if may_refuse => return message.responder.refuse(error),
             screened => screened.unwrap_or_default(),
         };
         let mut state = self.vat.lock();
-        if !must_go && let Err(error) = state.accounts.admit(self.id, Resource::WaitingBytes, 0) {
+        if may_refuse && let Err(error) = state.accounts.admit(self.id, Resource::WaitingBytes, 0) {
             drop(state);
             return message.responder.refuse(error);
         }
         state.accounts.add(self.id, Resource::WaitingBytes, cost);
         drop(state);
         let token = message.is_owed().then(|| target.token_for_held(&message, Some(self))).flatten();
-        let message = Message { accepted: true, ..message };
+        let message = message.accept();
         let mut stalled = self.stalled.lock();
         stalled.objects.extend(target.identity().map(|identity| identity.object));
         stalled.steps.push_back(Step::Send(

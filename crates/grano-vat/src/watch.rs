@@ -42,7 +42,7 @@ impl Watch {
         match &cap.0 {
             Kind::Gated(gated) if let Some(holder) = &gated.holder => {
                 let own = local_failure(cap.local_peer(), gated.gates.clone());
-                Watch::Waiting(Box::pin(either(holder.clone().when_absent(), own)))
+                Watch::Waiting(Box::pin(either(holder.clone().when_cut_off(Arc::downgrade(gated)), own)))
             }
             Kind::Object(_) | Kind::Gated(_) => Watch::Local(cap.local_peer(), cap.gates().clone()),
             Kind::Remote(remote) => match remote.session.failure.get() {

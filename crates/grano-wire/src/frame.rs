@@ -226,8 +226,18 @@ pub struct CallOptions {
     pub trace: Option<TraceContext>,
     /// It is made for a call that came through a share, whose revocation could not end a ticket minted for this one.
     pub is_for_share: bool,
-    /// It is passed on for a one-way message or for a caller on another wire, who might never hear of a refusal. So it is not shed.
-    pub is_relayed: bool,
+    pub behalf: Behalf,
+}
+
+/// For whom a call is made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Behalf {
+    #[default]
+    Own,
+    /// A caller who is further away, and would hear of a refusal only after its sender. So it is not shed.
+    Relayed,
+    /// A one-way message. It is not shed, and a gap in what its method passes on breaks its session.
+    OneWay,
 }
 
 /// A payload on the wire.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use grano::{Any, Bytes, Error, ErrorKind, Node, Ref, Reply, Result, Trace};
+use grano::{Any, Bytes, Error, ErrorKind, Forward, Node, Ref, Reply, Result, Trace};
 
 #[derive(Default)]
 struct Folder {
@@ -29,8 +29,8 @@ struct ReadOnly(Ref<Folder>);
 
 #[grano::object]
 impl ReadOnly {
-    pub fn get(&self, name: &str) -> Reply<Option<Bytes>> {
-        self.0.get(name)
+    pub fn get(&self, name: &str) -> Forward<Option<Bytes>> {
+        self.0.forward().get(name)
     }
 }
 
@@ -46,7 +46,9 @@ impl Reader {
     }
 
     pub fn read(&self, name: &str) -> Result<Reply<Option<Bytes>>> {
-        Ok(self.share.as_ref().ok_or_else(|| Error::failed("nothing has been shared"))?.get(name))
+        Ok(Reply::later(
+            self.share.as_ref().ok_or_else(|| Error::failed("nothing has been shared"))?.get(name),
+        ))
     }
 }
 

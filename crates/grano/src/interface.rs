@@ -14,6 +14,8 @@ pub trait Interface {
     type Client;
     /// The same methods as one-way sends. See [`Ref::oneway`](crate::Ref::oneway).
     type Oneway;
+    /// The same methods as forwards. See [`Ref::forward`](crate::Ref::forward).
+    type Forwarder;
 
     /// The type's or trait's name, without its module. Tickets and saved state are filed under it.
     const NAME: &'static str;
@@ -23,6 +25,9 @@ pub trait Interface {
 
     #[doc(hidden)]
     fn oneway_client(target: &Target) -> &Self::Oneway;
+
+    #[doc(hidden)]
+    fn forwarder(target: &Target) -> &Self::Forwarder;
 
     /// The methods as they were compiled into this program.
     fn description() -> Description;

@@ -45,6 +45,16 @@ impl<T: ?Sized> Ref<T> {
         T::oneway_client(Target::of(&self.cap))
     }
 
+    /// The object's methods as [forwards](crate::Forward), for a facet's method to return.
+    ///
+    /// `doc.forward()` is the same, unless the object has a method of that name.
+    pub fn forward(this: &Self) -> &T::Forwarder
+    where
+        T: Interface,
+    {
+        T::forwarder(Target::of(&this.cap))
+    }
+
     /// Waits until this reference breaks, and says why. Watching does not keep the object alive.
     pub fn broken(&self) -> impl Future<Output = Error> + Send + use<T> {
         self.cap.when_broken()

@@ -1,5 +1,6 @@
 //! The answer to a call.
 
+use std::any::Any;
 use std::fmt;
 use std::marker::PhantomData;
 use std::pin::Pin;
@@ -16,8 +17,8 @@ pub(crate) type Waiting<T> = SyncWrapper<Pin<Box<dyn Future<Output = Result<T>> 
 
 /// The future result of a call. The call is already on its way; dropping this discards only the answer.
 ///
-/// A method may return a `Reply`, either from a call of its own or from [`Reply::later`]. Its object then
-/// takes other calls while the caller waits.
+/// A method may return a `Reply` that it makes with [`Reply::later`]. Its object then takes other calls while the
+/// caller waits. To pass a call on to another object, return a [`Forward`](crate::Forward).
 #[must_use = "await the reply to learn of errors, or send with `.oneway()`"]
 pub struct Reply<R> {
     source: Source,
@@ -32,7 +33,7 @@ enum Source {
 }
 
 impl<R> Reply<R> {
-    /// An answer that `future` works out, for a method to return.
+    /// An answer that `future` works out, for a method to return. That may be the reply to a call of the method's own.
     ///
     /// ```
     /// use grano::Reply;
@@ -62,8 +63,16 @@ impl<R> Reply<R> {
     /// ```
     pub fn later(future: impl Future<Output = Result<R>> + Send + 'static) -> Self
     where
-        R: Data,
+        R: Data + 'static,
     {
+        // A call's reply is passed on as it comes. It runs no code here, so it can show no unsaved state.
+        let mut future = Some(future);
+        if let Some(reply) =
+            (&mut future as &mut dyn Any).downcast_mut::<Option<Self>>().and_then(Option::take)
+        {
+            return reply;
+        }
+        let future = future.expect("it is no reply");
         Self::from_future(async move { write(&future.await?) })
     }
 
@@ -118,18 +127,9 @@ impl<R> Reply<R> {
         self.source
     }
 
-    /// Whether waiting for it runs code on this node, which is worth stopping if nobody wants the answer.
+    /// Whether waiting for it runs code on this node.
     pub(crate) fn is_work(&self) -> bool {
         matches!(self.source, Source::Future(_))
-    }
-
-    /// The call behind it, if its method is to hear when the running method's caller has gone.
-    pub(crate) fn take_forwarded(&mut self) -> Option<Box<grano_vat::Forwarded>> {
-        match &mut self.source {
-            Source::Call(reply) => reply.take_forwarded(),
-            Source::ByName(call) => call.0.take_forwarded(),
-            Source::Future(_) => None,
-        }
     }
 
     /// The bytes that this code takes.
@@ -175,7 +175,7 @@ impl<R: OwnedData> Future for Reply<R> {
 }
 
 /// A `Vec<u8>` is one byte string, as it is when a method returns it at once.
-fn write<R: Data>(result: &R) -> Result<Payload> {
+pub(crate) fn write<R: Data>(result: &R) -> Result<Payload> {
     let payload = data::encode(result)?;
     if std::any::type_name::<R>() != std::any::type_name::<Vec<u8>>() {
         return Ok(payload);

@@ -13,7 +13,7 @@ use serde_bytes::{ByteArray, ByteBuf};
 use crate::codec::head::{BIG_INTEGER, ERROR, EXTENSION, REFERENCE, STURDY, SYMBOL, TAG};
 use crate::codec::table;
 use crate::glue::{Outgoing, Target};
-use crate::{Data, Description, Interface, OwnedData, Promise, Ref, Reply, Result, Trace, data};
+use crate::{Data, Description, Forward, Interface, OwnedData, Promise, Ref, Reply, Result, Trace, data};
 
 /// The interface of an object whose type is unknown. A `Ref<Any>` has the methods of [`AnyClient`].
 pub enum Any {}
@@ -141,7 +141,17 @@ pub struct AnyClient(Target);
 #[repr(transparent)]
 pub struct AnyOneway(Target);
 
+/// Forwards to methods by name.
+#[derive(RefCast)]
+#[repr(transparent)]
+pub struct AnyForwarder(Target);
+
 impl AnyClient {
+    /// The methods as forwards, for a facet's method to return.
+    pub fn forward(&self) -> &AnyForwarder {
+        AnyForwarder::ref_cast(&self.0)
+    }
+
     /// Calls a method. If its whole result is a promise, the reply waits for that, and fails with it.
     pub fn call(&self, method: &str, arguments: &[Value]) -> Reply<Value> {
         outgoing(method, arguments).call(&self.0).by_name()
@@ -160,6 +170,13 @@ impl AnyOneway {
     }
 }
 
+impl AnyForwarder {
+    /// Passes the message being served on to a method.
+    pub fn call(&self, method: &str, arguments: &[Value]) -> Forward<Value> {
+        outgoing(method, arguments).forward(&self.0)
+    }
+}
+
 fn outgoing(method: &str, arguments: &[Value]) -> Outgoing {
     arguments.iter().fold(Outgoing::new(method, arguments.len() as u32), Outgoing::arg::<Value>)
 }
@@ -167,11 +184,16 @@ fn outgoing(method: &str, arguments: &[Value]) -> Outgoing {
 impl Interface for Any {
     type Client = AnyClient;
     type Oneway = AnyOneway;
+    type Forwarder = AnyForwarder;
 
     const NAME: &'static str = "Any";
 
     fn client(target: &Target) -> &AnyClient {
         AnyClient::ref_cast(target)
+    }
+
+    fn forwarder(target: &Target) -> &AnyForwarder {
+        AnyForwarder::ref_cast(target)
     }
 
     fn oneway_client(target: &Target) -> &AnyOneway {

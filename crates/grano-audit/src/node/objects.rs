@@ -240,7 +240,7 @@ impl Cell {
 
     /// Has another tenant do so.
     pub fn issue_at(&self, desk: Ticket, authority: Authority) -> Reply<Pass> {
-        me().open::<Desk>(&desk).issue(authority)
+        Reply::later(me().open::<Desk>(&desk).issue(authority))
     }
 }
 

@@ -96,12 +96,12 @@ impl Reader {
     /// The whole text.
     pub async fn read(&mut self) -> Result<Reply<String>> {
         let document = for_caller(&self.document)?;
-        Ok(self.pace.forward(|| document.read(), String::len).await)
+        Ok(Reply::later(self.pace.call(move || document.read(), String::len).await))
     }
 
     /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.
     pub async fn subscribe(&mut self, subscriber: Ref<dyn Subscriber>) -> Result<Reply<String>> {
         let (document, subscriber) = (for_caller(&self.document)?, Ref::while_shared(&subscriber));
-        Ok(self.pace.forward(|| document.subscribe(subscriber), String::len).await)
+        Ok(Reply::later(self.pace.call(move || document.subscribe(subscriber), String::len).await))
     }
 }

@@ -31,7 +31,7 @@ impl Default for Pace {
 }
 
 /// Takes room for a facet's method. The wait is there to slow its senders, so the calls behind it are not shed.
-pub(super) async fn wait_for(room: &Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
+async fn wait_for(room: &Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
     if let Ok(room) = room.clone().try_acquire_many_owned(bytes as u32) {
         return room;
     }
@@ -40,19 +40,24 @@ pub(super) async fn wait_for(room: &Arc<Semaphore>, bytes: usize) -> OwnedSemaph
 }
 
 impl Pace {
-    /// Makes the call once there is room for its reply.
-    pub async fn forward<R>(&self, call: impl FnOnce() -> Reply<R>, bytes: fn(&R) -> usize) -> Reply<R>
+    /// Makes the call once there is room for its reply, which the result waits for.
+    pub async fn call<R, C>(
+        &self,
+        call: C,
+        bytes: fn(&R) -> usize,
+    ) -> impl Future<Output = Result<R>> + use<R, C>
     where
         R: grano::OwnedData + 'static,
+        C: FnOnce() -> Reply<R>,
     {
         let window = self.0.clone();
         let expected = Some(window.expected.load(Relaxed)).filter(|&bytes| bytes > 0).unwrap_or(WINDOW);
         let room = wait_for(&window.room, expected).await;
         let reply = call();
-        Reply::later(async move {
+        async move {
             let _until_answered = room;
             let answer: Result<R> = reply.await;
             answer.inspect(|value| _ = window.expected.fetch_max(bytes(value).clamp(LEAST, WINDOW), Relaxed))
-        })
+        }
     }
 }

@@ -1,11 +1,11 @@
 use std::sync::Arc;
 
-use grano::{Bytes, Error, Peer, Ref, Reply, Result, Table, Trace};
+use grano::{Bytes, Error, Forward, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::for_caller;
-use super::pace::{Pace, wait_for};
+use super::pace::Pace;
 use super::paths::{self, check_new, checked};
 use super::room::{Room, check_write};
 
@@ -163,16 +163,11 @@ impl Share {
     }
 }
 
-/// How many bytes a folder may have passed on to its share and not yet seen saved.
-const UNSAVED_BYTES: usize = 16 << 20;
-
 /// One folder of a [`Share`], with the same methods.
 #[derive(Trace)]
 pub struct Folder {
     share: Ref<Share>,
     path: String,
-    #[trace(skip)]
-    unsaved: Arc<Semaphore>,
     #[trace(skip)]
     family: Family,
     #[trace(skip)]
@@ -186,8 +181,7 @@ impl Folder {
         paths::check_length(path)?;
         let room = family.room.clone().try_acquire_many_owned((path.len() + FOLDER_OVERHEAD) as u32);
         let _room = room.map_err(|_| Error::failed("too many folders are held: let go of some"))?;
-        let unsaved = Arc::new(Semaphore::new(UNSAVED_BYTES));
-        Ok(Self { share, path: path.to_owned(), unsaved, family, _room })
+        Ok(Self { share, path: path.to_owned(), family, _room })
     }
 
     /// `name` is the share's name, then the folder's path: `files/reports`.
@@ -203,31 +197,24 @@ impl Folder {
     }
 
     /// Stores a file, in place of any under that path.
-    pub async fn put(&mut self, path: String, content: Bytes) -> Result<Reply<()>> {
-        // Waiting here slows the sender. Its files would otherwise pile up in the tenant's inbox.
-        let room = wait_for(&self.unsaved, size(&path, &content).min(UNSAVED_BYTES)).await;
-        self.share.ready().await;
-        let saving = for_caller(&self.share)?.put(self.within(&path)?, content);
-        Ok(Reply::later(async move {
-            let _until_saved = room;
-            saving.await
-        }))
+    pub fn put(&self, path: String, content: Bytes) -> Result<Forward<()>> {
+        Ok(self.share.forward().put(self.within(&path)?, content))
     }
 
     /// A file's content.
     pub async fn get(&mut self, path: String) -> Result<Reply<Bytes>> {
         let (share, path) = (for_caller(&self.share)?, self.within(&path)?);
-        Ok(self.family.pace.forward(|| share.get(path), Bytes::len).await)
+        Ok(Reply::later(self.family.pace.call(move || share.get(path), Bytes::len).await))
     }
 
     /// Moves a file to a path that is free. That is one step, so no revocation or crash can lose the file.
-    pub fn rename(&self, from: String, to: String) -> Result<Reply<()>> {
-        Ok(for_caller(&self.share)?.rename(self.within(&from)?, self.within(&to)?))
+    pub fn rename(&self, from: String, to: String) -> Result<Forward<()>> {
+        Ok(self.share.forward().rename(self.within(&from)?, self.within(&to)?))
     }
 
     /// Removes a file, and says whether it was there.
-    pub fn remove(&self, path: String) -> Result<Reply<bool>> {
-        Ok(for_caller(&self.share)?.remove(self.within(&path)?))
+    pub fn remove(&self, path: String) -> Result<Forward<bool>> {
+        Ok(self.share.forward().remove(self.within(&path)?))
     }
 
     /// Every file, or every file at any depth in one folder.
@@ -236,7 +223,7 @@ impl Folder {
         let bytes =
             |entries: &Vec<Entry>| entries.iter().map(|entry| entry.path.len() + size_of::<Entry>()).sum();
         let share = for_caller(&self.share)?;
-        Ok(self.family.pace.forward(|| share.list(Some(folder)), bytes).await)
+        Ok(Reply::later(self.family.pace.call(move || share.list(Some(folder)), bytes).await))
     }
 
     /// A reference to one folder, which reaches nothing outside it.

@@ -9,8 +9,6 @@ mod cases {
     pub mod compared_values_panic;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
-    pub mod facet_loses_enlarged_send;
-    pub mod forwarded_poll_never_ends;
     pub mod hidden_arc_unsaved;
     pub mod job_chain_shuts_ledger;
     pub mod keeper_misses_removal;
@@ -24,7 +22,6 @@ mod cases {
     pub mod renamed_option_never_loads;
     pub mod returned_listener_is_sent_more;
     pub mod revoked_holders;
-    pub mod role_queued_writes;
     pub mod skipped_field_resets;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
@@ -45,8 +42,6 @@ fn main() -> Fallible<()> {
         "compared_values_panic" => finish(virtual_time()?, compared_values_panic::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
-        "facet_loses_enlarged_send" => finish(virtual_time()?, facet_loses_enlarged_send::run()),
-        "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "job_chain_shuts_ledger" => finish(real_time()?, job_chain_shuts_ledger::run()),
         "keeper_misses_removal" => finish(real_time()?, keeper_misses_removal::run()),
@@ -59,7 +54,6 @@ fn main() -> Fallible<()> {
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
-        "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "stop_waits_for_itself" => finish(virtual_time()?, stop_waits_for_itself::run()),

@@ -71,7 +71,7 @@ struct Padder(Ref<Log>, #[trace(skip)] Arc<Semaphore>);
 impl Padder {
     pub fn append(&self, number: u64, _text: String) -> grano::Reply<()> {
         self.1.add_permits(1);
-        self.0.append(number, " ".repeat(256 << 10))
+        grano::Reply::later(self.0.append(number, " ".repeat(256 << 10)))
     }
 }
 

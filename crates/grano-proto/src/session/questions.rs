@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use grano_wire::{After, CallOptions, ObjectId, Payload, Time};
 
+use crate::duty::Stake;
 use crate::host::Host;
 use crate::ids::SessionId;
 
 pub struct Question<H: Host> {
     pub session: u32,
     pub caller: H::Caller,
+    pub stake: Stake,
     /// The batch that carries it, or zero while it waits.
     pub batch: u64,
     /// Where it waits, until it has a batch.
@@ -56,6 +58,7 @@ impl<H: Host> Pipe<H> {
 pub struct Piped<H: Host> {
     pub payload: Payload<H::Cap>,
     pub options: CallOptions,
+    pub stake: Stake,
     pub from: Option<ObjectId>,
     /// Absent for a one-way message.
     pub question: Option<u64>,

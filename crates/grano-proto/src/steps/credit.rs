@@ -117,20 +117,14 @@ impl<H: Host> Endpoint<H> {
         !behind.is_empty() && (behind.contains_key(&(s, None)) || behind.contains_key(&(s, Some(object))))
     }
 
-    /// `cost` is given if the message has to wait. `held` bytes wait for the session besides those in its lanes.
+    /// Fails if the host or the path is not keeping up with the lane.
     #[inline]
-    pub(crate) fn admit_to_lane(
-        &self,
-        lane: Lane,
-        is_call: bool,
-        cost: Option<usize>,
-        held: usize,
-    ) -> Result<()> {
+    pub(crate) fn admit_to_lane(&self, lane: Lane, is_call: bool, must_wait: bool) -> Result<()> {
         if !is_call && self.is_behind(lane) {
             return Err(not_keeping_up());
+        } else if !must_wait {
+            return Ok(());
         }
-        let Some(cost) = cost else { return Ok(()) };
-        self.admit_waiting(lane.session, cost, held)?;
         let (session, quotas) = (&self.sessions[lane.session], &self.config.quotas);
         let link = &self.links[session.link];
         let since = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
@@ -186,7 +180,7 @@ impl<H: Host> Endpoint<H> {
         self.sessions[lane.session].next_turns.change(before, after);
     }
 
-    /// The part of that which is about memory.
+    /// For a message that has to wait. `held` bytes wait for the session besides those in its lanes.
     #[inline]
     pub(crate) fn admit_waiting(&self, s: u32, cost: usize, held: usize) -> Result<()> {
         let waiting = self.sessions[s].waiting + held;

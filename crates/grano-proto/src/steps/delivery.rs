@@ -11,6 +11,7 @@ use grano_wire::{
 };
 
 use crate::accounts::Resource;
+use crate::duty::Stake;
 use crate::endpoint::{Chore, Endpoint};
 use crate::errors::{cancelled, too_late};
 use crate::host::{Hand, Host, Incoming, Receipt};
@@ -313,7 +314,8 @@ impl<H: Host> Endpoint<H> {
         (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
         session.unstarted += 1;
         link.undelivered += 1;
-        link.undelivered_sends += usize::from(call.asked.is_none() || call.options.is_relayed);
+        let stake = Stake::of_arrival(call.asked.is_some(), call.options.behalf);
+        link.undelivered_sends += usize::from(stake != Stake::Call);
         self.accounts.add(peer, Resource::InboxBytes, cost);
         let options = (call.options != CallOptions::default()).then(|| {
             let deadline = call.options.deadline.filter(|_| call.asked.is_some());
@@ -326,6 +328,7 @@ impl<H: Host> Endpoint<H> {
             session: self.session_id(s),
             number: call.number,
             is_call: call.asked.is_some(),
+            stake,
             is_urgent: false,
             options,
             peer,
@@ -633,16 +636,14 @@ impl<H: Host> Endpoint<H> {
     /// A message has started, or never will.
     #[inline]
     pub fn consume(&mut self, receipt: Receipt) {
-        let Receipt { session, peer, object, cost, flush, is_call, in_backlog, is_queued, .. } = receipt;
+        let Receipt { session, peer, object, cost, flush, stake, in_backlog, is_queued, .. } = receipt;
         self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
         let Some(s) = self.sessions.find(session.0) else { return };
         let l = self.sessions[s].link;
         self.sessions[s].undelivered -= cost as usize;
         self.sessions[s].queued -= if is_queued { cost as usize } else { 0 };
         self.links[l].undelivered -= 1;
-        if !is_call || receipt.options.is_some_and(|options| options.is_relayed) {
-            self.links[l].undelivered_sends -= 1;
-        }
+        self.links[l].undelivered_sends -= usize::from(stake != Stake::Call);
         self.count_started(s, flush);
         match (self.sessions[s].is_live(), in_backlog) {
             (true, true) => self.change_backlog(Lane { session: s, object }, -(cost as isize), 0),

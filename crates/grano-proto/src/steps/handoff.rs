@@ -7,6 +7,7 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::config::{drift, heartbeat};
+use crate::duty::Stake;
 use crate::endpoint::Endpoint;
 use crate::errors::absent;
 use crate::gatekeeper::{Arrival, Change};
@@ -223,7 +224,7 @@ impl<H: Host> Endpoint<H> {
         let (number, mut pipe) = (self.links[self.sessions[s].link].take_number(), Pipe::new(true));
         pipe.gift = Some(Gift { giver: self.session_id(giver), since: self.host.now() });
         self.add_row(giver, Resource::Promises);
-        self.ask(s, number, resolver, ObjectId::ROOT, Some(pipe));
+        self.ask(s, number, resolver, Stake::Call, ObjectId::ROOT, Some(pipe));
         self.write_call(s, &plain(number, redemption), Target::Redeem, After::Nothing, None, true);
         number
     }

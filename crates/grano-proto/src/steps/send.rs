@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use grano_wire::{
-    After, Asked, Body, Contact, Content, Descriptor, Error, ErrorKind, ExportId, Fault, Frame, Malformed,
-    ObjectId, Payload, PublicKey, Result, Target, each,
+    After, Asked, Behalf, Body, Contact, Content, Descriptor, Error, ErrorKind, ExportId, Fault, Frame,
+    Malformed, ObjectId, Payload, PublicKey, Result, Target, each,
 };
 
 use crate::accounts::Resource;
+use crate::duty::{Duty, Reason, Stake};
 use crate::endpoint::Endpoint;
 use crate::errors::{cancelled, moving, shutting_down, timed_out};
 use crate::host::{Declined, Described, Host, Message};
@@ -41,19 +42,12 @@ impl<H: Host> Endpoint<H> {
         self.break_if_removed(s);
         let (l, lane) = (self.sessions[s].link, Lane { session: s, object: import.object });
         let must_wait = self.must_wait(lane, &message.payload);
-        let Message { payload, caller, accepted, .. } = &message;
+        let (payload, is_call, mut duty) = (&message.payload, message.caller.is_some(), message.duty);
         // An accepted message may be waiting for the ticket that this call opens.
-        let accepted = *accepted || self.is_closing && import.export == ExportId::ROOT && self.may_dial();
-        let must_go = accepted || caller.as_ref().is_some_and(H::is_passed_on);
-        let admitted = self.admit(s, payload, caller.as_ref(), accepted).and_then(|()| match must_go {
-            true => Ok(()),
-            // Its sender is on another wire, where it could neither wait for room nor send this again.
-            false if caller.is_none() && message.options.is_relayed => {
-                self.admit_one_way(s, import)?;
-                if must_wait { self.admit_waiting(s, payload.cost(), 0) } else { Ok(()) }
-            }
-            false => self.admit_new(s, import, caller.is_some(), must_wait.then(|| payload.cost()), 0),
-        });
+        duty.is_accepted |= self.is_closing && import.export == ExportId::ROOT && self.may_dial();
+        let admitted = self
+            .admit(s, payload, is_call, duty)
+            .and_then(|()| self.admit_new(s, import, duty, must_wait.then(|| payload.cost()), 0));
         if let Err(error) = admitted {
             return Err((message, error));
         }
@@ -75,24 +69,24 @@ impl<H: Host> Endpoint<H> {
         &mut self,
         import: Import,
         payload: &Payload<H::Cap>,
-        caller: Option<&H::Caller>,
+        duty: Duty,
         held: usize,
     ) -> Result<()> {
         // One for a broken session fails when it is sent, in its turn.
         let Some(s) = self.live_session(import.session) else { return Ok(()) };
-        self.admit(s, payload, caller, false)?;
-        if caller.is_some_and(H::is_passed_on) {
-            return Ok(());
-        }
-        self.admit_new(s, import, caller.is_some(), Some(payload.cost()), held)
+        self.admit(s, payload, !duty.stake.is_unheard(), duty)?;
+        self.admit_new(s, import, duty, Some(payload.cost()), held)
     }
 
     #[inline]
-    fn admit_new(&self, s: u32, to: Import, is_call: bool, cost: Option<usize>, held: usize) -> Result<()> {
-        if !is_call {
+    fn admit_new(&self, s: u32, to: Import, duty: Duty, cost: Option<usize>, held: usize) -> Result<()> {
+        let is_call = !duty.stake.is_unheard();
+        if !is_call && !duty.is_accepted {
             self.admit_one_way(s, to)?;
         }
-        self.admit_to_lane(Lane { session: s, object: to.object }, is_call, cost, held)
+        duty.check(Reason::Backlog, || cost.map_or(Ok(()), |cost| self.admit_waiting(s, cost, held)))?;
+        let lane = Lane { session: s, object: to.object };
+        duty.check(Reason::Pace, || self.admit_to_lane(lane, is_call, cost.is_some()))
     }
 
     /// Sends a message to the answer of a question. It is given back if it must wait for that answer instead.
@@ -110,14 +104,14 @@ impl<H: Host> Endpoint<H> {
         else {
             return Err(message);
         };
-        let Message { payload, caller, accepted, .. } = &message;
+        let Message { payload, caller, duty, .. } = &message;
         let is_admitted =
-            self.may_pipe(s, payload) && self.admit(s, payload, caller.as_ref(), *accepted).is_ok();
+            self.may_pipe(s, payload) && self.admit(s, payload, caller.is_some(), *duty).is_ok();
         if !is_admitted || !self.sessions[s].is_live() {
             return Err(message);
         }
         let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
-        let (from, message) = (message.from, self.number(s, unknown, message));
+        let (from, stake, message) = (message.from, message.duty.stake, self.number(s, unknown, message));
         let last = self.write_call(s, &message, Target::Answer(question), last, None, is_urgent);
         let Outgoing { number, payload, options, is_call, .. } = message;
         if is_call && let Some(call) = self.links[l].questions.get_mut(number) {
@@ -126,32 +120,24 @@ impl<H: Host> Endpoint<H> {
         let asked = self.links[l].questions.get_mut(question);
         let pipe = asked.and_then(|asked| asked.pipe.as_mut()).expect("just found");
         pipe.last = last;
-        pipe.messages.push(Piped { payload, options, from, question: is_call.then_some(number) });
+        pipe.messages.push(Piped { payload, options, stake, from, question: is_call.then_some(number) });
         Ok(number)
     }
 
     #[inline]
-    fn admit(
-        &mut self,
-        s: u32,
-        payload: &Payload<H::Cap>,
-        caller: Option<&H::Caller>,
-        accepted: bool,
-    ) -> Result<()> {
-        let (session, is_passed_on) = (&self.sessions[s], caller.is_some_and(H::is_passed_on));
+    fn admit(&mut self, s: u32, payload: &Payload<H::Cap>, is_call: bool, duty: Duty) -> Result<()> {
+        let session = &self.sessions[s];
         if let Some(error) = session.reported() {
             return Err(error.clone());
-        } else if self.is_closing && !accepted && !self.spares_peer(session.peer) {
+        } else if self.is_closing && duty.may_refuse(Reason::Stop) && !self.spares_peer(session.peer) {
             return Err(shutting_down());
-        } else if session.is_flushing && !accepted {
+        } else if session.is_flushing && duty.may_refuse(Reason::Stop) {
             return Err(moving());
-        } else if caller.is_some() && !is_passed_on {
-            self.accounts.admit(session.peer, Resource::Questions, 0)?;
+        } else if is_call {
+            duty.check(Reason::Calls, || self.accounts.admit(session.peer, Resource::Questions, 0))?;
         }
-        // Nobody would hear that an accepted one-way message was refused, or a call that passes one on.
-        match self.admit_references(s, payload) {
-            Err(_) if accepted && caller.is_none() => Ok(()),
-            Err(error) if is_passed_on => {
+        match duty.check(Reason::References, || self.admit_references(s, payload)) {
+            Err(error) if duty.stake == Stake::PassedOn => {
                 self.leave_no_gap(s, &error);
                 Ok(())
             }
@@ -168,14 +154,15 @@ impl<H: Host> Endpoint<H> {
 
     #[inline]
     fn number(&mut self, s: u32, to: Import, message: Message<H>) -> Outgoing<H> {
-        let Message { payload, caller, pipelined, options, .. } = message;
+        let Message { payload, caller, pipelined, duty: Duty { stake, .. }, mut options, .. } = message;
         let (number, is_call) = (self.links[self.sessions[s].link].take_number(), caller.is_some());
-        if caller.as_ref().is_none_or(H::is_unheard) || self.sessions[s].is_flushing {
+        if stake.is_unheard() || self.sessions[s].is_flushing {
             self.sessions[s].has_sent_one_way = true;
             self.links[self.sessions[s].link].has_sent_one_way = true;
         }
         if let Some(caller) = caller {
-            self.ask(s, number, caller, to.object, pipelined.then(|| Pipe::new(false)));
+            options.behalf = stake.behalf();
+            self.ask(s, number, caller, stake, to.object, pipelined.then(|| Pipe::new(false)));
         }
         Outgoing { number, export: to.export, payload, options, is_call, had_promise: false }
     }
@@ -186,11 +173,12 @@ impl<H: Host> Endpoint<H> {
         s: u32,
         number: u64,
         caller: H::Caller,
+        stake: Stake,
         object: ObjectId,
         pipe: Option<Box<Pipe<H>>>,
     ) {
         let question =
-            Question { session: s, caller, batch: 0, object, is_cancelled: false, parent: None, pipe };
+            Question { session: s, caller, stake, batch: 0, object, is_cancelled: false, parent: None, pipe };
         let session = &mut self.sessions[s];
         self.links[session.link].questions.insert(&mut session.lists.questions, number, question);
         self.add_row(s, Resource::Questions);
@@ -233,7 +221,7 @@ impl<H: Host> Endpoint<H> {
         }
         let behind = if message.had_promise { Behind::All } else { Behind::Message(number) };
         let described = self.describe(s, &payload.caps, behind);
-        if !payload.caps.is_empty() && (!is_call || options.is_relayed) {
+        if !payload.caps.is_empty() && (!is_call || options.behalf != Behalf::Own) {
             self.note_needed(s, &described.bytes);
         }
         let (session, follows_break) = self.pair(s);
@@ -331,7 +319,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn on_fail(&mut self, l: u32, number: u64, fault: Fault<'_>) {
         if let Some(question) = self.answered(l, number) {
             let (s, error) = (question.session, Error::from(fault));
-            let is_gap = error.kind() == ErrorKind::Overloaded && H::is_passed_on(&question.caller);
+            let is_gap = error.kind() == ErrorKind::Overloaded && question.stake.is_for_one_way();
             self.complete(l, number, question, Err(error.clone()), false);
             // The host starts nothing later until it knows that this has been heard.
             if is_gap {
@@ -421,7 +409,7 @@ impl<H: Host> Endpoint<H> {
     fn take_back(&mut self, l: u32, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
         let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));
         while let Some((parent, messages)) = pipes.pop_front() {
-            for Piped { payload, options, from, question } in messages {
+            for Piped { payload, options, stake, from, question } in messages {
                 mark("a piped message was declined");
                 let (caller, pipe) = match question.map(|number| self.remove_question(l, number)) {
                     None => (None, None),
@@ -429,8 +417,14 @@ impl<H: Host> Endpoint<H> {
                     // The host refused it on arrival.
                     Some(None) => continue,
                 };
-                let message =
-                    Message { payload, caller, pipelined: pipe.is_some(), accepted: true, options, from };
+                let message = Message {
+                    payload,
+                    caller,
+                    pipelined: pipe.is_some(),
+                    duty: Duty::accepted(stake),
+                    options,
+                    from,
+                };
                 pipes.extend(pipe.map(|pipe| (Some(declined.len()), pipe.messages)));
                 declined.push(Declined { message, parent });
             }

@@ -34,7 +34,7 @@ impl Message {
     /// Whether nobody would hear of its loss, or it is sent by work of which that is true.
     #[inline]
     pub fn is_owed(&self) -> bool {
-        self.cause.is_some() || self.responder.is_unheard()
+        self.cause.is_some() || self.duty.stake.is_unheard()
     }
 }
 

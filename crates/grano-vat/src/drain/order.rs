@@ -58,6 +58,7 @@ impl Mailbox {
         let is_local = matches!(follower.source, Source::Local { .. });
         let last = if is_local { self.last_followed(object) } else { u64::MAX };
         self.aside_lanes.retain(|&(_, it)| it != object);
+        self.hold_parked_lanes();
         let (ahead, others): (VecDeque<_>, _) =
             self.aside.drain(..).partition(|it| it.has_object_of(&follower));
         self.aside = others;

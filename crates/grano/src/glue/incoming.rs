@@ -11,7 +11,7 @@ use grano_vat::{Call, Error, ErrorKind, Payload, Responder, turn};
 use crate::data::head::NIL;
 use crate::data::shape::Shape;
 use crate::data::{self, Data, Head, Read, Reader, Writer};
-use crate::{Reply, Result, options};
+use crate::{Forward, Reply, Result, options};
 
 /// What waiting for a late answer takes, beyond what any running method does.
 const LATE_ANSWER_BYTES: usize = 768;
@@ -155,23 +155,14 @@ impl Answer {
         let is_work = reply.is_work();
         let kept = if is_work { request.bytes } else { 0 };
         let counted = peer.count_late_answer(LATE_ANSWER_BYTES + reply.size() + kept);
-        let forwarded = reply.take_forwarded();
-        let caller_gone = (is_work || forwarded.is_some()).then(turn::caller_gone);
+        let gone = turn::caller_gone();
         let forward = async move {
             let mut waiting = reply.into_raw();
-            let answer = match caller_gone {
-                Some(gone) => tokio::select! {
-                    biased;
-                    answer = &mut waiting => answer,
-                    why = gone => match forwarded {
-                        Some(call) => {
-                            call.abandon();
-                            (&mut waiting).await
-                        }
-                        None => Err(why),
-                    },
-                },
-                None => (&mut waiting).await,
+            let answer = tokio::select! {
+                biased;
+                answer = &mut waiting => answer,
+                // Another object's answer outlasts a break of this one.
+                why = gone => if is_work || !why.is_broken() { Err(why) } else { (&mut waiting).await },
             };
             drop((waiting, counted));
             match answer {
@@ -180,6 +171,14 @@ impl Answer {
             }
         };
         turn::spawn_late(options::in_this_trace(forward), is_work);
+    }
+
+    pub fn forward<R>(self, forward: Forward<R>) {
+        match (forward.target, forward.payload) {
+            (Some(target), Ok(payload)) => target.forward(payload, self.responder),
+            (None, Ok(answer)) => self.responder.reply(Ok(answer)),
+            (_, Err(error)) => self.refuse(failed(&error)),
+        }
     }
 
     pub fn fail(self, error: impl Into<Box<dyn std::error::Error + Send + Sync>>) {

@@ -5,7 +5,7 @@ use ref_cast::RefCast;
 
 use crate::data::{Data, Head, Writer};
 use crate::interface::Target;
-use crate::{Arg, Promise, Reply, Result, Serde};
+use crate::{Arg, Forward, Promise, Reply, Result, Serde};
 
 /// A call under construction, or the reason why it cannot be made.
 pub struct Outgoing(Result<Payload>);
@@ -47,6 +47,10 @@ impl Outgoing {
     #[inline]
     pub fn call_for_ref<T: ?Sized>(self, Target(target): &Target) -> Promise<T> {
         Promise::of_call(self.0.map_or_else(Cap::broken, |payload| target.call_for_cap(payload)))
+    }
+
+    pub fn forward<R>(self, Target(target): &Target) -> Forward<R> {
+        Forward::new(Some(target.clone()), self.0)
     }
 
     #[inline]

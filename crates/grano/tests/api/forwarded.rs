@@ -7,7 +7,7 @@ use grano::testing::{Network, give};
 use grano::{Bytes, Node, Peer, Quotas, Ref, Reply, Result, Trace};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LINES: usize = 40;
@@ -44,11 +44,11 @@ impl Editor {
     }
 
     pub fn append(&self, number: usize, line: Bytes) -> Reply<()> {
-        self.0.as_ref().unwrap().append(number, line)
+        Reply::later(self.0.as_ref().unwrap().append(number, line))
     }
 
     pub fn append_slowly(&self, number: usize) -> Reply<()> {
-        self.0.as_ref().unwrap().append_slowly(number)
+        Reply::later(self.0.as_ref().unwrap().append_slowly(number))
     }
 
     pub fn append_blank_page(&self, number: usize) -> Reply<()> {
@@ -70,7 +70,7 @@ struct Front(Ref<Editor>);
 #[grano::object]
 impl Front {
     pub fn append_blank_page(&self, number: usize) -> Reply<()> {
-        self.0.append_blank_page(number)
+        Reply::later(self.0.append_blank_page(number))
     }
 }
 
@@ -174,19 +174,24 @@ async fn small_one_way_messages_cannot_make_a_facet_pass_every_limit_with_large_
     let editor = editor(&carol, &dave, &own).await;
     let busy = own.stay_busy();
     (0..200).try_for_each(|number| editor.oneway().append_blank_page(number)).unwrap();
+    sleep(SECOND).await;
+    let queued = dave.stats().inbox_messages;
+    assert!((3..=5).contains(&queued), "{queued} pages of 256 KiB waited in an inbox of 1 MiB");
+    // Carol's own reference cannot break, so the rest have waited.
     busy.await.unwrap();
     sleep(SECOND).await;
-    let queued = doc.0.lock().len();
-    assert!((3..=5).contains(&queued), "{queued} pages of 256 KiB waited in an inbox of 1 MiB");
+    editor.append(200usize, Bytes::default()).await.unwrap();
+    assert!(doc.0.lock().iter().copied().eq(0..=200));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_sender_hears_that_a_facet_had_no_room_to_enlarge_her_one_way_message() {
-    for way in ["at once", "later", "saved", "behind another"] {
+    let ways = ["at once", "later", "saved", "behind another"];
+    for (way, is_far) in ways.into_iter().flat_map(|way| [(way, true), (way, false)]) {
         let (network, doc) = (Network::new(), Doc::default());
         let node = node(&network, small_inbox()).await;
-        let (alice, carol) = (network.peer().await, node.peer("carol").await.unwrap());
-        let dave = node.transient_peer();
+        let alice = if is_far { network.peer().await } else { node.transient_peer() };
+        let (carol, dave) = (node.peer("carol").await.unwrap(), node.transient_peer());
         let own = dave.host(doc.clone());
         let editor = match way {
             "saved" => carol.create("editor", Editor::default()).await.unwrap(),
@@ -204,14 +209,34 @@ async fn a_sender_hears_that_a_facet_had_no_room_to_enlarge_her_one_way_message(
         // All at once, since one that came to a full inbox would break the session by itself.
         (0..LINES).try_for_each(send).unwrap();
         sleep(4 * SECOND).await;
-        let last = editor.append(LINES, Bytes::default()).await;
+        let (last, broken) = match way {
+            "behind another" => (front.append_blank_page(LINES).await, timeout(SECOND, front.broken()).await),
+            _ => (editor.append(LINES, Bytes::default()).await, timeout(SECOND, editor.broken()).await),
+        };
         let pages = doc.0.lock().clone();
+        assert!(broken.is_ok(), "{way}: a watcher is not told");
         assert!(last.is_err_and(|error| error.is_broken()), "{way}: {pages:?}");
         assert!(
             (3..=5).contains(&pages.len()) && pages.iter().copied().eq(0..pages.len()),
             "{way}: {pages:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_message_passes_an_enlarged_one_that_was_refused_behind_a_facet_on_another_node() {
+    let (network, doc) = (Network::new(), Doc::default());
+    let node = node(&network, small_inbox()).await;
+    let (alice, bob) = (network.peer().await, network.peer().await);
+    let (carol, dave) = (node.transient_peer(), node.transient_peer());
+    let own = dave.host(doc.clone());
+    let editor = give(&carol, &editor(&carol, &dave, &own).await, &bob).await.unwrap();
+    let front = give(&bob, &bob.host(Front(editor)), &alice).await.unwrap();
+    let _busy = own.stay_busy();
+    (0..LINES).try_for_each(|number| front.oneway().append_blank_page(number)).unwrap();
+    sleep(4 * SECOND).await;
+    let (last, pages) = (front.append_blank_page(LINES).await, doc.0.lock().clone());
+    assert!(last.is_err() && pages.iter().copied().eq(0..pages.len()), "{pages:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -55,11 +55,11 @@ struct Agent;
 #[grano::object]
 impl Agent {
     pub fn subscribe(&self, hub: Ref<Hub>, listener: Ref<Doc>) -> Reply<bool> {
-        hub.subscribe(listener)
+        Reply::later(hub.subscribe(listener))
     }
 
     pub fn unsubscribe(&self, hub: Ref<Hub>, listener: Ref<Doc>) -> Reply<bool> {
-        hub.unsubscribe(listener)
+        Reply::later(hub.unsubscribe(listener))
     }
 }
 

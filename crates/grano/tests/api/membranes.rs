@@ -68,7 +68,7 @@ impl Folder {
     }
 
     pub fn give_to(&self, index: usize, bot: Ref<Bot>) -> Reply<()> {
-        bot.keep(Ref::outright(&self.docs[index]))
+        Reply::later(bot.keep(Ref::outright(&self.docs[index])))
     }
 
     pub fn reflect(&self, doc: Ref<Doc>) -> Ref<Doc> {
@@ -95,7 +95,7 @@ impl Facet {
     }
 
     pub fn watch(&self, watcher: Ref<Bot>) -> Reply<usize> {
-        self.0.watch(watcher)
+        Reply::later(self.0.watch(watcher))
     }
 
     pub async fn watch_and_wait(&self, watcher: Ref<Bot>) -> Result<usize> {

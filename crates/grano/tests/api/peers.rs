@@ -79,7 +79,7 @@ async fn a_gift_that_is_passed_on_at_once_within_a_node_outlives_its_first_recip
     #[grano::object]
     impl Forwarder {
         pub fn take(&mut self, doc: Ref<Doc>) -> grano::Reply<()> {
-            self.1.insert(grano::Peer::current().unwrap().open(&self.0)).keep(doc)
+            grano::Reply::later(self.1.insert(grano::Peer::current().unwrap().open(&self.0)).keep(doc))
         }
     }
 

@@ -137,7 +137,7 @@ impl Bot {
     }
 
     pub fn read_first(&self) -> Reply<Vec<String>> {
-        self.kept[0].read()
+        Reply::later(self.kept[0].read())
     }
 
     pub fn fork_first(&self) -> Promise<Doc> {
@@ -149,6 +149,6 @@ impl Bot {
     }
 
     pub fn pass_on(&self, doc: Ref<Doc>, to: Ref<Bot>) -> Reply<Vec<String>> {
-        to.review(doc)
+        Reply::later(to.review(doc))
     }
 }

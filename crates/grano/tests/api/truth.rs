@@ -216,7 +216,7 @@ struct Front(Ref<Log>);
 #[grano::object]
 impl Front {
     pub fn work(&self, number: usize) -> Reply<()> {
-        self.0.work(number)
+        Reply::later(self.0.work(number))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Revoking a role ends what came through it, also when the document behind the role is another tenant's.
 
 use crate::support::{case, site, start};
-use grano::{Grant, Node, Peer, Ref, Reply, Result, Ticket, Trace};
+use grano::{Forward, Grant, Node, Peer, Ref, Result, Ticket, Trace};
 
 #[derive(Default)]
 struct Listener(Vec<String>);
@@ -48,12 +48,12 @@ struct Role(Ref<Doc>);
 
 #[grano::object]
 impl Role {
-    pub fn subscribe(&self, listener: Ref<Listener>) -> Reply<()> {
-        self.0.subscribe(listener)
+    pub fn subscribe(&self, listener: Ref<Listener>) -> Forward<()> {
+        self.0.forward().subscribe(listener)
     }
 
-    pub fn share(&self) -> Reply<Ticket> {
-        self.0.share()
+    pub fn share(&self) -> Forward<Ticket> {
+        self.0.forward().share()
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use crate::support::{case, eventually, secs, site, start};
-use grano::{Error, Grant, Node, Peer, Ref, Reply, Result, Trace};
+use grano::{Error, Forward, Grant, Node, Peer, Ref, Reply, Result, Trace};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -165,14 +165,14 @@ struct Reader(Ref<Wire>);
 
 #[grano::object]
 impl Reader {
-    pub fn poll(&self) -> Reply<()> {
-        self.0.poll()
+    pub fn poll(&self) -> Forward<()> {
+        self.0.forward().poll()
     }
 }
 
 // The poll passes two facets. One has started at the revocation, and one still waits at the busy feed.
 #[tokio::test(start_paused = true)]
-async fn a_forwarded_poll_starts_and_then_ends_with_its_caller() -> Result<()> {
+async fn a_forwarded_poll_ends_with_its_caller_or_never_starts() -> Result<()> {
     use grano::testing::{Network, give};
     let network = Network::new();
     let (alice, carol, dave) = (network.peer().await, network.peer().await, network.peer().await);
@@ -191,7 +191,7 @@ async fn a_forwarded_poll_starts_and_then_ends_with_its_caller() -> Result<()> {
             let outcome = timeout(secs(60), poll).await.expect("it still waits");
             assert_eq!(outcome.unwrap_err().kind(), grano::ErrorKind::Failed);
         }
-        assert_eq!((wire.polls().await?, Arc::strong_count(&count)), (2, 2));
+        assert_eq!((wire.polls().await?, Arc::strong_count(&count)), (1, 2));
     }
     Ok(())
 }

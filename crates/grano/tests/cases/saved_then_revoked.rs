@@ -24,7 +24,7 @@ impl Meter {
 
     pub fn charge_and_forward(&mut self, doc: Ref<Doc>) -> Reply<()> {
         self.0 += 1;
-        doc.read()
+        Reply::later(doc.read())
     }
 
     pub fn charges(&self) -> u32 {

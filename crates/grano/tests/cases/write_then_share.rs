@@ -32,7 +32,7 @@ struct Reader;
 #[grano::object]
 impl Reader {
     pub fn read(&self, doc: Ref<Doc>) -> Reply<String> {
-        doc.read()
+        Reply::later(doc.read())
     }
 }
 

@@ -55,7 +55,7 @@ impl Role {
     }
 
     pub fn serving(&self) -> Reply<(Option<String>, Option<GrantId>)> {
-        self.0.as_ref().unwrap().serving()
+        Reply::later(self.0.as_ref().unwrap().serving())
     }
 
     pub async fn share(&self) -> Result<Ticket> {
@@ -349,7 +349,7 @@ struct Window(Ref<Note>, Vec<Ref<Note>>);
 #[grano::object]
 impl Window {
     pub fn key(&self) -> Reply<String> {
-        self.0.key()
+        Reply::later(self.0.key())
     }
 
     /// Lets go of the note that it was restored with.
@@ -459,7 +459,7 @@ struct Veil(#[trace(skip)] Ref<Plan>);
 #[grano::object]
 impl Veil {
     pub fn serving(&self) -> Reply<(Option<String>, Option<GrantId>)> {
-        self.0.serving()
+        Reply::later(self.0.serving())
     }
 
     pub async fn share_itself(&mut self) -> Result<Ticket> {

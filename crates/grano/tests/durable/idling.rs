@@ -24,7 +24,7 @@ struct Desk {
 impl Desk {
     pub fn add(&self) -> Reply<u64> {
         let mut held = self.field.iter().chain(self.rows.values()).chain(&self.unsaved).chain(&self.untraced);
-        held.next().expect("it holds a tally").add()
+        Reply::later(held.next().expect("it holds a tally").add())
     }
 
     pub fn listen(&self) -> Reply<bool> {
@@ -97,7 +97,7 @@ impl Tray {
     }
 
     pub fn put(&self, item: Ref<Tally>) -> Reply<()> {
-        self.0.put(item)
+        Reply::later(self.0.put(item))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano::{ErrorKind, Grant, GrantId, NodeBuilder, Peer, Ref, Reply, Result, This, Ticket, Trace};
+use grano::{ErrorKind, Forward, Grant, GrantId, NodeBuilder, Peer, Ref, Reply, Result, This, Ticket, Trace};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -83,16 +83,16 @@ impl View {
         peer.load(&key).await.map(Self)
     }
 
-    pub fn read(&self) -> Reply<Vec<String>> {
-        self.0.read()
+    pub fn read(&self) -> Forward<Vec<String>> {
+        self.0.forward().read()
     }
 
-    pub fn share(&self) -> Reply<Ticket> {
-        self.0.share_read_only()
+    pub fn share(&self) -> Forward<Ticket> {
+        self.0.forward().share_read_only()
     }
 
-    pub fn subscribe(&self, listener: Ref<Listener>) -> Reply<()> {
-        self.0.subscribe(listener)
+    pub fn subscribe(&self, listener: Ref<Listener>) -> Forward<()> {
+        self.0.forward().subscribe(listener)
     }
 }
 

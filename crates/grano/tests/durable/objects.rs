@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano::{Node, NodeBuilder, Peer, Ref, Reply, Result, Table, This, Ticket};
+use grano::{Forward, Node, NodeBuilder, Peer, Ref, Reply, Result, Table, This, Ticket};
 use serde::{Deserialize, Serialize};
 
 /// A builder that knows every type here.
@@ -224,8 +224,8 @@ impl Reader {
         peer.load(&key).await.map(Self)
     }
 
-    pub fn count(&self) -> Reply<u32> {
-        self.0.count()
+    pub fn count(&self) -> Forward<u32> {
+        self.0.forward().count()
     }
 }
 

@@ -62,7 +62,7 @@ impl Account {
 
     pub fn forward(&mut self, shop: Ref<Shop>) -> Reply<()> {
         self.deposit(1);
-        shop.serve("forwarded")
+        Reply::later(shop.serve("forwarded"))
     }
 
     pub fn ask_later(&mut self, shop: Ref<Shop>) -> Reply<()> {

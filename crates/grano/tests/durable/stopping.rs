@@ -799,11 +799,11 @@ struct Secretary(Ref<Clerk>);
 #[grano::object]
 impl Secretary {
     pub fn work(&self) -> Reply<()> {
-        self.0.work(0)
+        Reply::later(self.0.work(0))
     }
 
     pub fn pay(&self, directory: Ref<Account>, payee: Ref<Wallet>) -> Reply<()> {
-        directory.find(payee).credit(Bytes::new())
+        Reply::later(directory.find(payee).credit(Bytes::new()))
     }
 }
 

@@ -41,7 +41,7 @@ struct Viewer(Ref<Doc>);
 #[grano::object]
 impl Viewer {
     pub fn read(&self) -> Reply<Bytes> {
-        self.0.read()
+        Reply::later(self.0.read())
     }
 }
 

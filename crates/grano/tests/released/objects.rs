@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use grano::{
-    Bytes, GrantId, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, Table, This, Ticket, Trace, Value,
+    Bytes, Forward, GrantId, Node, NodeBuilder, Peer, Promise, Ref, Result, Table, This, Ticket, Trace, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,8 +77,8 @@ impl Peephole {
         peer.load(&key).await.map(Self)
     }
 
-    pub fn contents(&self) -> Reply<String> {
-        self.0.contents()
+    pub fn contents(&self) -> Forward<String> {
+        self.0.forward().contents()
     }
 }
 

@@ -124,13 +124,13 @@ impl Folder {
 
     /// Puts a document in a subfolder, whoever hosts that.
     pub fn pass_down(&mut self, folder: String, doc: Ref<Doc>) -> Reply<()> {
-        self.folder(folder).put("passed", Ref::outright(&Ref::while_shared(&doc)), false)
+        Reply::later(self.folder(folder).put("passed", Ref::outright(&Ref::while_shared(&doc)), false))
     }
 
     /// Moves a document into a subfolder.
     pub fn file(&mut self, name: String, folder: String) -> Result<Reply<()>, &str> {
         let doc = self.docs.remove(&name).ok_or("no such document")?;
-        Ok(self.folder(folder).put(name, doc, false))
+        Ok(Reply::later(self.folder(folder).put(name, doc, false)))
     }
 
     /// Appends to a document as it starts, after a wait, and as it ends.
@@ -197,7 +197,7 @@ impl Folder {
     }
 
     pub fn send(&self, name: String, to: Ref<Folder>) -> Reply<()> {
-        to.put(&name, &self.docs[&name], true)
+        Reply::later(to.put(&name, &self.docs[&name], true))
     }
 
     /// It calls the folder by the caller's own reference.
@@ -233,7 +233,7 @@ impl Facet {
     }
 
     pub fn put(&self, name: String, doc: Ref<Doc>) -> Reply<()> {
-        self.0.put(name, doc, false)
+        Reply::later(self.0.put(name, doc, false))
     }
 }
 

@@ -40,7 +40,7 @@ impl Desk {
     }
 
     pub fn tell(&self) -> Reply<Option<bool>> {
-        self.kept().minted()
+        Reply::later(self.kept().minted())
     }
 
     pub async fn pass(&self, listener: Ref<Desk>, how: How) -> Result<()> {
@@ -54,16 +54,20 @@ impl Desk {
     }
 
     pub fn pass_at_once(&self, listener: Ref<Desk>) -> Reply<()> {
-        self.next().keep(listener)
+        Reply::later(self.next().keep(listener))
     }
 
     pub fn pass_promise(&self, from: Ref<Desk>, is_piped: bool) -> Reply<()> {
         let here = Ref::new(Desk { kept: Some(from), ..Desk::default() });
-        if is_piped { self.next().itself().keep(here.kept()) } else { self.next().keep(here.kept()) }
+        if is_piped {
+            Reply::later(self.next().itself().keep(here.kept()))
+        } else {
+            Reply::later(self.next().keep(here.kept()))
+        }
     }
 
     pub fn put_in(&self, place: Ref<Desk>, listener: Ref<Desk>) -> Reply<()> {
-        place.keep(listener)
+        Reply::later(place.keep(listener))
     }
 
     /// The desk that is this many steps on mints.

@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use grano::testing::Network;
-use grano::{Bytes, Fallible, Node, Ref, Reply, Trace};
+use grano::{Bytes, Fallible, Forward, Node, Ref, Trace};
 
 use crate::stage::{check, offer, pause};
 
@@ -23,8 +23,8 @@ struct Reader(Ref<File>);
 
 #[grano::object]
 impl Reader {
-    pub fn read(&self) -> Reply<Bytes> {
-        self.0.read()
+    pub fn read(&self) -> Forward<Bytes> {
+        self.0.forward().read()
     }
 }
 

@@ -52,8 +52,16 @@ fn errors(source: &Path) -> BTreeMap<usize, String> {
 
 #[test]
 fn each_mistake_is_explained_where_it_was_made() {
-    for name in ["calls.rs", "data.rs", "hidden.rs", "internals.rs", "saved.rs", "signatures.rs", "types.rs"]
-    {
+    for name in [
+        "calls.rs",
+        "data.rs",
+        "facets.rs",
+        "hidden.rs",
+        "internals.rs",
+        "saved.rs",
+        "signatures.rs",
+        "types.rs",
+    ] {
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/api/misuse").join(name);
         let mut errors = errors(&source);
         for (line, code) in (1..).zip(std::fs::read_to_string(&source).unwrap().lines()) {

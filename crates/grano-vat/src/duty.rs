@@ -1,0 +1,175 @@
+//! Deciding what a new message is owed. [`Duty`] says what follows from that.
+//!
+//! A method that serves a one-way message may be passing that on, and then nobody would hear of a refusal. So such a
+//! call is treated as the message would be: it is queued whatever is full. Until it is answered it takes the
+//! message's room in its own peer's inbox, so that a flood is stopped where it comes in.
+//!
+//! A much longer call that finds no such room can be refused, and so can any call by another node. Then the reference
+//! on which the message came is broken. A peer's own references to its objects never break, so there the call is
+//! queued all the same, and the peer's later messages wait until it is answered.
+
+use std::sync::Arc;
+
+use grano_proto::{Duty, Resource, Stake};
+use grano_wire::{Error, ExportId};
+
+use crate::flat::Section;
+use crate::model::{
+    Cap, Command, Gated, Hold, InboxRoom, Kind, Message, Passing, Peer, Recipient, Responder, Upstream,
+    Waiter,
+};
+use crate::party::Slip;
+use crate::turn;
+
+/// A call may be this much longer than twice its method's message, and still count as that message.
+const WRAPPING: usize = 1024;
+
+impl Message {
+    /// For one that the running code is sending to `target`. It has a `slip` if it is a party's.
+    #[inline]
+    pub fn take_duty(&mut self, target: &Cap, slip: Option<Box<Slip>>) {
+        self.duty.stake = match (self.responder.wants_reply(), &slip) {
+            (true, None) => turn::stake_of_call(),
+            (true, Some(_)) => Stake::Relayed,
+            (false, None) => Stake::Send,
+            (false, Some(_)) => Stake::RelayedSend,
+        };
+        self.slip = slip;
+        if self.duty.stake == Stake::PassedOn {
+            self.take_place(target);
+        }
+    }
+
+    fn take_place(&mut self, target: &Cap) {
+        // Opening a ticket passes nothing on.
+        if matches!(&target.end().0, Kind::Remote(remote) if remote.export == ExportId::ROOT) {
+            return self.duty.stake = Stake::Relayed;
+        }
+        let (peer, cost, upstream) =
+            (turn::peer().expect("a method runs"), self.payload.cost(), turn::upstream());
+        // Small messages that have all been admitted could otherwise make any number of large calls.
+        let has_room = cost <= 2 * turn::cost() + WRAPPING || peer.has_inbox_room(cost);
+        if !has_room && upstream.is_some() {
+            self.duty.stake = Stake::Relayed;
+            return self.pass_on(Passing { upstream, _room: None, _hold: None });
+        }
+        let is_elsewhere = target.hosted().is_none_or(|(_, host)| !Arc::ptr_eq(host, &peer));
+        let _room = is_elsewhere.then(|| InboxRoom::take(peer, cost));
+        self.pass_on(Passing { upstream, _room, _hold: (!has_room).then(|| Hold::take(target)).flatten() });
+    }
+
+    pub fn pass_on(&mut self, passing: Passing) {
+        self.responder =
+            Responder(Recipient::PassedOn(Box::new((passing, std::mem::take(&mut self.responder)))));
+    }
+
+    /// Its sender has been told that it is queued.
+    #[inline]
+    pub fn accept(self) -> Message {
+        Message { duty: Duty::accepted(self.duty.stake), ..self }
+    }
+}
+
+impl Upstream {
+    /// For a message from this node, which was sent on `via` if that is a neighbour's.
+    #[inline]
+    pub fn of_local(
+        responder: &Responder,
+        stake: Stake,
+        slip: Option<&Slip>,
+        via: Option<&Arc<Gated>>,
+    ) -> Option<Upstream> {
+        let of_party =
+            || slip.map(Slip::party_and_number).map(|(party, number)| Upstream::Party(party, number));
+        let of_neighbour = || via.map(|via| Upstream::Neighbour(Arc::downgrade(via)));
+        stake.is_for_one_way().then(|| responder.upstream().or_else(of_party).or_else(of_neighbour))?
+    }
+
+    /// A call that may have been passing its message on has been refused.
+    pub fn cut_off(&self, why: &Error) {
+        match self {
+            Upstream::Remote(session) => {
+                let why = format!("a call for a one-way message was refused: {}", why.message());
+                session.vat.lock().break_session(session.id, &why);
+            }
+            // It could not be told, and counts on its other messages.
+            Upstream::Party(party, _) if party.has_left() => {}
+            Upstream::Party(party, number) => party.leave_gap(*number, why),
+            Upstream::Neighbour(reference) => reference.upgrade().into_iter().for_each(Gated::leave_gap),
+        }
+    }
+}
+
+impl Peer {
+    fn has_inbox_room(&self, bytes: usize) -> bool {
+        let mut state = self.vat.lock();
+        // The last calls' room may not have been counted yet.
+        state.obey(&self.vat);
+        state.accounts.admit_many(self.id, Resource::InboxBytes, bytes, 0).is_ok()
+    }
+}
+
+impl InboxRoom {
+    fn take(peer: Arc<Peer>, bytes: usize) -> InboxRoom {
+        peer.vat.command(Command::Charge(peer.clone(), Resource::InboxBytes, bytes));
+        InboxRoom(peer, bytes)
+    }
+}
+
+impl Drop for InboxRoom {
+    fn drop(&mut self) {
+        self.0.vat.command(Command::Refund(self.0.clone(), Resource::InboxBytes, self.1));
+    }
+}
+
+impl Message {
+    /// For one that has been held for a save, and is leaving. The change stays, whatever becomes of it.
+    pub fn note_dropped_reply(&mut self) {
+        if self.responder.forget_dropped_reply() {
+            self.duty.stake = Stake::Send;
+        }
+    }
+}
+
+impl Responder {
+    fn forget_dropped_reply(&mut self) -> bool {
+        match &mut self.0 {
+            Recipient::Serving(serving) => return serving.1.forget_dropped_reply(),
+            Recipient::PassedOn(passed) => return passed.1.forget_dropped_reply(),
+            _ => {}
+        }
+        let is_dropped = self.is_dropped(1);
+        if is_dropped {
+            *self = Responder(Recipient::Gone);
+        }
+        is_dropped
+    }
+
+    /// Whether nothing waits for the result. The call itself has that many copies of its promise.
+    fn is_dropped(&self, copies: usize) -> bool {
+        match &self.0 {
+            Recipient::Future(slot) => {
+                Arc::strong_count(slot) == 1 && !matches!(slot.lock().waiter, Some(Waiter::Callback(_)))
+            }
+            Recipient::Promise(resolver) => {
+                Arc::strong_count(resolver.promise()) == copies && !self.has_parked()
+            }
+            Recipient::Controlled(control)
+                if control.deadline.is_none() && Arc::strong_count(control) == 1 =>
+            {
+                let _section = Section::locked();
+                control.state.lock().responder.as_ref().is_some_and(|it| it.is_dropped(2))
+            }
+            _ => false,
+        }
+    }
+
+    fn upstream(&self) -> Option<Upstream> {
+        match &self.0 {
+            Recipient::PassedOn(passed) => passed.0.upstream.clone(),
+            Recipient::Peer(peer) => peer.1.upstream(),
+            Recipient::Inside(inside) => inside.1.upstream(),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Holding one sender's messages to an object, while what its method has passed on for her waits for room.
+//!
+//! Her messages are set aside, where they use up her credit and nobody else's. So are those of whoever has got the
+//! object from her since. Senders on this node pass references on unseen, so they count as one.
+
+use grano_proto::rules::mark;
+use grano_wire::ObjectId;
+
+use crate::model::{Cap, Delivery, Hold, Mailbox, Parked, Sender, Source};
+use crate::turn::{self, Origin};
+
+impl Hold {
+    /// For the sender of the message whose method is running, which waits for `target`. A method that has returned
+    /// holds nobody.
+    pub fn take(target: &Cap) -> Option<Hold> {
+        turn::with_turn(|turn| {
+            mark("a method held its sender's later messages");
+            let (object, peer) = turn.target.hosted()?;
+            let sender = match &turn.origin {
+                Origin::Remote(session, ..) => Sender::Remote(session.id),
+                Origin::Local(..) => Sender::Here,
+            };
+            let (handed, from, target) =
+                (turn.tally.handed, turn.tally.from, target.object().map(|it| it.giver()));
+            let mut state = peer.vat.lock();
+            state.host.posted += 1;
+            let key = (object.id(), sender, state.host.posted);
+            let mailbox = &mut state.host.tenant(peer.id).mailbox;
+            mailbox.parked.insert(key, Parked { handed, from, target });
+            mailbox.hold_lane((sender, object.id()), handed);
+            Some(Hold(peer.clone(), key))
+        })
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let (peer, key) = (self.0.clone(), self.1);
+        self.0.vat.chore(move || {
+            let tables = &mut peer.vat.lock().host;
+            tables.tenant(peer.id).mailbox.parked.remove(&key);
+            tables.wake_tenant(peer.id);
+            tables.offer_room(peer.id);
+        });
+    }
+}
+
+impl Mailbox {
+    fn hold_lane(&mut self, lane: (Sender, ObjectId), since: u32) {
+        self.aside_lanes.insert(lane);
+        self.hold_followers(lane, since);
+    }
+
+    /// For when all that was set aside has been put back.
+    pub fn hold_parked_lanes(&mut self) {
+        let parked = std::mem::take(&mut self.parked);
+        parked.iter().for_each(|(&(object, sender, _), it)| self.hold_lane((sender, object), it.handed));
+        self.parked = parked;
+    }
+
+    fn parked_at(&self, object: ObjectId, last: Sender) -> impl Iterator<Item = &Parked> {
+        self.parked.range((object, Sender::Here, 0)..=(object, last, u64::MAX)).map(|(_, parked)| parked)
+    }
+
+    /// Whether the object's messages from this node are being held.
+    #[inline]
+    pub fn parks_this_node(&self, object: ObjectId) -> bool {
+        !self.parked.is_empty() && self.parked_at(object, Sender::Here).next().is_some()
+    }
+
+    /// Whether a message is from an object that a hold waits for, and follows none of its own. If it waited too, each
+    /// could be waiting for the other.
+    pub fn is_call_back(&self, delivery: &Delivery) -> bool {
+        let Source::Local { from: from @ Some(_), .. } = delivery.source else { return false };
+        let parked = || self.parked_at(delivery.object().id(), Sender::Anyone);
+        let is_its_own = |earlier: &Delivery| {
+            earlier.has_object_of(delivery)
+                && matches!(earlier.source, Source::Local { from: it, .. } if it == from)
+        };
+        parked().any(|it| it.target == from)
+            && parked().all(|it| it.from != from)
+            && !self.aside.iter().any(is_its_own)
+    }
+}

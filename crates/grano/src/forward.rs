@@ -1,0 +1,70 @@
+//! A message that a facet passes on for its caller.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use grano_vat::{Cap, Payload};
+
+use crate::{Data, Result};
+
+/// A message for another object, which a synchronous `&self` method returns in place of an answer.
+/// [`Ref::forward`](crate::Ref::forward) makes one, and nothing is sent unless it is returned.
+///
+/// ```
+/// use grano::{Forward, Ref};
+///
+/// struct Doc(String);
+///
+/// #[grano::object]
+/// impl Doc {
+///     pub fn append(&mut self, line: String) {
+///         self.0 += &line;
+///     }
+/// }
+///
+/// #[derive(grano::Trace)]
+/// struct Commenter(Ref<Doc>);
+///
+/// #[grano::object]
+/// impl Commenter {
+///     pub fn comment(&self, text: String) -> Forward<()> {
+///         self.0.forward().append(format!("// {text}\n"))
+///     }
+/// }
+/// ```
+///
+/// It is still the caller's message:
+///
+/// - It does not start once her access has been revoked, her deadline has passed, or she has cancelled it. So the method
+///   should change nothing that depends on it.
+/// - If it has started, [`caller_gone`](crate::caller_gone) tells its method when she goes.
+/// - If there is no room for it, it waits, and so do her later messages to this object.
+/// - She gets its result. If it is refused as `Overloaded`, `Invalid` or `Cancelled`, she gets that error, and `Failed`
+///   for any other.
+#[must_use = "a forward is sent only if its method returns it"]
+pub struct Forward<R> {
+    /// Absent if the payload is the answer.
+    pub(crate) target: Option<Cap>,
+    pub(crate) payload: Result<Payload>,
+    result: PhantomData<fn() -> R>,
+}
+
+impl<R> Forward<R> {
+    /// An answer that is known already, for a method that only sometimes forwards.
+    pub fn now(value: R) -> Self
+    where
+        R: Data,
+    {
+        Self::new(None, crate::reply::write(&value))
+    }
+
+    pub(crate) fn new(target: Option<Cap>, payload: Result<Payload>) -> Self {
+        Self { target, payload, result: PhantomData }
+    }
+}
+
+impl<R> fmt::Debug for Forward<R> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Forward<{}>", std::any::type_name::<R>())
+    }
+}

@@ -1,0 +1,325 @@
+//! A message that a facet forwards is still its caller's: it has her gates, her deadline and her credit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{Bytes, CallOptions, ErrorKind, Forward, Node, Peer, Quotas, Ref, Reply, Result, Trace};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+const SECOND: Duration = Duration::from_secs(1);
+const PAGE: usize = 256 << 10;
+
+#[derive(Clone, Default, Trace)]
+struct Doc {
+    #[trace(skip)]
+    lines: Arc<Mutex<Vec<usize>>>,
+    /// Each waiting poll holds a copy.
+    #[trace(skip)]
+    polls: Arc<()>,
+}
+
+#[grano::object]
+impl Doc {
+    pub fn append(&mut self, number: usize, _line: Bytes) {
+        self.lines.lock().push(number);
+    }
+
+    pub fn len(&self) -> usize {
+        self.lines.lock().len()
+    }
+
+    pub fn fork(&self) -> Ref<Doc> {
+        Ref::new(Doc::default())
+    }
+
+    pub fn poll(&self) -> Reply<()> {
+        let waiting = self.polls.clone();
+        Reply::later(async move {
+            let _waiting = waiting;
+            std::future::pending().await
+        })
+    }
+
+    pub async fn stay_busy(&mut self) {
+        sleep(2 * SECOND).await;
+    }
+
+    pub async fn call_back(&mut self, role: Ref<Role>) -> Result<()> {
+        sleep(SECOND).await;
+        role.ping().await
+    }
+}
+
+#[derive(Default, Serialize, Deserialize, Trace)]
+struct Role(#[serde(skip)] Option<Ref<Doc>>);
+
+#[grano::object]
+impl Role {
+    fn doc(&self) -> &Ref<Doc> {
+        self.0.as_ref().unwrap()
+    }
+
+    pub fn point_at(&mut self, doc: Ref<Doc>) {
+        self.0 = Some(doc);
+    }
+
+    pub fn ping(&self) {}
+
+    pub fn append(&self, number: usize, length: usize) -> Forward<()> {
+        self.doc().forward().append(number, Bytes::from(vec![0; length]))
+    }
+
+    pub fn fork(&self) -> Forward<Ref<Doc>> {
+        self.doc().forward().fork()
+    }
+
+    pub fn poll(&self) -> Forward<()> {
+        self.doc().forward().poll()
+    }
+
+    pub fn len(&self, guess: Option<usize>) -> Forward<usize> {
+        guess.map_or_else(|| self.doc().forward().len(), Forward::now)
+    }
+
+    pub fn own_len(&self) -> Reply<usize> {
+        Reply::later(self.doc().len())
+    }
+}
+
+/// Where a peer is, as seen from Carol, who hosts the role.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Place {
+    Carol,
+    Neighbour,
+    Far,
+}
+
+const PLACES: [Place; 3] = [Place::Carol, Place::Neighbour, Place::Far];
+
+/// Carol's role in front of Dave's document.
+struct Scene {
+    network: Network,
+    node: Node,
+    carol: Peer,
+    dave: Peer,
+    doc: Doc,
+    own: Ref<Doc>,
+    role: Ref<Role>,
+}
+
+impl Scene {
+    async fn new(of_doc: Place) -> Scene {
+        let network = Network::new();
+        let quotas = Quotas { inbox_bytes: 4 << 20, ..Quotas::default() };
+        let node = network.node(Node::builder().quotas(quotas).temporary().saved::<Role>()).await.unwrap();
+        let (carol, doc) = (node.peer("carol").await.unwrap(), Doc::default());
+        let dave = peer(&network, &node, &carol, of_doc).await;
+        let own = dave.host(doc.clone());
+        let role = carol.host(Role(Some(give(&dave, &own, &carol).await.unwrap())));
+        Scene { network, node, carol, dave, doc, own, role }
+    }
+
+    async fn save_role(&mut self) {
+        self.role = self.carol.create("editor", Role::default()).await.unwrap();
+        self.role.point_at(give(&self.dave, &self.own, &self.carol).await.unwrap()).await.unwrap();
+    }
+
+    /// A new peer there, and its reference to `role`.
+    async fn holder(&self, place: Place, role: &Ref<Role>) -> (Peer, Ref<Role>) {
+        let holder = peer(&self.network, &self.node, &self.carol, place).await;
+        let role = give(&self.carol, role, &holder).await.unwrap();
+        (holder, role)
+    }
+
+    fn lines(&self) -> Vec<usize> {
+        self.doc.lines.lock().clone()
+    }
+
+    fn polls(&self) -> usize {
+        Arc::strong_count(&self.doc.polls) - 2
+    }
+}
+
+async fn peer(network: &Network, node: &Node, carol: &Peer, place: Place) -> Peer {
+    match place {
+        Place::Carol => carol.clone(),
+        Place::Neighbour => node.transient_peer(),
+        Place::Far => network.peer().await,
+    }
+}
+
+fn each_pair() -> impl Iterator<Item = (Place, Place)> {
+    PLACES.into_iter().flat_map(|of_doc| PLACES.map(|of_alice| (of_doc, of_alice)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forward_starts_after_its_caller_s_revocation() {
+    for (of_doc, is_first_contact) in PLACES.into_iter().flat_map(|place| [(place, false), (place, true)]) {
+        let mut it = Scene::new(of_doc).await;
+        it.save_role().await;
+        let mint = it.carol.mint_for(&it.role, "editor");
+        let grant = if is_first_contact { mint.first_contact() } else { mint }.outright().await.unwrap();
+        let alice = it.network.peer().await;
+        let role = alice.open::<Role>(grant.ticket()).await.unwrap();
+        role.append(0usize, 0usize).await.unwrap();
+
+        let busy = it.own.stay_busy();
+        role.oneway().append(1usize, 0usize).unwrap();
+        // More than there is room for, so that some are parked and some wait behind those.
+        let writes: Vec<_> = (2..50usize).map(|number| role.append(number, PAGE)).collect();
+        sleep(SECOND / 2).await;
+        let began = Instant::now();
+        it.carol.revoke(grant.id()).await.unwrap();
+        assert!(began.elapsed() < SECOND, "the revocation waited for the document");
+
+        busy.await.unwrap();
+        for write in writes {
+            assert!(write.await.is_err());
+        }
+        assert_eq!(it.lines(), [0], "at {of_doc:?}");
+        it.role.append(1usize, 0usize).await.expect("others still have access");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forward_s_result_is_its_caller_s_and_ends_with_her_access() {
+    for (of_doc, of_alice) in each_pair() {
+        let it = Scene::new(of_doc).await;
+        let (share, revoker) = it.role.revocable().unwrap();
+        let (_alice, role) = it.holder(of_alice, &share).await;
+        let fork = role.fork();
+        assert_eq!((fork.len().await, role.len(None::<usize>).await), (Ok(0), Ok(0)));
+        assert_eq!(role.len(Some(7usize)).await, Ok(7));
+        revoker.revoke().await;
+        assert_eq!(fork.len().await.unwrap_err().kind(), ErrorKind::Revoked, "{of_doc:?}, {of_alice:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forward_keeps_its_caller_s_deadline_and_can_be_cancelled() {
+    for (of_doc, of_alice) in each_pair() {
+        let it = Scene::new(of_doc).await;
+        let (_alice, role) = it.holder(of_alice, &it.role).await;
+        let busy = it.own.stay_busy();
+        let late = CallOptions::new().start_by(Instant::now() + SECOND).apply(|| role.append(0usize, 0usize));
+        let (withdrawn, canceller) = CallOptions::new().cancellable(|| role.append(1usize, 0usize));
+        let kept = role.append(2usize, 0usize);
+        sleep(SECOND / 2).await;
+        canceller.cancel();
+
+        busy.await.unwrap();
+        kept.await.unwrap();
+        let kinds = [late.await, withdrawn.await].map(|outcome| outcome.unwrap_err().kind());
+        assert_eq!((kinds, it.lines()), ([ErrorKind::Cancelled; 2], vec![2]), "{of_doc:?}, {of_alice:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forwarded_poll_ends_when_its_caller_gives_up_or_is_cut_off() {
+    for of_doc in PLACES {
+        let it = Scene::new(of_doc).await;
+        let (alice, role) = it.holder(Place::Far, &it.role).await;
+        let _polls = (CallOptions::new().timeout(2 * SECOND).apply(|| role.poll()), role.poll());
+        sleep(SECOND).await;
+        assert_eq!(it.polls(), 2);
+        sleep(2 * SECOND).await;
+        assert_eq!(it.polls(), 1);
+        it.network.isolate(&alice);
+        sleep(30 * SECOND).await;
+        assert_eq!(it.polls(), 0, "at {of_doc:?}");
+    }
+}
+
+/// 200 small messages become 50 MiB, and an inbox holds 4.
+#[tokio::test(start_paused = true)]
+async fn forwards_that_find_no_room_wait_and_hold_up_only_their_sender() {
+    for ((of_doc, of_alice), is_saved) in each_pair().flat_map(|pair| [(pair, false), (pair, true)]) {
+        let (mut it, case) = (Scene::new(of_doc).await, format!("{of_doc:?}, {of_alice:?}, {is_saved}"));
+        if is_saved {
+            it.save_role().await;
+        }
+        let (_alice, role) = it.holder(of_alice, &it.role).await;
+        let (_bob, bobs) = it.holder(Place::Far, &it.role).await;
+        let busy = it.own.stay_busy();
+        (0..200usize).try_for_each(|number| role.oneway().append(number, PAGE)).unwrap();
+        let last = role.append(200usize, PAGE);
+        sleep(SECOND).await;
+
+        timeout(SECOND / 2, bobs.ping()).await.expect("another sender waits").unwrap();
+        let taken = [&it.carol, &it.dave].map(|it| it.stats().inbox_bytes + it.stats().waiting_bytes);
+        // Another node takes 8 MiB of large messages for one object.
+        let most = if of_doc == Place::Far { 9 << 20 } else { 4 << 20 };
+        assert!(taken.iter().all(|&bytes| bytes < most), "{case}: {taken:?}");
+        busy.await.unwrap();
+        last.await.unwrap();
+        assert!(it.lines().into_iter().eq(0..=200), "{case}: {:?}", it.lines());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_who_waits_for_room_at_a_facet_is_slowed_to_its_target_s_pace() {
+    for of_alice in PLACES {
+        let it = Scene::new(Place::Carol).await;
+        let (_alice, role) = it.holder(of_alice, &it.role).await;
+        let (began, _busy) = (Instant::now(), it.own.stay_busy());
+        for number in 0..60_000usize {
+            role.ready().await;
+            role.oneway().append(number, 0usize).unwrap();
+        }
+        assert!(began.elapsed() >= 2 * SECOND, "{of_alice:?} never waited");
+        assert_eq!(role.len(None::<usize>).await, Ok(60_000));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_target_s_call_back_passes_the_messages_that_wait_for_it() {
+    for (of_doc, of_alice) in each_pair() {
+        let it = Scene::new(of_doc).await;
+        let (_alice, role) = it.holder(of_alice, &it.role).await;
+        let calling = it.own.call_back(give(&it.carol, &it.role, &it.dave).await.unwrap());
+        (0..40usize).try_for_each(|number| role.oneway().append(number, PAGE)).unwrap();
+        timeout(10 * SECOND, calling).await.expect("each waits for the other").unwrap();
+        assert_eq!(role.len(None::<usize>).await, Ok(40), "{of_doc:?}, {of_alice:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recipient_does_not_pass_his_giver_s_parked_forwards() {
+    for (of_alice, of_bob) in each_pair() {
+        let it = Scene::new(Place::Neighbour).await;
+        let (alice, role) = it.holder(of_alice, &it.role).await;
+        let (bob, _busy) = (peer(&it.network, &it.node, &it.carol, of_bob).await, it.own.stay_busy());
+        (0..40usize).try_for_each(|number| role.oneway().append(number, PAGE)).unwrap();
+        sleep(SECOND / 2).await;
+        let bobs = give(&alice, &role, &bob).await.unwrap();
+        assert_eq!(bobs.own_len().await, Ok(40), "{of_alice:?}, {of_bob:?}");
+    }
+}
+
+/// The first forward through a gate waits until the document's node holds that, and the facet's own call need not.
+#[tokio::test(start_paused = true)]
+async fn her_next_message_does_not_pass_a_forward_that_waits_for_her_gates() {
+    let it = Scene::new(Place::Far).await;
+    let (share, _revoker) = it.role.revocable().unwrap();
+    let (_alice, role) = it.holder(Place::Far, &share).await;
+    for count in 1..=2usize {
+        role.oneway().append(count, 0usize).unwrap();
+        assert_eq!(role.own_len().await, Ok(count));
+        // By then the gated reference has been let go.
+        sleep(60 * SECOND).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forward_keeps_no_object_that_its_facet_has_let_go() {
+    let it = Scene::new(Place::Far).await;
+    let (share, _revoker) = it.role.revocable().unwrap();
+    share.append(0usize, 0usize).await.unwrap();
+    it.role.point_at(it.carol.host(Doc::default())).await.unwrap();
+    drop(it.own);
+    sleep(60 * SECOND).await;
+    assert_eq!(Arc::strong_count(&it.doc.polls), 1);
+}
