@@ -6,7 +6,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -98,10 +97,6 @@ impl Host {
 
     pub(crate) fn now(&self) -> Time {
         self.clock.now()
-    }
-
-    pub(crate) fn date(&self) -> Duration {
-        self.clock.date()
     }
 
     pub(crate) fn random(&self) -> u64 {

@@ -45,7 +45,6 @@ mod seal;
 mod sim;
 mod status;
 mod store;
-mod term;
 mod time;
 mod wire;
 

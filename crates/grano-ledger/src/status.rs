@@ -14,6 +14,8 @@ pub struct GroupStatus {
     pub absent: Vec<MemberId>,
     /// What this node is doing in the group.
     pub phase: Phase,
+    /// While it is starting: why one of the members that it waits for has given no report.
+    pub obstacle: Option<String>,
     /// The member that orders writes, if this node has heard from one lately.
     pub leader: Option<MemberId>,
     /// The member that began the latest leadership and has not handed it over.
@@ -22,6 +24,13 @@ pub struct GroupStatus {
     pub term: u64,
     /// How many log entries this node has applied.
     pub applied: u64,
+}
+
+impl GroupStatus {
+    /// The phase and its obstacle, for an operator.
+    pub fn describe(&self) -> String {
+        self.obstacle.as_ref().map_or_else(|| self.phase.to_string(), |why| format!("{} ({why})", self.phase))
+    }
 }
 
 /// What a node is doing in a group.

@@ -1,15 +1,12 @@
 //! The ledger's clock and every interval that it keeps.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 /// Time since boot, counting time spent suspended.
 pub(crate) type Time = Duration;
 
 pub(crate) trait Clock: Send + Sync + 'static {
     fn now(&self) -> Time;
-
-    /// The wall clock, which goes on when a disk is put back.
-    fn date(&self) -> Duration;
 }
 
 pub(crate) struct BootClock;
@@ -18,10 +15,6 @@ impl Clock for BootClock {
     fn now(&self) -> Time {
         let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
         Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
-    }
-
-    fn date(&self) -> Duration {
-        UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 }
 

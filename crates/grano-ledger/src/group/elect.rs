@@ -158,7 +158,8 @@ impl Group {
         };
         let is_standing = |report: &Report| report.running.is_some_and(|it| it.ballot == Ballot::Standing);
         let has_leader = reports.iter().any(|(&id, report)| report.leads(id) || is_standing(report));
-        !has_leader && supports(self.me()) && raft::is_quorum(&self.membership(), supports)
+        let may_stand = !has_leader && supports(self.me()) && !self.needs_own_history();
+        may_stand && raft::is_quorum(&self.membership(), supports)
     }
 
     fn better_rivals(&self, reports: &Reports) -> usize {

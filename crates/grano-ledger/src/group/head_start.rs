@@ -84,7 +84,7 @@ impl Group {
     }
 
     /// Sends the entries after `held`, or the records if those entries are gone or do not fit.
-    /// An empty keeper gets the records, so that the term of its last entry shows which run of the home sent them.
+    /// An empty keeper gets the records.
     async fn send_next(
         self: &Arc<Self>,
         keeper: &Member,

@@ -72,10 +72,7 @@ impl Group {
                 }
             }
             if keepers.len() == 2 && self.is_alone() {
-                if !self.has_named_history() {
-                    self.state.lock().needs_name = true;
-                    self.wake();
-                } else if let Err(why) =
+                if let Err(why) =
                     self.give_head_start(&raft, &Vec::from_iter(keepers.values().cloned())).await
                 {
                     tracing::warn!(
@@ -99,9 +96,7 @@ impl Group {
         let is_known = history.is_named()
             || report.last_log.is_none()
             || self.membership().get_node(&keeper.id).is_some();
-        let is_old =
-            self.is_alone() && (report.is_head_start_before(self.log.term()) || report.joined_at().is_some());
-        if is_known && !is_old && report.vouches_for(&history) && (report.running.is_some() || !must_run) {
+        if is_known && report.vouches_for(&history) && (report.running.is_some() || !must_run) {
             return Ok(());
         }
         Err("it is not ready, and its status says why".into())

@@ -5,12 +5,11 @@ use openraft::{EntryPayload, LogIdOptionExt, storage::RaftLogStorage};
 use super::{Group, verdict::Reports};
 use crate::{
     Backup, Error, Member, MemberId, Result, codec,
-    history::{Doubt, History},
+    history::{Doubt, Fork, History},
     keys,
     raft::{Command, Entry, LogId, Vote},
     rule::Rule,
     store::{Put, Until},
-    term,
 };
 
 /// Holds the vote of a term in which this member may already have voted. No candidate has this id.
@@ -23,19 +22,15 @@ impl Group {
         self.state.lock().history.as_ref().map(History::id)
     }
 
-    pub(super) fn has_named_history(&self) -> bool {
-        self.state.lock().history.as_ref().is_some_and(History::is_named)
+    /// Whether this is a home with no keepers that is fit to go on, in a history that it has not begun since it started.
+    /// Its disk may be old, so it must add no entry to that.
+    pub(super) fn needs_own_history(&self) -> bool {
+        let is_fit = self.is_home() && self.is_alone() && self.doubt().is_none() && self.floor().is_none();
+        is_fit && self.history_id() != self.state.lock().begun && Rule::OwnHistory.holds()
     }
 
-    /// A group of one names its history before it grows. An older disk of its home could not otherwise
-    /// be told from one that an earlier release had forced on alone.
-    pub(super) async fn name_history(&self) -> Result<()> {
-        let is_needed = std::mem::take(&mut self.state.lock().needs_name);
-        if !is_needed || self.has_named_history() || !self.is_alone() || self.doubt().is_some() {
-            return Ok(());
-        }
-        let reports = Reports::from([(self.me(), self.report())]);
-        self.begin_history(&reports, Some(self.members()), true).await
+    pub(super) async fn begin_own_history(&self) -> Result<()> {
+        self.begin_history(&Reports::from([(self.me(), self.report())]), None, true).await
     }
 
     pub(crate) fn doubt(&self) -> Option<Doubt> {
@@ -76,7 +71,7 @@ impl Group {
             state.history.as_ref() == Some(&history) && state.doubt == doubt
         };
         if self.is_home() {
-            *self.host.left.lock() = history.ancestors();
+            *self.host.left.lock() = history.abandoned();
         }
         (self.host.before_joining)(&self.host.left.lock())?;
         if !is_same {
@@ -105,28 +100,29 @@ impl Group {
         is_whole: bool,
     ) -> Result<()> {
         let highest_term = reports.values().map(|report| report.term).max().unwrap_or(0);
-        let term = match is_whole {
-            true => highest_term + 1,
-            false => term::dated(highest_term + SKIPPED_TERMS, self.host.date()),
+        let term = highest_term + if is_whole { 1 } else { SKIPPED_TERMS };
+        let mark = match is_whole || !Rule::MarkStale.holds() {
+            true => EntryPayload::Blank,
+            false => EntryPayload::Normal(Command::MarkStale),
         };
-        let mark = if Rule::MarkStale.holds() {
-            EntryPayload::Normal(Command::MarkStale)
-        } else {
-            EntryPayload::Blank
+        let fork = match (is_whole, reports[&self.me()].is_alone()) {
+            (true, _) => Fork::Start,
+            (false, true) => Fork::Alone,
+            (false, false) => Fork::Kept,
         };
         let membership = members.map(|members| {
             let nodes: std::collections::BTreeMap<_, _> = members.into_iter().map(|it| (it.id, it)).collect();
             EntryPayload::Membership(nodes.into())
         });
         let base = self.last_log();
-        let entries: Vec<_> = (membership.into_iter().chain((!is_whole).then_some(mark)))
+        let entries: Vec<_> = (membership.into_iter().chain([mark]))
             .zip(base.next_index()..)
             .map(|(payload, index)| Entry { log_id: LogId::new(term.into(), index), payload })
             .collect();
-        let start = entries.last().expect("whole records come with members").log_id;
+        let start = entries.last().expect("there is a mark").log_id;
 
         let parent = self.state.lock().history.clone();
-        let history = History::begin(parent.as_ref().zip(base), self.host.random(), (self.me(), start));
+        let history = History::begin(parent.as_ref().zip(base), fork, self.host.random(), (self.me(), start));
         (self.host.before_joining)(&self.host.left.lock())?;
         let mut log = self.log.clone();
         if let Some(applied) = self.machine.applied().filter(|&applied| Some(applied) > log.last()) {
@@ -135,6 +131,7 @@ impl Group {
         // One write, since a name without its entries looks like a loss. So does a witness that has it first.
         log.begin(Vote::new(term, NOBODY), entries, self.label(&history, None)).await?;
         self.note_label(history.clone(), None);
+        self.state.lock().begun = Some(history.id());
         self.relabel(history, None).await
     }
 

@@ -23,7 +23,6 @@ use crate::{
     history::{Doubt, History},
     raft::Vote,
     rule::Rule,
-    term,
     time::{ELECTION, LEASE, Time, ms},
     wire::{Report, Request, Response},
 };
@@ -316,7 +315,12 @@ impl Group {
         tokio::time::sleep(delay).await;
         let (since, mut warned) = (self.host.now(), false);
         loop {
-            match self.call(&member, Request::Report, ANSWER_TIMEOUT).await {
+            let reply = self.call(&member, Request::Report, ANSWER_TIMEOUT).await;
+            match &reply {
+                Ok(_) => self.state.lock().obstacles.remove(&member.id),
+                Err(why) => self.state.lock().obstacles.insert(member.id, why.clone()),
+            };
+            match reply {
                 Ok(Response::Report(report) | Response::LastReport(report)) => return (member.id, *report),
                 Err(why) if !warned && self.host.now() > since + ms(10_000) => {
                     warned = true;
@@ -345,12 +349,8 @@ impl Group {
     async fn join(&self, hearing: &Hearing<'_>, history: History, is_new: bool) -> Result<()> {
         let best_log = hearing.best_log(&history);
         let terms = hearing.reports.values().filter(|it| it.history.as_ref() == Some(&history));
-        let mut highest_term = terms.map(|report| report.term).max().unwrap_or(0);
+        let highest_term = terms.map(|report| report.term).max().unwrap_or(0);
         let own = &hearing.reports[&self.me()];
-        // A home that is alone hears nobody, and may have been put back to before it had keepers.
-        if self.is_home() && own.is_alone() && own.last_log >= best_log {
-            highest_term = term::dated(highest_term, self.host.date());
-        }
         let doubt = match own.doubt {
             _ if is_new || own.vouches_for(&history) => None,
             // It has acknowledged nothing since that could have been forgotten.

@@ -8,10 +8,9 @@ use std::{
 
 use crate::{
     Member, MemberId,
-    history::{Doubt, History},
+    history::{Doubt, Fork, History},
     raft::{self, LogId, Membership},
     rule::Rule,
-    term,
     wire::Report,
 };
 
@@ -138,7 +137,7 @@ impl<'a> Hearing<'a> {
         let own = &self.reports[&self.me];
         self.holders().filter(|(id, report)| report.leads(*id)).find_map(|(id, leader)| {
             let history = leader.history.as_ref()?;
-            let is_kin = own.held().is_none_or(|own| own == history || history.inherits_from(own).is_some());
+            let is_kin = own.held().is_none_or(|own| own == history || history.descends_from(own));
             if !is_kin || self.dispute(id).is_some() || leader.membership.get_node(&self.me).is_some() {
                 return None;
             }
@@ -147,8 +146,7 @@ impl<'a> Hearing<'a> {
                 return Some(Verdict::Outside);
             }
             let enlisting = (!own.vouches_for(history)).then(|| Verdict::Enlist(history.clone()));
-            let is_unproven = |held: &&History| !held.is_named() || own.is_head_start_before(leader.term);
-            let unproven = own.held().filter(is_unproven).map(|_| Verdict::SetAside);
+            let unproven = own.held().filter(|held| !held.is_named()).map(|_| Verdict::SetAside);
             self.dispute(self.me).or(unproven).or(enlisting).or((!is_founder).then_some(Verdict::Outside))
         })
     }
@@ -160,30 +158,34 @@ impl<'a> Hearing<'a> {
         if !own.is_named() && report.doubt == Some(Doubt::Copied) && self.has_majority(own) {
             return Some(Verdict::SetAside);
         }
-        if let Some(verdict) = self.split_before_names(id).filter(|_| !own.is_named()) {
+        if let Some(verdict) = self.split_before_names(id) {
             return Some(verdict);
         }
-        if let Some(verdict) = self.put_back_before_keepers(id).filter(|_| own.is_named()) {
-            return Some(verdict);
+        if self.is_outdated_copy(id) {
+            return Some(Verdict::SetAside);
         }
-        if self.is_passed_over(id) {
-            return Some(Verdict::Clash);
+        let has_strayed = |keeper| self.has_strayed_from(keeper);
+        if id == self.home && report.running.is_none() && self.reports.keys().copied().any(has_strayed) {
+            return Some(if is_doubted { Verdict::SetAside } else { Verdict::Clash });
         }
-        let rivals = || self.holders().filter_map(|(_, it)| it.held()).filter(|&other| other != own);
+        // A home that has strayed stops by itself, unless it was forced on. Then it is its keepers that stop.
+        let counts = |&(other, it): &(MemberId, &Report)| match () {
+            () if id == self.home => !has_strayed(other) && !self.is_outdated_copy(other),
+            () if other == self.home => !has_strayed(id) || it.running.is_some(),
+            () => !self.is_outdated_copy(other),
+        };
+        let rivals = || self.holders().filter(counts).filter_map(|(_, it)| it.held()).filter(|&it| it != own);
         // A descendant that exists only as a backup may be a drill's.
         let outranks = |later, earlier| self.vouchers(later) > 0 || self.vouchers(earlier) == 0;
-        let heirs = rivals().filter_map(|heir| Some((heir, heir.inherits_from(own)?)));
-        if let Some((heir, base)) = heirs.max_by_key(|(heir, _)| self.vouchers(heir)) {
-            // Nobody dates a term once keepers have joined, so a later date is of a home that was put back to before.
-            let is_in_line = report.is_alone()
+        let heirs = rivals().filter_map(|heir| Some((heir, heir.branch_from(own)?)));
+        if let Some((heir, branch)) = heirs.max_by_key(|(heir, _)| self.vouchers(heir)) {
+            // Otherwise the two logs may have other entries under the same ids.
+            let is_in_line = own.is_exact
                 || report.last_log < own.start.map(|(_, start)| start)
-                || term::have_one_date(raft::term_of(report.last_log), base.leader_id.term);
-            let is_inherited = report.last_log <= Some(base) && is_in_line;
-            // Its terms follow the wall clock while it is alone, so this is no old disk: it has served since.
-            let has_gone_on = id == self.home
-                && report.is_alone()
-                && !is_doubted
-                && raft::term_of(report.last_log) > raft::term_of(heir.start.map(|(_, start)| start));
+                || (branch.fork == Fork::Kept && !report.is_alone());
+            let is_inherited = report.last_log <= Some(branch.base) && is_in_line;
+            // It needed nobody to confirm what it has more, and may have done so since the others went on.
+            let has_gone_on = id == self.home && report.is_alone() && !is_doubted && !is_inherited;
             return Some(match () {
                 () if !outranks(heir, own) || has_gone_on => Verdict::Clash,
                 () if is_inherited && own.is_named() && !report.is_alone() => Verdict::Follow(heir.clone()),
@@ -192,7 +194,7 @@ impl<'a> Hearing<'a> {
             });
         }
         rivals().find_map(|rival| match (self.is_going_on(own), self.may_go_on(rival)) {
-            _ if own.inherits_from(rival).is_some() => (!outranks(own, rival)).then_some(Verdict::Clash),
+            _ if own.descends_from(rival) => (!outranks(own, rival)).then_some(Verdict::Clash),
             (true, false) => None,
             // Members that began afresh hold nothing of what a backup was restored for.
             (false, _) if is_doubted && own.is_related_to(rival) && self.is_going_on(rival) => {
@@ -204,46 +206,34 @@ impl<'a> Hearing<'a> {
 
     /// An earlier release may have forced the home on alone, and left its keepers with another history of no name.
     fn split_before_names(&self, id: MemberId) -> Option<Verdict> {
-        let is_unnamed = |report: &&Report| report.held().is_some_and(|history| !history.is_named());
-        let home = self
-            .reports
-            .get(&self.home)
-            .filter(is_unnamed)
-            .filter(|it| it.doubt.is_none() && it.is_alone())?;
-        let is_later =
-            |keeper: &Report| keeper.doubt.is_none() && keeper.membership.log_id() > home.membership.log_id();
-        if id == self.home {
-            self.reports.values().filter(is_unnamed).any(is_later).then_some(Verdict::Clash)
-        } else {
-            Some(if is_later(&self.reports[&id]) { Verdict::Clash } else { Verdict::SetAside })
-        }
+        let keeper = Some(&self.reports[&id])
+            .filter(|it| id != self.home && it.held() == Some(&History::default()))?;
+        let home = self.reports.get(&self.home).filter(|it| it.doubt.is_none() && it.is_alone())?;
+        let is_later = keeper.doubt.is_none() && keeper.membership.log_id() > home.membership.log_id();
+        let is_split = home.held()?.has_only_started_since(&History::default());
+        is_split.then_some(if is_later { Verdict::Clash } else { Verdict::SetAside })
     }
 
-    /// A home that is put back to before it had keepers may run alone, so its log is never taken for the start of
-    /// theirs. If it has, its last term follows the wall clock, and is after the one in which they joined.
-    fn put_back_before_keepers(&self, id: MemberId) -> Option<Verdict> {
-        let home =
-            Some(&self.reports[&id]).filter(|it| id == self.home && it.running.is_none() && it.is_alone())?;
-        let kept = newest(self.reports.values().filter(|it| it.held() == home.held()))?;
-        let (added, last) = kept.log_id().filter(|_| kept.voter_ids().count() > 1).zip(home.last_log)?;
-        // The first half of that change is what a power cut can take from it, in the same term.
-        let has_joined = kept.get_joint_config().len() == 1;
-        let (own, theirs) = (last.leader_id.term, added.leader_id.term);
-        let has_run_as_often = if own == theirs { has_joined } else { !term::counts_fewer(own, theirs) };
-        if last >= added || last.index >= added.index || has_run_as_often {
-            return Some(if home.doubt.is_some() { Verdict::SetAside } else { Verdict::Clash });
-        }
-        has_joined.then_some(Verdict::SetAside)
+    /// Whether the home was put back to before `keeper` joined it, and may have confirmed writes alone since, with no
+    /// restore or force to explain that.
+    fn has_strayed_from(&self, keeper: MemberId) -> bool {
+        let (Some(home), Some(keeper)) = (self.reports.get(&self.home), self.reports.get(&keeper)) else {
+            return false;
+        };
+        let has_joined = !keeper.is_alone() && keeper.membership.log_id() > home.membership.log_id();
+        let may_have_gone_on = |(own, theirs): (&History, &History)| match own == theirs {
+            true => !own.is_exact,
+            false => !theirs.descends_from(own) && own.has_only_started_since(theirs),
+        };
+        home.is_alone() && has_joined && home.held().zip(keeper.held()).is_some_and(may_have_gone_on)
     }
 
-    /// Whether `id` is a keeper whose home was put back to before it joined, was forced on, and would add it again.
-    fn is_passed_over(&self, id: MemberId) -> bool {
-        let keeper = &self.reports[&id];
-        self.reports.get(&self.home).zip(keeper.joined_at()).is_some_and(|(home, joined)| {
-            let is_adding = home.running.is_some() && home.founders.iter().any(|it| it.id == id);
-            let has_gone_on = home.is_alone() && raft::term_of(home.last_log) > joined.leader_id.term;
-            is_adding && has_gone_on && home.held() == keeper.held()
-        })
+    /// Whether `id` never joined, and holds what the home sent it before a start that it has gone on from.
+    fn is_outdated_copy(&self, id: MemberId) -> bool {
+        let copy = self.reports.get(&id).filter(|it| id != self.home && it.is_alone()).and_then(Report::held);
+        let home = self.reports.get(&self.home).and_then(Report::held);
+        copy.zip(home)
+            .is_some_and(|(copy, home)| copy != home && copy.is_related_to(home) && !copy.descends_from(home))
     }
 
     /// The history of the members whose records stand. There is at most one.
@@ -374,19 +364,6 @@ impl Report {
 
     pub(super) fn leads(&self, id: MemberId) -> bool {
         self.running.is_some_and(|running| running.leader == Some(id))
-    }
-
-    /// Whether it is no member, and holds what a home that was alone sent it before `term`. That home may have been
-    /// put back since, and have other entries under the same ids.
-    pub(super) fn is_head_start_before(&self, term: u64) -> bool {
-        self.is_alone() && raft::term_of(self.last_log) < term
-    }
-
-    /// The entry that ended the latest change of keepers, if that was within its own history.
-    pub(super) fn joined_at(&self) -> Option<LogId> {
-        let (_, start) = self.history.as_ref()?.start?;
-        let has_keepers = !self.is_alone() && self.membership.get_joint_config().len() == 1;
-        self.membership.log_id().filter(|&joined| has_keepers && joined > start)
     }
 
     pub(super) fn is_alone(&self) -> bool {

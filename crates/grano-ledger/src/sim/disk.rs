@@ -4,8 +4,11 @@ use parking_lot::Mutex;
 
 use super::STEP;
 use crate::{
-    MemberId, backup, codec, keys,
-    store::{Done, MemoryStore, Put, Read, Store, Until, Visit},
+    MemberId, backup, codec,
+    history::Fork,
+    keys,
+    raft::LogId,
+    store::{self, Done, MemoryStore, Put, Read, Store, Until, Visit},
 };
 
 /// The contents of a disk.
@@ -23,6 +26,20 @@ impl Image {
     /// The same contents, as a release from before histories had names would have left them.
     pub(super) fn unnamed(self, home: MemberId) -> Self {
         self.0.apply(vec![(keys::history(home), None)]);
+        self
+    }
+
+    /// The same contents, as format 4 has them: a start alone began no history.
+    pub(super) fn of_format_4(self, home: MemberId) -> Self {
+        type Label = (u64, Vec<(u64, LogId, Fork)>, Option<(MemberId, LogId)>, bool);
+        let Some((root, branches, ..)) = store::load::<Label>(&self.0, &keys::history(home)).unwrap() else {
+            return self;
+        };
+        let losses: Vec<_> =
+            branches.iter().filter(|it| it.2 != Fork::Start).map(|it| (it.0, it.1)).collect();
+        // The true start is gone with the later histories' labels, and this is no later.
+        let start = Some((home, losses.last().map_or(LogId::new(1.into(), 0), |it| it.1)));
+        self.0.apply(vec![(keys::history(home), Some(codec::encode(&(root, losses, start))))]);
         self
     }
 

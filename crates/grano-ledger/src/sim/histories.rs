@@ -1,18 +1,18 @@
 //! Restores, forces and repairs, each of which could mix two histories.
 
-use std::{cell::Cell, rc::Rc, sync::atomic::Ordering::Relaxed};
+use std::{cell::Cell, rc::Rc};
 
 use openraft::EntryPayload;
 
 use super::{HOME, Image, Sim, id, member, outages::for_each_seed};
 use crate::{Error, Phase, raft::Entry, time::ms, wire::Request};
 
-fn write_for(sim: &mut Sim, millis: u64) {
+pub(super) fn write_for(sim: &mut Sim, millis: u64) {
     sim.checker.writing = true;
     sim.run(millis);
 }
 
-fn put(sim: &mut Sim, disks: impl IntoIterator<Item = (usize, Image)>) {
+pub(super) fn put(sim: &mut Sim, disks: impl IntoIterator<Item = (usize, Image)>) {
     for (node, disk) in disks {
         sim.swap_disk(node, disk);
         sim.start(node);
@@ -20,18 +20,18 @@ fn put(sim: &mut Sim, disks: impl IntoIterator<Item = (usize, Image)>) {
 }
 
 /// Every disk is lost, and the site goes on from the home's `backup`.
-fn restore_the_site(sim: &mut Sim, backup: Image) {
+pub(super) fn restore_the_site(sim: &mut Sim, backup: Image) {
     sim.checker.forget_terms();
     sim.checker.stale_starts_allowed += 1;
     put(sim, [(HOME, backup.restored()), (1, Image::default()), (2, Image::default())]);
     sim.settle();
 }
 
-fn expect_whole(sim: &mut Sim) {
+pub(super) fn expect_whole(sim: &mut Sim) {
     sim.expect_within(20_000, "the group is whole", Sim::is_whole);
 }
 
-fn expect_phase(sim: &mut Sim, node: usize, phase: Phase) {
+pub(super) fn expect_phase(sim: &mut Sim, node: usize, phase: Phase) {
     sim.expect_within(8000, &format!("node {node} is {phase:?}"), |sim| {
         sim.phase(node).as_ref() == Some(&phase)
     });
@@ -293,7 +293,7 @@ fn two_members_with_backups_of_an_earlier_history_go_on_from_the_third() {
     });
 }
 
-fn forget_names(sim: &mut Sim, nodes: &[usize]) {
+pub(super) fn forget_names(sim: &mut Sim, nodes: &[usize]) {
     let disks: Vec<_> = nodes.iter().map(|&node| (node, sim.copy_disk(node).unnamed(id(HOME)))).collect();
     put(sim, disks);
 }
@@ -554,170 +554,4 @@ fn a_replaced_keeper_does_not_vouch_for_writes_that_came_after_it() {
         sim.command(HOME, |node| async move { node.force(id(HOME)).await });
         sim.expect_within(15_000, "the records are marked stale", |sim| sim.checker.stale_starts == 1);
     });
-}
-
-/// A home is given keepers, which may get as far as joining. It is put back to before that, and writes alone for
-/// `millis`. Then it is given them again.
-fn put_back_and_given_keepers_again(seed: u64, they_join: bool, millis: u64) -> Sim {
-    put_back_after(seed, they_join, millis, |disk| disk, |_| ())
-}
-
-/// The same, from a disk as `age` leaves it. What `meanwhile` does comes between the snapshot and the keepers.
-fn put_back_after(
-    seed: u64,
-    they_join: bool,
-    millis: u64,
-    age: fn(Image) -> Image,
-    meanwhile: fn(&mut Sim),
-) -> Sim {
-    let mut sim = Sim::cold(seed, true, &[]);
-    sim.compact_entries = 100_000;
-    sim.settle();
-    sim.checker.writing = false;
-    sim.run(1000);
-    let (snapshot, acknowledged) = (age(sim.copy_disk(HOME)), sim.checker.acknowledged.clone());
-    meanwhile(&mut sim);
-    let adds_keepers =
-        |entry: &Entry| matches!(&entry.payload, EntryPayload::Membership(it) if it.nodes().count() > 1);
-    sim.net.block(move |_, _, request| {
-        !they_join && matches!(request, Some(Request::Append { request, .. }) if request.entries.iter().any(adds_keepers))
-    });
-    sim.keepers = vec![1, 2];
-    sim.restart(HOME);
-    write_for(&mut sim, 4000);
-    sim.expect(sim.status(1).unwrap().applied > 0 && sim.is_whole() == they_join, "the keepers have records");
-
-    [1, 2].into_iter().for_each(|node| sim.kill(node));
-    sim.keepers.clear();
-    put(&mut sim, [(HOME, snapshot)]);
-    sim.net.heal();
-    sim.checker.forget_terms();
-    sim.checker.acknowledged = acknowledged;
-    write_for(&mut sim, millis);
-    sim.keepers = vec![1, 2];
-    sim.checker.forget_terms();
-    (0..3).for_each(|node| sim.restart(node));
-    sim
-}
-
-#[test]
-fn keepers_to_be_keep_nothing_that_a_home_sent_before_it_was_put_back() {
-    for seed in 0..4 {
-        let mut sim = put_back_and_given_keepers_again(seed, false, 6000);
-        expect_whole(&mut sim);
-        put(&mut sim, [(HOME, Image::default())]);
-        assert_eq!(sim.finish(), Ok(()));
-    }
-}
-
-#[test]
-fn a_home_that_was_put_back_to_before_its_keepers_joined_and_went_on_alone_stops() {
-    for (seed, millis) in (0..4).zip([100, 6000].into_iter().cycle()) {
-        let mut sim = put_back_and_given_keepers_again(seed, true, millis);
-        sim.checker.writing = false;
-        sim.run(2000);
-        assert_eq!((sim.checker.verdict(), sim.phase(HOME)), (Ok(()), Some(Phase::Clash)));
-    }
-}
-
-#[test]
-fn a_home_that_was_put_back_stops_though_it_went_on_alone_for_less_than_it_had_before() {
-    let run_thrice = |sim: &mut Sim| {
-        for _ in 0..3 {
-            sim.restart(HOME);
-            write_for(sim, 2000);
-        }
-    };
-    for seed in 0..4 {
-        let mut sim = match seed % 2 {
-            0 => put_back_after(seed, true, 500, |disk| disk, run_thrice),
-            _ => put_back_after(
-                seed,
-                true,
-                500,
-                |disk| disk.unnamed(id(HOME)),
-                |sim| forget_names(sim, &[HOME]),
-            ),
-        };
-        sim.checker.writing = false;
-        sim.run(2000);
-        assert_eq!((sim.checker.verdict(), sim.phase(HOME)), (Ok(()), Some(Phase::Clash)), "seed {seed}");
-    }
-}
-
-#[test]
-fn an_old_disk_from_before_a_restore_and_before_keepers_catches_up_unasked() {
-    for seed in 0..4 {
-        let mut sim = Sim::cold(seed, true, &[]);
-        sim.settle();
-        let monday = sim.copy_disk(HOME);
-        write_for(&mut sim, 5000);
-        sim.restart(HOME);
-        write_for(&mut sim, 2000);
-        let tuesday = sim.copy_disk(HOME);
-        sim.keepers = vec![1, 2];
-        restore_the_site(&mut sim, monday);
-        expect_whole(&mut sim);
-        put(&mut sim, [(HOME, tuesday)]);
-        expect_whole(&mut sim);
-        assert_eq!(sim.finish(), Ok(()));
-    }
-}
-
-#[test]
-fn a_home_that_was_put_back_to_an_earlier_release_and_went_on_alone_stops() {
-    for (seed, starts) in (0..4).zip([1, 2].into_iter().cycle()) {
-        let mut sim = Sim::cold(seed, true, &[]);
-        sim.settle();
-        let snapshot = sim.copy_disk(HOME);
-        write_for(&mut sim, 10_000);
-        sim.keepers = vec![1, 2];
-        sim.restart(HOME);
-        expect_whole(&mut sim);
-
-        [1, 2].into_iter().for_each(|node| sim.kill(node));
-        sim.keepers.clear();
-        sim.swap_disk(HOME, snapshot);
-        sim.checker.forget_terms();
-        sim.checker.acknowledged.clear();
-        sim.computers[HOME].clock.has_date.store(false, Relaxed);
-        for _ in 0..starts {
-            sim.restart(HOME);
-            sim.expect_write(3000, &[HOME]);
-        }
-        sim.computers[HOME].clock.has_date.store(true, Relaxed);
-        sim.keepers = vec![1, 2];
-        sim.checker.writing = false;
-        (0..3).for_each(|node| sim.restart(node));
-        sim.run(2000);
-        assert_eq!((sim.checker.verdict(), sim.phase(HOME)), (Ok(()), Some(Phase::Clash)), "seed {seed}");
-    }
-}
-
-#[test]
-fn keepers_can_give_way_to_a_home_that_was_put_back_and_went_on_alone() {
-    for (seed, is_restored) in (0..4).zip([false, true].into_iter().cycle()) {
-        let mut sim = put_back_and_given_keepers_again(seed, true, 6000);
-        sim.checker.writing = false;
-        let confirmed = sim.checker.acknowledged.clone();
-        expect_phase(&mut sim, HOME, Phase::Clash);
-        [1, 2].into_iter().for_each(|node| sim.kill(node));
-        let disk = sim.copy_disk(HOME);
-        put(&mut sim, [(HOME, if is_restored { disk.restored() } else { disk })]);
-        sim.checker.stale_starts_allowed = is_restored.into();
-        assert_eq!(sim.force(HOME), Ok(()));
-        sim.run(1000);
-        [1, 2].into_iter().for_each(|node| sim.start(node));
-        [1, 2].into_iter().for_each(|node| expect_phase(&mut sim, node, Phase::Clash));
-        for node in [1, 2] {
-            assert_eq!(sim.checker.verdict(), Ok(()), "seed {seed}");
-            if !sim.run_until(3000, Sim::is_whole) {
-                assert_eq!(sim.force(node), Ok(()));
-            }
-        }
-        expect_whole(&mut sim);
-        sim.checker.acknowledged = confirmed;
-        put(&mut sim, [(HOME, Image::default())]);
-        assert_eq!(sim.finish(), Ok(()));
-    }
 }

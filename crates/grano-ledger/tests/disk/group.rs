@@ -52,6 +52,7 @@ async fn a_keeper_keeps_only_what_its_operator_allows() {
     let (home, unwilling) = (cluster.start(0), cluster.open(2, Config::new(member(2))).unwrap());
     cluster.start(1);
     until(|| home.status()[0].phase == Phase::Starting(vec![member(2).id])).await;
+    until(|| home.status()[0].describe().contains("is not configured to keep the ledger")).await;
     assert_eq!(unwilling.status().iter().map(|group| group.home).collect::<Vec<_>>(), [member(2).id]);
     assert!(
         String::from_utf8_lossy(&unwilling.handle(member(0).id, b"noise".to_vec()).await)

@@ -152,7 +152,7 @@ impl Group {
         within(runtime, PATIENCE, waiting).await.unwrap_or_else(|| {
             let status =
                 self.services.ledger.status().into_iter().find(|status| status.home.0 == self.home.0);
-            let phase = status.map_or("not started".to_owned(), |status| status.phase.to_string());
+            let phase = status.map_or("not started".to_owned(), |status| status.describe());
             let why = format!("this node has not been able to serve its ledger for {PATIENCE:?} ({phase})");
             Err(Error::new(ErrorKind::NotDelivered, why))
         })

@@ -51,7 +51,7 @@ impl Durable {
             let group = self.groups.get(&key(status.home));
             LedgerStatus {
                 home: key(status.home),
-                phase: status.phase.to_string(),
+                phase: status.describe(),
                 leader: status.leader.map(key),
                 served_by: status.serving.map(key),
                 is_serving: group.is_some_and(|group| group.leased().is_some()),
