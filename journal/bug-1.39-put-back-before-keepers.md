@@ -32,3 +32,5 @@ So does one that has been started with no keepers, even if nothing was written. 
 
 **Open.** A home that runs alone on an earlier release, or while its wall clock is also back before the time at which its keepers joined, still passes for an old disk if it has made fewer starts and entries than it had then.
 Nothing on its disk or in its clock is then new, so only keepers that remembered every term could tell. The expected failure is `snapshot_from_before_keepers.py`.
+
+**Closed** in 0.4.0, by [a history for each start](starts-alone.md).

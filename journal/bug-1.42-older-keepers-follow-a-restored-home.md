@@ -15,3 +15,5 @@ In three runs of six both panicked and exited. In the other three, forcing them 
 | Undo dated terms | That brings back 1.39, a silent loss that needs no restore and no older keeper. |
 
 **Test.** None, since it needs 0.3.0's program.
+
+**Closed** in 0.4.0, by [a history for each start](starts-alone.md).

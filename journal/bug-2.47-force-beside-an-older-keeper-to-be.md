@@ -9,3 +9,5 @@
 **Open.** By reading, upgrading or emptying the keepers ends it. Having the home begin from its own records was rejected: it would drop writes that a keeper holds, for keepers of this release too.
 
 **Test.** None, since it needs 0.2.0's program.
+
+**Closed** in 0.4.0, by [a history for each start](starts-alone.md).
