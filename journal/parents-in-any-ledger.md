@@ -22,7 +22,8 @@ The address has a seal, because a grant's id is public and a silent holder delay
 
 - **A closing does not pass through a holder in time.** A crossing named only the innermost gates, since a maker closes a gate with its ancestors. But now an ancestor may itself be held.
   Cut Dave from Carol, and 7 s later cut Erin from Dave: Carol's `revoke` returns after one term, while Erin's hold of Dave's gate runs for most of another. A crossing now also names every held ancestor.
-  `a_revocation_holds_at_a_third_node` fails without that. The price is that 16 named gates bound a chain to 15 ancestors in other ledgers.
+  `a_revocation_holds_at_a_third_node` fails without that. The price is that the gates which one crossing can name bound a chain's ancestors in other ledgers.
+  That limit was 16, which also stopped another tenant's document at 17 levels of folders that hold tickets. It is now 64, the most that a host would hold anyway. A full redemption, 21 KB, is still inline.
 - **One gate for each grant is no longer true.** When the parent's ledger moves, the child's gate fails though nothing was revoked, and holders keep it in memory. The ticket then never opened again.
   Such a gate is replaced at the next open, unless it was closed itself, and a revocation waits for the replaced ones too, since other nodes may still hold them.
 - **A parent cannot be cached by its id.** The address is another node's word. A liar could name a real grant's id at her own node, and answer "refused" to have honest children swept, or lend a harmless gate in its place. Caches go by the whole address.

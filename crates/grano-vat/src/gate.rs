@@ -26,7 +26,7 @@ use crate::wait::{notify_all, until};
 /// The most gates that one reference can be behind, with their ancestors.
 pub const MAX_GATES: usize = 1024;
 /// The most of those that other nodes made. Each message looks at all of them.
-const MAX_HELD_GATES: u8 = 64;
+const MAX_HELD_GATES: u8 = grano_wire::MAX_NAMED_GATES as u8;
 /// About what a row takes without its terms, with its places in two maps.
 const ROW_BYTES: usize = 640;
 

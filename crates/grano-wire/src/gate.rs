@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::Bytes;
 use crate::keys::PublicKey;
 
-/// The most gates that one crossing names. Their ancestors are left to their makers.
-pub const MAX_NAMED_GATES: usize = 16;
+/// The most gates that one crossing names. That is as many as a reference can be behind at another node.
+pub const MAX_NAMED_GATES: usize = 64;
 /// The most bytes of hints for one gate's maker.
 pub const MAX_MAKER_HINTS: usize = 256;
 

@@ -256,6 +256,25 @@ async fn a_chain_of_reshares_through_many_ledgers_ends_from_any_link() -> Result
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_nodes_sheet_is_fetched_and_reshared_from_sixty_clips_down() -> Result<()> {
+    let network = Network::new();
+    let (alice, (_a, carol), (_b, dave)) =
+        (network.peer().await, lone(&network, "carol").await?, lone(&network, "dave").await?);
+    let (key, sheet) = sheet_of(&dave).await?;
+    let mut grants = vec![sheet];
+    for level in 0..60 {
+        grants.push(clip(&carol, grants[level].ticket()).await?);
+    }
+    let mut clip = alice.open::<Clip>(grants[60].ticket()).await?;
+    for _ in 1..60 {
+        clip = clip.clip().await?;
+    }
+    let sheet = alice.open::<Sheet>(&clip.sheet().share().await?).await?;
+    sheet.write().await?;
+    cuts_off(&key, &sheet, carol.revoke(grants[30].id())).await
+}
+
 /// Erin's sheet goes out through Dave's re-share, whose parent is Carol's. Dave loses Carol, and then Erin loses Dave.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_revocation_holds_at_a_third_node_that_hears_nothing_from_the_childs_host() -> Result<()> {
