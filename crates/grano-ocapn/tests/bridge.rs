@@ -17,9 +17,9 @@ async fn foreign_objects_take_typed_and_dynamic_calls() {
     assert_eq!(doc.fork().summary().await.unwrap(), Summary { lines: 1, last: Some("one".into()) });
 
     let lines = grano_ocapn::call(&doc, vec![Value::symbol("read")]).await;
-    assert_eq!(lines.unwrap(), Value::List(vec!["one".into()]));
+    grano::testing::assert_same(lines.unwrap(), Value::List(vec!["one".into()]));
     let lines = Ref::clone(&doc).cast::<Any>().call("read", &[]).await;
-    assert_eq!(lines.unwrap(), vec![grano::Value::from("one")].into());
+    grano::testing::assert_same(lines.unwrap(), vec![grano::Value::from("one")]);
 
     let unknown = grano_ocapn::call(&doc, vec![Value::symbol("burn")]).await.unwrap_err();
     assert!(unknown.message().contains("no method"), "{unknown}");
@@ -177,5 +177,5 @@ async fn promises_for_data_cross_the_wire() {
     let Value::List(list) = grano_ocapn::call(&source, vec![]).await.unwrap() else { panic!("not a list") };
     let Value::Ref(promise) = &list[0] else { panic!("not a promise") };
     grano_ocapn::send(&resolver, vec![Value::symbol("fulfill"), Value::int(42)]).unwrap();
-    assert_eq!(alice.ocapn.settle(promise).await.unwrap(), Value::int(42));
+    grano::testing::assert_same(alice.ocapn.settle(promise).await.unwrap(), Value::int(42));
 }

@@ -11,6 +11,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sync_wrapper::SyncWrapper;
 
 use crate::codec::table;
+use crate::data::shape::Shape;
+use crate::data::{self, Data, Read, Reader, Writer};
 use crate::options::Patience;
 use crate::reply::Waiting;
 use crate::{Ref, Result, Trace, Tracer};
@@ -127,6 +129,26 @@ impl<T: ?Sized> Serialize for Promise<T> {
 impl<'de, T: ?Sized> Deserialize<'de> for Promise<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         table::deserialize(deserializer).map(Self::to_the_end)
+    }
+}
+
+impl<T: ?Sized> Data for Promise<T> {
+    const SHAPE: &'static Shape = Ref::<T>::SHAPE;
+
+    #[inline]
+    fn write(&self, to: &mut Writer<'_>) -> data::Result<()> {
+        self.reference.write(to)
+    }
+
+    fn show_references(&self, tracer: &mut Tracer<'_>) {
+        self.trace(tracer);
+    }
+}
+
+impl<'de, T: ?Sized> Read<'de> for Promise<T> {
+    #[inline]
+    fn read(from: &mut Reader<'de>) -> data::Result<Self> {
+        from.reference().map(Self::to_the_end)
     }
 }
 

@@ -8,6 +8,8 @@ use grano_vat::{Cap, Error, PublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::table;
+use crate::data::shape::{REFERENCE, Shape};
+use crate::data::{self, Data, Read, Reader, Writer};
 use crate::interface::Target;
 use crate::trace::probe::Noticed;
 use crate::{Interface, Result, Trace, Tracer};
@@ -141,6 +143,26 @@ impl<T: ?Sized> Serialize for Ref<T> {
 impl<'de, T: ?Sized> Deserialize<'de> for Ref<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         table::deserialize(deserializer).map(Self::from_cap)
+    }
+}
+
+impl<T: ?Sized> Data for Ref<T> {
+    const SHAPE: &'static Shape = &Shape::new("reference", REFERENCE, &[]);
+
+    #[inline]
+    fn write(&self, to: &mut Writer<'_>) -> data::Result<()> {
+        to.reference(&self.cap)
+    }
+
+    fn show_references(&self, tracer: &mut Tracer<'_>) {
+        self.trace(tracer);
+    }
+}
+
+impl<'de, T: ?Sized> Read<'de> for Ref<T> {
+    #[inline]
+    fn read(from: &mut Reader<'de>) -> data::Result<Self> {
+        from.reference().map(Self::from_cap)
     }
 }
 

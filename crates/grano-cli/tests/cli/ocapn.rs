@@ -28,12 +28,12 @@ async fn a_link_works_across_a_crash_until_its_grant_is_revoked() {
     let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
     let append = |line: &str| vec![Value::symbol("append"), line.into()];
     let doc = client.open::<Any>(&link).await.unwrap();
-    assert_eq!(grano_ocapn::call(&doc, append("before")).await.unwrap(), Value::int(1));
+    grano::testing::assert_same(grano_ocapn::call(&doc, append("before")).await.unwrap(), Value::int(1));
     restart(&mut site);
     assert!(doc.broken().await.is_broken());
 
     let doc = client.open::<Any>(&link);
-    assert_eq!(grano_ocapn::call(&doc, append("after")).await.unwrap(), Value::int(2));
+    grano::testing::assert_same(grano_ocapn::call(&doc, append("after")).await.unwrap(), Value::int(2));
     site.run(&format!("ticket revoke carol {}", minted["grant"].as_str().unwrap())).text();
     assert!(grano_ocapn::call(&doc, append("late")).await.unwrap_err().message().contains("revoked"));
     assert_eq!(site.run("call plan.ticket read --json").json(), "before\nafter\n");
@@ -60,7 +60,7 @@ async fn a_link_is_kept_out_of_documents_and_revoked_as_a_ticket_is() {
     let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
     let doc = client.open::<Any>(&link.parse().unwrap());
     let read = || grano_ocapn::call(&doc, vec![Value::symbol("read")]);
-    assert_eq!(read().await.unwrap(), Value::from("Notes\n"));
+    grano::testing::assert_same(read().await.unwrap(), Value::from("Notes\n"));
     site.run("ticket revoke carol link").text();
     assert!(read().await.unwrap_err().message().contains("revoked"));
 }

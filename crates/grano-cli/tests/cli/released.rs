@@ -98,7 +98,7 @@ async fn open_whole(commit: &str, check_more: fn(&Site)) {
     let node = Node::builder().threads(1).start().await.unwrap();
     let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
     let read = grano_ocapn::call(&client.open::<Any>(&link), vec![Value::symbol("read")]).await;
-    assert_eq!(read.unwrap(), text.into());
+    grano::testing::assert_same(read.unwrap(), text);
     let review = site.run("call bot.ticket review plan.ticket").text();
     assert_eq!(review, "Reviewed: lines 2, words 4.\n");
 

@@ -160,7 +160,7 @@ async fn a_change_within_one_kind_of_dynamic_value_is_saved() -> Result<()> {
         it.set(kind(1)).await?;
         it.set(kind(2)).await?;
         it = disk.restart::<Status>().await?;
-        assert_eq!(it.get().await?, [kind(2), kind(2)]);
+        grano::testing::assert_same(it.get().await?.to_vec(), vec![kind(2), kind(2)]);
     }
     Ok(())
 }
@@ -173,7 +173,7 @@ async fn a_later_panic_does_not_bring_back_a_reference_that_was_replaced() -> Re
     let it = carol.create("it", status(alice)).await?;
     it.set(&bob).await?;
     it.panic().await.unwrap_err();
-    assert_eq!(it.get().await?, [bob.clone(), bob]);
+    grano::testing::assert_same(it.get().await?.to_vec(), vec![bob.clone(), bob]);
     Ok(())
 }
 

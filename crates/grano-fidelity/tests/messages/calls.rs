@@ -1,6 +1,6 @@
 //! Arguments and results.
 
-use grano::testing::give;
+use grano::testing::{assert_same, give};
 use grano::{Any, ErrorKind, Node, Ref, Reply, Result, Value};
 
 use crate::shapes::{Level, Newtype, Sample, samples};
@@ -64,7 +64,7 @@ async fn every_shape_crosses_a_call_both_ways() -> Result<()> {
 async fn a_dynamic_value_keeps_what_a_typed_one_does() -> Result<()> {
     let (_nodes, desk) = desk().await?;
     for value in [Value::Null, Value::of(&Some(()))?, Value::Int(i128::MIN), Value::Int(i128::MAX)] {
-        assert_eq!(desk.forward(Some(value.clone())).await?, Some(value));
+        assert_same(desk.forward(Some(value.clone())).await?.unwrap(), value);
     }
     let typed = (Some(None::<u8>), Some(Some(())), -1i128 << 100, f32::from_bits(0x7fc0_0001));
     let back: (Option<Option<u8>>, Option<Option<()>>, i128, f32) = Value::of(&typed)?.to()?;
@@ -112,7 +112,7 @@ fn the_values_that_only_ocapn_makes_survive_the_native_wire() -> Result<()> {
         Value::Sturdy(grano::Sturdy("secret".into())),
         Value::Map(vec![(tagged("key", Value::Null), tagged("", tagged("inner", Value::Map(vec![]))))]),
     ]);
-    assert_eq!(Value::of(&values)?, values);
+    assert_same(Value::of(&values)?, values.clone());
     assert!(!format!("{values:?}").contains("secret"));
     assert_eq!(Value::int(u128::MAX).to::<u128>()?, u128::MAX);
     assert!(Value::int(grano::BigInt::from(1) << 128).to::<u128>().is_err());
@@ -123,10 +123,10 @@ fn the_values_that_only_ocapn_makes_survive_the_native_wire() -> Result<()> {
 
 #[tokio::test]
 async fn a_dynamic_value_survives_a_newtype_in_a_tagged_enum() -> Result<()> {
-    #[derive(Debug, PartialEq, grano::Data)]
+    #[derive(Debug, grano::Data)]
     struct Body(Value);
 
-    #[derive(Debug, PartialEq, grano::Data)]
+    #[derive(Debug, grano::Data)]
     #[serde(tag = "type")]
     enum Event {
         Posted { body: Body },
@@ -135,8 +135,9 @@ async fn a_dynamic_value_survives_a_newtype_in_a_tagged_enum() -> Result<()> {
     let (_nodes, desk) = desk().await?;
     let look_alike = Value::List(vec![1.into(), Value::Bytes("done".into())]);
     for body in [desk.into(), Value::symbol("done"), Value::Error("no".into()), look_alike] {
-        let event = Event::Posted { body: Body(body) };
-        assert_eq!(Value::of(&event)?.to::<Event>()?, event);
+        let Event::Posted { body: Body(back) } =
+            Value::of(&Event::Posted { body: Body(body.clone()) })?.to()?;
+        assert_same(back, body);
     }
     Ok(())
 }
@@ -156,7 +157,7 @@ async fn bytes_in_a_late_answer_are_one_byte_string() -> Result<()> {
     let (_nodes, desk) = desk().await?;
     for is_late in [false, true] {
         let answer = desk.clone().cast::<Any>().call("bytes", &[is_late.into()]).await?;
-        assert_eq!(answer, Value::Bytes(vec![1, 200].into()));
+        assert_same(answer, Value::Bytes(vec![1, 200].into()));
     }
     Ok(())
 }
@@ -170,8 +171,8 @@ async fn values_that_may_hold_one_object_are_not_said_to_differ() -> Result<()> 
 
     #[grano::object]
     impl Bag {
-        pub fn has(&self, value: Value) -> bool {
-            self.0 == value
+        pub async fn has(&self, value: Value) -> Result<bool> {
+            self.0.same(&value).await
         }
 
         pub async fn compare(&self, value: Value) -> Result<[Option<bool>; 3]> {
@@ -187,7 +188,10 @@ async fn values_that_may_hold_one_object_are_not_said_to_differ() -> Result<()> 
     let doc = carol.host(Bag(Value::Null));
     let bag = give(&bob, &bob.host(Bag(give(&carol, &doc, &bob).await?.into())), &alice).await?;
     let doc = Value::from(give(&carol, &doc, &alice).await?);
-    assert_ne!(bag.has(&doc).await, Ok(false));
+    assert!(bag.has(&doc).await?);
+    assert!(!bag.has(Value::from(give(&carol, &carol.host(Bag(Value::Null)), &alice).await?)).await?);
+    let (failed, _) = grano::Promise::<Any>::pending();
+    assert!(!bag.has(Value::from(failed.into_ref())).await?);
     assert_eq!(bag.compare(&doc).await?, [None, Some(false), Some(true)]);
     Ok(())
 }

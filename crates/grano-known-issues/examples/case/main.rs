@@ -6,7 +6,6 @@ mod versions;
 mod cases {
     pub mod async_backlog_waits;
     pub mod burst_of_saves_refused;
-    pub mod compared_values_panic;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod hidden_arc_unsaved;
@@ -39,7 +38,6 @@ fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "async_backlog_waits" => finish(real_time()?, async_backlog_waits::run()),
         "burst_of_saves_refused" => finish(real_time()?, burst_of_saves_refused::run()),
-        "compared_values_panic" => finish(virtual_time()?, compared_values_panic::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),

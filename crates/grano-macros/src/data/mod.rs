@@ -164,7 +164,10 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
                     #read
                 }
             }
-            impl #writing __g::Derived for #written { #holds_references }
+            impl #writing ::grano::glue::Derived for #written {
+                #holds_references
+                fn show(&self, tracer: &mut ::grano::Tracer<'_>) { __g::Data::show_references(self, tracer) }
+            }
             #field_impls
             #check
             #unwritten

@@ -36,7 +36,7 @@ proptest! {
 
     #[test]
     fn arguments_survive_the_round_trip(args in vec(any_value(), 0..4)) {
-        prop_assert_eq!(payload::to_args(payload::from_args(args.clone()).unwrap()).unwrap(), args);
+        grano::testing::assert_same(payload::to_args(payload::from_args(args.clone()).unwrap()).unwrap(), args);
     }
 
     #[test]

@@ -86,7 +86,7 @@ async fn a_chain_of_calls_from_a_link_takes_one_round_trip() {
         answers.push(wire.expect_call(Target::Answer(answers[earlier]), method).await);
     }
     wire.tell(answers[11], fulfill(text("done"))).await;
-    assert_eq!(reply.await.unwrap(), "done".into());
+    grano::testing::assert_same(reply.await.unwrap(), "done");
 
     for (answer, object) in answers[..11].iter().zip(1..) {
         wire.tell(*answer, fulfill(import(object))).await;
@@ -116,7 +116,7 @@ async fn a_result_that_comes_home_waits_for_what_the_peer_forwards() {
     asked.wire.tell(ours, vec![text("early")]).await;
     asked.wire.tell(listener, fulfill(Target::Export(ours).to_syrup())).await;
     for words in ["early", "late"] {
-        assert_eq!(heard.recv().await.unwrap(), [words.into()]);
+        grano::testing::assert_same(heard.recv().await.unwrap(), vec![words.into()]);
     }
     assert_eq!(
         Ref::identity(&asked.promise.await.unwrap()).await.unwrap(),
@@ -155,7 +155,10 @@ async fn a_promise_that_nobody_called_is_not_asked_for_twice() {
     let promise = host.import_from(&site, &mut wire).await.call_for_ref("get", &[]);
     let answer = wire.expect_call(Target::Export(1), "get").await;
     wire.tell(answer, fulfill(Target::Export(echo).to_syrup())).await;
-    assert_eq!(crate::call(&promise.await.unwrap(), vec![]).await.unwrap(), Value::List(vec![]));
+    grano::testing::assert_same(
+        crate::call(&promise.await.unwrap(), vec![]).await.unwrap(),
+        Value::List(vec![]),
+    );
 }
 
 #[tokio::test]
@@ -212,7 +215,7 @@ async fn a_link_may_still_lead_to_data() {
     let promise = host.ocapn.open::<Any>(&site.sturdy());
     let answer = wire.expect_call(Target::Export(BOOTSTRAP), "fetch").await;
     wire.tell(answer, fulfill(text("data"))).await;
-    assert_eq!(host.ocapn.settle(&promise).await.unwrap(), "data".into());
+    grano::testing::assert_same(host.ocapn.settle(&promise).await.unwrap(), "data");
 }
 
 #[tokio::test]

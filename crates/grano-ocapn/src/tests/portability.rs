@@ -125,7 +125,9 @@ async fn an_unreadable_reason_goes_as_text() {
 #[tokio::test]
 async fn what_endo_cannot_read_is_still_accepted_from_others() {
     let (host, site) = (Host::start().await, Site::new("a").await);
-    let is_whole = |args: Vec<Value>| Ok(Value::Bool(args == [map_with("constructor")]));
+    let is_whole = |args: Vec<Value>| {
+        Ok(Value::Bool(Value::List(args).equals(&vec![map_with("constructor")].into()) == Some(true)))
+    };
     host.ocapn.publish_as("take", &host.ocapn.function(is_whole));
     let mut wire = site.session(&host).await;
     let take = wire.fetch("take").await;

@@ -5,8 +5,10 @@ use std::ops::{Bound, Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use grano_vat::{ErrorKind, PublicKey, TraceContext};
+
 use super::serde::trusted;
-use super::shape::{MAP, Shape, TEXT};
+use super::shape::Shape;
 use super::{Data, Fault, Read, Reader, Result, Writer};
 use crate::Tracer;
 
@@ -20,6 +22,9 @@ trusted! {
     PathBuf: "path", TEXT;
     Duration: "duration", MAP;
     SystemTime: "time", MAP;
+    ErrorKind: "error kind", TEXT;
+    PublicKey: "public key", BYTES;
+    TraceContext: "trace context", MAP;
 }
 
 #[cfg(feature = "uuid")]

@@ -15,13 +15,11 @@
 //! What is public here is for the derive's output. It may change in any release.
 
 mod collections;
-mod dynamic;
 mod fault;
 mod foreign;
 pub(crate) mod head;
 #[cfg(feature = "serde_json")]
 mod json;
-mod library;
 mod reader;
 mod saved;
 mod scalars;
@@ -174,14 +172,6 @@ impl<T> Marker for Removed<T> {}
 impl<T> Marker for Unsaved<T> {}
 
 pub fn require_marker<T: Marker>() {}
-
-/// A type with the derive, which then needs no `Trace`.
-pub trait Derived: Data {
-    /// Whether its objects need the collector's attention.
-    fn holds_references() -> bool {
-        true
-    }
-}
 
 /// Encodes a value for a message.
 #[inline]

@@ -152,6 +152,8 @@ pub struct ObjectName {
     pub key: String,
 }
 
+crate::data::serde::trusted!(ObjectName: "object name", MAP;);
+
 impl ObjectName {
     pub(super) fn new(type_name: &str, key: &str) -> Result<Self> {
         check_name("the key", key)?;

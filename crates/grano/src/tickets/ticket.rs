@@ -165,6 +165,8 @@ impl<'de> Deserialize<'de> for Ticket {
     }
 }
 
+crate::data::serde::trusted!(Ticket: "ticket", TEXT;);
+
 /// The unguessable part of a ticket. Hosts store only its digest.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Secret(pub [u8; 32]);
@@ -221,6 +223,8 @@ impl<'de> Deserialize<'de> for GrantId {
         String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
     }
 }
+
+crate::data::serde::trusted!(GrantId: "grant id", TEXT;);
 
 #[cfg(test)]
 mod tests {

@@ -8,7 +8,6 @@ use std::marker::PhantomData;
 use std::panic::UnwindSafe;
 
 use super::{Trace, Tracer};
-use crate::data::Derived;
 
 pub struct Probe<T: ?Sized>(PhantomData<T>);
 pub struct Traced;
@@ -24,6 +23,15 @@ impl<T: Trace + ?Sized> Probe<T> {
     pub fn strategy(self) -> Traced {
         Traced
     }
+}
+
+/// A type with `#[derive(Data)]`, which then needs no `Trace`.
+pub trait Derived {
+    fn holds_references() -> bool {
+        true
+    }
+
+    fn show(&self, tracer: &mut Tracer<'_>);
 }
 
 pub trait DerivedData: Sized {
@@ -75,7 +83,7 @@ impl TracedAsData {
     }
 
     pub fn trace_object<T: Derived>(self, object: &T, tracer: &mut Tracer<'_>) {
-        object.show_references(tracer);
+        object.show(tracer);
     }
 
     pub fn field_holds_references<T: Derived + ?Sized>(self) -> bool {
@@ -83,7 +91,7 @@ impl TracedAsData {
     }
 
     pub fn trace_field<T: Derived + ?Sized>(self, field: &T, tracer: &mut Tracer<'_>) {
-        field.show_references(tracer);
+        field.show(tracer);
     }
 }
 

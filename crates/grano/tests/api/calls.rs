@@ -174,7 +174,7 @@ async fn an_object_may_be_generic() {
     let slot = carol.offer(Slot(vec![1u32]), &alice).await;
     assert_eq!(slot.swap([2, 3]).await.unwrap(), [1]);
     assert_eq!(slot.swap(vec![]).await.unwrap(), [2, 3]);
-    assert_eq!(slot.cast::<Any>().call("type", &[]).await.unwrap(), "slot".into());
+    grano::testing::assert_same(slot.cast::<Any>().call("type", &[]).await.unwrap(), "slot");
 }
 
 #[tokio::test]
@@ -191,12 +191,12 @@ async fn an_object_describes_its_public_methods_and_takes_dynamic_calls() {
     assert_eq!(description.methods[1].doc, "Adds a line, and counts them.");
 
     doc.oneway().call("append", &["one".into()]).unwrap();
-    assert_eq!(
+    grano::testing::assert_same(
         doc.call_for_ref("fork", &[]).call("read", &[]).await.unwrap(),
-        Value::List(vec!["one".into()])
+        Value::List(vec!["one".into()]),
     );
     let fork = doc.call("fork", &[]).await.unwrap();
-    assert_eq!(doc.call("is_here", &[fork]).await.unwrap(), Value::Bool(true));
+    grano::testing::assert_same(doc.call("is_here", &[fork]).await.unwrap(), Value::Bool(true));
     for private in ["count", "counted"] {
         assert_eq!(doc.call(private, &[]).await.unwrap_err().kind(), ErrorKind::Invalid);
     }

@@ -93,10 +93,10 @@ async fn references_travel_at_any_depth() {
     for doc in echoed.docs() {
         doc.resolved().await.unwrap();
     }
-    assert_eq!(Value::of(&echoed).unwrap(), Value::of(&bundle).unwrap());
+    grano::testing::assert_same(Value::of(&echoed).unwrap(), Value::of(&bundle).unwrap());
     assert_eq!(echoed.rest.last.1.append("works").await.unwrap(), 1);
     let value = Value::of(&bundle).unwrap();
-    assert_eq!(Value::of(&value.to::<Bundle>().unwrap()).unwrap(), value);
+    grano::testing::assert_same(Value::of(&value.to::<Bundle>().unwrap()).unwrap(), value);
 }
 
 #[tokio::test]
@@ -108,7 +108,10 @@ async fn byte_strings_of_megabytes_arrive_whole() {
     assert!(joined == [&large[..], b"-", &large[..]].concat());
 
     let spellings = ["a".into(), Value::List(vec![98.into()]), "c".into()];
-    assert_eq!(echo.cast::<Any>().call("join", &spellings).await.unwrap(), Bytes::from("abc").into());
+    grano::testing::assert_same(
+        echo.cast::<Any>().call("join", &spellings).await.unwrap(),
+        Bytes::from("abc"),
+    );
 }
 
 #[tokio::test]
@@ -118,7 +121,7 @@ async fn bad_arguments_are_named_and_optional_ones_may_be_left_out() {
     assert_eq!(echo.greet(["Ann".to_owned()], Some("hi".to_owned())).await.unwrap(), "hi Ann");
 
     let (echo, names) = (echo.cast::<Any>(), Value::List(vec!["Bob".into()]));
-    assert_eq!(echo.call("greet", std::slice::from_ref(&names)).await.unwrap(), "hello Bob".into());
+    grano::testing::assert_same(echo.call("greet", std::slice::from_ref(&names)).await.unwrap(), "hello Bob");
     for (arguments, complaint) in [
         (vec![], "Echo.greet: the argument `names` is missing"),
         (vec![names.clone(), 5.into()], "Echo.greet: bad argument `greeting`"),
@@ -186,7 +189,7 @@ proptest! {
     #[test]
     fn any_value_survives_the_wire_and_no_prefix_of_it_decodes(value in any_value(), cut: prop::sample::Index) {
         let mut payload = Codec::encode(&value).unwrap();
-        prop_assert_eq!(Value::of(&value).unwrap(), value);
+        prop_assert_eq!(Value::of(&value).unwrap().equals(&value), Some(true));
         payload.bytes.truncate(cut.index(payload.bytes.len()));
         prop_assert_eq!(decode::<Value>(payload).unwrap_err().kind(), ErrorKind::Invalid);
     }

@@ -376,7 +376,9 @@ impl Keyring {
     }
 
     pub fn has_the_rest(&self) -> bool {
-        self.grant == self.ticket.grant_id() && self.anything == anything() && self.padding.is_empty()
+        self.grant == self.ticket.grant_id()
+            && self.anything.equals(&anything()) == Some(true)
+            && self.padding.is_empty()
     }
 
     pub fn pad(&mut self, byte: u8, bytes: usize) {

@@ -154,16 +154,16 @@ fn unordered(input: &mut &[u8]) -> Result<Vec<u8>> {
 
 /// For types whose serde code is known to give back what it was given, so that nothing is read back.
 macro_rules! trusted {
-    ($($ty:ty: $form:literal, $heads:expr;)*) => {$(
-        impl Data for $ty {
-            const SHAPE: &'static Shape = &Shape::new($form, $heads, &[]);
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+    ($($ty:ty: $form:literal, $heads:ident;)*) => {$(
+        impl $crate::data::Data for $ty {
+            const SHAPE: &'static $crate::data::shape::Shape = &$crate::data::shape::Shape::new($form, $crate::data::shape::$heads, &[]);
+            fn write(&self, to: &mut $crate::data::Writer<'_>) -> $crate::data::Result<()> {
                 ::serde::Serialize::serialize(self, &mut $crate::data::serde::Encoder::new(to.out, false, to.levels))
             }
         }
 
-        impl<'de> Read<'de> for $ty {
-            fn read(from: &mut Reader<'de>) -> Result<Self> {
+        impl<'de> $crate::data::Read<'de> for $ty {
+            fn read(from: &mut $crate::data::Reader<'de>) -> $crate::data::Result<Self> {
                 ::serde::Deserialize::deserialize($crate::data::serde::Decoder::new(from))
             }
         }

@@ -47,6 +47,8 @@ pub struct GrantInfo {
     pub first_contact: bool,
 }
 
+crate::data::serde::trusted!(GrantInfo: "grant", MAP;);
+
 impl Peer {
     /// One grant of this peer, unless it is revoked or has expired.
     pub async fn grant(&self, id: GrantId) -> Result<Option<GrantInfo>> {

@@ -73,6 +73,11 @@ struct Nap {
     rest: Rest, //~ rename your type
 }
 
+fn compare(one: grano::Value, all: Vec<grano::Value>) -> bool {
+    one == all[0] //~ use `one.same(&other).await?`
+        || all.contains(&one) //~ use `one.same(&other).await?`
+}
+
 #[derive(Data)]
 struct Marked {
     #[data(version = 2)] //~ the only option here is `#[data(serde)]`

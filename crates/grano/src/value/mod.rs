@@ -1,7 +1,9 @@
 //! Calls whose method and types are only known at run time.
 
+mod coding;
+mod comparing;
+
 use std::fmt;
-use std::iter::zip;
 
 use bytes::Bytes;
 use num_bigint::BigInt;
@@ -20,9 +22,8 @@ pub enum Any {}
 
 /// Any value that a call can carry, on the native wire or over OCapN. Structs are maps with text keys.
 ///
-/// Two references in values are equal if both have settled on one object, or they are copies of one promise.
-/// **`==` panics if its answer depends on a reference that has not settled**, such as one that a third party has just
-/// handed on. Use [`Value::equals`] there, or first wait for the reference's [identity](Ref::identity).
+/// It has no `==`, which could not wait to learn where a reference leads. Use [`same`](Self::same), or compare plain
+/// data after [`to`](Self::to).
 #[derive(Clone, Debug, Default, Trace)]
 #[non_exhaustive]
 pub enum Value {
@@ -57,66 +58,6 @@ pub enum Value {
     Error(String),
     /// An OCapN sturdy reference.
     Sturdy(Sturdy),
-}
-
-impl PartialEq for Value {
-    fn eq(&self, other: &Self) -> bool {
-        self.equals(other).expect(
-            "a reference in these values has not settled, so they may or may not be equal: use `Value::equals`",
-        )
-    }
-}
-
-impl Value {
-    /// Whether both are the same data, and their references lead to the same objects.
-    ///
-    /// It is `None` if that depends on a reference that has yet to settle.
-    pub fn equals(&self, other: &Self) -> Option<bool> {
-        Some(match (self, other) {
-            (Self::Null, Self::Null) => true,
-            (Self::Some(one), Self::Some(other)) => one.equals(other)?,
-            (Self::Bool(one), Self::Bool(other)) => one == other,
-            (Self::Int(one), Self::Int(other)) => one == other,
-            (Self::BigInt(one), Self::BigInt(other)) => one == other,
-            (Self::Float(one), Self::Float(other)) => one == other,
-            (Self::Text(one), Self::Text(other))
-            | (Self::Symbol(one), Self::Symbol(other))
-            | (Self::Error(one), Self::Error(other)) => one == other,
-            (Self::Bytes(one), Self::Bytes(other)) => one == other,
-            (Self::List(one), Self::List(other)) => one.len() == other.len() && all_equal(zip(one, other))?,
-            (Self::Map(one), Self::Map(other)) => {
-                let pairs = zip(one, other).flat_map(|(one, other)| [(&one.0, &other.0), (&one.1, &other.1)]);
-                one.len() == other.len() && all_equal(pairs)?
-            }
-            (Self::Tagged(tag, one), Self::Tagged(other_tag, other)) => {
-                tag == other_tag && one.equals(other)?
-            }
-            (Self::Sturdy(one), Self::Sturdy(other)) => one == other,
-            (Self::Ref(one), Self::Ref(other)) => {
-                let identities = [one, other].map(Ref::try_identity);
-                one.as_cap().address() == other.as_cap().address()
-                    || match identities {
-                        [Ok(one), Ok(other)] => one? == other?,
-                        // It has failed or has no host, so only its own copies lead where it does.
-                        _ => false,
-                    }
-            }
-            _ => false,
-        })
-    }
-}
-
-/// One pair that differs settles it, whatever is unknown about the others.
-fn all_equal<'a>(pairs: impl Iterator<Item = (&'a Value, &'a Value)>) -> Option<bool> {
-    let mut all = Some(true);
-    for (one, other) in pairs {
-        match one.equals(other) {
-            Some(true) => {}
-            Some(false) => return Some(false),
-            None => all = None,
-        }
-    }
-    all
 }
 
 /// An OCapN sturdy reference in its encoding, which `grano_ocapn::SturdyRef` reads and writes.

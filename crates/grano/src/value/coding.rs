@@ -1,11 +1,11 @@
-//! A [`Value`], which can be whatever a message can hold.
+//! How a [`Value`] is written and read.
 
 use bytes::Bytes;
 use num_bigint::BigInt;
 
-use super::head::{BIG_INTEGER, ERROR, Head, REFERENCE, SOME, STURDY, SYMBOL, TAG};
-use super::shape::{ANY, Shape};
-use super::{Data, Fault, Read, Reader, Result, Writer};
+use crate::data::head::{BIG_INTEGER, ERROR, Head, REFERENCE, SOME, STURDY, SYMBOL, TAG};
+use crate::data::shape::{ANY, Shape};
+use crate::data::{Data, Fault, Read, Reader, Result, Writer};
 use crate::{Ref, Sturdy, Trace, Tracer, Value};
 
 impl Data for Value {
