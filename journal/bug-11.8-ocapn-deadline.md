@@ -1,4 +1,6 @@
-# 11.8: an OCapN call can start after its deadline (partly fixed)
+# 11.8: an OCapN call can start after its deadline
+
+**Fixed** later, by [separating the two promises](timeouts-and-start-times.md). This is what came before.
 
 **Found by** a model testing the clients and connectors.
 

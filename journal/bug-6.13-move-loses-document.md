@@ -1,6 +1,6 @@
 # 6.13: a move loses the document if a revocation falls between `take` and `put`
 
-**Open, and no fix is possible.** The manual records it.
+**A limit, since no fix is possible.** The guarantees state it, and `two_calls_are_not_one` pins it.
 
 **How it shows.** `folder.put("final", folder.take("draft"))` is two calls. If the share is revoked after the first has started and before the second has, the document is in neither place.
 
@@ -17,3 +17,6 @@ So the host must either undo `take` in both runs or in neither. Undoing it takes
 | Let the owner reclaim what is out | She cannot tell where it belongs, or whether it was deleted. It would also revive a secret that was left in a public box. |
 
 A method that takes both names is one call, and loses nothing: `a_document_that_is_moved_by_name_stays_its_owners`. No stock object has a `take`.
+
+The manual's first example of a move was `put(take())`, which taught the trap. It now teaches `rename`, and the stock share and folder have one. That refuses a path that is taken, so it loses no other file either.
+It also refuses a file so near 8 MiB that both paths would not fit in one save, since a save that fails unloads the share.

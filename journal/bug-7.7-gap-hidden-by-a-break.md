@@ -36,7 +36,7 @@ That is the cost: an outage of over 1 s breaks a session that has a refusal unre
 
 A one-way message that fits no method is still dropped while later ones run. That is no gap: it reached its object, as it does natively, and the guarantees say so.
 
-**Still open.** If the object is on another node than the endpoint, the relay acknowledges the refusal before the client has it. All the relay's clients share one session with that host, so waiting for one would stall the others,
+**Left open, and [fixed later](parties-at-far-hosts.md).** If the object is on another node than the endpoint, the relay acknowledges the refusal before the client has it. All the relay's clients share one session with that host, so waiting for one would stall the others,
 and a client that never answers could be cut off only by breaking them all. A fix needs a session for each client, and a frame that confirms a refusal. It has not been built. A foreign host waits for nobody.
 
 **A fix at the endpoint alone was tried, and taken out.** After a call to another node's object, the session kept its later operations, except replies, until that call was answered or a nameless call had followed it. The expected failure then passed. In a debug build on loopback:

@@ -119,7 +119,7 @@ impl Stake {
         match behalf {
             _ if !is_call => Stake::Send,
             Behalf::Own => Stake::Call,
-            Behalf::Relayed => Stake::Relayed,
+            Behalf::Relayed | Behalf::Party(_) => Stake::Relayed,
             Behalf::OneWay => Stake::PassedOn,
         }
     }

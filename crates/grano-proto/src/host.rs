@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use grano_wire::{
-    CallOptions, Error, ExportId, Identity, Note, ObjectId, Payload, PublicKey, Result, Signature, Time,
+    CallOptions, Error, ExportId, Identity, Note, ObjectId, PartyId, Payload, PublicKey, Result, Signature,
+    Time,
 };
 
 use crate::duty::{Duty, Stake};
@@ -127,6 +128,10 @@ pub trait Host: Gatekeeper + Sized {
     fn handed(&mut self, host: PeerId, object: ObjectId, hands: [Hand; 2], has_sent: bool);
     /// Messages for this peer that got [`Verdict::Wait`](crate::Verdict) may now get another.
     fn resume(&mut self, peer: PeerId);
+    /// Ends a party that has kept others waiting at another node. Returns false if it has said goodbye.
+    fn cut_off_party(&mut self, party: PartyId) -> bool;
+    /// Whether anything on this node could still send a message of that party.
+    fn has_party(&self, party: PartyId) -> bool;
     /// A result. `declined` is present if the other side ran nothing that was piped on it.
     fn complete(
         &mut self,
@@ -192,7 +197,7 @@ pub struct Message<H: Host> {
     /// Messages may be piped on the answer.
     pub pipelined: bool,
     pub duty: Duty,
-    /// The endpoint fills in [`CallOptions::behalf`].
+    /// The endpoint fills in [`CallOptions::behalf`], unless that names a party.
     pub options: CallOptions,
     /// The object that sent it. It stays on this node, and comes back if the message is [`Declined`].
     pub from: Option<ObjectId>,

@@ -50,5 +50,6 @@ pub use steps::gated_sends::GatedSends;
 pub use steps::handshake::Accepted;
 pub use steps::inspect::{Holding, LinkStatus};
 pub use steps::leave::{LONGEST_LEAVE, Start};
+pub use steps::relayed::OTHERS_PATIENCE;
 pub use steps::watch::WatchId;
 pub use tab::{Charge, Tab};

@@ -236,6 +236,7 @@ impl Mallory {
         let body = if rng.u8(..10) == 0 { Body::Uploaded(rng.u8(..5)) } else { Body::Inline(bytes) };
         let content = Content { references, body };
         let (question, export, object) = (rng.u64(..200), guess(rng), object(rng));
+        let party = grano_vat::wire::PartyId::from(question as u32 % 3);
         let frame = match rng.u8(..50) {
             0 => Frame::Return { question: question % 4, adopted: rng.bool(), content },
             1 => Frame::Fail { question: question % 4, fault: LIE },
@@ -261,6 +262,9 @@ impl Mallory {
                 until: rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64))),
             },
             21 => Frame::Close { hold: question % 8, fault: LIE },
+            30 => Frame::Heard { question },
+            31 => Frame::Cut { party, is_last: rng.bool() },
+            32 => Frame::Deaf { party },
             26 => Frame::Full { session },
             27 => Frame::Flush { session },
             28 => Frame::Flushed { session },
@@ -274,7 +278,13 @@ impl Mallory {
                     is_on_hosts_clock: at.0 % 2 == 0,
                     is_binding: at.0 % 3 == 0,
                 });
-                let (after, options) = (self.after(rng), CallOptions { deadline, ..CallOptions::default() });
+                let behalf = if question % 4 == 0 {
+                    grano_vat::wire::Behalf::Party(party)
+                } else {
+                    Default::default()
+                };
+                let (after, options) =
+                    (self.after(rng), CallOptions { deadline, behalf, ..CallOptions::default() });
                 Frame::Call { session, number: question, after, target, asked, options, content }
             }
         };

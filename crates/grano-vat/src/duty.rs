@@ -34,6 +34,7 @@ impl Message {
             (false, None) => Stake::Send,
             (false, Some(_)) => Stake::RelayedSend,
         };
+        self.party = slip.as_ref().and_then(|slip| slip.party_id());
         self.slip = slip;
         if self.duty.stake == Stake::PassedOn {
             self.take_place(target);

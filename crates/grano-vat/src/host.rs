@@ -10,7 +10,7 @@ use grano_proto::{
     Arrival, Declined, Described, Hand, Host, Import, Incoming, LinkId, Origin, PeerId, Promised, Receipt,
     SessionId, WatchedSet, absent, prefetch,
 };
-use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time};
+use grano_wire::{Error, ExportId, ObjectId, PartyId, Result, Signature, Time};
 use ptr_union::Union4;
 
 use crate::follow::Follower;
@@ -78,6 +78,7 @@ impl Host for Tables {
         let (local, node, remote) = (self.tenant(origin.peer).peer.upgrade()?, *origin.node, origin.remote);
         Some(Arc::new(Session {
             id,
+            link: origin.link,
             vat: local.vat.clone(),
             local,
             node,
@@ -391,6 +392,14 @@ impl Host for Tables {
             let number = self.posted;
             self.tenant(host).mailbox.note_given(object, number);
         }
+    }
+
+    fn cut_off_party(&mut self, party: PartyId) -> bool {
+        self.parties.cut_off(party)
+    }
+
+    fn has_party(&self, party: PartyId) -> bool {
+        self.parties.has(party)
     }
 
     fn resume(&mut self, peer: PeerId) {

@@ -1,24 +1,27 @@
 //! A party on another wire, whose messages a relay passes on. They end with its session, as a native peer's do.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use event_listener::Event;
-use grano_wire::{Error, ObjectId, Result, Time};
+use grano_proto::OTHERS_PATIENCE;
+use grano_wire::{Error, ObjectId, PartyId, Result, Time};
 use parking_lot::Mutex;
 
 use crate::flat;
+use crate::model::{Session, Vat};
 use crate::wait::{notify_all, until};
 
-/// How long others may wait, in all, for a party to hear of its refusals. Nothing else would make it read them.
-const OTHERS_PATIENCE: Duration = Duration::from_secs(1);
+const NOT_READ: &str = "a refusal was not read in time";
 
 /// One session on that wire. Its messages are numbered, and those that start are always the first so many.
 ///
 /// Its relay slows it down and pays for what waits, so none of its calls is shed.
 #[derive(Default)]
 pub struct Party {
+    /// Absent if its wire cannot show what it has heard. Nothing then waits for that.
+    id: Option<PartyId>,
     standing: Mutex<Standing>,
     /// Why it has been cut off, if its session has yet to end.
     gap: OnceLock<String>,
@@ -43,11 +46,50 @@ struct Standing {
     unsent: (usize, bool),
     /// Its refused calls, until it has heard of them. A break could take the refusal and leave a gap that it cannot see.
     unheard: BTreeSet<u64>,
+    /// Those of them that other nodes refused, which hold its later messages too.
+    unheard_far: BTreeMap<u64, FarCall>,
+    has_ended: bool,
     has_left: bool,
     /// It has passed on a promise behind the messages before this one. That could stand for any object.
     last_promise: u64,
     /// For how long it has held others up since it last had nothing waiting, and from when it is doing so now.
     held_others: (Duration, Option<Time>),
+}
+
+/// A party's call to another node.
+pub(crate) struct FarCall {
+    pub session: Arc<Session>,
+    pub question: u64,
+}
+
+impl FarCall {
+    fn say_heard(self) {
+        self.session.vat.lock().say_heard(self.session.link, self.question);
+    }
+}
+
+/// A node's parties, as other nodes name them.
+#[derive(Default)]
+pub(crate) struct Parties {
+    last: u32,
+    all: BTreeMap<PartyId, Weak<Party>>,
+}
+
+impl Parties {
+    pub fn has(&self, id: PartyId) -> bool {
+        self.all.get(&id).is_some_and(|party| party.strong_count() > 0)
+    }
+
+    /// Returns false if it has gone, or said goodbye.
+    pub fn cut_off(&self, id: PartyId) -> bool {
+        let Some(party) = self.all.get(&id).and_then(Weak::upgrade) else { return false };
+        let is_cut = !party.has_left();
+        if is_cut {
+            party.cut_from(0, NOT_READ.into());
+        }
+        flat::run(move || drop(party));
+        is_cut
+    }
 }
 
 /// A message's number among its party's, until it starts or leaves this node.
@@ -66,6 +108,19 @@ fn lost_gift() -> Error {
 }
 
 impl Party {
+    /// One whose wire can show what it has [heard](Party::heard). The default's cannot.
+    pub fn that_confirms(vat: &Vat) -> Arc<Party> {
+        let mut state = vat.lock();
+        let Parties { last, all } = &mut state.host.parties;
+        if last.is_multiple_of(256) {
+            all.retain(|_, party| party.strong_count() > 0);
+        }
+        *last = last.wrapping_add(1);
+        let party = Arc::new(Party { id: Some(PartyId::from(*last)), ..Party::default() });
+        all.insert(PartyId::from(*last), Arc::downgrade(&party));
+        party
+    }
+
     /// The number that its next message will have.
     pub fn next_number(&self) -> u64 {
         self.standing.lock().next
@@ -86,7 +141,36 @@ impl Party {
     /// Its session has broken. None of its messages that are on this node will start.
     pub fn cut_off(&self) {
         self.standing.lock().cut = Some(0);
+        self.end();
+    }
+
+    /// It will hear nothing more, so other nodes need wait no longer.
+    fn end(&self) {
+        let mut standing = self.standing.lock();
+        standing.has_ended = true;
+        let (unheard, has_left) = (std::mem::take(&mut standing.unheard_far), standing.has_left);
+        drop(standing);
+        for call in unheard.into_values() {
+            match self.id.filter(|_| !has_left) {
+                Some(id) => call.session.vat.lock().cut_party(call.session.link, id),
+                None => call.say_heard(),
+            }
+        }
         notify_all(&self.changed);
+    }
+
+    /// Another node has failed its call of that number, which it has yet to be told.
+    pub(crate) fn note_far_failure(&self, number: u64, call: FarCall, error: &Error) {
+        // It may have been a refusal, until a revocation or a break took its place.
+        if !error.is_refusal() {
+            return call.say_heard();
+        }
+        let mut standing = self.standing.lock();
+        standing.unheard_far.insert(number, call);
+        if standing.has_ended {
+            drop(standing);
+            self.end();
+        }
     }
 
     /// It has said goodbye. Its one-way messages still start, and so do the calls ahead of them, to leave no gap.
@@ -96,7 +180,7 @@ impl Party {
         standing.cut.get_or_insert(first_unneeded);
         standing.has_left = true;
         drop(standing);
-        notify_all(&self.changed);
+        self.end();
     }
 
     /// Completes if its message of that number may no longer start.
@@ -106,7 +190,7 @@ impl Party {
 
     /// Its call of that number has been refused. Its later messages wait at their objects until it has heard so.
     pub fn refuse(&self, number: u64) {
-        self.standing.lock().unheard.insert(number);
+        self.standing.lock().unheard.extend(self.id.map(|_| number));
     }
 
     pub(crate) fn note_heard(&self, numbers: &[u64], now: Time) {
@@ -114,6 +198,9 @@ impl Party {
         numbers.iter().for_each(|number| _ = standing.unheard.remove(number));
         let (total, since) = standing.held_others;
         standing.held_others = (total + since.map_or(Duration::ZERO, |since| now - since), None);
+        let far: Vec<_> = numbers.iter().filter_map(|number| standing.unheard_far.remove(number)).collect();
+        drop(standing);
+        far.into_iter().for_each(FarCall::say_heard);
     }
 
     /// Returns whether calls may have been set aside until its replies have left. Now they must go on.
@@ -252,6 +339,10 @@ impl Slip {
         (self.party.clone(), self.number)
     }
 
+    pub fn party_id(&self) -> Option<PartyId> {
+        self.party.id
+    }
+
     pub fn party_address(&self) -> usize {
         self.party.address()
     }
@@ -274,7 +365,7 @@ impl Slip {
         let is_too_long = *total + (now - *since.get_or_insert(now)) > OTHERS_PATIENCE;
         drop(standing);
         if is_too_long {
-            self.party.cut_from(self.number, "a refusal was not read in time".into());
+            self.party.cut_from(self.number, NOT_READ.into());
         }
         self.admit()
     }

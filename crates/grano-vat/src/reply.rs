@@ -179,6 +179,7 @@ impl Responder {
                     duty: message.duty,
                     cause,
                     slip: None,
+                    party: message.options.behalf.party(),
                 };
                 piped[parent.map_or(0, |index| index + 1)].push(message);
             }

@@ -75,6 +75,12 @@ impl Error {
         matches!(self.kind(), ErrorKind::NotDelivered | ErrorKind::OutcomeUnknown)
     }
 
+    /// Whether the call was turned away though its reference works, and its caller could not have foreseen that.
+    #[doc(hidden)]
+    pub fn is_refusal(&self) -> bool {
+        matches!(self.kind(), ErrorKind::Overloaded | ErrorKind::Invalid)
+    }
+
     /// An error of kind [`ErrorKind::NotDelivered`].
     pub fn not_delivered(message: impl fmt::Display) -> Error {
         Error::new(ErrorKind::NotDelivered, message)

@@ -93,6 +93,12 @@ pub enum Frame<'a> {
     Stay,
     /// This is the link's first batch, whatever its number.
     Start,
+    /// The party whose call this was has heard that it was refused. Ordered.
+    Heard { question: u64 },
+    /// Nothing more of one of the sender's parties is to start. After the last, no message of it follows. Ordered.
+    Cut { party: PartyId, is_last: bool },
+    /// One of the receiver's parties has kept others waiting too long, by not hearing of a refusal. Ordered.
+    Deaf { party: PartyId },
 }
 
 impl Frame<'_> {
@@ -238,6 +244,25 @@ pub enum Behalf {
     Relayed,
     /// A one-way message. It is not shed, and a gap in what its method passes on breaks its session.
     OneWay,
+    /// A party on another wire. It is relayed, and passes no refusal that this party has yet to hear of.
+    Party(PartyId),
+}
+
+impl Behalf {
+    #[inline]
+    pub fn party(self) -> Option<PartyId> {
+        if let Behalf::Party(party) = self { Some(party) } else { None }
+    }
+}
+
+/// A node's number for a party on another wire, whose messages it relays. As bytes, it makes no call's options larger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartyId([u8; 4]);
+
+impl From<u32> for PartyId {
+    fn from(number: u32) -> Self {
+        Self(number.to_le_bytes())
+    }
 }
 
 /// A payload on the wire.

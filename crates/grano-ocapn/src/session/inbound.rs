@@ -76,10 +76,10 @@ impl Session {
 
     pub(super) fn responder(&self, mut reply: Reply) -> Responder {
         let (session, party) = (self.handle.clone(), self.calls.party.clone());
-        let (vat, has_pings) = (self.endpoint.peer.vat().clone(), self.has_pings);
+        let vat = self.endpoint.peer.vat().clone();
         Responder::callback(move |outcome| {
             // Here, since the object's next message may start before the session hears of this.
-            if let Some(number) = refusal(&reply, &outcome).filter(|_| has_pings) {
+            if let Some(number) = refusal(&reply, &outcome) {
                 party.refuse(number);
             }
             let large = outcome.as_ref().ok().map(Payload::cost).filter(|&bytes| bytes > SMALL_REPLY);

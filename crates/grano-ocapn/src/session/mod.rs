@@ -28,7 +28,7 @@ use std::{
 
 use futures_util::{FutureExt, StreamExt};
 use grano_proto::{Exports, Imports};
-use grano_vat::{Error, ErrorKind, Result, WeakCap};
+use grano_vat::{Error, ErrorKind, Party, Result, WeakCap};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::sleep,
@@ -142,7 +142,11 @@ impl Session {
             imports,
             proxies: HashMap::new(),
             answers: Answers::default(),
-            calls: Calls::default(),
+            calls: Calls::of(if has_pings {
+                Party::that_confirms(endpoint.peer.vat())
+            } else {
+                Arc::default()
+            }),
             refusals: Refusals::default(),
             watches: Watches::default(),
             piped_sends: PipedSends::default(),

@@ -2,11 +2,11 @@
 //!
 //! Otherwise a break could take the refusal, and leave a gap that the sender cannot see. The pong that shows it was
 //! heard comes behind the later operations, so those are read, and kept here. The messages that were queued already
-//! wait at their objects.
+//! wait at their objects, on any node.
 
 use std::collections::VecDeque;
 
-use grano_vat::{ErrorKind, Payload, Result};
+use grano_vat::{Payload, Result};
 
 use super::{Command, Session, Violation};
 use crate::{
@@ -17,8 +17,8 @@ use crate::{
 
 /// The call's number, if it did not run though its reference works.
 pub(super) fn refusal(reply: &Reply, outcome: &Result<Payload>) -> Option<u64> {
-    match (&reply.asked, outcome.as_ref().err()?.kind()) {
-        (Asked::Call(number), ErrorKind::Invalid | ErrorKind::Overloaded) => Some(*number),
+    match (&reply.asked, outcome) {
+        (Asked::Call(number), Err(error)) if error.is_refusal() => Some(*number),
         _ => None,
     }
 }

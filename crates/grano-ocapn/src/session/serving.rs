@@ -37,6 +37,10 @@ pub(super) struct Calls {
 }
 
 impl Calls {
+    pub fn of(party: Arc<Party>) -> Self {
+        Self { party, ..Self::default() }
+    }
+
     pub fn deliver(&mut self, target: &Cap, call: Payload, responder: Responder) -> Result<()> {
         let (number, send) = (self.party.next_number(), || self.party.send(target, call, responder));
         let (queued, controls) = turn::with_options(turn::Options::default(), send);

@@ -1,5 +1,6 @@
 //! A path to an endpoint that can be held still, as if its host were paused.
 
+use futures_util::TryFutureExt;
 use grano_ocapn::SturdyRef;
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
@@ -15,6 +16,8 @@ pub struct Line {
     pub link: SturdyRef,
     is_open: watch::Sender<bool>,
     is_open_back: watch::Sender<bool>,
+    /// What the host is sent last, once the line is to end.
+    last_words: watch::Sender<Option<&'static [u8]>>,
 }
 
 impl Line {
@@ -23,18 +26,39 @@ impl Line {
         let url = format!("ws://{}", listener.local_addr().unwrap());
         let host = link.peer.hints.insert("url".into(), url).unwrap();
         let ((is_open, forth), (is_open_back, back)) = (watch::channel(true), watch::channel(true));
+        let (last_words, mut end) = watch::channel(None);
         tokio::spawn(async move {
             let (mut near, _) = listener.accept().await?;
             let mut far = TcpStream::connect(host.trim_start_matches("ws://")).await?;
             let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
-            tokio::try_join!(carry(from_near, to_far, forth), carry(from_far, to_near, back))
+            let last_words: &[u8] = tokio::select! {
+                carried = async { tokio::try_join!(carry(from_near, to_far, forth), carry(from_far, to_near, back)) } => {
+                    return carried.map(drop);
+                }
+                Ok(words) = end.wait_for(Option::is_some).map_ok(|words| words.unwrap_or_default()) => words,
+            };
+            if !last_words.is_empty() {
+                far.write_all(last_words).await?;
+                io::copy(&mut far, &mut io::sink()).await?;
+            }
+            Ok(())
         });
-        Self { link, is_open, is_open_back }
+        Self { link, is_open, is_open_back, last_words }
     }
 
     /// Holds what the host sends, as if its caller were paused.
     pub fn hold_back(&self) {
         self.is_open_back.send_replace(false);
+    }
+
+    /// Ends the connection, as if the caller had died.
+    pub fn cut(&self) {
+        self.last_words.send_replace(Some(&[]));
+    }
+
+    /// Ends it with a WebSocket close in the caller's name. She must be between two frames.
+    pub fn say_goodbye(&self) {
+        self.last_words.send_replace(Some(&[0x88, 0x80, 0, 0, 0, 0]));
     }
 
     pub fn hold(&self) {

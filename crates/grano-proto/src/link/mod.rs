@@ -14,6 +14,7 @@ pub mod names;
 pub mod order;
 pub mod pace;
 pub mod refusals;
+pub mod relayed;
 pub mod rounds;
 pub mod rows;
 pub mod state;

@@ -20,6 +20,7 @@ use crate::link::log::{Log, Urgency};
 use crate::link::names::Names;
 use crate::link::order::Order;
 use crate::link::refusals::Refusals;
+use crate::link::relayed::Relayed;
 use crate::link::rows::Rows;
 use crate::link::uploads::Uploads;
 use crate::rules::Rule;
@@ -189,6 +190,7 @@ pub struct Link<H: Host> {
     /// Peers with calls that wait for their session's replies to leave.
     pub choked: BTreeSet<PeerId>,
     pub refusals: Refusals,
+    pub relayed: Relayed,
     /// Calls below this number do not wait for that, because someone else has been let in behind them.
     pub exempt: Map<Lane, u64>,
 
@@ -272,6 +274,7 @@ impl<H: Host> Link<H> {
             unsent_reply_bytes: 0,
             choked: BTreeSet::new(),
             refusals: Refusals::default(),
+            relayed: Relayed::default(),
             exempt: map(hasher),
             holds: Deque::default(),
             arrears: Deque::default(),
@@ -294,7 +297,7 @@ impl<H: Host> Link<H> {
 
     /// What the other side's Names and Breaks have made it keep. Neither can be refused.
     pub fn imposed_bytes(&self) -> usize {
-        self.names.bytes() + self.break_order.len() * BREAK_BYTES
+        self.names.bytes() + self.break_order.len() * BREAK_BYTES + self.relayed.bytes()
     }
 
     /// Whether no session or gate needs it.

@@ -1,12 +1,13 @@
 //! Their calls that we have yet to answer, or whose answer may still have messages piped on it.
 
-use grano_wire::{Asked, ObjectId};
+use grano_wire::{Asked, Behalf, ObjectId};
 
 use crate::host::Host;
 
 pub struct Answer<H: Host> {
     pub session: u32,
     pub asked: Asked,
+    pub behalf: Behalf,
     /// It is a redemption, or was piped behind one.
     pub is_urgent: bool,
     /// What was called. `None` for a redemption, which runs no method.

@@ -1,6 +1,6 @@
 //! The host's side of a call once it has started: replying, and keeping unsent replies within bounds.
 
-use grano_wire::{After, Body, Content, Error, ErrorKind, Frame, ObjectId, Payload, Result};
+use grano_wire::{After, Body, Content, Error, Frame, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -64,6 +64,7 @@ impl<H: Host> Endpoint<H> {
             (Err(error), _) => {
                 self.links[l].last_message = self.links[l].log.open_number();
                 self.write_failure(l, self.sessions[s].parties, question, &error, urgency);
+                self.note_failure(l, answer.behalf, question, &error);
             }
             (Ok(payload), Some(object))
                 if payload.bytes.len() > limit || self.is_long_for_path(s, &payload) =>
@@ -89,7 +90,7 @@ impl<H: Host> Endpoint<H> {
     ) {
         let place = self.write(l, &Frame::Fail { question, fault: error.into() }, false, Some(urgency));
         // A caller knows of its own cancellations and deadlines. Any other error ends the reference, or leaves no gap.
-        if matches!(error.kind(), ErrorKind::Overloaded | ErrorKind::Invalid) {
+        if error.is_refusal() {
             self.links[l].refusals.add(place.batch(), parties, question);
         }
     }

@@ -118,7 +118,7 @@ impl<H: Host> Endpoint<H> {
         if call.target == Target::Redeem {
             let is_plain = content.references.is_empty() && !is_large && body.len <= MAX_REDEMPTION_BYTES;
             let asked = call.asked.filter(|_| is_plain).ok_or(Malformed("a redemption of the wrong form"))?;
-            self.open_answer(s, call.number, asked, true, None)?;
+            self.open_answer(s, &call, asked, true, None)?;
             self.accounts.add(self.links[l].account, Resource::LinkBytes, body.len);
             self.redemptions.push_back((self.link_id(l), call.number, body.bytes));
             self.host.wake();
@@ -140,7 +140,7 @@ impl<H: Host> Endpoint<H> {
             _ => false,
         };
         if let Some(asked) = call.asked {
-            self.open_answer(s, call.number, asked, is_urgent, Some(object))?;
+            self.open_answer(s, &call, asked, is_urgent, Some(object))?;
         }
         let receipt = Receipt { is_urgent, ..self.receipt(s, &call, object, payload.cost(), is_large) };
         let line = match call.target {
@@ -257,7 +257,10 @@ impl<H: Host> Endpoint<H> {
         match (call.asked, session) {
             // What is piped on a call to an absent peer is declined with that call.
             (Some(_), None) if matches!(call.target, Target::Answer(_)) => {}
-            (Some(_), _) => self.write_failure(l, parties, call.number, error, Urgency::Normal),
+            (Some(_), _) => {
+                self.write_failure(l, parties, call.number, error, Urgency::Normal);
+                self.note_failure(l, call.options.behalf, call.number, error);
+            }
             // Nobody would hear of the gap.
             (None, Some(s)) if error.kind() == ErrorKind::Overloaded => {
                 self.break_one(s, &format!("a one-way message was turned away: {}", error.message()));
@@ -288,13 +291,21 @@ impl<H: Host> Endpoint<H> {
     fn open_answer(
         &mut self,
         s: u32,
-        number: u64,
+        call: &Call,
         asked: Asked,
         is_urgent: bool,
         object: Option<ObjectId>,
     ) -> Result<(), Malformed> {
-        let answer =
-            Answer { session: s, asked, is_urgent, object, progress: Progress::Queued, declines: false };
+        let (number, behalf) = (call.number, call.options.behalf);
+        let answer = Answer {
+            session: s,
+            asked,
+            behalf,
+            is_urgent,
+            object,
+            progress: Progress::Queued,
+            declines: false,
+        };
         let session = &mut self.sessions[s];
         let answers = &mut self.links[session.link].answers;
         if answers.get(number).is_none() {
@@ -314,6 +325,9 @@ impl<H: Host> Endpoint<H> {
         (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
         session.unstarted += 1;
         link.undelivered += 1;
+        if let Some(party) = call.options.behalf.party() {
+            link.relayed.count(party, cost as isize);
+        }
         let stake = Stake::of_arrival(call.asked.is_some(), call.options.behalf);
         link.undelivered_sends += usize::from(stake != Stake::Call);
         self.accounts.add(peer, Resource::InboxBytes, cost);
@@ -575,6 +589,10 @@ impl<H: Host> Endpoint<H> {
             mark("a message waited for its sender to hear of a refusal");
             self.links[l].choked.insert(receipt.peer);
             return if self.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait };
+        } else if !self.links[l].relayed.is_empty()
+            && let Some(verdict) = self.clear_with_parties(lane, receipt)
+        {
+            return verdict;
         } else if !receipt.is_call {
             return Verdict::Run;
         }
@@ -643,6 +661,9 @@ impl<H: Host> Endpoint<H> {
         self.sessions[s].undelivered -= cost as usize;
         self.sessions[s].queued -= if is_queued { cost as usize } else { 0 };
         self.links[l].undelivered -= 1;
+        if let Some(party) = receipt.party() {
+            self.links[l].relayed.count(party, -(cost as isize));
+        }
         self.links[l].undelivered_sends -= usize::from(stake != Stake::Call);
         self.count_started(s, flush);
         match (self.sessions[s].is_live(), in_backlog) {

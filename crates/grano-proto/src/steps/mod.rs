@@ -26,6 +26,7 @@ mod pulse;
 pub mod receive;
 pub mod references;
 mod rejoin;
+pub mod relayed;
 pub mod send;
 pub mod severance;
 pub mod transmit;

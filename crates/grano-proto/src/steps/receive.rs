@@ -378,6 +378,9 @@ impl<H: Host> Endpoint<H> {
             Frame::Flush { session } => self.on_flush(l, parties(session)?),
             Frame::Flushed { session } => self.on_flushed(l, parties(session)?),
             Frame::Idle { through } => self.on_idle(l, through),
+            Frame::Heard { question } => self.on_heard(l, question),
+            Frame::Cut { party, is_last } => self.on_cut(l, party, is_last),
+            Frame::Deaf { party } => self.on_deaf(l, party),
             Frame::Stay => {}
             Frame::Start if context.batch == self.links[l].arrivals.start => {}
             Frame::Start => return Err(Malformed("a Start in another batch than the first")),

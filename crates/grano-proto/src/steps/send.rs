@@ -161,7 +161,7 @@ impl<H: Host> Endpoint<H> {
             self.links[self.sessions[s].link].has_sent_one_way = true;
         }
         if let Some(caller) = caller {
-            options.behalf = stake.behalf();
+            options.behalf = options.behalf.party().map_or(stake.behalf(), Behalf::Party);
             self.ask(s, number, caller, stake, to.object, pipelined.then(|| Pipe::new(false)));
         }
         Outgoing { number, export: to.export, payload, options, is_call, had_promise: false }
@@ -325,6 +325,9 @@ impl<H: Host> Endpoint<H> {
             if is_gap {
                 self.leave_no_gap(s, &error);
             }
+        } else if Error::from(fault).is_refusal() {
+            // It may have been a party's, and taken back from a pipe since.
+            self.say_heard(self.link_id(l), number);
         }
     }
 

@@ -80,6 +80,7 @@ impl<H: Host> Endpoint<H> {
             link.trim();
         }
         self.say_who_is_full(l);
+        self.review_parties(l);
         self.resume_choked(l);
     }
 

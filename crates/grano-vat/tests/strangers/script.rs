@@ -2,14 +2,15 @@
 //! questions, promises and certificates that exist, and may then be damaged.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use grano_vat::wire::{
-    After, Asked, Barrier, Body, CallOptions, Certificate, Content, Crossing, Descriptor, ExportId, Fault,
-    Frame, GateName, Note, ObjectId, Packet, Pair, Target, encode,
+    After, Asked, Barrier, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor, ExportId,
+    Fault, Frame, GateName, Note, ObjectId, Packet, Pair, PartyId, Target, encode,
 };
-use grano_vat::{Config, ErrorKind, Payload, Quotas, Time};
+use grano_vat::{Config, ErrorKind, Party, Payload, Quotas, Responder, Time, turn};
 
 use super::node::{METHODS, Node, key};
 use super::stranger::{FIRST, Held, Stranger, gate_of, kind_of, named};
@@ -190,6 +191,17 @@ pub enum Step<'a> {
     Part(bool),
     Stay,
     Start,
+    /// Fails a question as invalid.
+    Refuse(Recent),
+    Heard(Recent),
+    Cut(u8, bool),
+    Deaf(u8),
+    /// Makes the later calls a party's, or nobody's.
+    Relay(Option<u8>),
+    /// Has a party's call refused, and keeps another waiting behind its next.
+    Stall(u8),
+    /// Refuses the call of one of the node's parties, which may then break.
+    RefuseParty(Own, bool),
     Hold(u8, Named),
     Open(Recent, Option<u16>),
     Close(Recent, bool),
@@ -266,6 +278,8 @@ struct Play<'a> {
     /// The one that acts is first.
     sides: [Side; 2],
     nonce: u128,
+    behalf: Behalf,
+    parties: Vec<Arc<Party>>,
     reach: &'a mut Reach,
 }
 
@@ -273,13 +287,18 @@ struct Play<'a> {
 pub fn play<'a>(limits: &Limits, steps: impl IntoIterator<Item = Step<'a>>, reach: &mut Reach) {
     let node = Node::new(SEEDS[2], limits.config());
     let sides = [0, 1].map(|side| Side::connect(&node, SEEDS[side], 1).expect("a new node takes links"));
-    let mut play = Play { node: &node, sides, nonce: 1, reach };
+    let mut play = Play { node: &node, sides, nonce: 1, behalf: Behalf::Own, parties: Vec::new(), reach };
     steps.into_iter().chain([Step::Send]).for_each(|step| play.take(step));
+    play.parties.drain(..).for_each(|party| party.cut_off());
     node.assert_recovers();
 }
 
 fn seed(node: u8) -> u8 {
     SEEDS[usize::from(node) % SEEDS.len()]
+}
+
+fn party(id: u8) -> PartyId {
+    PartyId::from(u32::from(id % 4))
 }
 
 fn method(name: &str) -> u8 {
@@ -436,6 +455,7 @@ impl Play<'_> {
                 is_on_hosts_clock: false,
                 is_binding: false,
             }),
+            behalf: self.behalf,
             ..CallOptions::default()
         };
         self.carry(message, &bytes, session, |content| Frame::Call {
@@ -515,6 +535,45 @@ impl Play<'_> {
             Step::Drained => Frame::Drained,
             Step::Part(is_current) => {
                 Frame::Idle { through: side.stranger.heard.through * u64::from(is_current) }
+            }
+            Step::Refuse(recent) => {
+                Frame::Fail { question: question(recent), fault: Fault { kind: ErrorKind::Invalid, ..FAULT } }
+            }
+            Step::Heard(recent) => Frame::Heard { question: recent.below(side.stranger.number) },
+            Step::Cut(id, is_last) => Frame::Cut { party: party(id), is_last },
+            Step::Deaf(id) => Frame::Deaf { party: party(id) },
+            Step::Relay(id) => return self.behalf = id.map(party).map(Behalf::Party).unwrap_or_default(),
+            Step::Stall(id) => {
+                let next = || Step::Use { export: Recent(0), method: method("echo"), with: None };
+                let (Held { session, export, .. }, number) = (side.export(Recent(0)), side.stranger.number);
+                side.stranger.number += 1;
+                self.behalf = Behalf::Party(party(id));
+                self.write(
+                    &Frame::Call {
+                        session,
+                        number,
+                        after: After::Nothing,
+                        target: Target::Export(export),
+                        asked: Some(Asked::default()),
+                        options: CallOptions { behalf: self.behalf, ..CallOptions::default() },
+                        content: Content { references: [][..].into(), body: Body::Inline([][..].into()) },
+                    },
+                    false,
+                );
+                let steps = [Step::Send, next(), Step::Relay(None), next(), Step::Wait(60), Step::Send];
+                return steps.into_iter().for_each(|step| self.take(step));
+            }
+            Step::RefuseParty(own, breaks) => {
+                let with = Some(Reference::Own(own, None, Noted::None));
+                self.take(Step::Use { export: Recent(0), method: method("keep"), with });
+                let Some(target) = node.kept().references.last().cloned() else { return };
+                let party = Party::that_confirms(&node.vat);
+                let call = || party.send(&target, Payload::call("echo"), Responder::callback(drop));
+                _ = turn::with_options(Default::default(), call);
+                [Step::Send, Step::Refuse(Recent(0)), Step::Send]
+                    .into_iter()
+                    .for_each(|step| self.take(step));
+                return if breaks { party.cut_off() } else { self.parties.push(party) };
             }
             Step::Stay => Frame::Stay,
             Step::Start => Frame::Start,

@@ -1,0 +1,135 @@
+//! The parties on other wires whose messages cross this link. See `steps::relayed`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use grano_wire::PartyId;
+
+use crate::config::{TICK, WINDOW};
+use crate::ids::Lane;
+
+/// About what a row of any of these maps takes.
+const ROW_BYTES: usize = 96;
+/// A party that has filled a lane may be keeping others waiting at its relay, unseen. That counts this much less.
+const UNSEEN_DISCOUNT: u32 = 10;
+
+#[derive(Default)]
+pub struct Relayed {
+    /// The other node's parties that have a message here, or a refusal unheard, or have been cut off.
+    parties: BTreeMap<PartyId, Party>,
+    /// Their unheard refusals, by the calls' numbers.
+    refused: BTreeMap<u64, PartyId>,
+    /// The lanes in which a party's message has been held since the last tick, and whether others wait behind it.
+    held: BTreeMap<Lane, (PartyId, bool)>,
+    /// This node's parties that it has cut off there, while more of their messages may yet leave.
+    pub cut: BTreeSet<PartyId>,
+}
+
+#[derive(Default)]
+struct Party {
+    /// Of its messages that have yet to start.
+    bytes: usize,
+    unheard: BTreeSet<u64>,
+    cut: Option<Cut>,
+    /// How long it has kept others waiting.
+    held_others: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Cut {
+    MoreMayCome,
+    Last,
+}
+
+/// Why a party's message does not start.
+pub enum Obstacle {
+    UnheardRefusal,
+    Cut,
+}
+
+impl Relayed {
+    pub fn bytes(&self) -> usize {
+        (self.parties.len() + self.refused.len()) * ROW_BYTES
+    }
+
+    /// Changes a party's row, which lasts only while it says something.
+    fn change(&mut self, id: PartyId, change: impl FnOnce(&mut Party)) {
+        let party = self.parties.entry(id).or_default();
+        change(party);
+        if party.bytes == 0 && party.unheard.is_empty() && party.cut != Some(Cut::MoreMayCome) {
+            self.parties.remove(&id);
+        }
+    }
+
+    pub fn count(&mut self, id: PartyId, bytes: isize) {
+        self.change(id, |party| party.bytes = party.bytes.strict_add_signed(bytes));
+    }
+
+    pub fn refuse(&mut self, id: PartyId, number: u64) {
+        let party = self.parties.entry(id).or_default();
+        if party.cut.is_none() {
+            party.unheard.insert(number);
+            self.refused.insert(number, id);
+        }
+    }
+
+    pub fn hear(&mut self, number: u64) {
+        if let Some(id) = self.refused.remove(&number) {
+            self.change(id, |party| _ = party.unheard.remove(&number));
+        }
+    }
+
+    pub fn cut_off(&mut self, id: PartyId, is_last: bool) {
+        let mut unheard = BTreeSet::new();
+        self.change(id, |party| {
+            party.cut = Some(if is_last { Cut::Last } else { Cut::MoreMayCome });
+            unheard = std::mem::take(&mut party.unheard);
+        });
+        unheard.iter().for_each(|number| _ = self.refused.remove(number));
+    }
+
+    /// For a message that is next in its lane, with its party if it has one. `is_followed` says whether anybody
+    /// has been handed its object behind it.
+    #[inline]
+    pub fn obstacle(
+        &mut self,
+        lane: Lane,
+        id: Option<PartyId>,
+        number: u64,
+        is_followed: bool,
+    ) -> Option<Obstacle> {
+        if let Some((holder, has_others)) = self.held.get_mut(&lane) {
+            *has_others |= id != Some(*holder);
+        }
+        let (id, party) = id.zip(self.parties.get(&id?))?;
+        if party.cut.is_some() {
+            return Some(Obstacle::Cut);
+        }
+        party.unheard.first().filter(|&&first| first < number)?;
+        self.held.entry(lane).or_insert((id, false)).1 |= is_followed;
+        Some(Obstacle::UnheardRefusal)
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.parties.is_empty()
+    }
+
+    /// Counts a tick against each party that keeps others waiting. Returns them, each with a session and its total.
+    pub fn tick(&mut self) -> BTreeMap<PartyId, (u32, Duration)> {
+        let mut totals = BTreeMap::new();
+        for (lane, (id, has_others)) in std::mem::take(&mut self.held) {
+            let Some(party) = self.parties.get(&id).filter(|party| !party.unheard.is_empty()) else {
+                continue;
+            };
+            let is_full = party.bytes >= WINDOW / 2;
+            if has_others || is_full {
+                let total = party.held_others + if has_others { TICK } else { TICK / UNSEEN_DISCOUNT };
+                let known = totals.entry(id).or_insert((lane.session, total));
+                known.1 = total.max(known.1);
+            }
+        }
+        totals.iter().for_each(|(&id, &(_, total))| self.change(id, |party| party.held_others = total));
+        totals
+    }
+}
