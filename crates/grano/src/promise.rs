@@ -13,7 +13,7 @@ use sync_wrapper::SyncWrapper;
 use crate::codec::table;
 use crate::data::shape::Shape;
 use crate::data::{self, Data, Read, Reader, Writer};
-use crate::options::Patience;
+use crate::patience::Patience;
 use crate::reply::Waiting;
 use crate::{Ref, Result, Trace, Tracer};
 

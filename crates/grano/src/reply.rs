@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use grano_vat::{Error, Payload};
 use sync_wrapper::SyncWrapper;
 
-use crate::options::Patience;
+use crate::patience::Patience;
 use crate::{Data, OwnedData, Result, data};
 
 /// A boxed future that does not stop its holder from being `Sync`.
