@@ -10,7 +10,6 @@ use grano_wire::{Error, ObjectId, PartyId, Result, Time};
 use parking_lot::Mutex;
 
 use crate::flat;
-use crate::model::{Session, Vat};
 use crate::wait::{notify_all, until};
 
 const NOT_READ: &str = "a refusal was not read in time";
@@ -47,7 +46,7 @@ struct Standing {
     /// Its refused calls, until it has heard of them. A break could take the refusal and leave a gap that it cannot see.
     unheard: BTreeSet<u64>,
     /// Those of them that other nodes refused, which hold its later messages too.
-    unheard_far: BTreeMap<u64, FarCall>,
+    unheard_far: BTreeMap<u64, FarHost>,
     has_ended: bool,
     has_left: bool,
     /// It has passed on a promise behind the messages before this one. That could stand for any object.
@@ -56,16 +55,12 @@ struct Standing {
     held_others: (Duration, Option<Time>),
 }
 
-/// A party's call to another node.
-pub(crate) struct FarCall {
-    pub session: Arc<Session>,
-    pub question: u64,
-}
+/// Tells the node that has failed a party's call what has come of that.
+pub(crate) type FarHost = Box<dyn FnOnce(Hearing) + Send>;
 
-impl FarCall {
-    fn say_heard(self) {
-        self.session.vat.lock().say_heard(self.session.link, self.question);
-    }
+pub(crate) enum Hearing {
+    Heard,
+    Never(PartyId),
 }
 
 /// A node's parties, as other nodes name them.
@@ -76,6 +71,16 @@ pub(crate) struct Parties {
 }
 
 impl Parties {
+    pub fn add(&mut self) -> Arc<Party> {
+        if self.last.is_multiple_of(256) {
+            self.all.retain(|_, party| party.strong_count() > 0);
+        }
+        self.last = self.last.wrapping_add(1);
+        let party = Arc::new(Party { id: Some(self.last.into()), ..Party::default() });
+        self.all.insert(self.last.into(), Arc::downgrade(&party));
+        party
+    }
+
     pub fn has(&self, id: PartyId) -> bool {
         self.all.get(&id).is_some_and(|party| party.strong_count() > 0)
     }
@@ -108,19 +113,6 @@ fn lost_gift() -> Error {
 }
 
 impl Party {
-    /// One whose wire can show what it has [heard](Party::heard). The default's cannot.
-    pub fn that_confirms(vat: &Vat) -> Arc<Party> {
-        let mut state = vat.lock();
-        let Parties { last, all } = &mut state.host.parties;
-        if last.is_multiple_of(256) {
-            all.retain(|_, party| party.strong_count() > 0);
-        }
-        *last = last.wrapping_add(1);
-        let party = Arc::new(Party { id: Some(PartyId::from(*last)), ..Party::default() });
-        all.insert(PartyId::from(*last), Arc::downgrade(&party));
-        party
-    }
-
     /// The number that its next message will have.
     pub fn next_number(&self) -> u64 {
         self.standing.lock().next
@@ -150,23 +142,20 @@ impl Party {
         standing.has_ended = true;
         let (unheard, has_left) = (std::mem::take(&mut standing.unheard_far), standing.has_left);
         drop(standing);
-        for call in unheard.into_values() {
-            match self.id.filter(|_| !has_left) {
-                Some(id) => call.session.vat.lock().cut_party(call.session.link, id),
-                None => call.say_heard(),
-            }
-        }
+        unheard
+            .into_values()
+            .for_each(|tell| tell(self.id.filter(|_| !has_left).map_or(Hearing::Heard, Hearing::Never)));
         notify_all(&self.changed);
     }
 
     /// Another node has failed its call of that number, which it has yet to be told.
-    pub(crate) fn note_far_failure(&self, number: u64, call: FarCall, error: &Error) {
+    pub(crate) fn note_far_failure(&self, number: u64, tell: FarHost, error: &Error) {
         // It may have been a refusal, until a revocation or a break took its place.
         if !error.is_refusal() {
-            return call.say_heard();
+            return tell(Hearing::Heard);
         }
         let mut standing = self.standing.lock();
-        standing.unheard_far.insert(number, call);
+        standing.unheard_far.insert(number, tell);
         if standing.has_ended {
             drop(standing);
             self.end();
@@ -200,7 +189,7 @@ impl Party {
         standing.held_others = (total + since.map_or(Duration::ZERO, |since| now - since), None);
         let far: Vec<_> = numbers.iter().filter_map(|number| standing.unheard_far.remove(number)).collect();
         drop(standing);
-        far.into_iter().for_each(FarCall::say_heard);
+        far.into_iter().for_each(|tell| tell(Hearing::Heard));
     }
 
     /// Returns whether calls may have been set aside until its replies have left. Now they must go on.

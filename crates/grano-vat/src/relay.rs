@@ -70,6 +70,11 @@ impl Passage {
 }
 
 impl Party {
+    /// One whose wire can show what it has [heard](Party::heard). The default's cannot.
+    pub fn that_confirms(vat: &Vat) -> Arc<Party> {
+        vat.lock().host.parties.add()
+    }
+
     /// Sends its next message. An error, which also goes to `responder`, means that it was not queued.
     pub fn send(self: &Arc<Self>, target: &Cap, payload: Payload, responder: Responder) -> Result<()> {
         let slip = self.slip(!responder.wants_reply());
