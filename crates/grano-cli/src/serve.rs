@@ -162,8 +162,12 @@ async fn start_ocapn(node: &Node, key: &SecretKey, config: &NodeConfig) -> Outco
 }
 
 fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
-    let mut builder =
-        Node::builder().key(key).data_dir(&config.data_dir).lease(config.lease).cert_ttl(config.cert_ttl);
+    let mut builder = Node::builder()
+        .key(key)
+        .data_dir(&config.data_dir)
+        .lease(config.lease)
+        .cert_ttl(config.cert_ttl)
+        .grace(config.grace);
     builder = builder.keepers(config.keepers.clone()).keeps_for(config.keeps_for.clone());
     builder = builder.witness(config.witness()).dial_policy(config.dial);
     builder = builder.memory_budget(config.memory_budget).quotas(config.quotas.clone());

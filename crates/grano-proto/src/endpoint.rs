@@ -70,6 +70,8 @@ pub struct Endpoint<H: Host> {
     pub(crate) sessions: Slab<Session<H::Session>>,
     /// Each peer's live sessions, by its number.
     pub(crate) sessions_of: Vec<List>,
+    /// Present in a stop: each peer's sends whose sessions have ended before they were known to have started.
+    pub(crate) unconfirmed: Option<std::collections::BTreeMap<PublicKey, usize>>,
     /// Peers that have been removed, and still have live sessions.
     pub(crate) removing: Vec<PeerId>,
     /// Peers that have moved away, and when each of their remaining sessions is given up.
@@ -112,6 +114,7 @@ impl<H: Host> Endpoint<H> {
             by_nonce: Map::with_hasher(hasher.clone()),
             sessions: Slab::default(),
             sessions_of: Vec::new(),
+            unconfirmed: None,
             removing: Vec::new(),
             moved: BTreeSet::new(),
             flushes: VecDeque::new(),

@@ -206,6 +206,7 @@ impl Output {
                 match held {
                     Held::Message(target, mut message, mut room) => {
                         message.note_dropped_reply();
+                        peer.note_unrefusable(&target, &message);
                         let _until_sent = (room.copy.take(), room.token.take());
                         drop(room);
                         let _ = target.dispatch_new(message.accept());

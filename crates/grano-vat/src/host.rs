@@ -20,7 +20,6 @@ use crate::model::{
     Route, Session, Source, Tables, Tenant,
 };
 use crate::object::HOLLOW;
-use crate::owed::Reach;
 use crate::send::foreign;
 use crate::wait::notify_all;
 
@@ -347,15 +346,7 @@ impl Host for Tables {
         Incoming { target, payload, receipt }: Incoming<Cap>,
     ) -> Result<(), (Receipt, Error)> {
         let (peer, is_urgent) = (receipt.peer, receipt.is_urgent || payload.caps.iter().any(Cap::is_gift));
-        let token = (!receipt.is_call).then(|| {
-            self.note_remote_send(peer);
-            target
-                .hosted()
-                .map_or(&session.local, |(_, host)| host)
-                .owed
-                .tokens
-                .token(Reach::of(&target), None)
-        });
+        let token = self.token_for_arrival(&target, receipt.stake);
         let source = Source::Remote(session.clone(), receipt);
         let delivery = Delivery {
             target,

@@ -25,9 +25,10 @@ impl Vat {
         };
         let _lent = match opened {
             Ok((gates, (lent, _counted))) => {
+                let holders: Vec<_> = gates.tenures().map(|tenure| tenure.holders.clone()).collect();
                 let why = self.keep_open(&gates, hold).await;
                 self.lock().close_loan(hold, gate, why);
-                Rule::AwaitHolders.holds().then_some(lent)
+                Rule::AwaitHolders.holds().then_some((lent, holders))
             }
             Err(why) => {
                 self.lock().close_loan(hold, gate, why);

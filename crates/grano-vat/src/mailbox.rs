@@ -359,7 +359,8 @@ impl Deliver for State {
                 object.set(BUSY, true);
                 let Delivery { target, payload, mut source, token, handed, .. } = delivery;
                 let mut tally = Tally::new(source.is_for_share(), source.duty().stake, handed);
-                tally.token = token;
+                // Another node's call may be a long poll, and is owed only its start.
+                tally.token = token.filter(|_| !matches!(&source, Source::Remote(_, it) if it.is_call));
                 let (start, on_its_way) = match &mut source {
                     Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), None),
                     Source::Local { on_its_way, responder, slip, duty, from, via, .. } => {
@@ -535,7 +536,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     }
     let is_stopped = match &delivery.source {
         Source::Remote(session, _) if is_remote_call && !delivery.is_followed && !is_shed => {
-            !session.vat.takes_remote(intake, delivery.object())
+            !session.vat.takes_remote(intake, delivery)
         }
         _ => intake == Intake::Cut,
     };

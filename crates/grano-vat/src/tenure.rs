@@ -36,6 +36,8 @@ pub struct Tenure {
     has_stopped_work: AtomicBool,
     /// Each [`Errand`] is a copy.
     errands: Arc<()>,
+    /// So is each loan, until its holder can start nothing through it.
+    pub(crate) holders: Arc<()>,
 }
 
 /// Its gates that other nodes hold.
@@ -145,6 +147,11 @@ impl Tenure {
         loans.open.entry(link).and_modify(|open| *open -= 1);
         loans.open.extract_if(link..=link, |_, open| *open == 0).for_each(drop);
         loans.last_closed = now;
+    }
+
+    /// Whether another node may start anything through one of its gates, open or closed.
+    pub fn has_holders(&self) -> bool {
+        self.has_loans() || Arc::strong_count(&self.holders) > 1
     }
 
     pub(crate) fn has_loans(&self) -> bool {

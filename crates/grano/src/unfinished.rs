@@ -16,6 +16,8 @@ pub struct Unfinished {
     pub name: Option<String>,
     /// How many were queued, running, unsaved or on a promise. Those that their methods had sent count too.
     pub messages: usize,
+    /// How many it had sent to other nodes that did not confirm their start. Some or all of them may have started.
+    pub unconfirmed: usize,
 }
 
 impl From<Behind> for Unfinished {
@@ -24,7 +26,7 @@ impl From<Behind> for Unfinished {
         let name = peer.clone().and_then(|peer| crate::Peer::from_raw(peer).name().map(str::to_owned));
         #[cfg(not(feature = "ledger"))]
         let name = None;
-        Self { peer: peer.map(|peer| peer.key()), name, messages }
+        Self { peer: peer.map(|peer| peer.key()), name, messages, unconfirmed: 0 }
     }
 }
 
@@ -35,6 +37,10 @@ impl fmt::Display for Unfinished {
             (None, Some(key)) => write!(f, "peer {key}")?,
             (None, None) => write!(f, "the program")?,
         }
-        write!(f, " has {} unfinished", self.messages)
+        match (self.messages, self.unconfirmed) {
+            (messages, 0) => write!(f, " has {messages} unfinished"),
+            (0, unconfirmed) => write!(f, " has {unconfirmed} unconfirmed"),
+            (messages, unconfirmed) => write!(f, " has {messages} unfinished and {unconfirmed} unconfirmed"),
+        }
     }
 }

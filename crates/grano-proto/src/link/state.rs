@@ -123,6 +123,8 @@ pub struct Link<H: Host> {
     pub last_message: u64,
     /// Whether it has ever carried a one-way message. An acknowledgement does not say that one has started.
     pub has_sent_one_way: bool,
+    /// The other side has said that all which this leaving node had sent has started.
+    pub is_drained: bool,
     pub next_number: u64,
     pub uploads: Uploads<H>,
 
@@ -233,6 +235,7 @@ impl<H: Host> Link<H> {
             lazy_ticks: 0,
             last_message: 0,
             has_sent_one_way: false,
+            is_drained: false,
             next_number: 0,
             uploads: Uploads::default(),
             names: Names::new(hasher),

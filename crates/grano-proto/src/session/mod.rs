@@ -104,6 +104,8 @@ pub struct Session<S> {
     pub running: Running,
     /// Some of our one-way messages may not have started. While it is flushing, calls count too.
     pub has_sent_one_way: bool,
+    /// How many of those are not known to have started, and how many of these the Flush under way asks after.
+    pub unconfirmed: (usize, usize),
     pub awaits_flushed: bool,
     /// Its peer has moved away, and it is in no peer's list.
     pub is_flushing: bool,
@@ -154,6 +156,7 @@ impl<S> Session<S> {
             owed: 0,
             running: Running::default(),
             has_sent_one_way: false,
+            unconfirmed: (0, 0),
             awaits_flushed: false,
             is_flushing: false,
             earlier: None,

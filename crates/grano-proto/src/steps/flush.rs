@@ -65,6 +65,7 @@ impl<H: Host> Endpoint<H> {
         if !std::mem::replace(&mut session.awaits_flushed, true) {
             // The answer says nothing of what is written later.
             session.has_sent_one_way = session.waiting > 0;
+            session.unconfirmed.1 = if session.waiting == 0 { session.unconfirmed.0 } else { 0 };
             session.earlier.iter_mut().for_each(|earlier| earlier.is_asked_after = session.waiting == 0);
             let (l, parties) = (session.link, session.parties);
             self.hold(s);
@@ -86,7 +87,8 @@ impl<H: Host> Endpoint<H> {
         if !self.stop_awaiting_flushed(s) {
             return;
         }
-        let session = &self.sessions[s];
+        let session = &mut self.sessions[s];
+        session.unconfirmed = (session.unconfirmed.0 - session.unconfirmed.1, 0);
         match &session.earlier {
             _ if session.is_flushing && !session.has_sent_one_way => {
                 mark("a session was flushed");

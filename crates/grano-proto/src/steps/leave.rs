@@ -1,5 +1,6 @@
 //! An orderly shutdown, which first gets what has been accepted to where it was going.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use grano_wire::{Frame, PublicKey, Time};
@@ -75,6 +76,28 @@ impl<H: Host> Endpoint<H> {
         self.settle();
     }
 
+    /// For a stop. It asks after all that has been sent, so that the count has little that is old.
+    pub fn begin_counting_unconfirmed(&mut self) {
+        self.unconfirmed.get_or_insert_default();
+        let mut sends = self.sends_of(|_| true, false);
+        self.have_started(&mut sends);
+    }
+
+    /// For a session that is ending.
+    pub(crate) fn count_unconfirmed(&mut self, s: u32) {
+        let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
+        if let Some(counts) =
+            self.unconfirmed.as_mut().filter(|_| session.unconfirmed.0 > 0 && !link.is_drained)
+        {
+            *counts.entry(*link.names.key(session.parties.local)).or_default() += session.unconfirmed.0;
+        }
+    }
+
+    /// How many of each peer's one-way messages may not have started at other nodes, once the node has halted.
+    pub fn take_unconfirmed(&mut self) -> BTreeMap<PublicKey, usize> {
+        self.unconfirmed.take().unwrap_or_default()
+    }
+
     /// Whether every link has ended.
     pub fn has_left(&self) -> bool {
         self.current.is_empty()
@@ -111,6 +134,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn on_drained(&mut self, l: u32) {
         if self.links[l].leaving.is_some() {
             mark("a node left in good order");
+            self.links[l].is_drained = true;
             self.sever(l, "the node shut down");
         }
     }

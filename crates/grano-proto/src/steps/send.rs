@@ -158,6 +158,7 @@ impl<H: Host> Endpoint<H> {
         let (number, is_call) = (self.links[self.sessions[s].link].take_number(), caller.is_some());
         if stake.is_unheard() || self.sessions[s].is_flushing {
             self.sessions[s].has_sent_one_way = true;
+            self.sessions[s].unconfirmed.0 += 1;
             self.links[self.sessions[s].link].has_sent_one_way = true;
         }
         if let Some(caller) = caller {

@@ -99,6 +99,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn end_session(&mut self, s: u32, error: Error) {
+        self.count_unconfirmed(s);
         self.unlist_session(s);
         self.stop_awaiting_flushed(s);
         self.sessions[s].state = State::Breaking(error);

@@ -41,13 +41,17 @@ impl Message {
 impl Cap {
     /// For a message to this that must wait elsewhere first. A call counts too, since its reply may yet be dropped.
     pub(crate) fn token_for_held(&self, message: &Message, sender: Option<&Arc<Peer>>) -> Option<Token> {
-        let (account, reach) = match &self.end().0 {
+        self.account(sender).map(|(account, reach)| account.tokens.token(reach, message.cause))
+    }
+
+    /// Whose work a message to this is.
+    pub(super) fn account(&self, sender: Option<&Arc<Peer>>) -> Option<(Arc<Account>, Reach)> {
+        Some(match &self.end().0 {
             Kind::Remote(remote) => (remote.session.local.owed.clone(), Reach::Nobody),
             Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::Promise),
             Kind::Promise(promise) => (promise.pending.lock().account.upgrade()?, Reach::Promise),
             _ => (self.end().hosted()?.1.owed.clone(), Reach::of(self.end())),
-        };
-        Some(account.tokens.token(reach, message.cause))
+        })
     }
 }
 

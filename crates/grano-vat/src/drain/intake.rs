@@ -8,16 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::{PeerId, moving};
+use grano_proto::{PeerId, Stake, moving};
 use grano_wire::{Error, Result};
 
-use crate::model::{Cap, Message, Object, Pending, State, Tables, Vat};
-use crate::owed::{Extent, LONGEST_CHAIN, PATIENCE, Scope, Step};
+use crate::hollow::WITNESS;
+use crate::model::{Cap, Delivery, Kind, Message, Peer, Pending, State, Tables, Vat};
+use crate::owed::{Extent, LONGEST_CHAIN, PATIENCE, Reach, Scope, Step, Token};
 use crate::tenure::Tenure;
 use crate::turn;
-
-/// A tenant whose calls have spoiled this many holds takes no calls from other nodes.
-const STRIKES: u8 = 2;
+use crate::wait::until;
 
 /// What becomes of the messages from other nodes to one object.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,16 +63,11 @@ impl Scope {
         self.step == Step::Hold && now - self.since >= PATIENCE
     }
 
-    /// Whether it has waited for long enough to refuse what methods send.
-    fn has_waited(&self, now: Duration) -> bool {
-        now - self.first_began >= self.grace / 10
-    }
-
     /// Whether it refuses a new message from the running code, which would be work of `tenant`'s.
     ///
     /// `is_shut` says that it takes nothing from outside, not even calls.
     fn refuses(&self, tenant: Option<PeerId>, is_one_way: bool, is_shut: bool, now: Duration) -> bool {
-        let is_unwanted = is_one_way && self.laggards.contains_key(&tenant);
+        let is_unwanted = is_one_way && self.laggards.contains(&tenant);
         let is_inside = self.extent.has(turn::with_peer(|peer| peer.map(|peer| peer.id)))
             || turn::with_turn(|turn| Some(self.extent.ends(&turn.target))) == Some(true);
         let by_method = turn::with_tally(|_, tally| match &tally.token {
@@ -82,7 +76,7 @@ impl Scope {
                 let is_circle = is_last && (token.hops >= LONGEST_CHAIN || self.extent.is_stop());
                 Some(is_one_way && is_circle || tally.streak.has_outlasted(self.grace / 3, now))
             }
-            _ => is_inside.then(|| is_unwanted && self.has_waited(now)),
+            _ => is_inside.then(|| is_unwanted && now >= self.patience_ends()),
         });
         by_method.flatten().unwrap_or(is_shut || is_unwanted)
     }
@@ -98,7 +92,7 @@ impl Tables {
         let host = target.hosted().map(|(_, host)| host.id);
         let of = |scope: &Scope| match (scope.step, scope.laggards.get(&host)) {
             (Step::Cut, _) => Intake::Cut,
-            (_, Some(STRIKES..)) => Intake::Refused,
+            _ if host.is_some_and(|host| scope.feeders.contains(&host)) => Intake::Refused,
             (Step::Hold, Some(_)) if scope.has_held_long(self.awake) => Intake::Shed,
             (Step::Hold, _) => Intake::Parked,
             (Step::CatchUp, _) => Intake::Open,
@@ -130,7 +124,7 @@ impl Tables {
                 // A call fails with the break in a moment, and its caller then looks for the peer's new place.
                 Step::Cut => is_one_way || scope.extent.is_stop(),
                 // A loop that stays need not end.
-                _ if is_to_itself && scope.has_waited(now) => {
+                _ if is_to_itself && now >= scope.patience_ends() => {
                     counts = false;
                     ends
                 }
@@ -143,12 +137,36 @@ impl Tables {
         Ok(counts)
     }
 
-    /// A one-way message has come from another node. More would keep a hold from ending, or be lost with the cut.
+    /// For a message from another node. A call is owed if it passes a one-way message on, unless it meets a hold.
     #[inline]
-    pub(crate) fn note_remote_send(&mut self, peer: PeerId) {
+    pub(crate) fn token_for_arrival(&mut self, target: &Cap, stake: Stake) -> Option<Token> {
+        let (_, host) = target.hosted().filter(|_| stake.is_for_one_way())?;
+        if !stake.is_unheard() && self.intake(target) != Intake::Open {
+            return None;
+        }
+        // More would keep a hold from ending, or be lost with the cut.
         for scope in &mut self.drains {
-            if scope.step != Step::CatchUp && scope.extent.has(Some(peer)) {
-                scope.warned.insert(peer);
+            if scope.step != Step::CatchUp && scope.extent.has(Some(host.id)) {
+                scope.warned.insert(host.id);
+            }
+        }
+        Some(host.owed.tokens.token(Reach::of(target), None))
+    }
+}
+
+impl Peer {
+    /// A saved method of this peer's has dropped the reply to a call, so nobody would hear that it was refused.
+    /// If that keeps a tenant behind, the calls that start such methods are refused instead.
+    pub(crate) fn note_unrefusable(self: &Arc<Self>, target: &Cap, message: &Message) {
+        let is_new = message.cause.is_none() && message.is_owed() && message.responder.wants_reply();
+        if !is_new || self.vat.rounds.drains.load(SeqCst) == 0 {
+            return;
+        }
+        let Some((account, _)) = target.account(Some(self)) else { return };
+        let tables = &mut self.vat.lock().host;
+        for scope in tables.drains.iter_mut().filter(|scope| tables.awake >= scope.patience_ends()) {
+            if scope.laggards.contains(&account.peer) && !matches!(target.end().0, Kind::Remote(_)) {
+                scope.feeders.insert(self.id);
             }
         }
     }
@@ -173,10 +191,29 @@ impl Pending {
 }
 
 impl Vat {
-    /// Whether a call from another node may start. A method that has begun may need a call back to end.
+    /// Whether a call from another node may start. A method that has begun may need a call back to end, and a
+    /// flush does no work.
     #[inline]
-    pub(crate) fn takes_remote(&self, intake: Intake, object: &Object) -> bool {
-        intake == Intake::Open || intake < Intake::Cut && self.stopping.callbacks.has(object.id())
+    pub(crate) fn takes_remote(&self, intake: Intake, call: &Delivery) -> bool {
+        let is_flush = || call.payload.split_call().is_some_and(|(name, _)| name == WITNESS);
+        intake == Intake::Open
+            || intake < Intake::Cut && (self.stopping.callbacks.has(call.object().id()) || is_flush())
+    }
+}
+
+/// Completes when the host of the running method is about to stop or to move, and is waiting for its calls to end.
+///
+/// A long poll should then answer. Otherwise it makes the node hold new calls for 4 s, and fails. The move may yet be
+/// given up. Outside a peer's code this never completes.
+pub fn host_leaving() -> impl Future<Output = ()> + Send + use<> {
+    let peer = turn::peer();
+    async move {
+        let Some(peer) = peer else { return std::future::pending().await };
+        let waits = |scope: &Scope| {
+            scope.extent.has(Some(peer.id))
+                && (scope.step == Step::Hold || scope.step == Step::Cut && scope.extent.is_stop())
+        };
+        until(&peer.vat.stopping.changed, || peer.vat.lock().host.drains.iter().any(waits)).await;
     }
 }
 

@@ -18,5 +18,6 @@ mod order;
 mod steps;
 
 pub use self::counting::FOR_ARGUMENTS;
+pub use self::intake::host_leaving;
 pub(crate) use self::intake::{Intake, tick};
 pub use self::steps::{Behind, Drain, Progress};

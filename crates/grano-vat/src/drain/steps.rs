@@ -1,6 +1,6 @@
 //! The four steps of a drain.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -67,7 +67,10 @@ impl Vat {
     pub fn begin_stop(self: &Arc<Self>) -> Drain {
         self.stopping.began.get_or_init(|| self.now());
         notify_all(&self.stopping.changed);
-        let own = self.lock().host.own_peer;
+        let mut state = self.lock();
+        state.begin_counting_unconfirmed();
+        let own = state.host.own_peer;
+        drop(state);
         Drain::begin(self, Extent::Node { own })
     }
 
@@ -96,7 +99,8 @@ impl Drain {
             began: now,
             first_began: now,
             grace: vat.config.grace,
-            laggards: BTreeMap::new(),
+            laggards: BTreeSet::new(),
+            feeders: BTreeSet::new(),
             warned: BTreeSet::new(),
         });
         let mut drain = Drain {
@@ -128,7 +132,7 @@ impl Drain {
         let mut state = vat.links();
         while state.obey(&vat) {}
         self.slow_sessions.retain(|&session| state.hold_back(session));
-        let mut goes_on = true;
+        let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
             goes_on = match self.scope(&mut state).step {
                 Step::Cut => self.commit(&mut state),
@@ -139,7 +143,9 @@ impl Drain {
             };
         }
         drop(state);
-        notify_all(&vat.stopping.changed);
+        if self.round != round {
+            notify_all(&vat.stopping.changed);
+        }
         self.outcome.unwrap_or(Progress::Working)
     }
 
@@ -210,10 +216,10 @@ impl Drain {
     }
 
     /// These have stayed behind, and so have the sessions that it waits for.
-    fn slow_down(&mut self, state: &mut State, behind: &[Behind], strikes: u8) {
+    fn slow_down(&mut self, state: &mut State, behind: &[Behind]) {
         let scope = self.scope(state);
         for tenant in behind.iter().map(Behind::id) {
-            *scope.laggards.entry(tenant).or_default() += strikes;
+            scope.laggards.insert(tenant);
             scope.warned.extend(tenant.filter(|_| self.extent.has(tenant)));
         }
         self.slow_sessions.extend(self.sends.sessions());
@@ -237,7 +243,7 @@ impl Drain {
                 let scope = self.scope(state);
                 (scope.laggards, scope.warned, self.slow_sessions) = Default::default();
             }
-            self.slow_down(state, &behind, 0);
+            self.slow_down(state, &behind);
         }
         if now - began < grace {
             false
@@ -272,7 +278,7 @@ impl Drain {
         // A list that is made as the time runs out still gets its round trip.
         let is_up = held >= if behind.is_empty() { LONGEST_HOLD + PATIENCE } else { LONGEST_HOLD };
         if held >= PATIENCE {
-            self.slow_down(state, &behind, is_up.into());
+            self.slow_down(state, &behind);
         }
         self.next_hold = now + LONGEST_HOLD;
         is_up && if self.abandoned.is_some() { self.cut(state) } else { self.enter(state, Step::CatchUp) }

@@ -1,6 +1,6 @@
 //! Whose work a drain waits for, and how far it has got.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32};
@@ -79,10 +79,19 @@ pub(crate) struct Scope {
     /// When its first try began.
     pub first_began: Duration,
     pub grace: Duration,
-    /// The tenants that have stayed behind, and how many holds each has spoiled.
-    pub laggards: BTreeMap<Option<PeerId>, u8>,
+    /// The tenants that have stayed behind. They take no new one-way messages.
+    pub laggards: BTreeSet<Option<PeerId>>,
+    /// Those whose calls give a laggard more work all the same. They take no calls from other nodes.
+    pub feeders: BTreeSet<PeerId>,
     /// The tenants whose senders on other nodes are told to hold off.
     pub warned: BTreeSet<PeerId>,
+}
+
+impl Scope {
+    /// From then on it refuses what methods send too.
+    pub fn patience_ends(&self) -> Duration {
+        self.first_began + self.grace / 10
+    }
 }
 
 /// How many messages one method has sent during drains, and the second of the first.

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::grant_record::GrantKey;
+use super::hand_over::PutOff;
 use super::objects::Loaded;
 use super::records::{self, ObjectName, Space};
 use super::slots::Slots;
@@ -24,6 +25,7 @@ pub(super) struct Group {
     pub term_lock: tokio::sync::Mutex<()>,
     /// Held while a peer of that name is created or removed.
     pub names: Slots<String, ()>,
+    pub put_off: PutOff,
     term: watch::Sender<Serving>,
     peers: Mutex<HashMap<String, Peer>>,
     /// Those that have left this keeper. Each lasts while the node delivers what it had sent.
@@ -88,6 +90,7 @@ impl Group {
             home,
             term_lock,
             names,
+            put_off: PutOff::default(),
             term: watch::Sender::new(Serving::No),
             peers,
             moved,

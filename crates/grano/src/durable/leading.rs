@@ -3,16 +3,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use grano_ledger::{Leadership, Ledger, Notice};
-use grano_vat::{Drain, LONGEST_LAPSE, Progress, PublicKey, Result, TICK};
+use grano_ledger::{Leadership, Ledger};
+use grano_vat::{LONGEST_LAPSE, PublicKey, Result};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
 
 use super::group::Group;
 use super::term::LeaderTerm;
-use super::{grants, stays, sweep};
-use crate::Unfinished;
-use crate::wait::until;
+use super::{grants, hand_over, stays, sweep};
 
 pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     let mut serving = JoinSet::new();
@@ -49,54 +46,6 @@ fn see_off(group: &Arc<Group>) {
     tokio::spawn(stays::keep_leased(group.clone(), leaving, expiry));
 }
 
-/// Returns once the term's work has ended for a planned hand-over.
-async fn finish_in_time(group: &Group, term: &LeaderTerm, mut notice: Notice) {
-    let (ledger, mut earlier) = (&group.services.ledger, None::<Drain>);
-    loop {
-        // A hand-back is of no use until that work is done, but a drain or a stop gives notice regardless.
-        if let Some(earlier) = &mut earlier {
-            tokio::select! {
-                () = notice.given() => {}
-                () = async { while !earlier.behind().is_empty() { sleep(TICK).await } } => notice.resume(),
-            }
-        }
-        notice.given().await;
-        let tenants: Vec<_> = group.peers().iter().map(|peer| peer.raw().clone()).collect();
-        let mut drain = group.services.core.begin_move(term.tenure.clone(), &tenants);
-        earlier.take().inspect(|earlier| drain.follow(earlier));
-        let (is_drain, mut progress) = (ledger.is_draining(), Progress::Working);
-        until(|| {
-            progress = drain.poll();
-            progress != Progress::Working || is_drain && !ledger.is_draining() && !drain.has_cut()
-        })
-        .await;
-        match progress {
-            Progress::Done => return,
-            Progress::GaveUp => {
-                give_up(group, &mut drain);
-                notice.put_off();
-                earlier = Some(drain);
-            }
-            Progress::Working => {
-                notice.put_off();
-                notice.resume();
-            }
-        }
-    }
-}
-
-fn give_up(group: &Group, drain: &mut Drain) {
-    let behind = drain.behind().into_iter().map(|it| Unfinished::from(it).to_string());
-    let (behind, grace) = (behind.collect::<Vec<_>>().join(", "), group.services.core.config().grace);
-    let why = format!("one-way messages are not done after {grace:?}: {behind}");
-    tracing::warn!(home = %group.home, "the ledger stays here for now, since {why}");
-    if group.services.ledger.is_draining() {
-        // First, or the ledger would give notice again.
-        group.services.ledger.undrain();
-        group.services.failed_drains.send_replace(why);
-    }
-}
-
 /// Returns only if it cannot begin.
 async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
     if leadership.may_be_stale() {
@@ -111,6 +60,6 @@ async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
     let notice = leadership.ask_for_notice();
     group.install(term.clone())?;
     tracing::info!(home = %group.home, term = leadership.term(), "serving a ledger");
-    tokio::join!(sweep::run(group, &term), finish_in_time(group, &term, notice));
+    tokio::join!(sweep::run(group, &term), hand_over::prepare(group, &term, notice));
     Ok(())
 }

@@ -10,14 +10,18 @@ use grano_ledger::Batch;
 use grano_vat::{LONGEST_LAPSE, PublicKey, Result, Time, Vat};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::term::LeaderTerm;
+use super::term::{LeaderTerm, moved};
 use super::{PATIENCE, records};
+use crate::wait::until;
 
 /// How often a mark that may no longer be needed is looked at.
 const REVIEW: Duration = Duration::from_secs(5);
 
 /// How long a keeper that has given up may take to notice, and remove its peers.
 const EVICTION: Duration = Duration::from_secs(2);
+
+/// How long a hand-over waits for other nodes to close the gates that they hold. Nobody is served meanwhile.
+const FOR_HOLDERS: Duration = Duration::from_millis(500);
 
 /// `span`, however two clocks differ.
 fn with_margin(span: Duration) -> Duration {
@@ -66,6 +70,21 @@ impl LeaderTerm {
 
     fn longest_lease(&self, core: &Vat) -> Duration {
         core.config().lease.max(self.old_lease.unwrap_or_default())
+    }
+
+    /// Ends the term's gates before a planned hand-over. If their holders confirm that at once, the next leader need
+    /// not wait for them.
+    pub async fn close_loans(&self) {
+        let is_marked = matches!(self.read::<Duration>(records::LENT), Ok(Some(_)));
+        if is_marked && self.old_loans_end().is_none_or(|end| end <= Instant::now()) {
+            self.tenure.end(moved());
+            if timeout(FOR_HOLDERS, until(|| !self.tenure.has_holders())).await.is_ok() {
+                let mut batch = Batch::new();
+                batch.delete(records::LENT);
+                // The hand-over waits for it. If it is lost, the mark only costs time.
+                drop(self.write(batch));
+            }
+        }
     }
 
     /// Keeps the marks in the ledger for as long as they are needed. It returns only if a write fails.

@@ -4,16 +4,17 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use grano_ledger::{Ledger, Member, MemberId, Transport};
+use grano_ledger::{Ledger, Member, MemberId, Phase, Transport};
 use grano_vat::wire::GateId;
 use grano_vat::{
     BoxFuture, Call, Cap, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
 };
 
 use super::group::Group;
+use super::hand_over::{PUT_OFF, hear_put_off};
 use super::{contact, grants, peers, removal, stays};
 use crate::codec;
-use crate::tickets::requests::{IS_REMOVED, SERVED_BY, request};
+use crate::tickets::requests::{IS_CHANGING_HANDS, IS_REMOVED, SERVED_BY, request};
 
 const LEDGER: &str = "ledger";
 const ADDRESSES: &str = "addresses";
@@ -22,7 +23,19 @@ const FORGET: &str = "forget";
 const RENEW: &str = "renew";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 9] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK, FORGET, RENEW, REMOVE, VOUCH];
+const METHODS: [&str; 11] = [
+    LEDGER,
+    IS_CHANGING_HANDS,
+    IS_REMOVED,
+    ADDRESSES,
+    SERVED_BY,
+    BULK,
+    FORGET,
+    RENEW,
+    REMOVE,
+    VOUCH,
+    PUT_OFF,
+];
 
 /// A longer message of the ledger goes to a second object. Messages to one object keep their order,
 /// so a heartbeat would wait behind it if the path had just become slow.
@@ -116,6 +129,11 @@ impl NodeBootstrap {
         grants::answer_holder(&core, GateId(u64::from_le_bytes(fixed(gate)?))).await
     }
 
+    fn put_off(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
+        let ([why], own) = (arguments(call)?, self.groups.values().find(|group| group.is_own()));
+        codec::encode(&hear_put_off(own.expect("a node has a ledger"), from, why)?)
+    }
+
     fn is_removed(&self, call: &Payload) -> Result<Payload> {
         let [home, peer] = arguments(call)?;
         let (home, peer) = (PublicKey(fixed(home)?), PublicKey(fixed(peer)?));
@@ -136,6 +154,19 @@ impl NodeBootstrap {
         let server =
             group.and_then(|group| group.members.into_iter().find(|it| Some(it.id) == group.serving));
         codec::encode(&server.map(|server| (server.id.0, server.hints)))
+    }
+
+    /// Whether its last server has let the ledger go, or this node leads a majority and is about to serve.
+    fn is_changing_hands(&self, call: &Payload) -> Result<Payload> {
+        let [home] = arguments(call)?;
+        let home = PublicKey(fixed(home)?);
+        let status = self.ledger.status().into_iter().find(|group| group.home.0 == home.0);
+        codec::encode(&status.zip(self.groups.get(&home)).is_some_and(|(status, group)| {
+            let leads = status.leader.is_some_and(|leader| leader.0 == group.services.key.0);
+            let is_running =
+                matches!(status.phase, Phase::Following | Phase::Leading | Phase::Behind | Phase::CutOff);
+            is_running && (status.serving.is_none() || leads && group.leased().is_none())
+        }))
     }
 
     fn addresses(&self, call: &Payload) -> Result<Payload> {
@@ -162,6 +193,8 @@ impl Servant for NodeBootstrap {
                 REMOVE => self.remove(from, call.payload).await,
                 VOUCH => Self::vouch(call.payload).await,
                 RENEW => self.renew(from, &call.payload),
+                PUT_OFF => self.put_off(from, &call.payload),
+                IS_CHANGING_HANDS => self.is_changing_hands(&call.payload),
                 ADDRESSES => self.addresses(&call.payload),
                 BULK => self.bulk.clone().map(Payload::of_cap).ok_or_else(malformed),
                 SERVED_BY => self.served_by(&call.payload),

@@ -27,6 +27,9 @@ pub struct LedgerStatus {
     pub leader: Option<PublicKey>,
     /// The member that serves the peers, if one is known.
     pub served_by: Option<PublicKey>,
+    /// Why the keeper that serves them has put off handing them back, as that keeper and the home know. It tries
+    /// again by itself.
+    pub put_off: Option<String>,
     /// Whether this node can open, mint and revoke the peers' tickets right now.
     pub is_serving: bool,
     /// False once this node knows that it is not, or is no longer, one of the keepers.
@@ -49,12 +52,14 @@ impl Durable {
         let key = |member: MemberId| PublicKey(member.0);
         let describe = |status: grano_ledger::GroupStatus| {
             let group = self.groups.get(&key(status.home));
+            let is_away = status.serving.is_some_and(|server| server != status.home);
             LedgerStatus {
                 home: key(status.home),
                 phase: status.describe(),
                 leader: status.leader.map(key),
                 served_by: status.serving.map(key),
                 is_serving: group.is_some_and(|group| group.leased().is_some()),
+                put_off: group.filter(|_| is_away).and_then(|group| group.put_off.reason()),
                 absent: status.absent.into_iter().map(key).collect(),
                 is_member: status.phase != Phase::Outside,
                 is_in_step: matches!(status.phase, Phase::Following | Phase::Leading),

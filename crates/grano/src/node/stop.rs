@@ -1,6 +1,8 @@
 //! Stopping a node in good order, and saying what that left undone.
 
-use grano_vat::Progress;
+use std::collections::HashSet;
+
+use grano_vat::{Behind, Progress};
 
 use super::{Node, Transport};
 use crate::Unfinished;
@@ -16,10 +18,10 @@ impl Node {
     ///
     /// It logs and returns what it had to give up on, which is usually nothing.
     pub async fn shutdown(&self) -> Vec<Unfinished> {
-        let unfinished = self.finish_work().await;
+        let tenants = self.finish_work().await;
         #[cfg(feature = "ledger")]
         self.durable().hand_over().await;
-        self.stop(unfinished).await
+        self.stop(tenants).await
     }
 
     /// Like [`shutdown`](Self::shutdown) with no hand-over, for when the keepers are stopping too.
@@ -27,16 +29,18 @@ impl Node {
         self.stop(self.finish_work().await).await
     }
 
+    /// Returns the count of every tenant, whose name may be gone by the end.
     async fn finish_work(&self) -> Vec<Unfinished> {
         let mut drain = self.raw().begin_stop();
         until(|| drain.poll() != Progress::Working).await;
-        drain.behind().into_iter().map(Unfinished::from).collect()
+        let mut all = drain.behind();
+        let behind: HashSet<_> = all.iter().filter_map(|it| Some(it.peer.as_ref()?.key())).collect();
+        let others = self.raw().peers().into_iter().filter(|peer| !behind.contains(&peer.key()));
+        all.extend(others.map(|peer| Behind { peer: Some(peer), messages: 0 }));
+        all.into_iter().map(Unfinished::from).collect()
     }
 
-    async fn stop(&self, unfinished: Vec<Unfinished>) -> Vec<Unfinished> {
-        for tenant in &unfinished {
-            tracing::warn!("the node stops, though {tenant}");
-        }
+    async fn stop(&self, mut tenants: Vec<Unfinished>) -> Vec<Unfinished> {
         #[cfg(feature = "ledger")]
         {
             // As blocking work, so that a test's paused clock does not use up the time for the steps after it.
@@ -61,6 +65,17 @@ impl Node {
         if let Err(error) = stopped.await {
             tracing::warn!(%error, "the node did not stop cleanly");
         }
-        unfinished
+        let unconfirmed = self.raw().links().take_unconfirmed();
+        for (key, unconfirmed) in unconfirmed {
+            match tenants.iter_mut().find(|tenant| tenant.peer == Some(key)) {
+                Some(tenant) => tenant.unconfirmed = unconfirmed,
+                None => tenants.push(Unfinished { peer: Some(key), name: None, messages: 0, unconfirmed }),
+            }
+        }
+        tenants.retain(|tenant| tenant.messages + tenant.unconfirmed > 0);
+        for tenant in &tenants {
+            tracing::warn!("the node has stopped before some one-way messages were done: {tenant}");
+        }
+        tenants
     }
 }

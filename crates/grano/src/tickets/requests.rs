@@ -14,6 +14,7 @@ pub const PARENT: &str = "parent";
 #[cfg(feature = "ledger")]
 pub const REVOKE: &str = "revoke";
 pub const IS_REMOVED: &str = "is_removed";
+pub const IS_CHANGING_HANDS: &str = "is_changing_hands";
 pub const SERVED_BY: &str = "served_by";
 
 /// The one refusal of an open that is not final.
@@ -47,6 +48,11 @@ pub fn is_removed_call(ticket: &Ticket) -> Payload {
 /// Asks a member of a ticket's ledger which one serves it. Replies its key and addresses, if it knows.
 pub fn served_by_call(ticket: &Ticket) -> Payload {
     request(SERVED_BY, &[&ticket.nodes()[0].key.0])
+}
+
+/// Asks a member of a ticket's ledger whether that is between two servers. Replies a `bool`.
+pub fn is_changing_hands_call(ticket: &Ticket) -> Payload {
+    request(IS_CHANGING_HANDS, &[&ticket.nodes()[0].key.0])
 }
 
 /// A call whose arguments are all byte strings.

@@ -211,6 +211,18 @@ async fn a_ledger_that_has_lent_no_gate_revokes_at_once_after_a_move() -> Result
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ledger_whose_holders_have_closed_its_gates_revokes_at_once_after_a_move() -> Result<()> {
+    let it = Scene::new().await?;
+    let tally = it.tally().await?;
+    let carol = it.hand_over().await?;
+    assert!(
+        timeout(Config::default().lease, carol.revoke(it.grant.id())).await.expect("it waits for nothing")?
+    );
+    assert!(tally.add().await.is_err());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_deposed_home_answers_no_long_poll_that_a_keeper_has_revoked() -> Result<()> {
     let it = Scene::new().await?;
     let poll = it.desk.news();

@@ -1,6 +1,7 @@
 //! Tickets, saved objects and keepers, on running nodes with real disks.
 
 mod bursts;
+mod drains;
 mod endings;
 mod facets;
 mod grants;
@@ -25,6 +26,7 @@ mod saved;
 mod sites;
 mod stopping;
 mod tickets;
+mod unfinished;
 mod updates;
 mod upgrades;
 mod wall_clock;

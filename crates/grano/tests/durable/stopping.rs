@@ -19,7 +19,7 @@ use crate::objects::stay_busy;
 use crate::sites::Site;
 
 #[derive(Default, Serialize, Deserialize, Trace)]
-struct Account {
+pub struct Account {
     paid: u32,
     payee: Option<Ref<Wallet>>,
 }
@@ -115,7 +115,7 @@ impl Account {
 }
 
 #[derive(Clone, Default, Trace)]
-struct Wallet(#[trace(skip)] Arc<AtomicU32>);
+pub struct Wallet(#[trace(skip)] Arc<AtomicU32>);
 
 #[grano::object]
 impl Wallet {
@@ -164,19 +164,19 @@ fn builder(site: &Site) -> NodeBuilder {
 }
 
 /// A home and its keepers, with one account.
-struct Bank {
-    network: Network,
-    nodes: Vec<Node>,
+pub struct Bank {
+    pub network: Network,
+    pub nodes: Vec<Node>,
     _sites: [Site; 3],
-    ticket: Ticket,
+    pub ticket: Ticket,
 }
 
 impl Bank {
-    async fn new() -> Result<Self> {
+    pub async fn new() -> Result<Self> {
         Self::with_grace(Config::default().grace).await
     }
 
-    async fn with_grace(grace: Duration) -> Result<Self> {
+    pub async fn with_grace(grace: Duration) -> Result<Self> {
         let (network, sites, mut nodes) = (Network::new(), [(); 3].map(|()| Site::new()), Vec::new());
         for (index, site) in sites.iter().enumerate() {
             let builder = match index {
@@ -193,7 +193,7 @@ impl Bank {
         Ok(Self { network, nodes, _sites: sites, ticket })
     }
 
-    async fn paid(&self) -> Result<u32> {
+    pub async fn paid(&self) -> Result<u32> {
         self.network.peer().await.open::<Account>(&self.ticket).paid().await
     }
 }

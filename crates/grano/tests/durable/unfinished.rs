@@ -1,0 +1,124 @@
+//! A stop serves while it catches up, and says what it has had to drop.
+
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{Bytes, Node, Ref, Reply, Result, Trace};
+use tokio::time::{Instant, sleep};
+
+use crate::drains::Worker;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Trace)]
+struct Shop(Ref<Worker>);
+
+#[grano::object]
+impl Shop {
+    /// It needs an object that the call did not carry.
+    pub async fn till(&self) -> Result<Ref<Worker>> {
+        sleep(SECOND / 3).await;
+        self.0.find(0, &self.0).await
+    }
+
+    pub fn poll(&self) -> Reply<()> {
+        let leaving = grano::host_leaving();
+        Reply::later(async { Ok(leaving.await) })
+    }
+
+    /// Each of its calls leaves more work than the time between them.
+    pub fn order(&self) {
+        let ((), saved) = grano_vat::turn::hold_output(|| drop(self.0.work(150, Bytes::new())));
+        saved.release(&grano_vat::turn::peer().expect("it is a method"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_serves_the_call_that_it_is_waiting_for() -> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let (node, owner) = (network.node(Node::builder()).await?, network.peer().await);
+    let carol = node.transient_peer();
+    let shop = owner.host(Shop(give(&carol, &carol.host(jobs.clone()), &owner).await?));
+    give(&owner, &shop, &carol).await?.till().oneway().work(0, Bytes::new())?;
+    let began = Instant::now();
+    node.shutdown().await;
+    assert_eq!((jobs.done(), began.elapsed().as_secs()), (1, 0));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_counts_what_it_drops_and_its_sender_hears_of_it() -> Result<()> {
+    let (network, stuck, sound) = (Network::new(), Worker::default(), Worker::default());
+    let (node, alice) = (network.node(Node::builder().grace(20 * SECOND)).await?, network.peer().await);
+    let (mallory, carol) = (node.transient_peer(), node.transient_peer());
+    let slow = give(&mallory, &mallory.host(stuck.clone()), &alice).await?;
+    let quick = give(&carol, &carol.host(sound.clone()), &alice).await?;
+    (0..7).try_for_each(|_| slow.oneway().work(8000, Bytes::new()))?;
+    (0..7).try_for_each(|_| quick.oneway().work(2000, Bytes::new()))?;
+    let flushes = (Ref::flush(&slow), Ref::flush(&quick));
+    sleep(SECOND / 10).await;
+    let (unfinished, served) = tokio::join!(node.shutdown(), async {
+        sleep(18 * SECOND).await;
+        (slow.oneway().work(0, Bytes::new()).is_ok(), quick.oneway().work(0, Bytes::new()).is_ok())
+    });
+    let counts: Vec<_> = unfinished.iter().map(|it| (it.peer, it.messages, it.unconfirmed)).collect();
+    assert_eq!((counts, stuck.done()), (vec![(Some(mallory.key()), 5, 0)], 2));
+    assert_eq!((served, sound.done()), ((false, true), 8));
+    assert_eq!((flushes.0.await.map_err(|it| it.is_broken()), flushes.1.await), (Err(true), Ok(())));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_counts_the_sends_that_another_node_has_not_confirmed() -> Result<()> {
+    for is_cut_off in [false, true] {
+        let (network, jobs) = (Network::new(), Worker::default());
+        let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+        let alice = node.transient_peer();
+        let worker = give(&carol, &carol.host(jobs.clone()), &alice).await?;
+        if is_cut_off {
+            network.isolate(&carol);
+        }
+        (0..3).try_for_each(|_| worker.oneway().work(1000, Bytes::new()))?;
+        let counts: Vec<_> = node.shutdown().await.iter().map(|it| (it.peer, it.unconfirmed)).collect();
+        assert_eq!(counts, Vec::from_iter(is_cut_off.then_some((Some(alice.key()), 3))));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_poll_that_heeds_its_host_does_not_prolong_the_hold() -> Result<()> {
+    let network = Network::new();
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let carol = node.transient_peer();
+    let poll = give(&carol, &carol.host(Shop(carol.host(Worker::default()))), &alice).await?.poll();
+    sleep(10 * SECOND).await;
+    let began = Instant::now();
+    node.shutdown().await;
+    assert_eq!((poll.await, began.elapsed().as_secs()), (Ok(()), 0));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_make_work_faster_than_it_ends_do_not_make_a_stop_drop_it() -> Result<()> {
+    for head_start in [1, 10, 60] {
+        let (network, jobs) = (Network::new(), Worker::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let carol = node.transient_peer();
+        let shop = give(&carol, &carol.host(Shop(carol.host(jobs.clone()))), &alice).await?;
+        let mut orders = Vec::new();
+        let ordering = async {
+            loop {
+                orders.push(shop.order());
+                sleep(SECOND / 10).await;
+            }
+        };
+        let stopping = async {
+            sleep(head_start * SECOND).await;
+            node.shutdown().await
+        };
+        let unfinished = tokio::select! { biased; () = ordering => unreachable!(), it = stopping => it };
+        let taken = futures_util::future::join_all(orders).await.iter().flatten().count();
+        assert_eq!((unfinished, jobs.done() as usize), (vec![], taken), "after {head_start} s");
+    }
+    Ok(())
+}
