@@ -190,3 +190,27 @@ fn a_backup_holds_large_files_of_the_data_folder_and_no_secret_of_the_node() {
     grano::restore_backup(site.path("all.backup"), site.path("restored")).unwrap();
     site.sh("cmp node0/data/large restored/large && [ -z \"$(ls restored | grep -e node.key -e admin)\" ]");
 }
+
+#[test]
+fn a_ticket_opens_while_its_home_stops_on_slow_disks() {
+    let mut site = Site::running(3);
+    let source = r#"#include <sys/syscall.h>
+        #include <unistd.h>
+        int fdatasync(int file) {
+            if (!access("slow", F_OK)) usleep(1500000);
+            return syscall(SYS_fdatasync, file);
+        }"#;
+    fs::write(site.path("slow.c"), source).unwrap();
+    site.sh("cc -shared -fPIC -o slow.so slow.c");
+    (0..3).for_each(|node| site.stop(node, Signal::INT));
+    (0..3).for_each(|node| site.start_after("export LD_PRELOAD=$PWD/slow.so", node));
+    (0..3).for_each(|node| site.await_ready(node));
+    site.furnish("node0", "carol", "document", "plan");
+    site.sh("touch slow");
+    kill_process(site.pid(0), Signal::TERM).unwrap();
+    let began = std::time::Instant::now();
+    while began.elapsed() < Duration::from_secs(20) {
+        let read = site.run("call plan.ticket read");
+        assert!(!read.stderr.contains("cannot open"), "{}", read.stderr);
+    }
+}

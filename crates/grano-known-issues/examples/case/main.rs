@@ -9,23 +9,18 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod hidden_arc_unsaved;
-    pub mod job_chain_shuts_ledger;
     pub mod keeper_misses_removal;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
     pub mod migrated_time_changes;
     pub mod migration_waits_for_keepers;
-    pub mod move_ends_neighbours_send;
-    pub mod move_holds_last_message;
     pub mod renamed_option_never_loads;
     pub mod returned_listener_is_sent_more;
     pub mod revoked_holders;
     pub mod skipped_field_resets;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
-    pub mod stop_waits_for_itself;
-    pub mod stuck_send_keeps_ledger_away;
     pub mod swap_moves_fields;
     pub mod untagged_twins;
 }
@@ -41,21 +36,16 @@ fn main() -> Fallible<()> {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
-        "job_chain_shuts_ledger" => finish(real_time()?, job_chain_shuts_ledger::run()),
         "keeper_misses_removal" => finish(real_time()?, keeper_misses_removal::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
-        "move_holds_last_message" => finish(real_time()?, move_holds_last_message::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
-        "move_ends_neighbours_send" => finish(real_time()?, move_ends_neighbours_send::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
-        "stop_waits_for_itself" => finish(virtual_time()?, stop_waits_for_itself::run()),
-        "stuck_send_keeps_ledger_away" => finish(real_time()?, stuck_send_keeps_ledger_away::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "migrated_time_changes" => finish(real_time()?, migrated_time_changes::run()),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use grano::testing::{Network, give};
 use grano::{Bytes, Node, Ref, Reply, Result, Trace};
 use tokio::time::{Instant, sleep};
@@ -22,8 +23,7 @@ impl Shop {
     }
 
     pub fn poll(&self) -> Reply<()> {
-        let leaving = grano::host_leaving();
-        Reply::later(async { Ok(leaving.await) })
+        Reply::later(grano::host_leaving().map(Ok))
     }
 
     /// Each of its calls leaves more work than the time between them.
