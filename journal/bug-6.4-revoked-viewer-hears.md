@@ -22,9 +22,9 @@ The sharing model expects those gates, and the heists' owners now return what a 
 `what_came_in_is_guarded_for_its_holder_and_handed_on_as_it_came` asserted the bug, and now asserts its opposite.
 The cost: such a reference ends with its giver's access, and a returned promise of the node's own takes a copy.
 
-**What is left.** A listener that the host returns to another peer has only the gate. A dishonest node goes on hearing what that peer sends to its own object. It gets nothing more from the host.
+**What was left.** A listener that the host returns to another peer has only the gate. A dishonest node goes on hearing what that peer sends to its own object. It gets nothing more from the host.
 Refusing such replies would stop a folder's members from using what another had added. A fix needs every recipient's node to hold the gate and check it as it sends, and to hand that duty on.
-That is a new part of the protocol, and has not been built.
+That came with protocol 6: see [inherited-guards.md](inherited-guards.md).
 A forwarder at the sharer would need no protocol, but the reference would have another identity than its object. A guard at each recipient would also forbid him to pass it on as an argument.
 
 **Tests.** `crates/grano/tests/cases/returned_listener.rs`, `crates/grano/tests/cases/forwarding_facet.rs`, with `a_listener_that_the_host_fetches_through_its_own_grant`, `tests/sharing/passing_on.rs`, and `a_first_contact_readers_subscription_ends_with_it_too` in `grano-cli/tests/cli/stock.rs`.

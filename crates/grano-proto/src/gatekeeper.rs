@@ -45,6 +45,9 @@ pub trait Gatekeeper {
     fn may_renew_loans(&mut self, now: Time) -> bool;
 }
 
+/// Gates, with what other nodes call them.
+pub type Named<G> = Vec<(GateName, G)>;
+
 /// What a giver asks of the host of an import that it passes on.
 #[derive(Clone)]
 pub enum Change<G> {
@@ -57,7 +60,7 @@ pub enum Change<G> {
 /// The gates that a reference gains on its way out through a membrane.
 #[derive(Clone)]
 pub struct Outward<G> {
-    pub gates: Vec<(GateName, G)>,
+    pub gates: Named<G>,
     pub note: Option<Note>,
     pub is_echo: bool,
 }

@@ -8,8 +8,9 @@ use grano_wire::{
 };
 
 use crate::duty::{Duty, Stake};
-use crate::gatekeeper::{Arrival, Gatekeeper, Outward};
+use crate::gatekeeper::{Arrival, Gatekeeper, Named, Outward};
 use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet};
+use crate::tab::Tab;
 
 /// The owner of an [`Endpoint`](crate::Endpoint). It is called in the middle of the endpoint's work, so a
 /// method only records what must be done, and runs no user code.
@@ -107,6 +108,16 @@ pub trait Host: Gatekeeper + Sized {
     /// Arranges to call [`Endpoint::gone`](crate::Endpoint) when one of those gates closes.
     fn watch(&mut self, cap: &Self::Cap, set: WatchedSet) -> Self::Watcher;
 
+    /// What takes a redemption's result in place of `resolver`, and has the session's local peer check `guards` before
+    /// it sends on that.
+    fn inherit(
+        &mut self,
+        resolver: Self::Caller,
+        guards: Named<Self::Gate>,
+        tab: &Tab,
+        session: &Self::Session,
+    ) -> Self::Caller;
+
     /// Whether an object that comes back to the session's local peer is that peer's own to use. It is not if the
     /// peer only relays for others.
     fn takes_echoes(&self, session: &Self::Session) -> bool;
@@ -179,8 +190,8 @@ pub enum Described<H: Host> {
         path: u64,
         note: Option<Note>,
     },
-    /// With the gates that it gains, if it is going out through a membrane.
-    Import(Import, Option<Outward<H::Gate>>),
+    /// With the gates that it gains if it is going out through a membrane, and the guards that its recipient inherits.
+    Import(Import, Option<Outward<H::Gate>>, Named<H::Gate>),
     /// `path` is a hash of the promise.
     Promise {
         cap: H::Cap,

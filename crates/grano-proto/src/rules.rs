@@ -116,6 +116,8 @@ rules! {
     KeepGuardedResolutions,
     /// Another node's object keeps its guard in a result that goes to the same peer.
     OwnResultsKeepGuards,
+    /// Whoever gets a reference that was guarded checks that guard too.
+    InheritGuards,
     /// A call that is made for a shared call says so, and nothing is minted for it that would outlast the share.
     FlagSharedCalls,
     /// So it is with a task that a shared call starts.

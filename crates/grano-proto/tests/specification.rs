@@ -52,7 +52,7 @@ fn the_examples_are_what_a_node_writes() {
         node: key(0x33),
         hints: "c:1",
         host: key(0x44),
-        note: None,
+        marks: None,
     });
     let body = [Payload::<()>::call("give").bytes, vec![0x91], Payload::of_cap(()).bytes].concat();
     let call = Frame::Call {

@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 use fastrand::Rng;
 use grano_vat::wire::{
     Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, CallOptions, Certificate, Content, Crossing,
-    Descriptor, ExportId, Fault, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, NamedGate, Note, ObjectId,
-    Packet, Pair, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
+    Descriptor, ExportId, Fault, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, Marks, NamedGate, Note,
+    ObjectId, Packet, Pair, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
 };
 use grano_vat::{Config, Cursor, ErrorKind, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
@@ -160,7 +160,23 @@ impl Mallory {
     }
 
     fn note(&self, rng: &mut Rng) -> Option<Note> {
-        rng.bool().then(|| Note { guard: rng.bool().then(|| self.gate(rng)), seal: [rng.u8(..2); 16] })
+        rng.bool().then(|| Note {
+            guard: rng.bool().then(|| self.gate(rng)),
+            inherited: self.some_gates(rng),
+            seal: [rng.u8(..2); 16],
+        })
+    }
+
+    fn run_of_gates(&self, count: usize, rng: &mut Rng) -> Vec<u8> {
+        let mut run = Vec::new();
+        for _ in 0..count {
+            put(&NamedGate { name: self.gate(rng), hints: &format!("machine:{}", rng.usize(..5)) }, &mut run);
+        }
+        run
+    }
+
+    fn some_gates(&self, rng: &mut Rng) -> Vec<u8> {
+        self.run_of_gates(rng.usize(..3), rng)
     }
 
     /// Its gates are written into `run`.
@@ -171,9 +187,7 @@ impl Mallory {
             11 => MAX_NAMED_GATES + rng.usize(..2),
             _ => rng.usize(..3),
         };
-        for _ in 0..count {
-            put(&NamedGate { name: self.gate(rng), hints: &format!("machine:{}", rng.usize(..5)) }, run);
-        }
+        *run = self.run_of_gates(count, rng);
         Crossing::Out { gates: run[..].into(), note: self.note(rng), is_echo: rng.bool() }
     }
 
@@ -210,7 +224,10 @@ impl Mallory {
                 node,
                 hints: "",
                 host: PublicKey([1; 32]),
-                note: self.note(rng),
+                marks: {
+                    gates = self.some_gates(rng);
+                    Marks::new(self.note(rng), &gates)
+                },
             },
             3 => Descriptor::SenderPromise { promise: guess(rng) },
             _ => Descriptor::Broken(LIE),

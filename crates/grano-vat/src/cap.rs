@@ -149,6 +149,7 @@ impl Cap {
             Kind::Object(_) | Kind::Gated(_) => {
                 cap.holders_break().or_else(|| cap.hosted()?.1.failure_through(cap.gates()))
             }
+            Kind::Remote(remote) if let Some(inherited) = remote.inherited() => inherited.guarded.failure(),
             Kind::Remote(remote) => remote.failure(),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),
@@ -294,6 +295,7 @@ impl Remote {
 
 impl Drop for Remote {
     fn drop(&mut self) {
+        self.forget_inherited();
         self.session.vat.command(Command::DropImport(self.import()));
     }
 }

@@ -1,6 +1,7 @@
 //! References that came in through a membrane, and the mark on those that are given outright.
 //!
-//! A guard is its holder's own. The holder checks the gates whenever it sends. Another peer gets gates in its place.
+//! A guard is its holder's own. The holder checks the gates whenever it sends. Another peer gets gates in its place,
+//! and inherits the check.
 
 use std::borrow::Cow;
 use std::future::pending;
@@ -53,7 +54,8 @@ impl Membrane {
     #[inline]
     pub fn send(&self, target: &Cap, end: &Cap, message: Message) -> Result<()> {
         let now = self.peer.vat.now();
-        if self.must_stall(now) && self.refusal(now).is_none() {
+        let must_stall = self.must_stall(now) || end.inherited().is_some_and(|it| it.guard.must_stall(now));
+        if must_stall && self.refusal(now).is_none() {
             return self.peer.stall(target, message);
         }
         self.send_now(target, end, message, now)
@@ -66,7 +68,7 @@ impl Membrane {
     }
 
     #[inline]
-    fn must_stall(&self, now: Time) -> bool {
+    pub fn must_stall(&self, now: Time) -> bool {
         self.gates.needs_lease()
             && (self.gates.awaits_lease(now) || self.peer.is_stalled())
             && Rule::GuardAwaitsLease.holds()
@@ -78,7 +80,7 @@ impl Membrane {
         let _entered = Entered::new(&self.gates);
         match self.refusal(now) {
             Some(why) => target.behind_ended(self, why).dispatch(message),
-            None => end.dispatch(self.carry_out(message, Some(end))),
+            None => end.dispatch_leased(self.carry_out(message, Some(end)), now),
         }
     }
 
@@ -140,7 +142,8 @@ impl Membrane {
             // A peer's removal closes no gate, and so waits for no sender who has just passed it.
             until(&peer.vat.ticked, || !gates.is_entered()).await;
             // It names no method, so it is refused when its turn comes.
-            let call = || end.call_behind(Payload::default());
+            let bare = || end.end().inherited().map_or_else(|| end.clone(), |it| it.bare.clone());
+            let call = || bare().call_behind(Payload::default());
             while call().await.is_err_and(|error| error.kind() == ErrorKind::Overloaded)
                 && end.failure().is_none()
             {

@@ -97,7 +97,7 @@ impl Gatekeeper for Tables {
     }
 }
 
-fn is_answered(gates: &Gates) -> bool {
+pub(crate) fn is_answered(gates: &Gates) -> bool {
     gates.iter().all(|gate| gate.is_answered()) || !Rule::AskMaker.holds()
 }
 
@@ -113,12 +113,13 @@ impl Cap {
         let added = gates.iter().try_fold(Gates::default(), |set, (_, gate)| {
             if gate.is_held() || has(gate) { set.with(gate) } else { set.with(&gate.stand_in()?) }
         })?;
+        let has_note = note.is_some();
         let crossed = self.gain(&added, || self.as_let_out_elsewhere(giver, note, &tab))?;
         [&added, crossed.gates()].into_iter().for_each(meter);
         let host = self.local_peer().expect("an export is hosted");
         let judge = move |added: &Gates, now| match added.failure(now) {
             // It may be on its way back to its giver, who can restore it.
-            Some(why) if note.is_none() || why.kind() != ErrorKind::Revoked => Err(why),
+            Some(why) if !has_note || why.kind() != ErrorKind::Revoked => Err(why),
             _ => Ok(crossed),
         };
         if is_answered(&added) {
@@ -138,7 +139,7 @@ impl Cap {
 
 impl Peer {
     /// Completes when each of `gates` is known to be open, or one is closed.
-    async fn await_makers(self: &Arc<Self>, gates: &Gates) -> Result<()> {
+    pub(crate) async fn await_makers(self: &Arc<Self>, gates: &Gates) -> Result<()> {
         let answered = async {
             loop {
                 let mut changes: Vec<_> = gates.changes().collect();

@@ -7,8 +7,8 @@ use std::time::Duration;
 use async_task::Task;
 use event_listener::Event;
 use grano_proto::{
-    Arrival, Declined, Described, Hand, Host, Import, Incoming, LinkId, Origin, PeerId, Promised, Receipt,
-    SessionId, WatchedSet, absent, prefetch,
+    Arrival, Declined, Described, Hand, Host, Import, Incoming, LinkId, Named, Origin, PeerId, Promised,
+    Receipt, SessionId, Tab, WatchedSet, absent, prefetch,
 };
 use grano_wire::{Error, ExportId, ObjectId, PartyId, Result, Signature, Time};
 use ptr_union::Union4;
@@ -85,6 +85,7 @@ impl Host for Tables {
             failure: OnceLock::new(),
             is_superseded: false.into(),
             has_broken_import: false.into(),
+            has_inherited: false.into(),
             room: Event::new(),
             held: 0.into(),
         }))
@@ -145,14 +146,21 @@ impl Host for Tables {
             (Kind::Remote(remote), _) if let Some(why) = remote.session.failure.get() => {
                 Described::Broken(why.clone())
             }
-            (Kind::Remote(remote), _) => Described::Import(remote.import(), None),
+            (Kind::Remote(remote), _) if let Some(inherited) = remote.inherited() => {
+                let gates = &inherited.guard.gates;
+                let named = || Described::Import(remote.import(), None, sender.vat.name_all(gates));
+                gates.failure(self.now()).map_or_else(named, Described::Broken)
+            }
+            (Kind::Remote(remote), _) => Described::Import(remote.import(), None, Named::new()),
             (Kind::Promise(promise), _) if let Some(offer) = promise.offer() => {
                 let failure = offer
                     .gates
                     .failure(self.now())
                     .filter(|why| why.is_broken() || offer.outward.note.is_none());
                 match failure.map_or_else(|| self.describe(&offer.import, sender), Described::Broken) {
-                    Described::Import(import, _) => Described::Import(import, Some(offer.outward.clone())),
+                    Described::Import(import, ..) => {
+                        Described::Import(import, Some(offer.outward.clone()), offer.guards.clone())
+                    }
                     broken => broken,
                 }
             }
@@ -294,6 +302,16 @@ impl Host for Tables {
             }
             None => session.local.spawn(telling),
         }
+    }
+
+    fn inherit(
+        &mut self,
+        resolver: Responder,
+        guards: Named<Arc<Gate>>,
+        tab: &Tab,
+        session: &Arc<Session>,
+    ) -> Responder {
+        session.local.inherit(guards, tab, resolver)
     }
 
     fn takes_echoes(&self, session: &Arc<Session>) -> bool {

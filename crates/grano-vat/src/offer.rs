@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use grano_proto::rules::mark;
-use grano_proto::{Change, Outward};
+use grano_proto::{Change, Named, Outward};
 use grano_wire::{Error, GateId, GateName, MAX_NAMED_GATES, Result};
 
 use crate::gate::{Gate, Gates};
@@ -17,20 +17,17 @@ impl Membrane {
     /// `import`, which was behind `guard`, as it is after gaining `gates`.
     pub fn offer(&self, import: &Cap, guard: &Gates, gates: Gates, is_echo: bool) -> Result<Cap> {
         mark("another node's object went out through a membrane");
-        // A maker closes a gate when an ancestor closes. But if it only holds that ancestor, the host would hear a
-        // term later than the revoker allows for. So the host holds that one too, from its own maker.
-        let mut innermost = gates.innermost();
-        let held =
-            gates.iter().filter(|gate| gate.is_held() && !innermost.iter().any(|it| Arc::ptr_eq(it, gate)));
-        innermost.extend(held.collect::<Vec<_>>());
-        if innermost.len() > MAX_NAMED_GATES {
+        let (vat, inherited) = (&self.peer.vat, import.inherited_gates());
+        let (named, mut guards) = (vat.name_all(&gates), vat.name_all(&inherited.union(guard)?));
+        // A host is trusted with its own gates.
+        guards.retain(|(name, _)| import.identity().is_none_or(|it| it.node != name.maker));
+        if named.len().max(guards.len()) > MAX_NAMED_GATES {
             return Err(Error::overloaded(format_args!(
                 "another node's object can go out through {MAX_NAMED_GATES} unrelated grants at most at once"
             )));
         }
-        let named = innermost.into_iter().map(|gate| (self.peer.vat.name(gate), gate.clone())).collect();
         let outward = Outward { gates: named, note: self.note_for(import, guard), is_echo };
-        let offer = Offer { import: import.clone(), gates, outward, is_taken: false.into() };
+        let offer = Offer { import: import.clone(), gates, outward, guards, is_taken: false.into() };
         Ok(Cap(Kind::Promise(Promise::new(Awaits::Offer(Box::new(offer))))))
     }
 }
@@ -38,7 +35,7 @@ impl Membrane {
 impl Offer {
     /// Hands the import, behind the gates, to a peer on this node.
     pub fn hand_to(&self, peer: &Arc<Peer>) -> Cap {
-        peer.take_import(&self.import, Some(Change::Out(self.outward.clone())))
+        peer.take_import(&self.import, Some(Change::Out(self.outward.clone())), self.guards.clone())
     }
 }
 
@@ -69,6 +66,20 @@ impl Vat {
     pub(crate) fn name(self: &Arc<Self>, gate: &Arc<Gate>) -> GateName {
         let name = || GateName { maker: self.key(), id: GateId(self.env.random()) };
         gate.name.get_or_init(|| self.list_gate(name(), gate, ())).0
+    }
+
+    /// The same for a set. A maker closes a gate when an ancestor closes, so those are left out. But if this node only
+    /// holds that ancestor, others would hear a term later than the revoker allows for, so they hold that one too.
+    pub(crate) fn name_all(self: &Arc<Self>, gates: &Gates) -> Named<Arc<Gate>> {
+        let innermost = gates.innermost();
+        let is_held_ancestor =
+            |gate: &&Arc<Gate>| gate.is_held() && !innermost.iter().any(|it| Arc::ptr_eq(it, gate));
+        innermost
+            .iter()
+            .copied()
+            .chain(gates.iter().filter(is_held_ancestor))
+            .map(|gate| (self.name(gate), gate.clone()))
+            .collect()
     }
 
     /// Makes a name stand for a gate. The result is the gate's to keep, and drops `keepsake` when that goes.

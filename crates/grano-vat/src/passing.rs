@@ -1,7 +1,6 @@
 //! What came in through a share is not passed on as an argument, except to its own host.
 //!
-//! Only its holder checks a guard. Another peer would go on sending after the revocation, and a gate in the guard's
-//! place would be checked by the object's host, who may be the one that is revoked.
+//! Another peer would get it with no guard, and go on sending after the revocation.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

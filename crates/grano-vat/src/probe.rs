@@ -68,12 +68,11 @@ pub fn gate_name(gate: &Gate) -> Option<GateName> {
 
 /// Asks the host of `cap` to take off the gates that it last gained, whoever put them on.
 pub fn take_gates_off(holder: &Arc<Peer>, cap: &Cap) -> Cap {
-    holder.take_import(cap.end(), Some(Change::Back))
+    holder.take_import(cap.end(), Some(Change::Back), Vec::new())
 }
 
 /// Tells the host of `cap` that it went out through another's gate, with a note.
 pub fn put_gate_on(holder: &Arc<Peer>, cap: &Cap, name: GateName) -> Cap {
-    let (gates, note) =
-        (vec![(name, Gate::new(GateSpec::default()))], Some(Note { guard: None, seal: [0; 16] }));
-    holder.take_import(cap.end(), Some(Change::Out(Outward { gates, note, is_echo: false })))
+    let (gates, note) = (vec![(name, Gate::new(GateSpec::default()))], Some(Note::default()));
+    holder.take_import(cap.end(), Some(Change::Out(Outward { gates, note, is_echo: false })), Vec::new())
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Change, Charge, Tab};
-use grano_wire::{Error, GateName, Identity, Note, ObjectId, Result, encode};
+use grano_wire::{Error, GateName, Identity, MAX_NOTED_BYTES, Note, ObjectId, Result, encode};
 
 use crate::gate::{Gate, Gates};
 use crate::model::{Awaits, Caller, Cap, Kind, Membrane, Object, Past, Place, Promise, Record};
@@ -64,7 +64,8 @@ impl Cap {
     fn record(&self, place: Place, tab: Option<&Tab>) -> Past {
         let (gates, past) = (self.gates().clone(), self.past().clone());
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((&gates, past.hash(), &place));
-        let charge = tab.map(|tab| tab.charge(size_of::<Record>() + 2 * size_of::<usize>()));
+        let noted = if let Place::Elsewhere { note, .. } = &place { note.inherited.len() } else { 0 };
+        let charge = tab.map(|tab| tab.charge(size_of::<Record>() + 2 * size_of::<usize>() + noted));
         Past::Recorded(Arc::new(Record { hash, gates, past, place, charge }))
     }
 
@@ -89,7 +90,7 @@ impl Cap {
     #[inline]
     pub(crate) fn note(&self) -> Option<Note> {
         match self.past() {
-            Past::Recorded(record) if let Place::Elsewhere { note, .. } = record.place => Some(note),
+            Past::Recorded(record) if let Place::Elsewhere { note, .. } = &record.place => Some(note.clone()),
             _ => None,
         }
     }
@@ -124,14 +125,14 @@ pub(crate) enum Comeback {
 
 impl Membrane {
     /// `None` if no object of another node has gone out through it.
-    fn seal(&self, object: Identity, guard: Option<GateName>) -> Option<[u8; 16]> {
+    fn seal(&self, object: Identity, note: &Note) -> Option<[u8; 16]> {
         let mut names = self.gates.innermost().into_iter().map(name_of).collect::<Option<Vec<_>>>()?;
         names.sort_unstable();
         let mut hasher = blake3::Hasher::new_keyed(&self.peer.derive_secret("grano/4/note"));
         let (mut seal, by) = ([0; 16], self.object.filter(|_| Rule::RestoreToGiverOnly.holds()));
         let (of_membrane, of_all) = seal.split_at_mut(MEMBRANE_SEAL);
         hasher.update(&encode(&(names, object))).finalize_xof().fill(of_membrane);
-        hasher.update(&encode(&(by, guard))).finalize_xof().fill(of_all);
+        hasher.update(&encode(&(by, note.guard, &note.inherited))).finalize_xof().fill(of_all);
         Some(seal)
     }
 
@@ -143,16 +144,21 @@ impl Membrane {
             _ => return None,
         };
         self.gates.innermost().into_iter().for_each(|gate| _ = self.peer.vat.name(gate));
-        Some(Note { guard, seal: self.seal(import.identity()?, guard)? })
+        let vat = &self.peer.vat;
+        let inherited = import.inherited().map(|it| vat.name_all(&it.guard.gates));
+        let inherited = inherited.map(|it| vat.lock().note_guards(&it)).unwrap_or_default();
+        let note = Note { guard, inherited, seal: [0; 16] };
+        let seal = self.seal(import.identity()?, &note)?;
+        (note.inherited.len() <= MAX_NOTED_BYTES).then_some(Note { seal, ..note })
     }
 
     /// The seal that a note would have if this membrane's object had written it, if the note is this membrane's.
-    fn own_seal(&self, object: Identity, note: Note) -> Option<[u8; 16]> {
-        self.seal(object, note.guard).filter(|seal| seal[..MEMBRANE_SEAL] == note.seal[..MEMBRANE_SEAL])
+    fn own_seal(&self, object: Identity, note: &Note) -> Option<[u8; 16]> {
+        self.seal(object, note).filter(|seal| seal[..MEMBRANE_SEAL] == note.seal[..MEMBRANE_SEAL])
     }
 
     /// The guard that a note names.
-    fn noted_guard(&self, note: Note) -> Option<Gates> {
+    fn noted_guard(&self, note: &Note) -> Option<Gates> {
         let Some(name) = note.guard else { return Some(Gates::default()) };
         // The name of a held gate that has closed may stand for a new hold, which only looks open.
         Gates::NONE.with(&self.peer.vat.gate_named(name).filter(|it| it.is_answered())?).ok()
@@ -161,7 +167,7 @@ impl Membrane {
     /// Whether a promise is known to bring nothing that went out through this membrane.
     pub fn is_new_to(&self, promise: &Promise) -> bool {
         match &promise.awaits {
-            Awaits::Gift(Some(noted)) => self.own_seal(noted.0, noted.1).is_none(),
+            Awaits::Gift(Some(noted)) => self.own_seal(noted.0, &noted.1).is_none(),
             Awaits::Gift(None) => true,
             Awaits::Answer | Awaits::Original | Awaits::Arrival(_) | Awaits::Offer(_) => false,
         }
@@ -195,7 +201,7 @@ impl Membrane {
             Kind::Remote(remote) => {
                 // Most membranes let nothing of another node's out, and those take no lock here.
                 name_of(self.gates.iter().next()?)?;
-                let note = remote.session.vat.lock().note_of(remote.import())?;
+                let note = &remote.session.vat.lock().note_of(remote.import())?.clone();
                 let seal = self.own_seal(cap.identity()?, note)?;
                 let former =
                     self.formerly.and_then(|id| self.clone().at(Some(id)).own_seal(cap.identity()?, note));
@@ -204,7 +210,13 @@ impl Membrane {
                 match is_giver {
                     true => {
                         let guard = self.noted_guard(note)?;
-                        Some((self.peer.take_import(cap, Some(Change::Back)), guard))
+                        // The note says what it had inherited, since whoever brings it back may have left that out.
+                        let inherited = match &note.inherited[..] {
+                            [] => Ok(Vec::new()),
+                            run => remote.session.vat.lock().noted_guards(remote.import(), run),
+                        };
+                        let back = |guards| self.peer.take_import(cap, Some(Change::Back), guards);
+                        Some((inherited.map_or_else(Cap::broken, back), guard))
                     }
                     false => None,
                 }

@@ -83,11 +83,15 @@ impl Peer {
         let _ = loop {
             let (tick, now) = (self.vat.ticked.listen(), self.vat.now());
             match target.unwrap() {
-                Ok((_, Some(guard))) if guard.gates.awaits_lease(now) && !self.is_removed() => {
+                Ok((end, guard))
+                    if (guard.as_ref().is_some_and(|guard| guard.gates.awaits_lease(now))
+                        || end.inherited_gates().awaits_lease(now))
+                        && !self.is_removed() =>
+                {
                     either(tick, self.removed()).await;
                 }
                 Ok((end, Some(guard))) => break guard.send_now(target, end, message, now),
-                Ok((end, None)) => break end.dispatch(message),
+                Ok((end, None)) => break end.dispatch_leased(message, now),
                 Err(error) => break message.responder.refuse(error),
             }
         };

@@ -45,6 +45,7 @@ impl Watch {
                 Watch::Waiting(Box::pin(either(holder.clone().when_cut_off(Arc::downgrade(gated)), own)))
             }
             Kind::Object(_) | Kind::Gated(_) => Watch::Local(cap.local_peer(), cap.gates().clone()),
+            Kind::Remote(remote) if let Some(inherited) = remote.inherited() => Watch::of(&inherited.guarded),
             Kind::Remote(remote) => match remote.session.failure.get() {
                 Some(error) => Watch::Broken(error.clone()),
                 None if remote.session.is_superseded.load(SeqCst) => {
@@ -168,6 +169,9 @@ impl Cap {
                     promise.until(|| promise.resolution().is_some()).await;
                 }
                 (Kind::Remote(remote), _) => {
+                    if cap.inherited_gates().needs_lease() {
+                        remote.session.local.unstalled().await;
+                    }
                     let (vat, import) = (&remote.session.vat, remote.import());
                     let has_room = || remote.session.failure.get().is_some() || vat.lock().has_room(import);
                     until(&remote.session.room, has_room).await;

@@ -8,7 +8,7 @@ use serde_bytes::ByteArray;
 
 use crate::codec::Bytes;
 use crate::error::{Error, ErrorKind};
-use crate::gate::{Crossing, GateId, Note};
+use crate::gate::{Crossing, GateId, Marks, Note};
 use crate::keys::PublicKey;
 use crate::time::Time;
 
@@ -306,8 +306,8 @@ pub enum Descriptor<'a> {
         node: PublicKey,
         hints: &'a str,
         host: PublicKey,
-        /// The note that the giver expects it to come with.
-        note: Option<Note>,
+        #[serde(borrow)]
+        marks: Option<Marks<'a>>,
     },
     /// A promise, counted as an export until its Resolve.
     SenderPromise {

@@ -9,6 +9,8 @@ use crate::keys::PublicKey;
 pub const MAX_NAMED_GATES: usize = 64;
 /// The most bytes of hints for one gate's maker.
 pub const MAX_MAKER_HINTS: usize = 256;
+/// The longest that [`Note::inherited`] can be, so that a redemption stays inline.
+pub const MAX_NOTED_BYTES: usize = 8192;
 
 /// The random number that a node gives one of its gates. It grants nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,15 +33,43 @@ pub struct NamedGate<'a> {
 /// A giver's record of what a reference was before it went out through a membrane.
 ///
 /// It travels with the reference, so the giver need not keep the object. Only the giver can make or check one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Note {
     /// What guarded the reference then.
     pub guard: Option<GateName>,
+    /// A run of [`NamedGate`]s: the guards that it had inherited then.
+    #[serde(with = "serde_bytes")]
+    pub inherited: Vec<u8>,
     pub seal: [u8; 16],
 }
 
+impl Note {
+    /// As much as tells a recipient whether it may be his own.
+    pub fn advice(&self) -> Note {
+        Note { inherited: Vec::new(), ..*self }
+    }
+}
+
+/// What a giver tells a recipient about a reference that has been through a membrane.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks<'a> {
+    /// The note that the giver expects it to come with.
+    pub note: Option<Note>,
+    /// A run of [`NamedGate`]s, which the recipient's node checks before it sends on the reference.
+    #[serde(borrow)]
+    pub guards: Bytes<'a>,
+}
+
+impl<'a> Marks<'a> {
+    /// `None` if there is nothing to tell.
+    #[inline]
+    pub fn new(note: Option<Note>, guards: &'a [u8]) -> Option<Self> {
+        (note.is_some() || !guards.is_empty()).then(|| Marks { note, guards: guards.into() })
+    }
+}
+
 /// How a reference's gates change as it is passed on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Crossing<'a> {
     /// They stay as they are.
     #[default]

@@ -16,7 +16,6 @@ mod cases {
     pub mod migrated_time_changes;
     pub mod migration_waits_for_keepers;
     pub mod renamed_option_never_loads;
-    pub mod returned_listener_is_sent_more;
     pub mod revoked_holders;
     pub mod skipped_field_resets;
     pub mod slow_path_backlog;
@@ -42,7 +41,6 @@ fn main() -> Fallible<()> {
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
-        "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),

@@ -30,6 +30,7 @@ use crate::session::exports::Exports;
 use crate::session::imports::Imports;
 use crate::session::questions::{ImportedPromise, Question, Watch};
 use crate::slab::{Hasher, Id, Map};
+use crate::tab::Charge;
 use crate::table::Table;
 
 /// How long an ended link stays for the sake of its goodbye.
@@ -150,7 +151,7 @@ pub struct Link<H: Host> {
     pub exports: Exports<H::Packed>,
     pub imports: Imports,
     /// What came with those imports that have gone out through a membrane on another node than their host's.
-    pub notes: Sorted<ExportId, Note>,
+    pub notes: Sorted<ExportId, (Note, Option<Charge>)>,
     pub questions: Rows<u64, Question<H>>,
     pub answers: Rows<u64, Answer<H>>,
     pub promises: Rows<ExportId, ImportedPromise<H>>,

@@ -1,18 +1,21 @@
 //! Changing a reference's gates as it is passed on. The giver names them, and the host puts them on.
 
 use grano_wire::{
-    Crossing, Error, GateName, MAX_MAKER_HINTS, MAX_NAMED_GATES, NamedGate, PublicKey, Result, each, put,
+    Crossing, Error, MAX_MAKER_HINTS, MAX_NAMED_GATES, MAX_NOTED_BYTES, NamedGate, PublicKey, Result, each,
+    put,
 };
 
 use crate::accounts::Resource;
 use crate::config::drift;
 use crate::endpoint::Endpoint;
-use crate::gatekeeper::{Arrival, Change, Outward};
+use crate::gatekeeper::{Arrival, Change, Named, Outward};
 use crate::host::Host;
+use crate::ids::Import;
 use crate::rules::Rule;
 
-/// Room for a certificate with all the gates that it can name, its signature and its path.
-pub(crate) const MAX_REDEMPTION_BYTES: usize = 1024 + MAX_NAMED_GATES * (MAX_MAKER_HINTS + 64);
+/// Room for a certificate with all the gates that it can name, its note, its signature and its path.
+pub(crate) const MAX_REDEMPTION_BYTES: usize =
+    1024 + MAX_NAMED_GATES * (MAX_MAKER_HINTS + 64) + MAX_NOTED_BYTES;
 
 /// As many whole hints as fit.
 fn some_hints(hints: &str) -> &str {
@@ -40,21 +43,42 @@ impl<H: Host> Endpoint<H> {
             Some(Change::Back) => return Crossing::Back,
             Some(Change::Out(outward)) => outward,
         };
+        self.name_gates(s, gates, run);
+        Crossing::Out { gates: run[..].into(), note: note.clone(), is_echo: *is_echo }
+    }
+
+    /// Names gates to the remote peer of session `s`, and keeps them until its node has had time to ask about them.
+    pub(crate) fn name_gates(&mut self, s: u32, gates: &Named<H::Gate>, run: &mut Vec<u8>) {
         let l = self.sessions[s].link;
+        self.write_gates(gates, Some(l), run);
         let lifetime = self.links[l].terms.map_or(self.config.cert_ttl, |terms| terms.cert_ttl);
         let until = self.host.now() + lifetime + drift(lifetime);
-        for (name, gate) in gates {
-            let third = self.current.get(&name.maker).filter(|&&maker| maker != l);
-            put(
-                &NamedGate { name: *name, hints: third.map_or("", |&l| some_hints(&self.links[l].hints)) },
-                run,
-            );
-            if Rule::KeepNamedGates.holds() {
-                self.links[l].gates.kept.push_back((until, gate.clone(), s));
-                self.add_row(s, Resource::Crossings);
-            }
+        for (_, gate) in gates.iter().filter(|_| Rule::KeepNamedGates.holds()) {
+            self.links[l].gates.kept.push_back((until, gate.clone(), s));
+            self.add_row(s, Resource::Crossings);
         }
-        Crossing::Out { gates: run[..].into(), note: *note, is_echo: *is_echo }
+    }
+
+    /// The node at the end of link `reader` needs no hints for itself.
+    fn write_gates(&self, gates: &Named<H::Gate>, reader: Option<u32>, run: &mut Vec<u8>) {
+        for &(name, _) in gates {
+            let third = self.current.get(&name.maker).filter(|&&maker| Some(maker) != reader);
+            put(&NamedGate { name, hints: third.map_or("", |&l| some_hints(&self.links[l].hints)) }, run);
+        }
+    }
+
+    /// Inherited guards, as a [note](grano_wire::Note) has them. This node may have stopped holding them when it
+    /// comes back.
+    pub fn note_guards(&self, guards: &Named<H::Gate>) -> Vec<u8> {
+        let mut run = Vec::new();
+        self.write_gates(guards, None, &mut run);
+        run
+    }
+
+    /// The guards in this node's own note on `import`. Their makers are asked about them meanwhile.
+    pub fn noted_guards(&mut self, import: Import, run: &[u8]) -> Result<Named<H::Gate>> {
+        let session = &self.sessions[self.lane_of(import)?.session];
+        self.read_gates(session.link, *self.links[session.link].names.key(session.parties.local), run)
     }
 
     /// What the remote peer of session `giver` asks for. The makers of its gates are asked about them meanwhile.
@@ -73,6 +97,9 @@ impl<H: Host> Endpoint<H> {
             {
                 return Ok(None);
             }
+            Crossing::Out { note: Some(note), .. } if note.inherited.len() > MAX_NOTED_BYTES => {
+                return Err(Error::refused("a hand-off's note is too long"));
+            }
             Crossing::Out { gates, note, is_echo } => Change::Out(Outward {
                 gates: self.read_gates(l, *self.links[l].names.key(remote), gates)?,
                 note,
@@ -84,7 +111,7 @@ impl<H: Host> Endpoint<H> {
         Ok(Some(Box::new(Arrival { change, giver, giver_node: link.remote, tab: link.gates.tabs.of(giver) })))
     }
 
-    fn read_gates(&mut self, l: u32, sharer: PublicKey, run: &[u8]) -> Result<Vec<(GateName, H::Gate)>> {
+    pub(crate) fn read_gates(&mut self, l: u32, sharer: PublicKey, run: &[u8]) -> Result<Named<H::Gate>> {
         let named: Vec<NamedGate<'_>> = each(run).take(MAX_NAMED_GATES + 1).collect::<Result<_, _>>()?;
         if named.len() > MAX_NAMED_GATES {
             return Err(Error::refused("a hand-off names too many gates"));

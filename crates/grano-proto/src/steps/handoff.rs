@@ -2,7 +2,7 @@
 
 use grano_wire::{
     After, Barrier, CERTIFICATE_DOMAIN, Certificate, Crossing, Digest, Error, ExportId, Identity, Malformed,
-    Note, ObjectId, Payload, PublicKey, Redemption, Result, Target, Time, Tree, decode, encode,
+    Marks, ObjectId, Payload, PublicKey, Redemption, Result, Target, Time, Tree, decode, encode,
 };
 
 use crate::accounts::Resource;
@@ -10,7 +10,7 @@ use crate::config::{drift, heartbeat};
 use crate::duty::Stake;
 use crate::endpoint::Endpoint;
 use crate::errors::absent;
-use crate::gatekeeper::{Arrival, Change};
+use crate::gatekeeper::{Arrival, Change, Named};
 use crate::host::{Hand, Host, Promised};
 use crate::ids::{Import, Lane, PeerId};
 use crate::link::lanes::{HandOver, Waiter};
@@ -102,6 +102,7 @@ impl<H: Host> Endpoint<H> {
         import: Import,
         cap: &H::Cap,
         change: Option<Change<H::Gate>>,
+        guards: Named<H::Gate>,
         to: PeerId,
     ) -> Result<H::Cap> {
         let lane = self.lane_of(import)?;
@@ -120,12 +121,13 @@ impl<H: Host> Endpoint<H> {
             Err(error) => return Ok(H::broken(error)),
         };
         let note = self.note_after(import, change.as_ref()).map(|note| (identity, note));
-        let (promise, resolver) = self.host.promise(Promised::Gift(note));
+        let may_pipe = guards.is_empty();
+        let (promise, resolver) = self.promise_gift(s, s, Promised::Gift(note), guards);
         self.hold(s);
         let hand_over = HandOver { import, _target: cap.clone(), change, to: self.session_id(s), resolver };
         if self.queue(lane).is_some_and(|queue| queue.has_before(u64::MAX)) && Rule::PassInTurn.holds() {
             self.pass_in_turn(lane, Waiter::HandOver(Box::new(hand_over)));
-        } else if let Some(question) = self.finish_hand_over(hand_over) {
+        } else if let Some(question) = self.finish_hand_over(hand_over).filter(|_| may_pipe) {
             self.host.route(&promise, &self.sessions[s].shared, question);
         }
         Ok(promise)
@@ -179,7 +181,7 @@ impl<H: Host> Endpoint<H> {
         s: u32,
         index: usize,
         place: Place<'_>,
-        note: Option<Note>,
+        marks: Option<Marks<'_>>,
     ) -> Result<H::Cap, Malformed> {
         let certificate = context.certificates.certificate(index).ok_or(Malformed("no such certificate"))?;
         let identity = Identity { node: place.0, object: decode::<Certificate<'_>>(certificate)?.object };
@@ -187,11 +189,42 @@ impl<H: Host> Endpoint<H> {
         if redemption.len() > MAX_REDEMPTION_BYTES {
             return Err(Malformed("a certificate that no host would read"));
         }
-        let gift = Promised::Gift(note.map(|note| (identity, note)));
-        let received = self
-            .admit_promise(s)
-            .and_then(|()| self.present(self.sessions[s].peer, place, Some(s), redemption, gift));
+        let Marks { note, guards } = marks.unwrap_or_default();
+        let gift = Promised::Gift(note.map(|note| (identity, note.advice())));
+        let received = self.admit_promise(s).and_then(|()| {
+            let guards = self.read_guards(s, guards)?;
+            self.present(self.sessions[s].peer, place, Some(s), redemption, gift, guards)
+        });
         Ok(received.inspect_err(|_| self.totals.shares_failed += 1).unwrap_or_else(H::broken))
+    }
+
+    /// The guards that the remote peer of session `s` hands on. Their makers are asked about them meanwhile.
+    #[inline]
+    fn read_guards(&mut self, s: u32, run: &[u8]) -> Result<Named<H::Gate>> {
+        if run.is_empty() {
+            return Ok(Named::new());
+        }
+        let session = &self.sessions[s];
+        self.read_gates(session.link, *self.links[session.link].names.key(session.parties.remote), run)
+    }
+
+    /// A promise for a redemption in session `s`. With `guards` it must get no route, since a piped message would
+    /// pass them by.
+    #[inline]
+    fn promise_gift(
+        &mut self,
+        s: u32,
+        giver: u32,
+        gift: Promised,
+        guards: Named<H::Gate>,
+    ) -> (H::Cap, H::Caller) {
+        let (promise, resolver) = self.host.promise(gift);
+        if guards.is_empty() {
+            return (promise, resolver);
+        }
+        let link = &mut self.links[self.sessions[giver].link];
+        let tab = link.gates.tabs.of(*link.names.key(self.sessions[giver].parties.remote));
+        (promise, self.host.inherit(resolver, guards, &tab, &self.sessions[s].shared))
     }
 
     /// Presents what [`Self::sign_certificate`] made, as `holder`, whoever it names.
@@ -201,7 +234,7 @@ impl<H: Host> Endpoint<H> {
             // No refusal, since nobody has judged it. A real hand-off to the host's node needs no certificate.
             return Err(Error::failed("the certificate's host is on this node"));
         }
-        self.present(holder, place, None, redemption, Promised::Gift(None))
+        self.present(holder, place, None, redemption, Promised::Gift(None), Named::new())
     }
 
     fn present(
@@ -211,12 +244,16 @@ impl<H: Host> Endpoint<H> {
         giver: Option<u32>,
         redemption: Vec<u8>,
         gift: Promised,
+        guards: Named<H::Gate>,
     ) -> Result<H::Cap> {
         let l = self.link_to(node, hints, giver.map(|giver| self.sessions[giver].link))?;
         let s = self.session_with(l, holder, host)?;
-        let (cap, resolver) = self.host.promise(gift);
-        let question = self.redeem(s, giver.unwrap_or(s), redemption, resolver);
-        self.host.route(&cap, &self.sessions[s].shared, question);
+        let (giver, may_pipe) = (giver.unwrap_or(s), guards.is_empty());
+        let (cap, resolver) = self.promise_gift(s, giver, gift, guards);
+        let question = self.redeem(s, giver, redemption, resolver);
+        if may_pipe {
+            self.host.route(&cap, &self.sessions[s].shared, question);
+        }
         Ok(cap)
     }
 
@@ -327,12 +364,12 @@ impl<H: Host> Endpoint<H> {
     /// Checks the expiry and spends in one step, by the clock that evicts.
     fn honour(&mut self, l: u32, question: u64, certificate: &Certificate<'_>) -> Result<()> {
         let (giver, request) = self.giver(l, question, certificate)?;
-        let Certificate { export, barrier, gift, expiry, crossing, .. } = *certificate;
+        let Certificate { export, barrier, gift, expiry, ref crossing, .. } = *certificate;
         self.accounts.admit(self.links[giver].account, Resource::LinkRows, 0)?;
         request.redeem(self.host.now(), || self.links[giver].spent.spend(gift, expiry)).map_err(keep_back)?;
         self.totals.certificates_redeemed += 1;
         let (lane, cap) = self.links[giver].exported_object(export).expect("just found");
-        let arrival = self.read_crossing(lane.session, crossing, false)?;
+        let arrival = self.read_crossing(lane.session, crossing.clone(), false)?;
         let recipient = Recipient::Redemption { link: self.link_id(l), question };
         if self.pass_barrier(lane, barrier, self.hand_of(&recipient))? {
             let result = self.cross(cap, arrival);

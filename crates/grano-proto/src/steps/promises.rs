@@ -54,7 +54,7 @@ impl<H: Host> Endpoint<H> {
     /// Tells the other side what an exported promise has settled on.
     pub fn resolve(&mut self, link: LinkId, promise: ExportId) {
         let Some((_, s, cap)) = self.exported_promise(link, promise) else { return };
-        if let Described::Import(import, _) = self.host.describe(&cap, &self.sessions[s].shared)
+        if let Described::Import(import, ..) = self.host.describe(&cap, &self.sessions[s].shared)
             && let Ok(lane) = self.lane_of(import)
             && self.queue(lane).is_some_and(|queue| queue.has_before(u64::MAX))
             && Rule::PassInTurn.holds()

@@ -1,13 +1,13 @@
 //! References as they cross a link, in each direction. This is where exports and imports are counted.
 
 use grano_wire::{
-    Barrier, Content, Descriptor, Error, ExportId, Frame, MAX_BATCH, MAX_REFERENCES, Malformed, Note,
-    ObjectId, Payload, Result, Time, Tree, buffer, each, encode, put,
+    Barrier, Content, Descriptor, Error, ExportId, Frame, MAX_BATCH, MAX_NOTED_BYTES, MAX_REFERENCES,
+    Malformed, Marks, Note, ObjectId, Payload, Result, Time, Tree, buffer, each, encode, put,
 };
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
-use crate::gatekeeper::Change;
+use crate::gatekeeper::{Change, Named};
 use crate::host::{Described, Hand, Host};
 use crate::ids::{Import, Lane};
 use crate::link::lanes::Waiter;
@@ -31,6 +31,9 @@ impl<H: Host> Written<H> {
         self.certified > 0
     }
 }
+
+/// An import, how its gates are to change, and the guards that its recipient inherits.
+type Passed<G> = (Import, Option<Change<G>>, Named<G>);
 
 /// The waiting messages that a reference must not overtake.
 #[derive(Clone, Copy)]
@@ -65,10 +68,13 @@ impl<H: Host> Endpoint<H> {
             let (cap, host, path) = match self.host.describe(cap, &session.shared) {
                 Described::Object { cap, host, path, .. } => (cap, host, path),
                 Described::Promise { cap, path, .. } => (cap, session.peer, path),
-                Described::Import(import, outward) => {
+                Described::Import(import, outward, guards) => {
                     let Some(giver) = self.live_session(import.session) else { continue };
                     if self.sessions[giver].link != session.link {
                         self.accounts.admit(self.sessions[giver].peer, Resource::Certificates, 0)?;
+                    }
+                    if !guards.is_empty() {
+                        self.admit_crossings(s, guards.len() * payload.caps.len())?;
                     }
                     if let Some(outward) = outward {
                         self.admit_crossings(giver, outward.gates.len() * payload.caps.len())?;
@@ -134,8 +140,8 @@ impl<H: Host> Endpoint<H> {
                 out.is_ordered |= follows_break;
                 put(&Descriptor::SenderHosted { session, export, object, note }, &mut out.bytes);
             }
-            Described::Import(import, outward) => {
-                return self.describe_import(s, cap, import, outward.map(Change::Out), behind, out);
+            Described::Import(import, outward, guards) => {
+                return self.describe_import(s, cap, (import, outward.map(Change::Out), guards), behind, out);
             }
             Described::Promise { cap, path } => {
                 mark("a promise was exported");
@@ -156,8 +162,7 @@ impl<H: Host> Endpoint<H> {
         &mut self,
         s: u32,
         cap: &H::Cap,
-        import: Import,
-        change: Option<Change<H::Gate>>,
+        (import, change, guards): Passed<H::Gate>,
         behind: Behind,
         out: &mut Written<H>,
     ) -> Result<()> {
@@ -195,10 +200,14 @@ impl<H: Host> Endpoint<H> {
             let certificate = encode(&certificate);
             out.certified += certificate.len();
             let certificate = self.links[l].log.add_certificate(&certificate);
-            let link = &self.links[host_link];
+            let mut named = Vec::new();
+            if !guards.is_empty() {
+                self.name_gates(s, &guards, &mut named);
+            }
+            let (link, marks) = (&self.links[host_link], Marks::new(note, &named));
             let (node, host) = (link.remote, *link.names.key(self.sessions[lane.session].parties.remote));
             put(
-                &Descriptor::ThirdPartyHosted { certificate, node, hints: &link.hints, host, note },
+                &Descriptor::ThirdPartyHosted { certificate, node, hints: &link.hints, host, marks },
                 &mut out.bytes,
             );
         }
@@ -206,18 +215,19 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// The note that an import came with.
-    pub fn note_of(&self, import: Import) -> Option<Note> {
+    pub fn note_of(&self, import: Import) -> Option<&Note> {
         let notes = &self.links[self.sessions[self.sessions.find(import.session.0)?].link].notes;
-        if notes.is_empty() { None } else { notes.get(&import.export).copied() }
+        if notes.is_empty() { None } else { notes.get(&import.export).map(|(note, _)| note) }
     }
 
     /// The note that its recipient should expect.
     pub(crate) fn note_after(&self, import: Import, change: Option<&Change<H::Gate>>) -> Option<Note> {
         match change {
             None => self.note_of(import),
-            Some(Change::Out(outward)) => outward.note,
+            Some(Change::Out(outward)) => outward.note.as_ref(),
             Some(Change::Back) => None,
         }
+        .map(Note::advice)
     }
 
     /// The lane of an import that can be passed on.
@@ -327,7 +337,7 @@ impl<H: Host> Endpoint<H> {
                 };
                 match holder {
                     Ok(holder) => {
-                        self.links[l].notes.extend(note.map(|note| (export, note)));
+                        note.map_or(Ok(()), |note| self.keep_note(holder, export, note))?;
                         self.import(holder, export, object)
                     }
                     Err(error) => {
@@ -342,12 +352,24 @@ impl<H: Host> Endpoint<H> {
             Descriptor::ReceiverHosted { export, barrier, crossing } => {
                 self.come_home(s, export, barrier, crossing, context.recipient).unwrap_or_else(H::broken)
             }
-            Descriptor::ThirdPartyHosted { certificate, node, hints, host, note } => {
-                self.receive_gift(context, s, certificate as usize, (node, hints, host), note)?
+            Descriptor::ThirdPartyHosted { certificate, node, hints, host, marks } => {
+                self.receive_gift(context, s, certificate as usize, (node, hints, host), marks)?
             }
             Descriptor::SenderPromise { promise } => self.import_promise(s, promise)?,
             Descriptor::Broken(fault) => H::broken(fault.into()),
         })
+    }
+
+    fn keep_note(&mut self, s: u32, export: ExportId, note: Note) -> Result<(), Malformed> {
+        let (session, bytes) = (&self.sessions[s], note.inherited.len());
+        if bytes > MAX_NOTED_BYTES {
+            return Err(Malformed("a note that no giver would write"));
+        }
+        let link = &mut self.links[session.link];
+        let host = *link.names.key(session.parties.remote);
+        let charge = (bytes > 0).then(|| link.gates.tabs.of(host).charge(bytes));
+        link.notes.insert(export, (note, charge));
+        Ok(())
     }
 
     /// Gives back what was counted for a frame that goes unread. Nothing is redeemed.

@@ -395,7 +395,7 @@ impl<H: Host> Endpoint<H> {
                     !pipe.messages.is_empty() && pipe.last.batch() > self.links[l].log.acknowledged;
                 let result = result.as_ref().ok().and_then(Payload::as_cap);
                 if let Some(cap) = result.filter(|_| may_trail && Rule::FollowPiped.holds())
-                    && let Described::Import(Import { object, .. }, _) =
+                    && let Described::Import(Import { object, .. }, ..) =
                         self.host.describe(cap, &self.sessions[s].shared)
                 {
                     mark("piped messages trailed their answer");

@@ -71,16 +71,17 @@ impl Model {
             let has_lease = !is_own || gate.ledger.is_none_or(|ledger| self.ledgers[ledger].has_lease());
             (!has_lease).then_some((number, "a gate with no lease"))
         });
-        let at_holder = self.family.with_ancestors(&path.guard()).into_iter().find_map(|number| {
-            if dead.contains(&number) {
-                return Some((number, "a dead guard"));
-            }
-            let ledger = self[number]
-                .ledger
-                .filter(|_| on.is_some_and(|on| self[on].holder.0 == self[number].peer.0))?;
-            let had_lease = lapses.get(ledger) != Some(&Some(self.ledgers[ledger].renewals));
-            (!had_lease).then_some((number, "a guard with no lease"))
-        });
+        let at_holder =
+            self.family.with_ancestors(&(&path.guard() | &path.inherited)).into_iter().find_map(|number| {
+                if dead.contains(&number) {
+                    return Some((number, "a dead guard"));
+                }
+                let ledger = self[number]
+                    .ledger
+                    .filter(|_| on.is_some_and(|on| self[on].holder.0 == self[number].peer.0))?;
+                let had_lease = lapses.get(ledger) != Some(&Some(self.ledgers[ledger].renewals));
+                (!had_lease).then_some((number, "a guard with no lease"))
+            });
         at_host.or(at_holder)
     }
 
@@ -187,6 +188,15 @@ impl Model {
             asked.into_iter().chain([model[maker].holder]).any(|tenant| shadow.faults[tenant.0] > 0)
         };
         shadow.tight || self.makers(handle, |_, _| false).into_iter().any(|maker| has_fault(self, maker))
+    }
+
+    /// Whether a handle's own node must know by now that it is dead. Its host's refusal is not enough, since that
+    /// host may be the one that was revoked.
+    pub fn has_dead_inheritance(&mut self, handle: HandleId, shadow: &Shadow) -> bool {
+        let paths = self.paths(handle);
+        let is_revoked = |&gate: &GateId| self[gate].is_dead() && self[gate].may_be_revoked();
+        let is_dead = |path: &Path| self.family.with_ancestors(&path.inherited).iter().any(is_revoked);
+        !paths.is_empty() && paths.iter().all(is_dead) && !self.is_troubled(handle, shadow)
     }
 
     /// Whether every path that a handle may have is behind a gate that has died.

@@ -98,6 +98,13 @@ impl Sharing {
                     shadow.log(format_args!("{handle:?} is seen broken: {error}"));
                     model.on_failure(handle, &error, shadow);
                 }
+                None if !is_pending && model.has_dead_inheritance(handle, shadow) => {
+                    shadow.require(
+                        false,
+                        "P5",
+                        format_args!("{handle:?} has outlived a guard that it inherited"),
+                    );
+                }
                 None if !is_pending && !std::mem::replace(&mut model[handle].has_settled, true) => {
                     match (model.paths(handle).first(), cap.identity()) {
                         (Some(path), Some(identity)) => shadow.require_identity(path.object, identity),

@@ -45,6 +45,7 @@ struct Crossing {
     through: GateSet,
     gates_before: GateSet,
     guard_before: GateSet,
+    inherited_before: GateSet,
     crossing_before: Option<Arc<Crossing>>,
 }
 
@@ -57,6 +58,8 @@ pub struct Path {
     pub gates: GateSet,
     /// What its holder checks before sending, innermost first.
     pub guards: Vec<GateSet>,
+    /// The guards of earlier holders, which its holder checks too.
+    pub inherited: GateSet,
     /// Gates that may break it until it has settled, even if it has shed them.
     pub shed: GateSet,
     crossing: Option<Arc<Crossing>>,
@@ -83,8 +86,8 @@ fn join(guards: &[GateSet]) -> GateSet {
 
 impl Path {
     pub fn to(object: usize, host: Tenant) -> Path {
-        let (gates, guards, shed, crossing, piped_through, may_stay) = Default::default();
-        Path { object, host, gates, guards, shed, crossing, piped_through, may_stay }
+        let (gates, guards, inherited, shed, crossing, piped_through, may_stay) = Default::default();
+        Path { object, host, gates, guards, inherited, shed, crossing, piped_through, may_stay }
     }
 
     pub fn guard(&self) -> GateSet {
@@ -116,8 +119,9 @@ impl Path {
         self.guards.is_empty() || to == from || to == self.host
     }
 
-    /// A guard is its holder's own.
-    pub fn travel(self, trip: Trip) -> Path {
+    /// A guard is its holder's own. The host's node inherits none.
+    pub fn travel(mut self, trip: Trip) -> Path {
+        self.inherited.retain(|_| trip.to.0 != self.host.0);
         if trip.from == trip.to { self } else { Path { guards: Vec::new(), piped_through: None, ..self } }
     }
 
@@ -137,6 +141,7 @@ impl Path {
             through: membrane.gates.clone(),
             gates_before: self.gates.clone(),
             guard_before: self.guard(),
+            inherited_before: self.inherited.clone(),
             crossing_before: self.crossing.clone(),
         }
     }
@@ -257,6 +262,8 @@ impl Family {
             named.iter().map(|gate| self.0[gate].stand_in.filter(|_| comes_home(gate)).unwrap_or(*gate));
         let added = self.known_on(path.host.0, &added.collect());
         let mut out = bare.clone().gain(&added);
+        let is_inherited = |gate: &GateId| is_remote && self.0[gate].node != path.host.0;
+        out.inherited.extend(self.innermost(node, &guard).into_iter().filter(is_inherited));
         if out.gates == path.gates {
             out.may_stay = is_remote;
         } else if !is_remote || self.innermost(node, &guard).len() <= 1 {
@@ -298,6 +305,7 @@ impl Family {
         let restored = Path {
             gates: crossing.gates_before.clone(),
             guards: Vec::from_iter((!gates.is_empty()).then_some(gates)),
+            inherited: crossing.inherited_before.clone(),
             crossing: crossing.crossing_before.clone(),
             piped_through: Some(Arc::new((path.clone(), membrane.gates.clone()))),
             may_stay: is_remote,

@@ -4,6 +4,7 @@
 mod bounds;
 mod copies;
 mod holds;
+mod inherited;
 mod loans;
 mod node;
 mod notes;

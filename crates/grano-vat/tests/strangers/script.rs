@@ -8,7 +8,7 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use grano_vat::wire::{
     After, Asked, Barrier, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor, ExportId,
-    Fault, Frame, GateName, Note, ObjectId, Packet, Pair, PartyId, Target, encode,
+    Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Target, encode,
 };
 use grano_vat::{Config, ErrorKind, Party, Payload, Quotas, Responder, Time, turn};
 
@@ -24,8 +24,8 @@ const FAULT: Fault<'static> = Fault { kind: ErrorKind::Failed, text: "no" };
 pub struct Recent(u8);
 
 impl Recent {
-    fn of<T: Copy>(self, all: &[T]) -> Option<T> {
-        all.iter().rev().nth(usize::from(self.0) % all.len().clamp(1, 4)).copied()
+    fn of<T: Clone>(self, all: &[T]) -> Option<T> {
+        all.iter().rev().nth(usize::from(self.0) % all.len().clamp(1, 4)).cloned()
     }
 
     fn below(self, next: u64) -> u64 {
@@ -120,7 +120,7 @@ pub struct Gift {
 pub enum Reference {
     Own(Own, Option<Session>, Noted),
     Home(Recent, Wait, Change),
-    Gift { node: u8, object: Own, gift: Gift, note: Noted },
+    Gift { node: u8, object: Own, gift: Gift, note: Noted, guard: Option<Named> },
     Promise(Own),
     Broken,
 }
@@ -348,6 +348,7 @@ impl Play<'_> {
             Noted::Altered(recent, guard, bits) => Some(Note {
                 guard: guard.map(|guard| self.gate(guard)),
                 seal: heard(recent).map_or([0; 16], |note| note.seal).map(|byte| byte ^ (bits % 2)),
+                inherited: if bits < 128 { Vec::new() } else { named(&[gate_of(seed(bits), 0)]) },
             }),
         }
     }
@@ -393,18 +394,14 @@ impl Play<'_> {
                 let crossing = self.crossing(change, &mut gates);
                 Descriptor::ReceiverHosted { export: side.export(recent).export, barrier, crossing }
             }
-            Reference::Gift { node, object, gift, note } => {
+            Reference::Gift { node, object, gift, note, guard } => {
                 let certificate =
                     Certificate { object: object.object(), ..self.certificate(&gift, 0, &mut gates) };
                 let certificate = self.sides[0].stranger.add_certificate(encode(&certificate));
                 let [node, host] = [0, 1].map(|peer| key(seed(node) + peer).public());
-                Descriptor::ThirdPartyHosted {
-                    certificate,
-                    node,
-                    hints: "third:1",
-                    host,
-                    note: self.note(note),
-                }
+                gates = named(&Vec::from_iter(guard.map(|guard| self.gate(guard))));
+                let marks = Marks::new(self.note(note), &gates);
+                Descriptor::ThirdPartyHosted { certificate, node, hints: "third:1", host, marks }
             }
             Reference::Promise(own) => Descriptor::SenderPromise { promise: own.promise() },
             Reference::Broken => Descriptor::Broken(FAULT),

@@ -75,7 +75,7 @@ fn with_gates(Out { more_gates, seal }: &Out, damage: &Damage<'_>) {
     giver.send(&node);
     let gates: Vec<_> =
         (0..=u64::from(*more_gates) % MAX_NAMED_GATES as u64).map(|id| gate_of(0, id)).collect();
-    let (held, note) = (giver.heard.exports[0], seal.map(|seal| Note { guard: None, seal }));
+    let (held, note) = (giver.heard.exports[0], seal.map(|seal| Note { seal, ..Note::default() }));
     let genuine = giver.sign(&Certificate {
         link: giver.nonce,
         export: held.export,
@@ -84,7 +84,7 @@ fn with_gates(Out { more_gates, seal }: &Out, damage: &Damage<'_>) {
         recipient: key(21).public(),
         gift: 1,
         expiry: giver.echo + node.vat.config().cert_ttl,
-        crossing: out(&named(&gates), note),
+        crossing: out(&named(&gates), note.clone()),
     });
     let mut altered = damage.to(&genuine);
     // A much longer one would only end the link.

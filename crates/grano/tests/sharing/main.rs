@@ -10,6 +10,7 @@ mod attacks;
 mod borrowing;
 mod direct;
 mod faults;
+mod inherited;
 mod late_replies;
 mod moves;
 mod objects;
