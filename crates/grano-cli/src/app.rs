@@ -108,7 +108,7 @@ impl App {
 mod tests {
     use super::*;
 
-    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    #[derive(Default, grano::Data, serde::Serialize, serde::Deserialize)]
     struct Folder;
 
     #[grano::object]

@@ -1,7 +1,7 @@
 //! The `grano` command as a library: run, inspect and operate nodes that host your own objects.
 //!
 //! ```no_run
-//! #[derive(Default, serde::Serialize, serde::Deserialize)]
+//! #[derive(Default, grano::Data)]
 //! struct Counter(u64);
 //!
 //! #[grano::object]

@@ -63,6 +63,12 @@ impl Ledger {
         self.0.leaderships.lock().await.recv().await
     }
 
+    /// A record in this node's copy of its own group, whoever leads that. It may be out of date.
+    pub fn peek(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let node = self.node();
+        node.group(node.host.config.me.id)?.peek(key)
+    }
+
     /// Every group that this node takes part in, its own first.
     pub fn status(&self) -> Vec<GroupStatus> {
         self.node().status()

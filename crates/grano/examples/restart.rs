@@ -8,9 +8,8 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use grano::{Connection, Node, Reconnecting, Result};
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data)]
 struct GuestBook {
     names: BTreeSet<String>,
 }

@@ -1,9 +1,8 @@
 //! The program that `docs/tutorial.md` builds, step by step.
 
 use grano::{Fallible, Node, Ref, Result, Ticket};
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data)]
 struct Doc {
     lines: Vec<String>,
 }

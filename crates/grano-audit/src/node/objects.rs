@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use grano::{Decided, Error, GrantId, Mint, Peer, Promise, Ref, Reply, Result, Table, This, Ticket};
+use grano::{
+    Data, Decided, Error, GrantId, Mint, Peer, Promise, Ref, Reply, Result, Table, This, Ticket, Unsaved,
+};
 use grano_vat::untyped::Raw;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +16,7 @@ use super::identity::Shelf;
 use super::{polls, sharing, tills};
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Time, log, log_at, new_id, now, span};
 
-#[derive(Serialize, Deserialize, grano::Trace)]
+#[derive(Data)]
 pub struct Cell {
     id: Id,
     #[trace(skip)]
@@ -22,12 +24,10 @@ pub struct Cell {
     /// Set only by a method that then panics.
     #[trace(skip)]
     botched: Option<Stamp>,
-    #[serde(skip)]
     #[trace(skip)]
-    life: Option<Life>,
+    life: Unsaved<Option<Life>>,
     /// A cycle that only the collector can free.
-    #[serde(skip)]
-    knot: Option<Ref<Cell>>,
+    knot: Unsaved<Option<Ref<Cell>>>,
 }
 
 /// Reports the end of a cell that is only in memory.
@@ -46,12 +46,12 @@ pub fn me() -> Peer {
 #[grano::object]
 impl Cell {
     pub(super) fn new(id: Id) -> Self {
-        Self { id, notes: Table::new(), botched: None, life: None, knot: None }
+        Self { id, notes: Table::new(), botched: None, life: Unsaved(None), knot: Unsaved(None) }
     }
 
     pub(super) fn live(host: &Peer, id: Id) -> Ref<Cell> {
         log(Event::Made { object: id, is_settled: client::is_settled(host) });
-        host.host(Cell { life: Some(Life(id)), ..Cell::new(id) })
+        host.host(Cell { life: Unsaved(Some(Life(id))), ..Cell::new(id) })
     }
 
     fn witness(&self, stamp: Stamp) {
@@ -149,7 +149,7 @@ impl Cell {
 
     pub fn itself(&mut self, stamp: Stamp) -> Ref<Cell> {
         self.witness(stamp);
-        self.knot = self.life.is_some().then(grano::this);
+        *self.knot = self.life.is_some().then(grano::this);
         grano::this()
     }
 

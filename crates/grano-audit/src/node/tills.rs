@@ -9,8 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use grano::{Error, Node, Peer, Promise, Ref, Reply, Resolver, Result, This, Ticket, Trace};
-use serde::{Deserialize, Serialize};
+use grano::{Data, Error, Node, Peer, Promise, Ref, Reply, Resolver, Result, This, Ticket, Trace, Unsaved};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -21,16 +20,14 @@ use crate::record::{Event, Id, Outlet, Tape, TillEvent, log, new_id, now};
 /// How many tills a process goes on reading.
 const REMEMBERED: usize = 40;
 
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, Data)]
 pub struct Till {
     #[trace(skip)]
     entries: Vec<Id>,
-    #[serde(skip)]
     #[trace(skip)]
-    news: watch::Sender<Tape>,
-    #[serde(skip)]
+    news: Unsaved<watch::Sender<Tape>>,
     #[trace(skip)]
-    promised: Vec<Resolver<Receipt>>,
+    promised: Unsaved<Vec<Resolver<Receipt>>>,
 }
 
 #[grano::object]

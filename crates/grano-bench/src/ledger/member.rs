@@ -120,7 +120,7 @@ impl Token {
 }
 
 /// A saved object whose two parts must always agree.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data, Serialize, Deserialize)]
 pub struct Diary {
     written: u64,
     entries: Table<u64, u64>,

@@ -20,7 +20,7 @@ const FLURRY: Nanos = 200 * MILLISECOND;
 const ROWS: u64 = 16;
 
 /// A field and a table, which are stored apart and must stay in step.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data, Serialize, Deserialize)]
 pub struct Diary {
     entries: u64,
     rows: Table<u64, u64>,

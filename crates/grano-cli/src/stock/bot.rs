@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use super::{Document, Share};
 
 /// Works on the documents and shares that it is handed, and can reach nothing else.
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, grano::Data, Serialize, Deserialize, Trace)]
 pub struct Bot {
     kept: Option<Ref<Document>>,
 }

@@ -1,5 +1,4 @@
-use grano::{Error, Peer, Ref, Reply, Result, Table, Trace};
-use serde::{Deserialize, Serialize};
+use grano::{Data, Error, Peer, Ref, Reply, Result, Table, Trace, Unsaved};
 
 use super::feed::{Feed, Subscriber};
 use super::for_caller;
@@ -10,17 +9,14 @@ use super::room::Room;
 const MAX_BYTES: usize = grano::MAX_MESSAGE - (1 << 20);
 
 /// Lines of text, saved in the ledger.
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, Data)]
 pub struct Document {
     lines: Table<u64, String>,
-    #[serde(skip)]
     #[trace(skip)]
-    feed: Option<Feed>,
-    #[serde(skip)]
-    room: Option<Room>,
-    #[serde(skip)]
+    feed: Unsaved<Option<Feed>>,
+    room: Unsaved<Option<Room>>,
     #[trace(skip)]
-    pace: Pace,
+    pace: Unsaved<Pace>,
 }
 
 /// A byte-order mark is no part of a line's text, and OCapN cannot carry text that starts with one.
@@ -53,10 +49,10 @@ impl Document {
         let mut room = *room;
         room.put(None, size(&line))?;
         let number = self.lines.len() as u64 + 1;
-        if let Some(feed) = &self.feed {
+        if let Some(feed) = &*self.feed {
             feed.append(number, &line)?;
         }
-        self.room = Some(room);
+        *self.room = Some(room);
         self.lines.insert(number, line);
         Ok(number)
     }
@@ -74,7 +70,7 @@ impl Document {
 
     /// A reference that can read and subscribe, but not append.
     pub fn read_only(&self) -> Result<Ref<Reader>> {
-        for_caller(&Ref::new(Reader { document: grano::this::<Self>(), pace: self.pace.clone() }))
+        for_caller(&Ref::new(Reader { document: grano::this::<Self>(), pace: self.pace.0.clone() }))
     }
 }
 

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use grano::{Bytes, Error, Forward, Peer, Ref, Reply, Result, Table, Trace};
+use grano::{Bytes, Data, Error, Forward, Peer, Ref, Reply, Result, Table, Trace, Unsaved};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -10,16 +10,13 @@ use super::paths::{self, check_new, checked};
 use super::room::{Room, check_write};
 
 /// Files under paths such as `reports/may.txt`, saved in the ledger.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 pub struct Share {
     files: Table<String, Bytes>,
-    #[serde(skip)]
-    room: Option<Room>,
+    room: Unsaved<Option<Room>>,
     /// What a listing of every file takes. It is added up again when the share is loaded.
-    #[serde(skip)]
-    listing_bytes: Option<usize>,
-    #[serde(skip)]
-    family: Family,
+    listing_bytes: Unsaved<Option<usize>>,
+    family: Unsaved<Family>,
 }
 
 /// A listing must fit in one message.
@@ -111,7 +108,7 @@ impl Share {
     /// Counts a file at `path`, in place of any at `old_path`. If that fails, nothing has changed.
     fn make_room(&mut self, old_path: &str, path: &str, content: &Bytes) -> Result<()> {
         let old = self.files.get(old_path).map(|old| size(old_path, old));
-        let entries = self.files.iter().map(|(path, _)| entry_bytes(path));
+        let entries = self.files.keys().map(|path| entry_bytes(path));
         let listing_bytes = self.listing_bytes.get_or_insert_with(|| entries.sum());
         let after = *listing_bytes + entry_bytes(path) - old.map_or(0, |_| entry_bytes(old_path));
         if after > MAX_LISTING.max(*listing_bytes) {
@@ -133,8 +130,8 @@ impl Share {
     pub fn remove(&mut self, path: String) -> Result<bool> {
         let Some(path) = self.find(&path)? else { return Ok(false) };
         let content = self.files.remove(&path).expect("just found");
-        self.room = self.room.map(|room| room.without(size(&path, &content)));
-        self.listing_bytes = self.listing_bytes.map(|bytes| bytes - entry_bytes(&path));
+        *self.room = self.room.map(|room| room.without(size(&path, &content)));
+        *self.listing_bytes = self.listing_bytes.map(|bytes| bytes - entry_bytes(&path));
         Ok(true)
     }
 
@@ -159,7 +156,7 @@ impl Share {
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        for_caller(&Ref::new(Folder::new(grano::this::<Self>(), checked(&path)?, self.family.clone())?))
+        for_caller(&Ref::new(Folder::new(grano::this::<Self>(), checked(&path)?, self.family.0.clone())?))
     }
 }
 

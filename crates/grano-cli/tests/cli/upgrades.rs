@@ -1,15 +1,32 @@
 //! A program that cannot load what the one before it saved.
 
-use grano::Node;
+use grano::glue::data;
+use grano::{Node, Table};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use crate::site::{Site, eventually, get};
 
-/// Not the shape that the stock document has.
-#[derive(Serialize, Deserialize)]
+/// It has the stock document's shape, and saves what that cannot load.
+#[derive(grano::Data)]
 struct Document {
-    lines: bool,
+    lines: Table<u64, Damaged>,
+}
+
+struct Damaged;
+
+impl data::Data for Damaged {
+    const SHAPE: &'static data::shape::Shape = <String as data::Data>::SHAPE;
+
+    fn write(&self, to: &mut data::Writer<'_>) -> data::Result<()> {
+        to.put(data::Head::Bool(true))
+    }
+}
+
+impl data::Read<'_> for Damaged {
+    fn read(from: &mut data::Reader<'_>) -> data::Result<Self> {
+        from.skip().map(|_| Self)
+    }
 }
 
 #[grano::object]
@@ -21,7 +38,11 @@ fn a_node_that_cannot_load_its_objects_is_not_ready() {
     site.furnish("node0", "carol", "document", "fine");
     site.stop(0, Signal::TERM);
     site.with_library(Node::builder().saved::<Document>(), async |node| {
-        node.peer("carol").await?.create("plan", Document { lines: true }).await.map(drop)
+        node.peer("carol")
+            .await?
+            .create("plan", Document { lines: Table::from_iter([(0, Damaged)]) })
+            .await
+            .map(drop)
     });
     site.start(0);
     eventually("it says why it is not ready", || {
@@ -37,7 +58,7 @@ fn a_node_that_cannot_load_its_objects_is_not_ready() {
     site.await_ready(0);
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 struct Pad;
 
 #[grano::object]

@@ -3,17 +3,15 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use grano::{Result, Table};
+use grano::{Data, Result, Table};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::TestRunner;
-use serde::{Deserialize, Serialize};
 
-use crate::rollbacks::refused;
-use crate::support::{Disk, Holder, accepted};
+use crate::support::{Disk, accepted, assert_says, runs};
 
 /// Equal whatever its case.
-#[derive(Clone, Debug, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Debug, Data)]
 pub struct Name(pub String);
 
 impl Ord for Name {
@@ -36,7 +34,7 @@ impl PartialEq for Name {
 
 impl Eq for Name {}
 
-#[derive(Clone, Debug, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Debug, Data)]
 pub enum Step {
     Insert(Name, u8),
     Remove(Name),
@@ -44,7 +42,7 @@ pub enum Step {
     RetainBelow(u8),
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 pub struct Directory {
     pub rows: Table<Name, u8>,
 }
@@ -100,13 +98,24 @@ async fn rows_come_back_as_they_were_however_their_keys_were_spelled() -> Result
 
 #[tokio::test]
 async fn keys_that_differ_only_in_what_is_not_saved_are_refused() -> Result<()> {
-    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-    struct Key(u8, #[serde(skip)] u8);
-    let table = |keys: [Key; 2]| Table::from_iter(keys.map(|key| (key, ())));
-    assert_eq!(
-        accepted([table([Key(1, 0), Key(2, 0)]), table([Key(1, 0), Key(1, 1)])]).await?,
-        [true, false]
-    );
+    #[derive(Clone, Debug, PartialEq, Eq, Data)]
+    struct Key {
+        saved: u8,
+        hidden: grano::Unsaved<u8>,
+    }
+    impl Ord for Key {
+        fn cmp(&self, other: &Self) -> Ordering {
+            (self.saved, *self.hidden).cmp(&(other.saved, *other.hidden))
+        }
+    }
+    impl PartialOrd for Key {
+        fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+    let key = |(saved, hidden)| (Key { saved, hidden: grano::Unsaved(hidden) }, ());
+    let tables = [[(1, 0), (2, 0)], [(1, 0), (1, 1)]].map(|keys| Table::from_iter(keys.map(key)));
+    assert_eq!(accepted(tables).await?, [true, false]);
     Ok(())
 }
 
@@ -116,39 +125,38 @@ async fn none_and_some_none_are_two_keys() -> Result<()> {
     Ok(())
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct User {
-    user: u8,
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Data)]
+pub struct Seat {
+    row: u8,
+    place: u8,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Device {
-    user: u8,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    device: Option<u8>,
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Data)]
+pub struct Reordered {
+    place: u8,
+    row: u8,
 }
+
+runs!(before, Hall { seats: Table<Seat, u8> });
+runs!(after, Hall { seats: Table<Reordered, u8> });
 
 #[tokio::test]
-async fn a_row_that_older_code_has_edited_is_not_overwritten_by_one_with_another_key() -> Result<()> {
-    let (mut disk, key) = (Disk::new(), |device| Device { user: 1, device });
-    disk.create(Holder { value: Table::from_iter([(key(Some(2)), 100u8)]) }).await?;
-    disk.with(|rows: &mut Table<User, u8>| rows.insert(User { user: 1 }, 101)).await?;
-    let carol = disk.start::<Holder<Table<Device, u8>>>().await?;
-    for count in [5, 6] {
-        Holder::with(&carol, "it", move |rows: &mut Table<Device, u8>| rows.insert(key(None), count)).await?;
-    }
-    assert_eq!(disk.copy::<Table<_, _>>().await?, Table::from_iter([(key(None), 6u8), (key(Some(2)), 101)]));
-    disk.with(move |rows: &mut Table<Device, u8>| rows.remove(&key(None))).await?;
-    assert_eq!(disk.copy::<Table<_, _>>().await?, Table::from_iter([(key(Some(2)), 101u8)]));
+async fn rows_are_found_after_their_keys_fields_have_changed_places() -> Result<()> {
+    let mut disk = Disk::new();
+    disk.create(before::Hall { seats: (1..3).map(|row| (Seat { row, place: 9 }, row)).collect() }).await?;
+    disk.with(|it: &mut after::Hall| it.seats.remove(&Reordered { place: 9, row: 1 })).await?;
+    disk.with(|it: &mut before::Hall| it.seats.insert(Seat { row: 2, place: 9 }, 7)).await?;
+    assert_eq!(disk.show::<after::Hall>().await?, "Hall { seats: {Reordered { place: 9, row: 2 }: 7} }");
     Ok(())
 }
 
+runs!(exact, Guests { rows: Table<String, u8> });
+runs!(caseless, Guests { rows: Table<Name, u8> });
+
 #[tokio::test]
-async fn a_table_is_not_rebuilt_by_code_that_sees_two_of_its_rows_as_one() -> Result<()> {
-    // Which row older code sees depends on the keys' hashes.
-    for user in 0..4 {
-        let rows = Table::from_iter([None, Some(2)].map(|device| (Device { user, device }, 7u8)));
-        refused(rows, |rows: &mut Table<User, u8>| *rows = rows.clone(), "takes for equal").await?;
-    }
+async fn code_that_takes_two_rows_for_one_is_refused() -> Result<()> {
+    let mut disk = Disk::new();
+    disk.create(exact::Guests { rows: Table::from_iter([("ann".into(), 1), ("ANN".into(), 2)]) }).await?;
+    assert_says(disk.show::<caseless::Guests>().await.unwrap_err(), "takes two saved keys for one");
     Ok(())
 }

@@ -1,11 +1,10 @@
 //! One method that changes more rows than the ledger takes in one write.
 
-use grano::{Result, Table};
-use serde::{Deserialize, Serialize};
+use grano::{Data, Result, Table};
 
 use crate::support::Disk;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Sheet {
     version: u8,
     rows: Table<u32, String>,

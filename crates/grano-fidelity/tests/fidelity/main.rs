@@ -1,13 +1,8 @@
 //! A value comes back as it went in, or is refused before it is acknowledged.
 
-mod cells;
-mod collections;
-mod floats;
+mod d110e4e;
 mod keys;
 mod large;
-mod lenient;
-mod model;
-mod moves;
 mod references;
 mod released;
 mod rollbacks;

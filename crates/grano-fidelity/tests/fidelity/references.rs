@@ -1,14 +1,12 @@
-//! References in a saved `HashMap`, which every copy numbers in another order.
+//! References in a saved `HashMap`, which every load numbers in another order.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
-use grano::{Ref, Result};
-use serde::{Deserialize, Serialize};
+use grano::{Data, Ref, Result, Table, This};
 
-use crate::rollbacks::{OldRole, Role};
 use crate::support::Disk;
 
-pub struct Listener(u8);
+pub struct Listener(pub u8);
 
 #[grano::object]
 impl Listener {
@@ -17,63 +15,55 @@ impl Listener {
     }
 }
 
-macro_rules! version {
-    ($name:ident, $role:ty) => {
-        mod $name {
-            use super::*;
-
-            #[derive(Default, Serialize, Deserialize, grano::Trace)]
-            pub struct Room {
-                pub listeners: HashMap<u8, Ref<Listener>>,
-                pub limits: BTreeMap<$role, u8>,
-            }
-
-            #[grano::object]
-            impl Room {
-                pub fn fill(&mut self) {
-                    self.listeners.extend((0..20).map(|number| (number, Ref::new(Listener(number)))));
-                }
-
-                pub fn fail_halfway(&mut self) {
-                    self.listeners.clear();
-                    panic!("on purpose");
-                }
-
-                pub async fn count_in_place(this: &grano::This<Self>) -> Result<usize> {
-                    let mut in_place = 0;
-                    for (key, listener) in &this.read(|room| room.listeners.clone()).await? {
-                        in_place += usize::from(listener.number().await == Ok(*key));
-                    }
-                    Ok(in_place)
-                }
-            }
-        }
-    };
+#[derive(Default, Data)]
+struct Room {
+    listeners: HashMap<u8, Ref<Listener>>,
+    rows: Table<u8, Ref<Listener>>,
 }
 
-version!(old, OldRole);
-version!(new, Role);
+#[grano::object]
+impl Room {
+    pub fn fill(&mut self) {
+        self.listeners.extend((0..20).map(|number| (number, Ref::new(Listener(number)))));
+        (0..20).for_each(|number| _ = self.rows.insert(number, Ref::new(Listener(number))));
+    }
 
-#[tokio::test]
-async fn a_hash_map_of_references_is_saved() -> Result<()> {
-    let mut disk = Disk::new();
-    disk.create(new::Room::default()).await?.fill().await?;
-    disk.restart::<new::Room>().await?.fill().await
+    pub fn touch(&mut self) {}
+
+    pub fn clear_and_panic(&mut self) {
+        *self = Self::default();
+        panic!("on purpose");
+    }
+
+    /// The state's bytes stay the same.
+    pub fn replace_and_panic(&mut self) {
+        *self.listeners.get_mut(&1).unwrap() = Ref::new(Listener(99));
+        panic!("on purpose");
+    }
+
+    pub async fn count_in_place(this: &This<Self>) -> Result<usize> {
+        let all = |room: &Self| Vec::from_iter(room.listeners.clone().into_iter().chain(room.rows.clone()));
+        let mut in_place = 0;
+        for (key, listener) in this.read(all).await? {
+            in_place += usize::from(listener.number().await == Ok(key));
+        }
+        Ok(in_place)
+    }
 }
 
 #[tokio::test]
 async fn a_rollback_leaves_each_reference_in_its_place() -> Result<()> {
-    // Older code cannot write a record with an unknown variant in a key, whose numbers then stay as they are stored.
-    for role in [Role::Reader, Role::Owner] {
-        let mut disk = Disk::new();
-        disk.create(new::Room { limits: [(role, 1)].into(), ..Default::default() }).await?.fill().await?;
-        let room = disk.restart::<old::Room>().await?;
-        for _ in 0..2 {
-            room.fill().await?;
-            room.fail_halfway().await.unwrap_err();
-            room.fail_halfway().await.unwrap_err();
-            assert_eq!(room.count_in_place().await?, 20);
-        }
+    let mut disk = Disk::new();
+    disk.create(Room::default()).await?.fill().await?;
+    let room = disk.restart::<Room>().await?;
+    assert_eq!(room.count_in_place().await?, 0);
+    for _ in 0..2 {
+        room.fill().await?;
+        room.clear_and_panic().await.unwrap_err();
+        room.touch().await?;
+        room.clear_and_panic().await.unwrap_err();
+        room.replace_and_panic().await.unwrap_err();
+        assert_eq!(room.count_in_place().await?, 40);
     }
     Ok(())
 }

@@ -5,26 +5,25 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use grano::{Result, Table};
-use serde::{Deserialize, Serialize};
+use grano::{Data, Result, Table};
 
 use crate::keys::Name;
 use crate::shapes::{Level, Unit};
 use crate::support::Disk;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Data)]
 #[serde(tag = "type")]
 enum Rule {
     Allow { from: IpAddr, to: SocketAddr, gateway: Ipv4Addr, mask: Vec<u8>, tags: Vec<u8> },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Data)]
 #[serde(untagged)]
 enum Untagged {
     Marked { marker: Unit },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Data)]
 struct Archive {
     count: u8,
     plain: (IpAddr, i128, u128, Unit),
@@ -84,11 +83,7 @@ impl Archive {
 }
 
 fn restored() -> Result<Disk> {
-    let disk = Disk::new();
-    let backup = disk.folder.path().join("backup");
-    std::fs::write(&backup, include_bytes!("released.backup"))?;
-    grano::restore_backup(&backup, disk.folder.path().join("data"))?;
-    Ok(disk)
+    Disk::restored(include_bytes!("released.backup"))
 }
 
 #[tokio::test]
@@ -105,7 +100,7 @@ async fn all_that_was_acknowledged_loads_and_can_be_changed() -> Result<()> {
 #[tokio::test]
 async fn fields_in_the_old_spelling_are_kept_by_code_that_does_not_know_them() -> Result<()> {
     mod older {
-        #[derive(serde::Serialize, serde::Deserialize)]
+        #[derive(grano::Data)]
         pub struct Archive {
             count: u8,
         }
@@ -117,8 +112,23 @@ async fn fields_in_the_old_spelling_are_kept_by_code_that_does_not_know_them() -
             }
         }
     }
+    mod newer {
+        use super::*;
+
+        #[derive(Debug, Data)]
+        #[data(version = 2)]
+        pub struct Archive(super::Archive);
+
+        #[grano::object]
+        impl Archive {
+            pub fn show(&self) -> String {
+                self.0.show()
+            }
+        }
+    }
     let mut disk = restored()?;
     disk.restart::<older::Archive>().await?.raise().await?;
-    assert_eq!(disk.restart::<Archive>().await?.show().await?, Archive { count: 1, ..Archive::new() }.show());
+    let expected = Archive { count: 1, ..Archive::new() }.show();
+    assert_eq!(disk.restart::<newer::Archive>().await?.show().await?, expected);
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Values of every shape that serde has, in each of its representations.
 
+use grano::Data;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
@@ -8,15 +9,15 @@ use proptest::option::of;
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::TestRunner;
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Data)]
 pub struct Unit;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Data, serde::Serialize, serde::Deserialize)]
+#[data(serde)]
 pub struct Newtype(Option<Box<Newtype>>);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Data)]
 pub enum Shape {
     Unit,
     Marker(Option<Unit>),
@@ -25,7 +26,7 @@ pub enum Shape {
     Integers(i8, u8, i64, u64),
     Floats(f32, f64),
     Text(char, String),
-    Bytes(serde_bytes::ByteBuf, Vec<u8>),
+    Bytes(grano::Bytes, Vec<u8>),
     Addresses { ip: IpAddr, socket: SocketAddr },
     List(Vec<Option<Shape>>),
     Keyed(BTreeMap<(i64, Option<Option<bool>>), Shape>),
@@ -35,35 +36,39 @@ pub enum Shape {
     Flattened(Box<Flattened>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Data)]
 #[serde(tag = "type")]
 pub enum Tagged {
     Some { inner: Shape },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Data)]
 #[serde(tag = "type", content = "content")]
 pub enum Adjacent {
     Some(Shape),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Data)]
 #[serde(untagged)]
 pub enum Untagged {
     Number(u8),
     Some { inner: Shape },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Data)]
 pub struct Flattened {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     note: Option<Option<u8>>,
     #[serde(flatten)]
-    rest: BTreeMap<String, Shape>,
+    rest: Members,
 }
 
-/// serde cannot read 128 bits inside a tagged, untagged or flattened type, so they are beside the shape.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Data)]
+pub struct Members {
+    members: BTreeMap<String, Shape>,
+}
+
+#[derive(Clone, Debug, Data)]
 pub struct Sample(Shape, i128, u128);
 
 /// The same ones every time.
@@ -93,8 +98,9 @@ pub fn samples(count: usize) -> Vec<Sample> {
             inner.clone().prop_map(|inner| Shape::Tagged(Tagged::Some { inner }.into())),
             inner.clone().prop_map(|inner| Shape::Adjacent(Adjacent::Some(inner).into())),
             inner.clone().prop_map(|inner| Shape::Untagged(Untagged::Some { inner }.into())),
-            (any::<Option<Option<u8>>>(), btree_map("[a-z]{1,3}", inner, 0..20))
-                .prop_map(|(note, rest)| Shape::Flattened(Flattened { note, rest }.into())),
+            (any::<Option<Option<u8>>>(), btree_map("[a-z]{1,3}", inner, 0..20)).prop_map(
+                |(note, members)| Shape::Flattened(Flattened { note, rest: Members { members } }.into())
+            ),
         ]
     });
     let sample = (shape, any::<(i128, u128)>(), 0..128)
@@ -103,7 +109,7 @@ pub fn samples(count: usize) -> Vec<Sample> {
     (0..count).map(|_| sample.new_tree(&mut runner).unwrap().current()).collect()
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Data)]
 pub struct Level(pub Vec<Level>);
 
 impl Level {

@@ -1,282 +1,232 @@
-//! Two versions of a program take turns with one object.
+//! Only a migration makes values up, and what it makes is saved before anybody sees it.
 
-use grano::Result;
-use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
-use crate::support::Disk;
+use futures_util::future::try_join_all;
+use grano::{Data, Node, Removed, Result, Table, Unsaved};
+use serde::{Deserialize, Deserializer};
 
-/// Declares `Account` and its parts, each with the fields that are common and those given.
-macro_rules! version {
-    ($name:ident, account: {$($account:tt)*}, item: {$($item:tt)*}, states: {$($states:tt)*}) => {
-        pub mod $name {
-            use std::collections::{BTreeMap, HashSet};
+use crate::support::{Disk, assert_says, eventually, run, runs};
 
-            use grano::Table;
-            use serde::{Deserialize, Serialize};
-
-            #[derive(Default, Serialize, Deserialize)]
-            #[serde(default)]
-            pub struct Account {
-                name: String,
-                first: Item,
-                second: Option<Item>,
-                list: Vec<Item>,
-                set: HashSet<Item>,
-                map: BTreeMap<String, Item>,
-                event: Option<Event>,
-                rows: Table<String, Item>,
-                state: Option<State>,
-                $($account)*
-            }
-
-            #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-            #[serde(default)]
-            pub struct Item {
-                size: u32,
-                $($item)*
-            }
-
-            #[derive(Serialize, Deserialize)]
-            #[serde(tag = "type")]
-            enum Event {
-                Opened { item: Item },
-            }
-
-            #[derive(Serialize, Deserialize)]
-            enum State {
-                $($states)*
-                #[serde(other)]
-                Unknown,
-            }
-
-            #[grano::object]
-            impl Account {
-                pub fn show(&self) -> String {
-                    serde_json::to_string(self).unwrap()
-                }
-
-                pub fn change(&mut self, what: &str) {
-                    let new = || serde_json::from_str::<Item>(r#"{ "size": 50 }"#).unwrap();
-                    match what {
-                        "rename" => self.name += "!",
-                        "grow first" => self.first.size += 10,
-                        "grow in map" => self.map.get_mut("a").unwrap().size += 10,
-                        "grow in event" => self.event.iter_mut().for_each(|Event::Opened { item }| item.size += 10),
-                        "grow row" => self.rows.get_mut("a").unwrap().size += 10,
-                        "add to list" => self.list.insert(0, new()),
-                        "add row" => _ = self.rows.insert("new".into(), new()),
-                        "reverse list" => self.list.reverse(),
-                        "remove from list" => _ = self.list.pop(),
-                        "remove from set" => self.set.retain(|item| item.size == 23),
-                        "remove row" => _ = self.rows.remove("b"),
-                        "grow in list" => self.list[0].size += 10,
-                        "swap" => std::mem::swap(&mut self.first, self.second.as_mut().unwrap()),
-                        "move row" => {
-                            let item = self.rows.remove("a").unwrap();
-                            self.rows.insert("moved".into(), item);
-                        }
-                        "move to list" => self.list.extend(self.rows.remove("a")),
-                        "rebuild table" => self.rows = self.rows.clone(),
-                        other => panic!("no change is called {other}"),
-                    }
-                }
-            }
-        }
-    };
+/// Another number each time, as a clock or a generated id is.
+fn fresh() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, SeqCst)
 }
 
-version!(older, account: {}, item: {}, states: {});
-version!(newer, account: { credit: u64, invoices: Table<u32, u64> }, item: { colour: String }, states: { Frozen, });
-version!(
-    renamed,
-    account: { #[serde(alias = "credit")] balance: u64, invoices: Table<u32, u64> },
-    item: { #[serde(alias = "colour")] color: String },
-    states: { #[serde(alias = "Frozen")] Locked, }
-);
-version!(
-    retiring,
-    account: { #[serde(skip_serializing)] credit: u64, #[serde(skip_serializing)] invoices: Table<u32, u64> },
-    item: { #[serde(skip_serializing)] colour: String },
-    states: { Frozen, }
-);
-
-fn item(size: u32) -> Json {
-    json!({ "size": size, "colour": format!("colour {size}") })
-}
-
-fn account() -> Json {
-    json!({
-        "name": "main", "credit": 500, "invoices": { "1": 10, "2": 20 }, "state": "Frozen",
-        "first": item(1), "second": item(2), "list": [item(3), item(4)], "map": { "a": item(5) },
-        "event": { "type": "Opened", "item": item(6) }, "rows": { "a": item(7), "b": item(8) },
-        "set": Vec::from_iter((20..30).map(item)),
+fn time_or_flag<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Stored {
+        Time(Option<u64>),
+        Flag(bool),
+    }
+    Ok(match Stored::deserialize(from)? {
+        Stored::Time(time) => time,
+        Stored::Flag(flag) => flag.then(fresh),
     })
 }
 
-async fn saved_by_newer() -> Result<Disk> {
+runs!(flag, Invite { accepted: bool });
+runs!(unraised, Invite { #[serde(deserialize_with = "time_or_flag")] accepted: Option<u64> });
+runs!(raised, #[data(version = 2)] Invite { #[serde(deserialize_with = "time_or_flag")] accepted: Option<u64> });
+
+#[tokio::test]
+async fn a_time_that_a_migration_makes_up_stays() -> Result<()> {
     let mut disk = Disk::new();
-    disk.create(serde_json::from_value::<newer::Account>(account()).unwrap()).await?;
+    disk.create(flag::Invite { accepted: true }).await?;
+    assert_says(
+        disk.refusal::<unraised::Invite>().await,
+        "`Invite.accepted` is not what version 1 has stored",
+    );
+    let first = disk.show::<raised::Invite>().await?;
+    disk.node().close().await;
+    assert_says(&first, "Some(");
+    assert_eq!(disk.show::<raised::Invite>().await?, first);
+    Ok(())
+}
+
+#[derive(Debug, Data)]
+pub struct Line {
+    text: String,
+}
+
+#[derive(Debug, Data)]
+pub struct NumberedLine {
+    text: String,
+    #[serde(default = "fresh")]
+    id: u64,
+}
+
+runs!(first, Book { pages: u32, lines: Table<u8, Line>, notes: BTreeMap<u8, u8>, fax: Option<String>, log: Table<u8, u8> });
+runs!(second, #[data(version = 2)] Book {
+    pages: u32,
+    lines: Table<u8, NumberedLine>,
+    notes: Table<u8, u8>,
+    fax: Removed<Option<String>>,
+    log: Removed<Table<u8, u8>>,
+});
+runs!(third, #[data(version = 3, from = second::Book)] Book { pages: u8, lines: Table<u8, NumberedLine>, notes: Table<u8, String> });
+runs!(third_alone, #[data(version = 3)] Book { pages: u8, lines: Table<u8, NumberedLine>, notes: Table<u8, String> });
+runs!(forgetful, #[data(version = 2)] Book { pages: u32, lines: Table<u8, Line>, notes: BTreeMap<u8, u8>, log: Table<u8, u8> });
+
+impl TryFrom<second::Book> for third::Book {
+    type Error = &'static str;
+
+    fn try_from(old: second::Book) -> Result<Self, Self::Error> {
+        let notes = old.notes.into_iter().map(|(key, note)| (key, note.to_string())).collect();
+        Ok(Self { pages: old.pages.try_into().map_err(|_| "it is too long")?, lines: old.lines, notes })
+    }
+}
+
+async fn library(pages: impl IntoIterator<Item = u32>) -> Result<Disk> {
+    let mut disk = Disk::new();
+    let carol = disk.start::<first::Book>().await?;
+    let create = async |pages: u32| {
+        let (lines, log) = (Table::from_iter([(1, Line { text: "a".into() })]), Table::from_iter([(1, 1)]));
+        let book = first::Book { pages, lines, notes: [(2, 7)].into(), fax: Some("555".into()), log };
+        carol.create(&pages.to_string(), book).await
+    };
+    try_join_all(pages.into_iter().map(create)).await?;
     Ok(disk)
 }
 
-async fn seen_by_newer(disk: &mut Disk) -> Result<Json> {
-    let mut seen: Json =
-        serde_json::from_str(&disk.restart::<newer::Account>().await?.show().await?).unwrap();
-    seen["set"].as_array_mut().unwrap().sort_by_key(|item| item["size"].as_u64());
-    Ok(seen)
-}
-
 #[tokio::test]
-async fn older_code_keeps_the_fields_and_tables_of_newer_code_at_any_depth() -> Result<()> {
-    let mut disk = saved_by_newer().await?;
-    let older = disk.restart::<older::Account>().await?;
-    for change in ["rename", "grow first", "grow in map", "grow in event", "grow row", "grow row"] {
-        older.change(change).await?;
-    }
-    let older = disk.restart::<older::Account>().await?;
-    for change in
-        ["reverse list", "add to list", "remove from list", "remove from set", "add row", "remove row"]
-    {
-        older.change(change).await?;
-    }
-    let (mut expected, added) = (account(), json!({ "size": 50, "colour": "" }));
-    expected["name"] = "main!".into();
-    for (path, size) in [("/first", 11), ("/map/a", 15), ("/event/item", 16), ("/rows/a", 27)] {
-        expected.pointer_mut(path).unwrap()["size"] = size.into();
-    }
-    expected["list"] = json!([added, item(4)]);
-    expected["set"] = json!([item(23)]);
-    expected["rows"] = json!({ "a": expected["rows"]["a"], "new": added });
-    assert_eq!(seen_by_newer(&mut disk).await?, expected);
+async fn a_program_migrates_across_several_versions_and_rows_keep_their_new_ids() -> Result<()> {
+    let mut disk = library([5]).await?;
+    let show =
+        |it: &mut third::Book| (it.pages, it.lines[&1].text.clone(), it.lines[&1].id, it.notes[&2].clone());
+    let before = run(&disk.start::<third::Book>().await?, "5", show).await?;
+    assert_eq!((before.0, &*before.1, &*before.3), (5, "a", "7"));
+    assert_eq!(run(&disk.start::<third::Book>().await?, "5", show).await?, before);
+    assert_says(disk.refusal::<second::Book>().await, "it is stored at version 3");
     Ok(())
 }
 
 #[tokio::test]
-async fn older_code_is_refused_a_change_that_could_lose_or_misplace_a_field() -> Result<()> {
-    let mut disk = saved_by_newer().await?;
-    let carol = disk.start::<older::Account>().await?;
-    for change in ["grow in list", "swap", "move row", "move to list", "rebuild table"] {
-        let outcome = carol.load::<older::Account>("it").await?.change(change).await;
-        assert!(outcome.expect_err(change).message().contains("\"colour\""));
-    }
-    assert_eq!(seen_by_newer(&mut disk).await?, account());
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_renamed_or_retired_field_holds_nothing_up() -> Result<()> {
-    const CHANGES: [&str; 4] = ["grow in list", "swap", "move row", "rebuild table"];
-    let mut disk = saved_by_newer().await?;
-    let account = disk.restart::<renamed::Account>().await?;
-    for change in CHANGES {
-        account.change(change).await?;
-    }
-    let seen: Json = serde_json::from_str(&disk.restart::<renamed::Account>().await?.show().await?).unwrap();
-    assert_eq!((&seen["balance"], &seen["state"]), (&json!(500), &json!("Locked")));
-    assert_eq!(seen["rows"]["moved"], json!({ "size": 7, "color": "colour 7" }));
-
-    let mut disk = saved_by_newer().await?;
-    let account = disk.restart::<retiring::Account>().await?;
-    for change in CHANGES {
-        account.change(change).await?;
-    }
-    let seen = seen_by_newer(&mut disk).await?;
-    assert_eq!(
-        (&seen["credit"], &seen["invoices"], &seen["first"]["colour"]),
-        (&json!(0), &json!({}), &json!(""))
+async fn objects_that_nobody_opens_are_migrated_and_then_the_old_version_can_go() -> Result<()> {
+    let mut disk = library(0..200).await?;
+    assert_says(
+        disk.refusal::<third_alone::Book>().await,
+        "version 1 leaves `Book.fax` out while it is blank",
     );
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_row_is_found_after_its_key_gains_a_field() -> Result<()> {
-    macro_rules! index {
-        ($name:ident, $($field:tt)*) => {
-            mod $name {
-                #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-                #[serde(default)]
-                pub struct Key {
-                    id: u8,
-                    $($field)*
-                }
-
-                #[derive(Default, serde::Serialize, serde::Deserialize)]
-                pub struct Index(grano::Table<Key, u8>);
-
-                #[grano::object]
-                impl Index {
-                    pub fn set(&mut self, id: u8, value: Option<u8>) -> Vec<u8> {
-                        let mut key = Key::default();
-                        key.id += id;
-                        match value {
-                            Some(value) => self.0.insert(key, value),
-                            None => self.0.remove(&key),
-                        };
-                        self.0.values().copied().collect()
-                    }
-                }
-            }
-        };
-    }
-    index!(narrow,);
-    index!(wide, region: u8);
-
-    let mut disk = Disk::new();
-    let index = disk.create(narrow::Index::default()).await?;
-    for id in 1..=3 {
-        index.set(id, Some(id)).await?;
-    }
-    let index = disk.restart::<wide::Index>().await?;
-    index.set(1, None).await?;
-    index.set(2, Some(20)).await?;
-    assert_eq!(disk.restart::<narrow::Index>().await?.set(2, Some(21)).await?, [21, 3]);
-    assert_eq!(disk.restart::<wide::Index>().await?.set(9, None).await?, [21, 3]);
-    Ok(())
-}
-
-/// Declares an `Account` that has only these fields.
-macro_rules! account {
-    ($name:ident { $($fields:tt)* }) => {
-        mod $name {
-            #[derive(Default, serde::Serialize, serde::Deserialize)]
-            pub struct Account {
-                $($fields)*
-            }
-
-            #[grano::object]
-            impl Account {
-                pub fn show(&mut self) -> String {
-                    serde_json::to_string(self).unwrap()
-                }
-            }
-        }
+    let mut starts = async || {
+        disk.start::<third::Book>().await.unwrap();
+        // Each of these runs is cut short, unless it is the last.
+        tokio::time::sleep(std::time::Duration::from_millis(fresh() * 20 % 2000)).await;
+        disk.node().close().await;
+        disk.start::<third_alone::Book>().await.is_ok()
     };
-}
-
-#[tokio::test]
-async fn a_table_survives_code_that_gathers_unknown_fields_in_a_map() -> Result<()> {
-    account!(gathering {
-        #[serde(default)]
-        added: u8,
-        #[serde(flatten)]
-        rest: serde_json::Value
-    });
-    let mut disk = saved_by_newer().await?;
-    disk.restart::<gathering::Account>().await?.show().await?;
-    assert_eq!(seen_by_newer(&mut disk).await?, account());
+    eventually("no object is left at version 1", &mut starts).await;
+    let carol = disk.start::<third_alone::Book>().await?;
+    for pages in 0..200 {
+        let look = |it: &mut third_alone::Book| (it.pages, it.lines.len(), it.notes[&2].clone());
+        assert_eq!(run(&carol, &pages.to_string(), look).await?, (pages, 1, "7".into()));
+    }
     Ok(())
 }
 
 #[tokio::test]
-async fn a_default_that_was_made_up_at_a_load_is_kept_by_the_next_save() -> Result<()> {
-    account!(bare {});
-    account!(numbered {
-        #[serde(default = "rand::random")]
-        id: u64
-    });
+async fn one_object_that_cannot_be_migrated_stops_only_its_type_and_nothing_is_written() -> Result<()> {
+    let mut disk = library([1, 2, 300, 4]).await?;
+    disk.stop().await;
+    let builder = Node::builder().data_dir(disk.folder.path().join("data"));
+    let node = builder.saved::<third::Book>().saved::<flag::Invite>().start().await?;
+    let carol = node.peer("carol").await?;
+    let error = carol.load::<third::Book>("1").await.unwrap_err();
+    assert_says(&error, r#"since Book "300" of "carol" cannot be migrated to version 3"#);
+    assert_says(&error, "it is too long");
+    let new = third::Book { pages: 0, lines: Table::new(), notes: Table::new() };
+    assert_says(carol.create("new", new).await.unwrap_err(), "no Book is served");
+    assert_eq!(Vec::from_iter(node.load_check().failures.iter().map(|it| &*it.object.key)), ["300"]);
+    carol.create("other", flag::Invite { accepted: true }).await?;
+    node.shutdown().await;
+
+    let carol = disk.start::<first::Book>().await?;
+    for key in ["1", "2", "300", "4"] {
+        assert_eq!(run(&carol, key, |it: &mut first::Book| it.log.len()).await?, 1);
+    }
+
+    let carol = disk.start::<third::Book>().await?;
+    assert!(carol.load::<third::Book>("1").await.is_err());
+    carol.delete::<third::Book>("300").await?;
+    assert_eq!(run(&carol, "1", |it: &mut third::Book| it.pages).await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_check_does_not_pass_while_more_than_it_listed_cannot_be_migrated() -> Result<()> {
+    let mut disk = library(300..325).await?;
+    let carol = disk.start::<third::Book>().await?;
+    eventually("the trial lists ten", async || disk.node().load_check().failures.len() == 10).await;
+    for pages in 300..325 {
+        let check = disk.node().load_check();
+        assert!(check.is_pending || !check.failures.is_empty(), "it passed before {pages} was deleted");
+        carol.delete::<third::Book>(&pages.to_string()).await?;
+    }
+    let passes = |check: grano::LoadCheck| !check.is_pending && check.failures.is_empty();
+    eventually("the check passes", async || passes(disk.node().load_check())).await;
+    Ok(())
+}
+
+runs!(
+    zero,
+    Limit {
+        #[serde(default)]
+        most: u64
+    }
+);
+runs!(
+    five,
+    #[data(version = 2)]
+    Limit {
+        #[serde(default = "fresh")]
+        most: u64
+    }
+);
+runs!(
+    renamed,
+    #[data(version = 2)]
+    Limit {
+        #[serde(default)]
+        max: u64
+    }
+);
+
+#[tokio::test]
+async fn a_blank_that_was_left_out_is_not_read_as_another_value() -> Result<()> {
     let mut disk = Disk::new();
-    disk.create(bare::Account::default()).await?;
-    let shown = disk.restart::<numbered::Account>().await?.show().await?;
-    assert_eq!(disk.restart::<numbered::Account>().await?.show().await?, shown);
+    disk.create(zero::Limit { most: 0 }).await?;
+    assert_says(disk.refusal::<five::Limit>().await, "leaves `Limit.most` out while it is blank");
+    assert_says(disk.refusal::<renamed::Limit>().await, "leaves `Limit.most` out while it is blank");
+    assert_says(library([1]).await?.refusal::<forgetful::Book>().await, "make it `grano::Removed<_>`");
+    Ok(())
+}
+
+#[derive(Debug, Data)]
+pub struct Cached {
+    #[serde(skip)]
+    hits: u32,
+}
+
+runs!(
+    skipping,
+    Door {
+        #[serde(skip)]
+        knocks: u32
+    }
+);
+runs!(skipping_in_rows, Door { rows: Table<u8, Vec<Cached>> });
+runs!(declaring, Door { knocks: Unsaved<u32> });
+
+#[tokio::test]
+async fn a_field_that_would_not_come_back_must_say_so() -> Result<()> {
+    let mut disk = Disk::new();
+    assert_says(disk.refusal::<skipping::Door>().await, "serde skips the field `knocks`");
+    assert_says(disk.refusal::<skipping_in_rows::Door>().await, "make it `grano::Unsaved<_>`");
+    disk.create(declaring::Door { knocks: Unsaved(3) }).await?;
+    assert_eq!(disk.with(|it: &mut declaring::Door| *it.knocks).await?, 0);
     Ok(())
 }

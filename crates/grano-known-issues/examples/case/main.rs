@@ -1,27 +1,19 @@
 //! The expected failures that use the library: `case NAME`. Each exits with 0 if the right behaviour holds.
 
 mod stage;
-mod versions;
 
 mod cases {
     pub mod async_backlog_waits;
     pub mod burst_of_saves_refused;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
-    pub mod hidden_arc_unsaved;
     pub mod keeper_misses_removal;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
-    pub mod migrated_time_changes;
-    pub mod migration_waits_for_keepers;
-    pub mod renamed_option_never_loads;
     pub mod revoked_holders;
-    pub mod skipped_field_resets;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
-    pub mod swap_moves_fields;
-    pub mod untagged_twins;
 }
 
 use cases::*;
@@ -34,20 +26,13 @@ fn main() -> Fallible<()> {
         "burst_of_saves_refused" => finish(real_time()?, burst_of_saves_refused::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
-        "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "keeper_misses_removal" => finish(real_time()?, keeper_misses_removal::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
-        "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
-        "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
-        "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
-        "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
-        "migrated_time_changes" => finish(real_time()?, migrated_time_changes::run()),
-        "untagged_twins" => finish(real_time()?, untagged_twins::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

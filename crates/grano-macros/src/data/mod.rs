@@ -74,10 +74,11 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
     let Body { shape, write, read } = match &it.data {
         _ if options.serde => {
             let with = quote_spanned!(name.span()=> __g::serde::With::<Self>::own());
+            let (writing, reading) = (quote!(self, to), quote!(from));
             Body {
                 shape: quote!(__s::Shape::OPAQUE),
-                write: quote_spanned!(name.span()=> __g::serde::With::write(&#with, self, to)),
-                read: quote_spanned!(name.span()=> __g::serde::With::read(&#with, from)),
+                write: quote_spanned!(name.span()=> __g::serde::With::write(&#with, #writing)),
+                read: quote_spanned!(name.span()=> __g::serde::With::read(&#with, #reading)),
             }
         }
         _ if it.attrs.type_from().or(it.attrs.type_try_from()).or(it.attrs.type_into()).is_some() => {

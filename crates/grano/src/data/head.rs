@@ -18,6 +18,10 @@ pub const TAG: i8 = 3;
 pub const ERROR: i8 = 4;
 pub const STURDY: i8 = 5;
 pub const SOME: i8 = 6;
+pub const TABLE: i8 = 16;
+#[cfg(feature = "ledger")]
+pub const SAVED_REF: i8 = 17;
+pub const COMPACT: i8 = 18;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Head<'a> {
@@ -67,6 +71,7 @@ impl<'a> Head<'a> {
             Self::Extension(REFERENCE, _) => "a reference".into(),
             Self::Extension(SYMBOL, _) => "a symbol".into(),
             Self::Extension(BIG_INTEGER, _) => "an integer of over 64 bits".into(),
+            Self::Extension(TABLE, _) => "a table".into(),
             Self::Extension(kind, _) => format!("an extension of type {kind}"),
         };
         Fault::new(format_args!("expected {expected}, found {found}"))

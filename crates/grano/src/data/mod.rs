@@ -11,6 +11,9 @@
 //! | 4 | The text of an error that is passed as data. |
 //! | 5 | A sturdy reference, in Syrup. |
 //! | 6 | The `x` of a `Some(x)` that would otherwise be read as `None`. |
+//! | 16 | Only in the ledger: a table's id. |
+//! | 17 | Only in the ledger: a saved reference's id. |
+//! | 18 | Only in the ledger: nothing. It is the only key of a map around a carried value that version 0.1.0 wrote. |
 //!
 //! What is public here is for the derive's output. It may change in any release.
 
@@ -25,8 +28,6 @@ mod saved;
 mod scalars;
 pub mod serde;
 pub mod shape;
-#[cfg(feature = "ledger")]
-mod stopgap;
 mod wrappers;
 mod writer;
 

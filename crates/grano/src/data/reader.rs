@@ -3,7 +3,7 @@
 use bumpalo::Bump;
 use grano_vat::Cap;
 
-use super::head::{BIG_INTEGER, Head, REFERENCE, SOME};
+use super::head::{BIG_INTEGER, COMPACT, Head, REFERENCE, SOME};
 use super::shape::{self, Shape};
 use super::{Fault, MAX_DEPTH, Rest, Result};
 
@@ -34,6 +34,9 @@ pub struct Reader<'de> {
     pub(crate) taken: usize,
     /// Where a list of numbers is put for a type that can only borrow bytes.
     pub(crate) spare: Option<&'de Bump>,
+    /// Present for an object's state, and not for a row.
+    #[cfg(feature = "ledger")]
+    pub(crate) loading: Option<&'de std::cell::RefCell<crate::durable::Loading>>,
 }
 
 /// A field that has been read, with its bytes.
@@ -43,7 +46,18 @@ impl<'de> Reader<'de> {
     #[inline]
     pub(crate) fn new(input: &'de [u8], mode: Mode) -> Self {
         let (caps, deepest) = (Vec::new(), MAX_DEPTH as u32);
-        Self { input, mode, caps, is_compact: false, level: 0, deepest, taken: 0, spare: None }
+        Self {
+            input,
+            mode,
+            caps,
+            is_compact: false,
+            level: 0,
+            deepest,
+            taken: 0,
+            spare: None,
+            #[cfg(feature = "ledger")]
+            loading: None,
+        }
     }
 
     #[inline]
@@ -80,6 +94,7 @@ impl<'de> Reader<'de> {
         match self.head()? {
             Head::Extension(REFERENCE, &[a, b, c, d]) => {
                 let cap = self.caps.get(u32::from_be_bytes([a, b, c, d]) as usize).cloned();
+                let cap = cap.or_else(|| (self.mode != Mode::Call).then(was_saved));
                 cap.ok_or_else(|| Fault::new("it names a reference that did not come with the message"))
             }
             other => Err(other.is_not("a reference")),
@@ -195,7 +210,12 @@ impl<'de> Reader<'de> {
         read: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<bool> {
         let start = self.input;
+        let was_compact = self.is_compact;
+        if self.mode != Mode::Call {
+            self.enter_compact();
+        }
         let value = read(self).map_err(|fault| fault.in_field(name))?;
+        self.is_compact = was_compact;
         let bytes = self.since(start);
         let is_old = matches!(self.mode, Mode::Migrate { .. });
         match slot {
@@ -206,6 +226,16 @@ impl<'de> Reader<'de> {
             _ => *slot = Some((value, bytes)),
         }
         Ok(true)
+    }
+
+    /// Takes the wrapper of a field that has been carried since version 0.1.0, if one comes next.
+    fn enter_compact(&mut self) {
+        let mut rest = self.input;
+        if Head::read(&mut rest) == Ok(Head::Map(1))
+            && Head::read(&mut rest) == Ok(Head::Extension(COMPACT, &[]))
+        {
+            (self.input, self.is_compact) = (rest, true);
+        }
     }
 
     /// The input from the value of one key on, in the map that comes next. The map stays unread.
@@ -257,6 +287,13 @@ impl<'de> Reader<'de> {
         let find = |sort| variants.iter().position(|variant| fits(sort, (variant.shape)()));
         sorts.into_iter().find_map(find).ok_or_else(|| head.is_not("a value that fits one of the variants"))
     }
+}
+
+/// What a saved reference loads as.
+#[cold]
+fn was_saved() -> Cap {
+    let why = "this reference was saved in an object's state, where only tickets last";
+    Cap::broken(grano_vat::Error::not_delivered(why))
 }
 
 #[cold]

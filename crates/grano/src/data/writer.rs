@@ -11,12 +11,22 @@ pub struct Writer<'a> {
     pub is_save: bool,
     /// How much deeper the value may go.
     pub(crate) levels: u32,
+    /// Present for an object's state, and not for a row.
+    #[cfg(feature = "ledger")]
+    pub(crate) saving: Option<&'a mut crate::durable::Saving>,
 }
 
 impl<'a> Writer<'a> {
     #[inline]
     pub(crate) fn for_call(Payload { bytes, caps }: &'a mut Payload) -> Self {
-        Self { out: bytes, caps, is_save: false, levels: MAX_DEPTH as u32 }
+        Self {
+            out: bytes,
+            caps,
+            is_save: false,
+            levels: MAX_DEPTH as u32,
+            #[cfg(feature = "ledger")]
+            saving: None,
+        }
     }
 
     #[cfg_attr(not(debug_assertions), inline(always))]

@@ -8,9 +8,11 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use grano_vat::{Cap, Error, ErrorKind, Result};
 
+use super::ledger_error;
 use super::outbox::Outbox;
-use super::records::ObjectName;
-use super::turns::Resident;
+use super::records::{self, ObjectName};
+use super::turns::{Resident, Stored};
+use super::versions::SavedType;
 use crate::{Interface, Object, Peer};
 
 pub(super) type Restore = dyn Fn(Peer, String) -> BoxFuture<'static, Result<Cap>> + Send + Sync;
@@ -22,13 +24,13 @@ pub(super) enum Kind {
     /// The application rebuilds it from its key.
     Restored(Arc<Restore>),
     /// Its state is in the ledger.
-    Saved { state: TypeId, load: Load },
+    Saved(Arc<SavedType>),
 }
 
 pub(super) struct Kinds {
     /// By the name of each one's interface.
     registered: HashMap<&'static str, Registered>,
-    /// Why two registrations cannot both stand.
+    /// Why a registration cannot stand.
     conflict: Option<Error>,
     /// How long a restore may take, and how long the instance before it may take to be dropped.
     pub restore_timeout: Duration,
@@ -57,6 +59,13 @@ impl Kinds {
         }
     }
 
+    pub fn register_saved<O: Stored>(&mut self) {
+        match SavedType::of::<O>(O::Interface::NAME) {
+            Ok(saved) => self.register::<O>(Kind::Saved(saved.into())),
+            Err(error) => self.conflict = Some(error),
+        }
+    }
+
     /// Says that this type's restore function is given no peer, and so loads no saved object.
     pub fn set_free_standing<O: Object>(&mut self) {
         self.registered.entry(O::Interface::NAME).and_modify(|it| it.may_be_facet = false);
@@ -69,6 +78,19 @@ impl Kinds {
 
     pub fn check(&self) -> Result<()> {
         self.conflict.clone().map_or(Ok(()), Err)
+    }
+
+    /// Refuses a program that cannot go on from what its own ledger holds. One that it keeps is checked at a takeover.
+    pub fn check_stored(&self, ledger: &grano_ledger::Ledger) -> Result<()> {
+        for registered in self.registered.values() {
+            if let Kind::Saved(saved) = &registered.kind
+                && let Some(versions) =
+                    ledger.peek(&records::versions_key(saved.name)).map_err(ledger_error)?
+            {
+                saved.preparation(&records::from_bytes(&versions)?)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn get(&self, type_name: &str) -> Option<&Kind> {

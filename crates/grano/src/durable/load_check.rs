@@ -23,13 +23,14 @@ const FIRST_LOOK: Duration = Duration::from_secs(2);
 const REST: u32 = 4;
 
 /// A type that fails usually fails throughout, so only this many of a peer's are reported.
-const FAILURES_PER_TYPE: usize = 10;
+pub(super) const FAILURES_PER_TYPE: usize = 10;
 
 /// What a node knows about saved objects that it cannot load. See [`Node::load_check`](crate::Node::load_check).
 #[derive(Clone, Debug, Default)]
 pub struct LoadCheck {
     /// The node has only just begun to serve a ledger, and is taking a first look. That lasts about 2 s at most.
     /// Or else the ten failures of a type have been dealt with, and it is checking the rest of that type.
+    /// It is also set during the trial of a migration.
     pub is_pending: bool,
     /// Up to ten objects of each type for each peer. One leaves the list once it loads or is deleted.
     pub failures: Vec<LoadFailure>,
@@ -66,11 +67,16 @@ pub(super) struct Findings {
     had_first_look: AtomicBool,
     failures: Mutex<HashMap<Space, Vec<LoadFailure>>>,
     shrunk: Notify,
-    /// Shared by each unfinished walk that has had to stop for its failures.
+    /// Shared by each unfinished walk that has had to stop for its failures, and each trial that has yet to pass.
     suspicion: Arc<()>,
 }
 
 impl Findings {
+    /// While this lasts, finding nothing does not count as passing.
+    pub fn suspect(&self) -> Arc<()> {
+        self.suspicion.clone()
+    }
+
     pub fn forget(&self, space: Space) {
         self.failures.lock().remove(&space);
         self.shrunk.notify_one();
@@ -189,14 +195,14 @@ impl Walk {
         }
         match tenant.kind(&name) {
             _ if is_deleted => {}
-            Some(&Kind::Saved { load, .. }) => tenant.try_loading(term, &name, load).await,
+            Some(Kind::Saved(kind)) => tenant.try_loading(term, &name, kind).await,
             Some(Kind::Restored(_)) | None => {
                 let error = Error::failed(format!("this program has no saved type named {}", name.type_name));
                 term.note_load(&tenant, &name, Some(&error));
             }
         }
         if term.findings.has_enough(tenant.space, &name.type_name) {
-            suspicion = Some(term.findings.suspicion.clone());
+            suspicion = Some(term.findings.suspect());
         }
         let after = Some(tenant.space.object(&name));
         walks.push_back(Self { tenant, type_name: Some(name.type_name), after, suspicion });

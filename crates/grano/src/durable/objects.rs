@@ -14,11 +14,13 @@ use super::grant_record::GrantRecord;
 use super::group::Tenant;
 use super::instances::{Maker, is_fit};
 use super::kinds::{Kind, Load, Restore};
+use super::migration::{self, Stopped};
 use super::outbox::Outbox;
-use super::records::ObjectName;
+use super::records::{ObjectName, ObjectRecord};
 use super::sharers::{self, Whose};
 use super::term::{Commit, LeaderTerm, moved};
 use super::turns::Resident;
+use super::versions::SavedType;
 use super::visitors::Visitors;
 use super::warmth::Warmth;
 use super::{serving, task_error, within};
@@ -165,18 +167,23 @@ impl Tenant {
         }
         match kind {
             Kind::Restored(restore) => self.restore(slot, term, name, restore.clone(), asked).await,
-            &Kind::Saved { load, .. } => {
-                let (mut slot, _held) = self.load(slot, term, name, load).await?;
+            Kind::Saved(kind) => {
+                let (mut slot, _held) = self.load(slot, term, name, kind).await?;
                 slot.as_mut().and_then(reference).ok_or_else(moved)
             }
         }
     }
 
     /// Loads a saved object unless it is in memory, and lets it go again.
-    pub async fn try_loading(self: &Arc<Self>, term: &Arc<LeaderTerm>, name: &ObjectName, load: Load) {
+    pub async fn try_loading(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+        name: &ObjectName,
+        kind: &Arc<SavedType>,
+    ) {
         let slot = self.slot(term, name).await;
         if !slot.as_ref().is_some_and(Loaded::is_fit) {
-            let _ = self.load(slot, term, name, load).await;
+            let _ = self.load(slot, term, name, kind).await;
         }
     }
 
@@ -233,11 +240,20 @@ impl Tenant {
         mut slot: Slot,
         term: &Arc<LeaderTerm>,
         name: &ObjectName,
-        load: Load,
+        kind: &Arc<SavedType>,
     ) -> Result<(Slot, Cap)> {
-        let (tenant, term, name) = (self.clone(), term.clone(), name.clone());
+        let (tenant, term, name, kind, load) =
+            (self.clone(), term.clone(), name.clone(), kind.clone(), kind.load);
         // A task holds the slot until the load is over, even if the caller gives up.
         let loading = self.services().runtime.spawn(async move {
+            if let Err(stopped) = migration::prepare(&tenant.group, &term, &kind).await {
+                if let Stopped::Unfit(error) = &stopped
+                    && let Some(ObjectRecord::Saved { .. }) = term.read(&tenant.space.object(&name))?
+                {
+                    term.note_load(&tenant, &name, Some(error));
+                }
+                return Err(stopped.into());
+            }
             let unloaded = Error::new(ErrorKind::NotDelivered, "the saved object was unloaded");
             // One that has only idled out takes no facet with it.
             slot.take_if(|it| !it.object.is_alive() && !Loaded::is_busy(it));

@@ -10,6 +10,7 @@
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
 //! | `d` peer `s` type `\0` key `\xff` type `\0` key | nothing: the second object was restored on the first, and is not named after it |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
+//! | `v` type | its [`Versions`](super::versions::Versions) |
 //! | `t` peer's public key | nothing: that peer was removed |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
 //! | `x` prefix | nothing: every key under that prefix is yet to be deleted |
@@ -65,6 +66,10 @@ pub(super) fn peer_key(name: &str) -> Vec<u8> {
 
 pub(super) fn tombstone_key(peer: &PublicKey) -> Vec<u8> {
     [b"t", &peer.0[..]].concat()
+}
+
+pub(super) fn versions_key(type_name: &str) -> Vec<u8> {
+    [b"v", type_name.as_bytes()].concat()
 }
 
 pub(super) fn trash_key(prefix: &[u8]) -> Vec<u8> {

@@ -5,8 +5,6 @@ use std::sync::Arc;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Result};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::foundations::{build_on, note_miss};
 use super::group::Tenant;
@@ -17,7 +15,7 @@ use super::records::{self, ObjectName, ObjectRecord};
 use super::state::{self, Image};
 use super::term::moved;
 use super::turns::host;
-use crate::{Interface, Object, Peer, Ref};
+use crate::{Interface, Object, OwnedData, Peer, Ref};
 
 impl Peer {
     /// Hosts an object whose state is kept in the ledger under `key`, and saves it.
@@ -30,20 +28,18 @@ impl Peer {
     /// - References in the state come back broken after a restart. Tickets come back usable.
     /// - An `async` method changes the state through [`This::update`](crate::This::update).
     /// - Late answers, what they send, and the promises that a method resolves wait as replies do.
-    pub async fn create<O: Object + Serialize + DeserializeOwned>(
-        &self,
-        key: &str,
-        object: O,
-    ) -> Result<Ref<O::Interface>> {
+    pub async fn create<O: Object + OwnedData>(&self, key: &str, object: O) -> Result<Ref<O::Interface>> {
         let (tenant, name) = self.saved_name::<O::Interface>(key)?;
         tenant.services().check_may_save()?;
-        if !matches!(tenant.kind(&name), Some(Kind::Saved { state, .. }) if *state == TypeId::of::<O>()) {
-            return Err(not_registered(O::NAME));
-        }
+        let kind = match tenant.kind(&name) {
+            Some(Kind::Saved(kind)) if kind.state == TypeId::of::<O>() => kind.clone(),
+            _ => return Err(not_registered(O::NAME)),
+        };
         let term = tenant.serving().await?;
         let services = tenant.group.services.clone();
         let foundation = (term.clone(), tenant.space, name.clone());
         let creating = async move {
+            super::migration::prepare(&tenant.group, &term, &kind).await?;
             let mut slot = tenant.slot(&term, &name).await;
             let taken = |why| Err(Error::new(ErrorKind::Invalid, format!("{name} {why}")));
             match term.read(&tenant.space.object(&name))? {

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use grano_vat::{Contact, Error, ErrorKind, Result};
 
 use super::kinds::{Kind, Kinds};
-use super::{member, turns};
+use super::member;
 use crate::{Object, Peer, Savable};
 
 #[derive(Default)]
@@ -46,7 +46,7 @@ impl Settings {
     }
 
     pub fn register_saved<O: Savable>(&mut self) {
-        self.kinds.register::<O>(Kind::Saved { state: std::any::TypeId::of::<O>(), load: turns::load::<O> });
+        self.kinds.register_saved::<O>();
     }
 
     pub fn set_restore_timeout(&mut self, limit: Duration) {

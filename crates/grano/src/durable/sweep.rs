@@ -76,7 +76,7 @@ async fn tidy(work: impl Future<Output = Result<()>>) {
     }
 }
 
-fn tenants(group: &Group) -> impl Iterator<Item = Arc<Tenant>> + use<> {
+pub(super) fn tenants(group: &Group) -> impl Iterator<Item = Arc<Tenant>> + use<> {
     group.peers().into_iter().filter_map(|peer| Tenant::find(&peer).cloned())
 }
 

@@ -19,6 +19,7 @@ use super::grant_gates::GrantGates;
 use super::grants::Shares;
 use super::ledger_error;
 use super::load_check::Findings;
+use super::migration::Verdicts;
 use super::objects::Loaded;
 use super::records::{self, Closing, Space};
 use super::slots::Slots;
@@ -49,6 +50,7 @@ pub(super) struct LeaderTerm {
     pub stays: Mutex<HashMap<PublicKey, Instant>>,
     pub gates: GrantGates,
     pub findings: Findings,
+    pub verdicts: Verdicts,
     /// Told when a listing has had to skip many grants that have ended.
     pub cluttered: Notify,
     budget: Budget,
@@ -109,6 +111,7 @@ impl LeaderTerm {
             stays: Mutex::default(),
             gates: GrantGates::default(),
             findings: Findings::default(),
+            verdicts: Verdicts::default(),
             cluttered: Notify::new(),
             budget: Budget::of_a_ledger(),
             removed: RwLock::default(),
@@ -151,6 +154,7 @@ impl LeaderTerm {
             stays: Mutex::default(),
             gates: GrantGates::default(),
             findings: Findings::default(),
+            verdicts: Verdicts::default(),
             cluttered: Notify::new(),
             budget: self.budget.clone(),
             removed: RwLock::default(),

@@ -5,35 +5,30 @@ use std::sync::Arc;
 
 use grano_vat::turn::{self, Output};
 use grano_vat::{BoxFuture, Call, Cap, Error, Method, Pause, Result, Servant};
-use parking_lot::Mutex;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::instances::evict;
 use super::objects::not_saved;
 use super::order::{Order, Turn};
 use super::outbox::{Outbox, pause_this};
 use super::parcel::{Parcel, Stake};
-use super::records::ObjectName;
+use super::records::{ObjectName, Space};
 use super::state::{Image, References};
+use super::term::LeaderTerm;
 use super::updates;
 use super::visitors::{Visitors, holds_unsaved};
 use super::warmth::{Warmer, Warmth};
 use crate::glue::{Dispatch, EndsEachTurn};
-use crate::{Hosted, Object};
+use crate::{Hosted, Object, OwnedData};
 
 /// An object that can keep its state in the ledger. Its async methods take [`This`](crate::This).
-pub trait Savable: Object + Serialize + DeserializeOwned {}
+pub trait Savable: Object + OwnedData {}
 
-impl<O: Object + Serialize + DeserializeOwned> Savable for O where
-    <O::Interface as Dispatch<O>>::Turns: EndsEachTurn<O>
-{
-}
+impl<O: Object + OwnedData> Savable for O where <O::Interface as Dispatch<O>>::Turns: EndsEachTurn<O> {}
 
 /// The same, once its type has been registered.
-pub(super) trait Stored: Object + Serialize + DeserializeOwned {}
+pub(super) trait Stored: Object + OwnedData {}
 
-impl<O: Object + Serialize + DeserializeOwned> Stored for O {}
+impl<O: Object + OwnedData> Stored for O {}
 
 /// A saved object that has just been hosted.
 pub(super) struct Resident {
@@ -43,10 +38,23 @@ pub(super) struct Resident {
     pub visitors: Option<Arc<Visitors>>,
 }
 
-/// Reads a saved object from the ledger and hosts it. This blocks.
+/// Reads a saved object from the ledger and hosts it. This blocks, also until a migration has committed.
 pub(super) fn load<O: Stored>(outbox: Arc<Outbox>, name: ObjectName) -> Result<Resident> {
-    let (object, image) = read::<O>(&outbox, &name, References::default())?;
+    let (object, mut image) = read::<O>(&outbox, &name, References::default())?;
+    if image.is_migrated() {
+        let write = |batch| outbox.term.write_in_turn(outbox.tenant.space, batch);
+        let batches = contain("saved", || image.save(&object))?;
+        batches.into_iter().try_for_each(|batch| tokio::runtime::Handle::current().block_on(write(batch)))?;
+    }
     Ok(host(outbox, object, image))
+}
+
+/// Migrates an object in memory, and drops it.
+pub(super) fn try_migrating<O: Stored>(term: Arc<LeaderTerm>, space: Space, name: &ObjectName) -> Result<()> {
+    contain("migrated", || match Image::load::<O>(term, space, name, References::default())? {
+        Some((object, mut image)) => image.save(&object).map(drop),
+        None => Ok(()),
+    })
 }
 
 pub(super) fn host<O: Stored>(outbox: Arc<Outbox>, object: O, image: Image) -> Resident {
@@ -61,17 +69,17 @@ pub(super) fn host<O: Stored>(outbox: Arc<Outbox>, object: O, image: Image) -> R
 
 fn read<O: Stored>(outbox: &Outbox, name: &ObjectName, references: References) -> Result<(O, Image)> {
     let loading = || Image::load(outbox.term.clone(), outbox.tenant.space, name, references);
-    contain("Deserialize", loading)?.ok_or_else(|| not_saved(name))
+    contain("loaded", loading)?.ok_or_else(|| not_saved(name))
 }
 
-fn contain<T>(code: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+fn contain<T>(what: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
     catch_unwind(AssertUnwindSafe(work))
-        .unwrap_or_else(|_| Err(Error::failed(format!("its `{code}` panicked"))))
+        .unwrap_or_else(|_| Err(Error::failed(format!("its own code panicked while it was being {what}"))))
 }
 
 pub(super) struct Saved<O> {
     pub object: Hosted<O>,
-    image: Mutex<Image>,
+    image: Image,
     home: Home,
 }
 
@@ -93,7 +101,7 @@ pub(super) fn attempt(code: impl FnOnce()) -> (Outcome, Output) {
 
 impl<O: Stored> Saved<O> {
     fn boxed(object: O, image: Image, home: Home) -> Box<dyn Servant> {
-        Box::new(Self { object: Hosted(object), image: image.into(), home })
+        Box::new(Self { object: Hosted(object), image, home })
     }
 
     fn receive(&self, call: &mut Call) -> Arc<Stake> {
@@ -101,53 +109,44 @@ impl<O: Stored> Saved<O> {
         self.home.order.outbox.stake_in(call)
     }
 
-    /// Ends a turn that may have changed the state: saves that, or undoes it after a panic. Says whether it had.
-    pub fn settle(&self, turn: &mut Turn<'_>, has_panicked: bool, is_exclusive: bool) -> bool {
-        let (mut image, state) = (self.image.lock(), &self.object.0);
-        let references = has_panicked.then(|| image.references.clone());
-        // A `HashMap` that has just been loaded has other bytes than were saved, which is no reason to undo anything.
-        let changes = contain("Serialize", || match is_exclusive && !has_panicked {
-            true => image.save(state),
-            false => image.save_if_changed(state, false),
-        });
-        let is_unchanged = changes.as_ref().is_ok_and(Vec::is_empty);
-        match references {
-            None => self.home.order.outbox.save(changes),
-            Some(references) if is_unchanged && are_exactly(&references, &image.references) => {}
-            Some(references) => self.undo(turn, references, &image),
+    /// Ends a turn that could change the state: saves that, or undoes it after a panic. Says whether it has changed.
+    pub fn settle(&mut self, turn: &mut Turn<'_>, has_panicked: bool) -> bool {
+        let Self { object, image, home } = self;
+        home.warmer.warm_this();
+        if !has_panicked {
+            let changes = contain("saved", || image.save(&object.0));
+            let has_changed = !changes.as_ref().is_ok_and(Vec::is_empty);
+            home.order.outbox.save(changes);
+            return has_changed;
+        } else if contain("saved", || Ok(image.shows(&object.0))) == Ok(true) {
+            return false;
         }
-        self.home.warmer.warm_this();
-        !is_unchanged
-    }
-
-    /// `references` are those of the last save. `spoiled` has tried to save the present state, and so knows its own.
-    fn undo(&self, turn: &mut Turn<'_>, references: References, spoiled: &Image) {
+        // This save is thrown away. It finds which of the references in memory are not in unsaved fields.
+        let references = image.references.clone();
+        let _ = contain("saved", || image.save(&object.0));
         let loses_references =
-            contain("Trace", || Ok(holds_unsaved(&self.object, &spoiled.references))).unwrap_or(true);
+            contain("traced", || Ok(holds_unsaved(object, &image.references))).unwrap_or(true);
         turn.spoil();
-        let rolling_back = roll_back::<O>(self.home.clone(), references, loses_references, pause_this());
-        self.home.order.outbox.peer.spawn(rolling_back);
+        home.order.outbox.peer.spawn(roll_back::<O>(
+            home.clone(),
+            references,
+            loses_references,
+            pause_this(),
+        ));
+        true
     }
 
-    fn end(
-        &self,
-        mut turn: Turn<'_>,
-        stake: Arc<Stake>,
-        (outcome, mut output): (Outcome, Output),
-        is_exclusive: bool,
-    ) {
-        turn.take_over(&stake, &mut output);
-        let has_changed = self.settle(&mut turn, outcome.is_err(), is_exclusive);
-        let parcel = Parcel::new(output, Some(stake));
-        turn.send(if outcome.is_ok() { parcel.of_a_turn(has_changed) } else { parcel.panicked() });
-        turn.leave();
+    /// The same for a turn that could only read. It may have left a reference in an unsaved field.
+    pub fn keep_warm(&self) {
+        self.home.warmer.warm_this();
     }
 }
 
-/// Unlike `==`, this tells apart references to one object that came through different gates.
-fn are_exactly(one: &References, other: &References) -> bool {
-    one.iter().count() == other.iter().count()
-        && one.iter().zip(other.iter()).all(|(one, other)| one.has_same_path(other))
+/// Sends what a method has sent.
+fn end(mut turn: Turn<'_>, stake: Arc<Stake>, outcome: &Outcome, output: Output, has_changed: bool) {
+    let parcel = Parcel::new(output, Some(stake));
+    turn.send(if outcome.is_ok() { parcel.of_a_turn(has_changed) } else { parcel.panicked() });
+    turn.leave();
 }
 
 /// Replaces the state with the last one saved. The references that were saved in it go on working.
@@ -187,14 +186,20 @@ impl<O: Stored> Servant for Saved<O> {
     }
 
     fn call(&self, mut call: Call) {
-        let (stake, turn) = (self.receive(&mut call), self.home.order.enter());
-        self.end(turn, stake, attempt(|| self.object.call(call)), false);
+        let (stake, mut turn) = (self.receive(&mut call), self.home.order.enter());
+        let (outcome, mut output) = attempt(|| self.object.call(call));
+        turn.take_over(&stake, &mut output);
+        self.keep_warm();
+        end(turn, stake, &outcome, output, false);
     }
 
     fn call_mut(&mut self, mut call: Call) {
-        let (stake, turn) = (self.receive(&mut call), self.home.order.enter());
-        let ran = attempt(|| self.object.call_mut(call));
-        self.end(turn, stake, ran, true);
+        let order = self.home.order.clone();
+        let (stake, mut turn) = (self.receive(&mut call), order.enter());
+        let (outcome, mut output) = attempt(|| self.object.call_mut(call));
+        turn.take_over(&stake, &mut output);
+        let has_changed = self.settle(&mut turn, outcome.is_err());
+        end(turn, stake, &outcome, output, has_changed);
     }
 
     fn is_detached(&self, method: u32) -> bool {
@@ -203,7 +208,7 @@ impl<O: Stored> Servant for Saved<O> {
 
     fn call_detached(&self, mut call: Call) -> BoxFuture<'static> {
         let stake = self.receive(&mut call);
-        self.home.warmer.warm_this();
+        self.keep_warm();
         Box::pin(updates::run::<O>(self.home.order.clone(), stake, call))
     }
 
@@ -213,7 +218,7 @@ impl<O: Stored> Servant for Saved<O> {
 
     fn trace(&self, visit: &mut dyn FnMut(&Cap)) {
         self.object.trace(visit);
-        self.image.lock().references.iter().for_each(visit);
+        self.image.references.iter().for_each(visit);
     }
 
     fn type_name(&self) -> &'static str {

@@ -93,7 +93,8 @@ impl Steps {
 
         let is_update = matches!(step, Step::Update(_));
         let (outcome, mut output) = attempt(|| step.run(&mut saved.object.0));
-        let has_changed = saved.settle(&mut turn, outcome.is_err(), is_update);
+        saved.keep_warm();
+        let has_changed = is_update && saved.settle(&mut turn, outcome.is_err());
         let is_saved = (outcome.is_ok() && !(output.is_empty() && outbox.is_idle())).then(|| {
             let (responder, reply) = Responder::pair();
             output.append(turn::hold_output(|| responder.reply(Ok(Payload::default()))).1);

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano::testing::{Network, give};
-use grano::{Bytes, CallOptions, ErrorKind, Forward, Node, Peer, Quotas, Ref, Reply, Result, Trace};
+use grano::{
+    Bytes, CallOptions, Data, ErrorKind, Forward, Node, Peer, Quotas, Ref, Reply, Result, Trace, Unsaved,
+};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -53,17 +54,19 @@ impl Doc {
     }
 }
 
-#[derive(Default, Serialize, Deserialize, Trace)]
-struct Role(#[serde(skip)] Option<Ref<Doc>>);
+#[derive(Default, Data)]
+struct Role {
+    doc: Unsaved<Option<Ref<Doc>>>,
+}
 
 #[grano::object]
 impl Role {
     fn doc(&self) -> &Ref<Doc> {
-        self.0.as_ref().unwrap()
+        self.doc.as_ref().unwrap()
     }
 
     pub fn point_at(&mut self, doc: Ref<Doc>) {
-        self.0 = Some(doc);
+        *self.doc = Some(doc);
     }
 
     pub fn ping(&self) {}
@@ -118,7 +121,7 @@ impl Scene {
         let (carol, doc) = (node.peer("carol").await.unwrap(), Doc::default());
         let dave = peer(&network, &node, &carol, of_doc).await;
         let own = dave.host(doc.clone());
-        let role = carol.host(Role(Some(give(&dave, &own, &carol).await.unwrap())));
+        let role = carol.host(Role { doc: Unsaved(Some(give(&dave, &own, &carol).await.unwrap())) });
         Scene { network, node, carol, dave, doc, own, role }
     }
 

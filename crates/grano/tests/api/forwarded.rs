@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano::testing::{Network, give};
-use grano::{Bytes, Node, Peer, Quotas, Ref, Reply, Result, Trace};
+use grano::{Bytes, Data, Node, Peer, Quotas, Ref, Reply, Result, Trace, Unsaved};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -34,21 +33,23 @@ impl Doc {
     }
 }
 
-#[derive(Default, Serialize, Deserialize, Trace)]
-struct Editor(#[serde(skip)] Option<Ref<Doc>>);
+#[derive(Default, Data)]
+struct Editor {
+    doc: Unsaved<Option<Ref<Doc>>>,
+}
 
 #[grano::object]
 impl Editor {
     pub fn point_at(&mut self, doc: Ref<Doc>) {
-        self.0 = Some(doc);
+        *self.doc = Some(doc);
     }
 
     pub fn append(&self, number: usize, line: Bytes) -> Reply<()> {
-        Reply::later(self.0.as_ref().unwrap().append(number, line))
+        Reply::later(self.doc.as_ref().unwrap().append(number, line))
     }
 
     pub fn append_slowly(&self, number: usize) -> Reply<()> {
-        Reply::later(self.0.as_ref().unwrap().append_slowly(number))
+        Reply::later(self.doc.as_ref().unwrap().append_slowly(number))
     }
 
     pub fn append_blank_page(&self, number: usize) -> Reply<()> {
@@ -56,7 +57,7 @@ impl Editor {
     }
 
     pub fn append_blank_page_later(&self, number: usize) -> Reply<()> {
-        let doc = self.0.clone().unwrap();
+        let doc = self.doc.0.clone().unwrap();
         Reply::later(async move {
             sleep(SECOND / 10).await;
             doc.append(number, Bytes::from(vec![0; 256 << 10])).await
@@ -75,7 +76,7 @@ impl Front {
 }
 
 async fn editor(carol: &Peer, dave: &Peer, own: &Ref<Doc>) -> Ref<Editor> {
-    carol.host(Editor(Some(give(dave, own, carol).await.unwrap())))
+    carol.host(Editor { doc: Unsaved(Some(give(dave, own, carol).await.unwrap())) })
 }
 
 async fn node(network: &Network, quotas: Quotas) -> Node {

@@ -1,12 +1,13 @@
 //! One key has at most one instance at a time.
 
+use grano::Data;
+use grano::Unsaved;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use crate::support::{case, eventually, secs, start};
 use grano::Node;
-use serde::{Deserialize, Serialize};
 
 /// Watches the instances of one key.
 struct Census {
@@ -80,11 +81,10 @@ fn restore_waits_for_the_old_drop() {
 
 static COUNTERS: Census = Census::new();
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Counter {
     count: u32,
-    #[serde(skip)]
-    log: Log,
+    log: Unsaved<Log>,
 }
 
 #[grano::object]

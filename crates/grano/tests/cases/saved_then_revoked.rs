@@ -1,7 +1,6 @@
 //! A method that has changed something does not fail with a kind that says it did not run.
 
 use grano::{ErrorKind, Node, Ref, Reply, Result, This};
-use serde::{Deserialize, Serialize};
 
 use crate::support::{case, start};
 
@@ -12,7 +11,7 @@ impl Doc {
     pub fn read(&self) {}
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data)]
 struct Meter(u32);
 
 #[grano::object]

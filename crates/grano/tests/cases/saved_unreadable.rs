@@ -4,12 +4,11 @@ use std::net::IpAddr;
 
 use crate::support::{case, start};
 use grano::Node;
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data)]
 struct Level(Vec<Level>);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data)]
 struct Outline {
     root: Level,
 }
@@ -55,13 +54,13 @@ fn deeply_nested_state() {
     });
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, grano::Data)]
 #[serde(tag = "type")]
 enum Rule {
     Allow { from: IpAddr },
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data)]
 struct Firewall {
     rules: Vec<Rule>,
 }

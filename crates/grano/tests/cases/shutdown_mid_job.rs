@@ -19,7 +19,7 @@ impl Doc {
     }
 }
 
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(grano::Data)]
 struct Bot {
     done: u32,
 }

@@ -3,8 +3,7 @@
 use std::collections::HashMap;
 
 use crate::support::{case, secs, site, start};
-use grano::{Identity, Node, Ref, Result, This, Trace};
-use serde::{Deserialize, Serialize};
+use grano::{Identity, Node, Ref, Result, This, Unsaved};
 use tokio::time::timeout;
 
 #[derive(Default)]
@@ -21,12 +20,11 @@ impl Listener {
     }
 }
 
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, grano::Data)]
 struct Doc {
     text: String,
     /// Kept by identity as in concepts.md, which also says not to save an identity.
-    #[serde(skip)]
-    listeners: HashMap<Identity, Ref<Listener>>,
+    listeners: Unsaved<HashMap<Identity, Ref<Listener>>>,
 }
 
 #[grano::object]

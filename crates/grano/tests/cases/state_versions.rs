@@ -6,7 +6,7 @@ use crate::support::{case, start};
 use grano::{Node, Result};
 
 mod older {
-    #[derive(serde::Serialize, serde::Deserialize)]
+    #[derive(grano::Data)]
     pub struct Account {
         name: String,
     }
@@ -20,7 +20,7 @@ mod older {
 }
 
 mod newer {
-    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    #[derive(Default, grano::Data)]
     pub struct Account {
         pub name: String,
         #[serde(default)]

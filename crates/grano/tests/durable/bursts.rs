@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use grano::{Bytes, Node, NodeBuilder, Result, Table};
-use serde::{Deserialize, Serialize};
 
 use crate::objects::Shelf;
 use crate::sites::{Cluster, Site};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data)]
 struct Store {
     /// Written whole by every save.
     cover: Bytes,

@@ -1,20 +1,21 @@
 //! Whose a grant is, and that one which has ended stays so.
 
 use futures_util::future::try_join_all;
-use grano::{GrantId, Node, Peer, Ref, Result, This, Ticket, Trace};
-use serde::{Deserialize, Serialize};
+use grano::{Data, GrantId, Node, Peer, Ref, Result, This, Ticket, Unsaved};
 
-#[derive(Default, Serialize, Deserialize, Trace)]
-struct Binder(#[serde(skip)] Option<Ref<Binder>>);
+#[derive(Default, Data)]
+struct Binder {
+    inner: Unsaved<Option<Ref<Binder>>>,
+}
 
 #[grano::object]
 impl Binder {
     pub fn hold(&mut self, inner: Ref<Binder>) {
-        self.0 = Some(inner);
+        *self.inner = Some(inner);
     }
 
     pub fn inner(&self) -> Ref<Binder> {
-        self.0.clone().expect("it holds one")
+        self.inner.0.clone().expect("it holds one")
     }
 
     pub fn grant(&self) -> Option<GrantId> {

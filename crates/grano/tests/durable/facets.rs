@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use grano::{Any, ErrorKind, GrantId, Node, NodeBuilder, Peer, Ref, Reply, Result, This, Ticket, Trace};
 use grano_vat::untyped::Raw;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::objects::{Note, eventually};
@@ -24,7 +23,7 @@ async fn share_note() -> Result<Ticket> {
     Ok(host().mint::<Note>("note").under(&grano::access()?).await?.into_ticket())
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data)]
 struct Plan;
 
 #[grano::object]
@@ -467,7 +466,7 @@ impl Veil {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data)]
 struct Tailor;
 
 #[grano::object]

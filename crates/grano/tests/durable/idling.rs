@@ -1,29 +1,27 @@
 //! Saved objects that nobody uses.
 
-use grano::{Node, Ref, Reply, Result, Table};
-use serde::{Deserialize, Serialize};
+use grano::{Data, Node, Ref, Reply, Result, Table, Unsaved};
 use tokio::sync::watch;
 
 use crate::objects::{Tally, eventually};
 
-#[derive(Default, Serialize, Deserialize, grano::Trace)]
+#[derive(Default, Data)]
 struct Desk {
     field: Option<Ref<Tally>>,
     rows: Table<u32, Ref<Tally>>,
-    #[serde(skip)]
-    unsaved: Option<Ref<Tally>>,
+    unsaved: Unsaved<Option<Ref<Tally>>>,
     #[trace(skip)]
     untraced: Option<Ref<Tally>>,
     owner: Option<Ref<Desk>>,
-    #[serde(skip)]
     #[trace(skip)]
-    bell: watch::Sender<()>,
+    bell: Unsaved<watch::Sender<()>>,
 }
 
 #[grano::object]
 impl Desk {
     pub fn add(&self) -> Reply<u64> {
-        let mut held = self.field.iter().chain(self.rows.values()).chain(&self.unsaved).chain(&self.untraced);
+        let mut held =
+            self.field.iter().chain(self.rows.values()).chain(&*self.unsaved).chain(&self.untraced);
         Reply::later(held.next().expect("it holds a tally").add())
     }
 
@@ -52,7 +50,7 @@ async fn references_and_late_answers_outlast_idling() -> Result<()> {
     let tally = || Some(carol.host(Tally::default()));
     carol.create("field", Desk { field: tally(), ..Desk::default() }).await?;
     carol.create("row", Desk { rows: (0..).zip(tally()).collect(), ..Desk::default() }).await?;
-    carol.create("unsaved", Desk { unsaved: tally(), ..Desk::default() }).await?;
+    carol.create("unsaved", Desk { unsaved: Unsaved(tally()), ..Desk::default() }).await?;
     carol.create("untraced", Desk { untraced: tally(), ..Desk::default() }).await?;
     carol.create("cycle", Desk::default()).await?.own_itself().await?;
     let heard = carol.create("awaited", Desk::default()).await?.listen();

@@ -5,8 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use grano::{Node, NodeBuilder, Peer, Result, Ticket};
-use serde::{Deserialize, Serialize};
+use grano::{Node, NodeBuilder, Peer, Result, Ticket, Unsaved};
 
 use crate::objects::{Note, Shelf, Tally, eventually};
 use crate::sites::Cluster;
@@ -68,11 +67,10 @@ macro_rules! diary {
     () => {
         static FILE: std::sync::LazyLock<Arc<File>> = std::sync::LazyLock::new(Arc::default);
 
-        #[derive(Default, Serialize, Deserialize)]
+        #[derive(Default, grano::Data)]
         struct Diary {
             text: String,
-            #[serde(skip)]
-            journal: Option<Journal>,
+            journal: Unsaved<Option<Journal>>,
         }
 
         #[grano::object]

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano::{ErrorKind, Forward, Grant, GrantId, NodeBuilder, Peer, Ref, Reply, Result, This, Ticket, Trace};
+use grano::{
+    Data, ErrorKind, Forward, Grant, GrantId, NodeBuilder, Peer, Ref, Reply, Result, This, Ticket, Trace,
+    Unsaved,
+};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::objects::{Tally, eventually};
@@ -29,11 +31,10 @@ impl Folder {
     }
 }
 
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, Data)]
 struct Doc {
     lines: Vec<String>,
-    #[serde(skip)]
-    listeners: Vec<Ref<Listener>>,
+    listeners: Unsaved<Vec<Ref<Listener>>>,
 }
 
 #[grano::object]
@@ -66,7 +67,7 @@ impl Doc {
     }
 
     pub fn fork(&self) -> Ref<Doc> {
-        Ref::outright(&Ref::new(Doc { lines: self.lines.clone(), listeners: Vec::new() }))
+        Ref::outright(&Ref::new(Doc { lines: self.lines.clone(), ..Doc::default() }))
     }
 
     pub fn who(&self) -> (Option<String>, Option<GrantId>) {

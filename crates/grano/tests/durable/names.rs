@@ -7,7 +7,7 @@ use crate::tickets::pair;
 
 /// Types that are named like those in [`crate::objects`].
 mod other {
-    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    #[derive(Default, grano::Data)]
     pub struct Shelf;
 
     #[grano::object]
@@ -18,7 +18,7 @@ mod other {
     #[grano::object]
     impl Note {}
 
-    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    #[derive(Default, grano::Data)]
     pub struct Tally;
 
     #[grano::object]

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use grano::{Forward, Node, NodeBuilder, Peer, Ref, Reply, Result, Table, This, Ticket};
-use serde::{Deserialize, Serialize};
 
 /// A builder that knows every type here.
 pub fn builder() -> NodeBuilder {
@@ -116,7 +115,7 @@ impl Tally {
 }
 
 /// Keeps its state in the ledger.
-#[derive(Default, Serialize, Deserialize, grano::Trace)]
+#[derive(Default, grano::Data, grano::Trace)]
 pub struct Shelf {
     pub count: u32,
     pub files: Table<String, String>,

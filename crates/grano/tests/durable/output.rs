@@ -7,26 +7,24 @@ use std::time::Duration;
 
 use grano::testing::Network;
 use grano::{
-    Bytes, Error, ErrorKind, Node, Peer, Promise, Quotas, Ref, Reply, Resolver, Result, This, Trace,
+    Bytes, Data, Error, ErrorKind, Node, Peer, Promise, Quotas, Ref, Reply, Resolver, Result, This, Trace,
+    Unsaved,
 };
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
 use crate::objects::eventually;
 use crate::sites::Site;
 
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, Data)]
 struct Account {
     balance: u32,
     notes: String,
-    #[serde(skip)]
     #[trace(skip)]
-    changes: watch::Sender<u32>,
-    #[serde(skip)]
+    changes: Unsaved<watch::Sender<u32>>,
     #[trace(skip)]
-    payees: Vec<Resolver<Shop>>,
+    payees: Unsaved<Vec<Resolver<Shop>>>,
 }
 
 #[grano::object]

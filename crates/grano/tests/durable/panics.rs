@@ -3,18 +3,16 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::join_all;
-use grano::{Error, ErrorKind, Node, Peer, Ref, Result, Table, This};
-use serde::{Deserialize, Serialize};
+use grano::{Data, Error, ErrorKind, Node, Peer, Ref, Result, Table, This, Unsaved};
 
 use crate::objects::Tally;
 use crate::sites::Site;
 
-#[derive(Default, Serialize, Deserialize, grano::Trace)]
+#[derive(Default, Data)]
 struct Bank {
     cash: u32,
     accounts: Table<u32, u32>,
-    #[serde(skip)]
-    visits: u32,
+    visits: Unsaved<u32>,
 }
 
 #[grano::object]
@@ -22,7 +20,7 @@ impl Bank {
     pub fn deposit(&mut self, account: u32, amount: u32) {
         self.accounts.insert(account, self.accounts.get(&account).unwrap_or(&0) + amount);
         self.cash += amount;
-        self.visits += 1;
+        *self.visits += 1;
     }
 
     /// Panics halfway if `to` has no account.
@@ -55,7 +53,7 @@ impl Bank {
     }
 
     pub fn visits(&self) -> u32 {
-        self.visits
+        *self.visits
     }
 }
 
@@ -114,7 +112,7 @@ async fn a_panic_that_changed_nothing_keeps_unsaved_fields() -> Result<()> {
     Ok(())
 }
 
-#[derive(Default, Serialize, Deserialize, grano::Trace)]
+#[derive(Default, grano::Data, grano::Trace)]
 struct Holder {
     field: Option<Ref<Tally>>,
     rows: Table<u32, Ref<Tally>>,

@@ -42,7 +42,7 @@ enum Event {
     HandBack,
 }
 
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, grano::Data, Trace)]
 struct Account {
     balance: i64,
     payee: Option<Ref<Account>>,

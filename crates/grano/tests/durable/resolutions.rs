@@ -58,7 +58,7 @@ impl Stage {
 /// It is outside the object, so that an async method need not wait for a save to get at it.
 static STAGE: Mutex<Option<Arc<Stage>>> = Mutex::new(None);
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data)]
 struct Actor {
     changes: u32,
 }

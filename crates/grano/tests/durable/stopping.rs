@@ -12,13 +12,12 @@ use grano::testing::{Network, give};
 use grano::{Bytes, Config, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, This, Ticket, Trace};
 use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{Progress, Tenure, Time};
-use serde::{Deserialize, Serialize};
 
 use crate::objects::eventually;
 use crate::objects::stay_busy;
 use crate::sites::Site;
 
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, grano::Data, Trace)]
 pub struct Account {
     paid: u32,
     payee: Option<Ref<Wallet>>,

@@ -4,21 +4,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use grano::{CallOptions, Error, ErrorKind, Node, Peer, Ref, Reply, Result, Table, This, Trace};
+use grano::{
+    CallOptions, Data, Error, ErrorKind, Node, Peer, Ref, Reply, Result, Table, This, Trace, Unsaved,
+};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::objects::eventually;
 use crate::sites::Site;
 
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, Data)]
 struct Account {
     balance: u64,
     history: Table<u64, i64>,
-    #[serde(skip)]
     #[trace(skip)]
-    news: watch::Sender<u64>,
+    news: Unsaved<watch::Sender<u64>>,
 }
 
 impl Account {
@@ -284,7 +284,7 @@ impl Jar for Pot {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data)]
 struct Pot(u64);
 
 #[tokio::test]

@@ -1,6 +1,12 @@
 //! A program that cannot load what an earlier one saved says so.
 
-use grano::{LoadFailure, Node, NodeBuilder, Result};
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use grano::testing::Network;
+use grano::{LoadFailure, Node, NodeBuilder, Peer, Result, Savable};
+use tokio::time::timeout;
 
 use crate::objects::eventually;
 use crate::sites::Site;
@@ -8,8 +14,10 @@ use crate::sites::Site;
 macro_rules! version {
     ($module:ident, $count:ty) => {
         mod $module {
-            #[derive(serde::Serialize, serde::Deserialize)]
+            #[derive(grano::Data)]
             pub struct Counter {
+                /// The ledger cannot see that this has changed, so the program starts.
+                #[data(serde)]
                 pub count: $count,
             }
 
@@ -87,5 +95,131 @@ async fn the_check_does_not_pass_while_more_than_it_listed_cannot_load() -> Resu
         carol.delete::<narrow::Counter>(&count.to_string()).await?;
     }
     eventually("the check passes", async || failures_of(&node).await.unwrap().is_empty()).await;
+    Ok(())
+}
+
+mod numbered {
+    #[derive(grano::Data)]
+    pub struct Door {
+        pub number: u32,
+    }
+
+    #[grano::object]
+    impl Door {}
+}
+
+mod labelled {
+    #[derive(grano::Data)]
+    pub struct Door {
+        number: u32,
+        label: Option<String>,
+    }
+
+    #[grano::object]
+    impl Door {
+        pub fn new() -> Self {
+            Self { number: 0, label: None }
+        }
+
+        pub fn number(&self) -> u32 {
+            self.number
+        }
+    }
+}
+
+mod serial {
+    #[derive(grano::Data)]
+    #[data(version = 2)]
+    pub struct Door {
+        number: u32,
+        label: Option<String>,
+        #[serde(default = "rand::random")]
+        serial: u64,
+    }
+
+    #[grano::object]
+    impl Door {
+        pub fn new(serial: u64) -> Self {
+            Self { number: 0, label: None, serial }
+        }
+
+        pub fn serial(&self) -> u64 {
+            self.serial
+        }
+    }
+}
+
+/// A home that serves without its keepers, and those.
+async fn members<O: Savable>(network: &Network, sites: &[Site; 3]) -> Result<(Vec<Node>, Peer)> {
+    let mut nodes = Vec::new();
+    for (index, site) in sites.iter().enumerate() {
+        let builder = Node::builder().key(site.key()).data_dir(site.data()).takeover(false).saved::<O>();
+        let builder = match index {
+            0 => builder.keepers(sites[1..].iter().map(Site::contact)),
+            _ => builder.keeps_for([sites[0].contact()]),
+        };
+        nodes.push(network.node(builder).await?);
+    }
+    let carol = nodes[0].peer("carol").await?;
+    Ok((nodes, carol))
+}
+
+async fn close(nodes: Vec<Node>) {
+    futures_util::future::join_all(nodes.iter().map(Node::close)).await;
+}
+
+#[tokio::test]
+async fn without_its_keepers_a_home_reads_an_object_unless_that_must_be_migrated() -> Result<()> {
+    let sites = [(); 3].map(|()| Site::new());
+    let (nodes, carol) = members::<numbered::Door>(&Network::new(), &sites).await?;
+    carol.create("it", numbered::Door { number: 7 }).await?;
+    close(nodes).await;
+
+    let network = Network::new();
+    let (nodes, carol) = members::<labelled::Door>(&network, &sites).await?;
+    nodes[1..].iter().for_each(|keeper| network.cut(&nodes[0], keeper));
+    assert_eq!(carol.load::<labelled::Door>("it").await?.number().await?, 7);
+    network.heal();
+    // The background would otherwise migrate the one object before the keepers can be cut off.
+    try_join_all((0..2000).map(async |key| carol.create(&format!("a{key}"), labelled::Door::new()).await))
+        .await?;
+    close(nodes).await;
+
+    let network = Network::new();
+    let (nodes, carol) = members::<serial::Door>(&network, &sites).await?;
+    nodes[1..].iter().for_each(|keeper| network.cut(&nodes[0], keeper));
+    let mut serial = pin!(async { carol.load::<serial::Door>("it").await?.serial().await });
+    assert!(timeout(Duration::from_secs(3), &mut serial).await.is_err(), "it showed what is not saved");
+    network.heal();
+    let serial = serial.await?;
+    close(nodes).await;
+
+    let (_nodes, carol) = members::<serial::Door>(&Network::new(), &sites).await?;
+    assert_eq!(carol.load::<serial::Door>("it").await?.serial().await?, serial);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_older_keeper_keeps_a_newer_version_and_does_not_serve_it() -> Result<()> {
+    let (network, sites, mut nodes) = (Network::new(), [(); 3].map(|()| Site::new()), Vec::new());
+    for (index, site) in sites.iter().enumerate() {
+        let builder = Node::builder().key(site.key()).data_dir(site.data());
+        let builder = match index {
+            0 => builder.saved::<serial::Door>().keepers(sites[1..].iter().map(Site::contact)),
+            _ => builder.saved::<labelled::Door>().keeps_for([sites[0].contact()]),
+        };
+        nodes.push(network.node(builder).await?);
+    }
+    let carol = nodes[0].peer("carol").await?;
+    carol.create("it", serial::Door::new(5)).await?;
+    let ticket = carol.mint::<serial::Door>("it").outright().await?.into_ticket();
+    eventually("a keeper takes over", async || nodes[0].drain().await.is_ok()).await;
+    let error = network.peer().await.open::<serial::Door>(&ticket).await.unwrap_err();
+    assert!(error.message().contains("it is stored at version 2"), "{error}");
+    assert!(nodes.iter().any(|node| !node.load_check().failures.is_empty()));
+
+    nodes[0].undrain();
+    eventually("the home serves", async || nodes[0].ledger_status()[0].is_serving).await;
+    assert_eq!(network.peer().await.open::<serial::Door>(&ticket).serial().await?, 5);
     Ok(())
 }

@@ -6,7 +6,7 @@ use grano::Node;
 use crate::heap::{self, TURN};
 use crate::support::case;
 
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(grano::Data)]
 struct Empty;
 
 #[grano::object]

@@ -5,7 +5,7 @@ use grano::{Bytes, Node};
 use crate::heap::{self, TURN};
 use crate::support::case;
 
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(grano::Data)]
 struct Blob(Bytes);
 
 #[grano::object]

@@ -5,13 +5,11 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::Mutex;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use grano::{
     Bytes, Forward, GrantId, Node, NodeBuilder, Peer, Promise, Ref, Result, Table, This, Ticket, Trace, Value,
 };
-use serde::{Deserialize, Serialize};
 
 pub fn builder() -> NodeBuilder {
     let builder = Node::builder().threads(2).restore(Note::load).restore_with(Peephole::load);
@@ -56,7 +54,7 @@ pub trait Counter {
     fn add(&mut self, amount: u64) -> u64;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data)]
 pub struct Clicker(pub u64);
 
 #[grano::object]
@@ -82,7 +80,7 @@ impl Peephole {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, grano::Data)]
 enum Shape {
     Dot,
     Circle(u32),
@@ -94,21 +92,21 @@ fn shapes() -> [Shape; 4] {
     [Shape::Dot, Shape::Circle(7), Shape::Line(-1, 1), Shape::Label { text: "é".into(), size: None }]
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum Tagged {
     Idle,
     Busy { since: u64, task: Option<String> },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 #[serde(tag = "kind", content = "body")]
 enum Adjacent {
     Nothing,
     Pair(u8, String),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 #[serde(untagged)]
 enum Untagged {
     Number(i64),
@@ -116,30 +114,30 @@ enum Untagged {
     Point { x: f64, y: f64 },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, grano::Data)]
 struct Place {
     floor: i16,
     room: String,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 struct Flattened {
     name: String,
     #[serde(flatten)]
     place: Place,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 struct Unit;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 struct Metres(f32);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 struct Nest(Vec<Nest>);
 
 /// A field of each shape that serde knows.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 #[allow(clippy::type_complexity)]
 pub struct Fields {
     edits: u32,
@@ -220,7 +218,7 @@ impl Fields {
 }
 
 /// Equal keys of this type can have different encodings.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, grano::Data)]
 struct Caseless(String);
 
 impl Ord for Caseless {
@@ -243,7 +241,7 @@ impl PartialEq for Caseless {
 
 impl Eq for Caseless {}
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 struct Row {
     edits: u32,
     from: Option<IpAddr>,
@@ -251,14 +249,14 @@ struct Row {
     inner: Table<u8, String>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 enum Drawer {
     Empty,
     Full(Table<u8, Row>),
 }
 
 /// A table for each shape of key, and in each place where one can stand.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 pub struct Tables {
     texts: Table<String, Row>,
     numbers: Table<i64, Row>,
@@ -337,7 +335,7 @@ impl Tables {
 }
 
 /// Holds tickets and references, in its fields and in rows.
-#[derive(Serialize, Deserialize, Trace)]
+#[derive(grano::Data, Trace)]
 pub struct Keyring {
     pub ticket: Ticket,
     #[trace(skip)]
@@ -398,14 +396,15 @@ impl Desk {
 }
 
 /// What 94158cd could not save, or could not load again.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 pub struct Exact {
     options: (Option<Option<u8>>, Option<()>),
     routes: Table<Option<Option<u8>>, Route>,
-    locked: Mutex<u32>,
+    /// Earlier releases had this in a `Mutex`.
+    locked: u32,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 #[serde(tag = "kind")]
 struct Route {
     via: IpAddr,
@@ -416,13 +415,13 @@ impl Exact {
     pub fn sample() -> Self {
         let route = |host| Route { via: [192, 0, 2, host].into(), unit: Unit };
         let routes = [(None, route(1)), (Some(None), route(2))].into_iter().collect();
-        Self { options: (Some(None), Some(())), routes, locked: 7.into() }
+        Self { options: (Some(None), Some(())), routes, locked: 7 }
     }
 }
 
 #[grano::object]
 impl Exact {
     pub fn contents(&self) -> String {
-        format!("{:?}", (&self.options, &self.routes, *self.locked.lock().unwrap()))
+        format!("{:?}", (&self.options, &self.routes, self.locked))
     }
 }

@@ -2,20 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use grano::{Error, ErrorKind, Identity, Peer, Promise, PublicKey, Ref, Reply, Result, This, Trace};
-use serde::{Deserialize, Serialize};
+use grano::{
+    Data, Error, ErrorKind, Identity, Peer, Promise, PublicKey, Ref, Reply, Result, This, Trace, Unsaved,
+};
 use tokio::sync::watch;
 
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, Data)]
 pub struct Doc {
     lines: Vec<String>,
     listeners: Vec<Ref<Doc>>,
-    #[serde(skip)]
     #[trace(skip)]
-    latest: watch::Sender<String>,
-    #[serde(skip)]
+    latest: Unsaved<watch::Sender<String>>,
     #[trace(skip)]
-    attended: watch::Sender<usize>,
+    attended: Unsaved<watch::Sender<usize>>,
 }
 
 #[grano::object]
@@ -85,7 +84,7 @@ impl Doc {
     }
 }
 
-#[derive(Default, Serialize, Deserialize, Trace)]
+#[derive(Default, grano::Data, Trace)]
 pub struct Folder {
     docs: BTreeMap<String, Ref<Doc>>,
     folders: BTreeMap<String, Ref<Folder>>,

@@ -109,6 +109,14 @@ impl<T: Comparable> With<T> {
 
     pub fn read(&self, from: &mut Reader<'_>) -> Result<T> {
         let start = from.input;
+        #[cfg(feature = "ledger")]
+        if let Some(loading) = from.loading.filter(|_| from.mode != Mode::Load) {
+            if let Some(whole) = loading.borrow_mut().with_rows_in_place(from.skip()?)? {
+                return self
+                    .read(&mut Reader { is_compact: from.is_compact, ..Reader::new(&whole, from.mode) });
+            }
+            from.input = start;
+        }
         let value = (self.deserialize)(Decoder::new(from))?;
         let bytes = from.since(start);
         let again = || {

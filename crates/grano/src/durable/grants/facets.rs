@@ -122,7 +122,7 @@ mod tests {
     use crate::durable::grant_record::GrantRecord;
     use crate::{Node, Peer};
 
-    #[derive(serde::Serialize, serde::Deserialize)]
+    #[derive(grano::Data, serde::Serialize, serde::Deserialize)]
     struct Plan;
 
     #[crate::object]

@@ -1,101 +1,130 @@
 //! Reads the rows of an object's tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use grano_vat::{Error, Result};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
-use super::graft::Added;
-use super::record::{Depth, Read, Record};
+use super::changes::Changes;
+use super::held::{References, SavedRefs, saved_ids};
+use super::record::{Depth, Record, Written, handle, heads, of_the_ledger};
 use super::redo::Unwritten;
-use super::rows::{Oddities, Place, References, place};
+use super::saving::place;
+use crate::data::{Fault, Head, Mode, OwnedData, Read, Result};
 use crate::durable::records::{self, Space, TableId};
 use crate::durable::term::LeaderTerm;
 
-/// A default that is blank in this many rows is taken to be so every time.
-const ENOUGH_BLANKS: usize = 64;
-
 /// A load in progress.
 pub struct Loading {
-    pub(super) term: Arc<LeaderTerm>,
-    pub(super) unwritten: Unwritten,
-    pub(super) space: Space,
-    /// The tables that the object's record lists.
-    pub(super) tables: BTreeMap<TableId, Oddities>,
+    pub(super) rows: Rows,
+    pub(super) mode: Mode,
+    /// The tables that the object's record lists, and that nothing has read yet.
+    pub(super) unclaimed: BTreeSet<TableId>,
     pub(super) references: References,
+    pub(super) saved_refs: SavedRefs,
     pub(super) depth: Depth,
-    /// The ledger failed. serde may pass over that, as it does when it tries an untagged enum's variants.
-    pub(super) failure: Option<Error>,
-    /// Whether the rows that loading has added to are to be saved again. `None` if none may be.
-    pub(super) has_added: Option<bool>,
-    /// The state has been loaded. Rows that are read from now on are for copies, whose defaults may be others.
-    pub(super) has_state: bool,
+}
+
+/// A table's rows, and which of them the next save must write. With `None` that is all.
+type Loaded<K, V> = (BTreeMap<K, V>, Option<Changes<K>>);
+
+/// One object's rows in the ledger.
+pub(super) struct Rows {
+    pub term: Arc<LeaderTerm>,
+    pub space: Space,
+    pub unwritten: Unwritten,
+}
+
+impl Rows {
+    /// With their keys in the ledger.
+    pub fn of(&self, table: TableId) -> impl Iterator<Item = Result<(Vec<u8>, Record)>> {
+        let prefix = self.space.table(table);
+        let is_in_table = |(key, _): &(&bytes::Bytes, _)| key.starts_with(&self.space.table(table));
+        let unwritten = Vec::from_iter(self.unwritten.iter().filter(is_in_table));
+        let stored = self
+            .term
+            .scan(prefix.clone())
+            .map(move |row| row.map(|(at, it)| ([&prefix, &at[..]].concat(), it)));
+        let stored =
+            stored.filter(|row| !row.as_ref().is_ok_and(|(key, _)| self.unwritten.contains_key(&key[..])));
+        let unwritten =
+            unwritten.into_iter().filter_map(|(key, it)| Some(Ok((key.to_vec(), it.as_ref()?.to_vec()))));
+        stored.chain(unwritten).map(|row| {
+            let (key, bytes) = row.map_err(of_the_ledger)?;
+            Ok((key, Record::parse(records::from_bytes(&bytes).map_err(of_the_ledger)?)?))
+        })
+    }
 }
 
 impl Loading {
-    /// For an empty table that was not stored, so that it is encoded as it will be when it is saved.
-    pub fn new_table(&mut self) -> TableId {
-        let id = rand::random();
-        self.tables.insert(id, Oddities::default());
-        id
+    /// Shows each row of a table to `read`.
+    pub(super) fn claim(
+        &mut self,
+        table: TableId,
+        mut read: impl FnMut(&[u8], &Record, &References, Depth) -> Result<()>,
+    ) -> Result<()> {
+        if !self.unclaimed.remove(&table) {
+            return Err(Fault::new("it names a table that is not its own"));
+        }
+        for row in self.rows.of(table) {
+            let (key, record) = row?;
+            self.depth = self.depth.max(record.depth);
+            self.saved_refs.set(&key, saved_ids(&record.value));
+            record.depth.with_stack(|| read(&key, &record, &self.references, self.depth))?;
+        }
+        Ok(())
     }
 
-    /// The rows, and the keys of those that must be saved again: a default may be another at the next load.
-    pub fn rows<K, V>(&mut self, table: TableId) -> Result<(BTreeMap<K, V>, Vec<K>)>
+    pub fn table<K, V>(&mut self, table: TableId) -> Result<Loaded<K, V>>
     where
-        K: Ord + Clone + Serialize + DeserializeOwned,
-        V: Serialize + DeserializeOwned,
+        K: OwnedData + Ord + Clone,
+        V: OwnedData,
     {
-        if !self.tables.contains_key(&table) {
-            return Err(Error::failed("a number was saved here, and not a table"));
-        }
-        let (prefix, mut rows, mut odd) = (self.space.table(table), BTreeMap::new(), Oddities::default());
-        let (mut filled_in, mut has_values) = (Vec::new(), false);
-        let is_replaced = |at: &[u8]| {
-            !self.unwritten.is_empty() && self.unwritten.contains_key(&[&prefix, at].concat()[..])
-        };
-        let stored =
-            self.term.scan(prefix.clone()).filter(|row| !row.as_ref().is_ok_and(|(at, _)| is_replaced(at)));
-        let unwritten = self.unwritten.iter().filter_map(|(key, value)| {
-            Some(Ok((key.strip_prefix(&prefix[..])?.to_vec(), value.as_ref()?.to_vec())))
-        });
-        for row in stored.chain(unwritten) {
-            let (found_at, bytes) = row.inspect_err(|error| self.failure = Some(error.clone()))?;
-            let record = Record::from_ledger(records::from_bytes(&bytes)?)?;
-            let depth = self.depth.max(record.depth);
-            let live = self.references.get(&[&prefix[..], &found_at].concat());
-            let Read { value: (key, value), unknown, added, .. } = record.read::<(K, V)>(live)?;
-            let place = |key: &K| depth.with_stack(|| place(key, depth));
-            let (at, mut places) = (place(&key)?, vec![Place::try_from(found_at).map_err(bad_key)?]);
-            odd.squatted.extend(places.iter().filter(|found_at| **found_at != at));
-            // The last of several equal keys stands for them all, so that removing it removes them all.
-            if let Some((twin, _)) = rows.remove_entry(&key) {
-                let twin = place(&twin)?;
-                places.extend(odd.elsewhere.remove(&twin).unwrap_or_else(|| vec![twin]));
-                if odd.unknown.remove(&twin).is_some() | odd.merged.remove(&twin) | unknown.is_some() {
-                    odd.merged.insert(at);
-                }
+        let (mode, space, mut rows, mut changes) =
+            (self.mode, self.rows.space, BTreeMap::new(), Some(Changes::none(table)));
+        self.claim(table, |found_at, record, references, depth| {
+            let row = <(K, V)>::read(&mut record.reader(mode, references.get(found_at)));
+            let (key, value) = row.map_err(|fault| Fault::new(format_args!("in a row: {fault}")))?;
+            // The key's bytes are others now, as when its fields have changed places.
+            if place(space, table, &Written::of(&key, depth, None)?) != found_at {
+                changes = None;
             }
-            filled_in.extend((added > Added::Nothing).then(|| (at, key.clone())));
-            has_values |= added == Added::Values;
+            if let Some(changes) = changes.as_mut().filter(|_| mode != Mode::Load)
+                && (record.is_compact || Written::of(&(&key, &value), depth, None)?.value != record.value)
+            {
+                changes.set(&key, true);
+            }
+            if rows.remove(&key).is_some() {
+                // Version 0.1.0 saved equal keys as several rows, and showed the last.
+                if mode == Mode::Load || !(record.is_compact || mode == Mode::Migrate { converts: true }) {
+                    return Err(Fault::new("this program takes two saved keys for one"));
+                }
+                changes = None;
+            }
             rows.insert(key, value);
-            odd.elsewhere.extend((places != [at]).then_some((at, places)));
-            odd.unknown.extend(unknown.map(|unknown| (at, unknown)));
-            self.depth = depth;
-        }
-        if self.has_state {
-            return Ok((rows, Vec::new()));
-        }
-        let must_save = self.has_added.is_some() && (has_values || filled_in.len() < ENOUGH_BLANKS);
-        filled_in.retain(|(at, _)| must_save && !odd.merged.contains(at));
-        self.has_added.iter_mut().for_each(|has_added| *has_added |= !filled_in.is_empty());
-        self.tables.insert(table, odd);
-        Ok((rows, filled_in.into_iter().map(|(_, key)| key).collect()))
+            Ok(())
+        })?;
+        Ok((rows, changes))
     }
-}
 
-fn bad_key(_: Vec<u8>) -> Error {
-    records::unreadable("a row's key")
+    /// For a migration of what serde reads: the value with its tables as ordinary maps, if it has any.
+    pub fn with_rows_in_place(&mut self, value: &[u8]) -> Result<Option<Vec<u8>>> {
+        if !heads(value).any(|head| handle(head).is_some()) {
+            return Ok(None);
+        }
+        let mut whole = Vec::new();
+        for head in heads(value) {
+            let Some(table) = handle(head) else {
+                head.write(&mut whole);
+                continue;
+            };
+            let (mut entries, mut count) = (Vec::new(), 0);
+            self.claim(table, |_, record, _, _| {
+                let mut pair = &record.value[..];
+                count += 1;
+                Head::read(&mut pair).map(|_| entries.extend_from_slice(pair))
+            })?;
+            Head::Map(count).write(&mut whole);
+            whole.append(&mut entries);
+        }
+        Ok(Some(whole))
+    }
 }

@@ -1,56 +1,36 @@
 //! Turns a saved object's state into ledger records, and back.
 
-mod carry;
-mod caught;
-mod clock;
-pub(super) mod fingerprint;
-mod graft;
+mod carried;
+mod changes;
+mod held;
 mod loading;
-mod names;
-mod order;
-mod pairing;
-mod parked;
 mod record;
 mod redo;
-mod renamed;
-mod renumber;
-mod rivals;
-mod rows;
-mod salvage;
 mod saving;
-pub(super) mod session;
-pub(super) mod sharing;
-mod steady;
-mod tree;
-mod unknown;
-mod unread;
-mod was;
+mod schema;
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use grano_ledger::Batch;
-use grano_vat::{Error, Result};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use grano_vat::{Cap, Error, Result};
 
-use self::graft::Added;
-use self::loading::Loading;
-pub(super) use self::record::Record;
-use self::record::{Depth, Read};
-use self::redo::Log;
-use self::rows::Oddities;
-pub(super) use self::rows::References;
-pub(super) use self::saving::{Old, Saving};
-use self::session::{Probing, Session, Trial, during};
-use self::unknown::Unknown;
+use self::carried::Carried;
+pub(super) use self::changes::Changes;
+pub(super) use self::held::{References, SavedId, Uses};
+use self::held::{SavedRefs, saved_ids};
+pub(crate) use self::loading::Loading;
+use self::loading::Rows;
+use self::record::{Depth, Record, Written};
+pub(super) use self::record::{handle, version_of};
+use self::redo::{Change, Log};
+pub(crate) use self::saving::Saving;
+pub(super) use self::schema::{Difference, Schema};
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
 use super::term::LeaderTerm;
-use crate::codec::Spelling;
-use crate::codec::head::Head;
+use crate::data::{self, Fault, Mode, OwnedData, Reader};
 
 /// What the ledger holds of one object, once the saves queued so far have committed.
 pub(super) struct Image {
@@ -58,17 +38,15 @@ pub(super) struct Image {
     key: Vec<u8>,
     log: Log,
     depth: Depth,
-    tables: BTreeMap<TableId, Oddities>,
+    tables: BTreeSet<TableId>,
+    carried: Carried,
     pub references: References,
-    /// Of the state as it is encoded.
+    saved_refs: SavedRefs,
+    /// Of the state's record. `None` until it has one at this program's version.
     hash: Option<blake3::Hash>,
-    /// Of the state in memory, which is quicker to find.
-    fingerprint: Option<u64>,
-    /// The state's unknown parts, if it or any of its rows has some.
-    unknown: Option<Box<Unknown>>,
-    /// Whether the state's `Deserialize` may look at its rows, so that a change to them could keep it from loading.
-    reads_rows: bool,
-    /// The save of what loading has added to the state. It goes first, when a method has run and could show that.
+    /// See [`print`].
+    print: Option<blake3::Hash>,
+    /// What finishes a large save that was cut short. It goes before the next.
     owed: Vec<Batch>,
 }
 
@@ -79,210 +57,269 @@ impl Image {
             key: space.object(name),
             log: Log::of(space, name),
             depth: Depth::USUAL,
-            tables: BTreeMap::new(),
+            tables: BTreeSet::new(),
+            carried: Carried::default(),
             references: References::default(),
+            saved_refs: SavedRefs::default(),
             hash: None,
-            fingerprint: None,
-            unknown: None,
-            reads_rows: true,
+            print: None,
             owed: Vec::new(),
         }
     }
 
-    /// Reads an object's state, or `None` if the ledger has no such object. It blocks.
+    /// Reads an object's state, or `None` if the ledger has no such object. It blocks, and writes nothing.
     ///
     /// The state's references are broken, but for those in `references`.
-    pub fn load<T: Serialize + DeserializeOwned>(
+    pub fn load<T: OwnedData>(
         term: Arc<LeaderTerm>,
         space: Space,
         name: &ObjectName,
         references: References,
     ) -> Result<Option<(T, Self)>> {
-        let read = |may_save| Self::read::<T>(term.clone(), space, name, references.clone(), may_save);
-        let Some((state, mut image, has_added)) = read(true)? else { return Ok(None) };
-        let refusal = match if has_added { image.save(&state) } else { Ok(Vec::new()) } {
-            Ok(owed) => return Ok(Some((state, Self { owed, ..image }))),
-            Err(refusal) => refusal,
-        };
-        // A state that cannot be saved can still be read, if it is the same at each load.
-        let Some((again, image, _)) = read(false)? else { return Ok(None) };
-        if !image.depth.with_stack(|| image.depth.are_alike(&state, &again)) {
-            return Err(Error::failed(format!(
-                "loading {name} makes up a value that cannot be saved: {}",
-                refusal.message()
-            )));
-        }
-        Ok(Some((again, image)))
+        let mut image = Self { references, ..Self::empty(space, name) };
+        let Some(ObjectRecord::Saved { state, tables }) = term.read(&image.key)? else { return Ok(None) };
+        let unwritten;
+        (unwritten, image.owed) = image.log.read(&term)?;
+        let reading = || image.read::<T>(Record::parse(state)?, &tables, Rows { term, space, unwritten });
+        let state = { reading }().map_err(|fault| {
+            Error::failed(format!("the saved state of {name} does not fit its type: {fault}"))
+        })?;
+        image.print = image.look(&state).map(|(print, _)| print);
+        Ok(Some((state, image)))
     }
 
-    /// Also says whether loading has added something that must be saved.
-    fn read<T: Serialize + DeserializeOwned>(
-        term: Arc<LeaderTerm>,
-        space: Space,
-        name: &ObjectName,
-        references: References,
-        may_save: bool,
-    ) -> Result<Option<(T, Self, bool)>> {
-        let mut image = Self::empty(space, name);
-        let Some(ObjectRecord::Saved { state, tables }) = term.read(&image.key)? else {
-            return Ok(None);
-        };
-        let unwritten = image.log.recover(&term)?;
-        let (record, live) = (Record::from_ledger(state)?, references.get(&image.key).to_vec());
-        image.hash = (record.spelling == Spelling::Readable).then(|| blake3::hash(&record.bytes));
-        let tables = tables.into_iter().map(|id| (id, Oddities::default())).collect();
-        let (depth, has_added) = (record.depth, may_save.then_some(false));
-        let loading = Loading {
-            term,
-            unwritten,
-            space,
-            tables,
-            references,
-            depth,
-            failure: None,
-            has_added,
-            has_state: false,
-        };
-        let (read, loading) = during!(Loading(loading), || record.read::<T>(&live));
-        loading.failure.map_or(Ok(()), Err)?;
-        let Read { value: state, known, unknown, added } = read.map_err(|error| {
-            Error::failed(format!("the saved state of {name} does not fit its type: {error}"))
+    fn read<T: OwnedData>(&mut self, mut record: Record, tables: &[TableId], rows: Rows) -> data::Result<T> {
+        let version = record.version;
+        if version > T::VERSION {
+            return Err(Fault::new(format_args!(
+                "it is at version {version}, and this program's is {}",
+                T::VERSION
+            )));
+        } else if version == 0 {
+            record.mark_tables(tables);
+        }
+        let is_current = version == T::VERSION;
+        self.hash = is_current.then(|| blake3::hash(&record.value));
+        self.saved_refs.set(&self.key, saved_ids(&record.value));
+        self.carried = Carried::take(&mut record, T::shape_at(version))?;
+        self.carried.check_fit(T::SHAPE)?;
+        self.tables = tables.iter().copied().collect();
+
+        let mode = if is_current { Mode::Load } else { Mode::Migrate { converts: T::VERSION > 1 } };
+        let from = record.reader(mode, self.references.get(&self.key));
+        let (references, saved_refs) = (take(&mut self.references), take(&mut self.saved_refs));
+        let unclaimed = self.tables.clone();
+        let loading =
+            RefCell::new(Loading { rows, mode, unclaimed, references, saved_refs, depth: record.depth });
+        let state = record.depth.with_stack(|| {
+            let from = &mut Reader { loading: Some(&loading), ..from };
+            if is_current { T::read(from) } else { T::migrate(from, version) }
         })?;
-        (image.tables, image.references, image.depth) = (loading.tables, loading.references, loading.depth);
-        let in_rows = image.tables.values().any(|odd| !odd.unknown.is_empty());
-        image.unknown = unknown.or(in_rows.then(|| Unknown::none(known))).map(Box::new);
-        image.fingerprint = image.probe(&state, false);
-        Ok(Some((state, image, added > Added::Nothing || loading.has_added == Some(true))))
+
+        let mut loading = loading.into_inner();
+        for table in self.carried.heads().filter_map(handle) {
+            loading.claim(table, |_, _, _, _| Ok(()))?;
+        }
+        if !loading.unclaimed.is_empty() {
+            return Err(Fault::new(
+                "it has a table that this program does not know, which `Rest` cannot carry",
+            ));
+        }
+        (self.references, self.saved_refs, self.depth) =
+            (loading.references, loading.saved_refs, loading.depth);
+        self.saved_refs.take_uses();
+        Ok(state)
+    }
+
+    /// Whether a migration has made the state, which must then be saved before anybody sees it.
+    pub fn is_migrated(&self) -> bool {
+        self.hash.is_none()
+    }
+
+    /// Whether the state is as it was last saved or loaded.
+    pub fn shows(&self, state: &impl OwnedData) -> bool {
+        self.look(state)
+            .is_some_and(|(print, has_unsaved_rows)| Some(print) == self.print && !has_unsaved_rows)
+    }
+
+    fn look(&self, state: &impl OwnedData) -> Option<(blake3::Hash, bool)> {
+        let mut looking = Saving { has_unsaved_rows: Some(false), ..self.saving(BTreeSet::new()) };
+        let written = self.encode(state, &mut looking).ok()?;
+        Some((print(blake3::hash(&written.value), &written.caps), looking.has_unsaved_rows?))
+    }
+
+    fn saving(&self, before: BTreeSet<TableId>) -> Saving {
+        let (space, depth) = (self.space, self.depth);
+        Saving { space, depth, before, after: BTreeSet::new(), rows: Vec::new(), has_unsaved_rows: None }
+    }
+
+    fn encode(&self, state: &impl OwnedData, saving: &mut Saving) -> data::Result<Written> {
+        let mut written = self.depth.with_stack(|| Written::of(state, self.depth, Some(saving)))?;
+        self.carried.add_to(&mut written.value).map(|()| written)
     }
 
     /// The writes that bring the ledger up to `state`. Unless they all commit, this image is useless.
     ///
     /// They must be written in order. If only some are, the object loads with all of the save or none of it.
-    pub fn save<T: Serialize + DeserializeOwned>(&mut self, state: &T) -> Result<Vec<Batch>> {
-        self.depth.with_stack(|| self.write(state, false))
+    pub fn save<T: OwnedData>(&mut self, state: &T) -> Result<Vec<Batch>> {
+        self.save_with(state, |_, _| Ok(()))
     }
 
-    /// The same after a `&self` method, which can change only what is in a lock or an atomic, and seldom does.
-    pub fn save_if_changed<T: Serialize + DeserializeOwned>(
+    /// `add` can put more in the batch that makes the save take effect.
+    pub fn save_with<T: OwnedData>(
         &mut self,
         state: &T,
-        others_running: bool,
+        add: impl FnOnce(Uses, &mut Batch) -> Result<()>,
     ) -> Result<Vec<Batch>> {
-        if self.probe(state, others_running).is_some_and(|now| Some(now) == self.fingerprint) {
-            return Ok(take(&mut self.owed));
+        let before = take(&mut self.tables);
+        let mut saving = self.saving(before);
+        let written = self.encode(state, &mut saving).map_err(Fault::not_encoded)?;
+        let Saving { before: mut dropped, after: mut tables, rows, .. } = saving;
+        tables.extend(self.carried.heads().filter_map(handle).filter_map(|table| dropped.take(&table)));
+
+        let (mut head, hash) = (Batch::new(), blake3::hash(&written.value));
+        if Some(hash) != self.hash {
+            let (state, tables) = (written.as_state(T::VERSION), tables.iter().copied().collect());
+            head.put(&self.key, &records::to_bytes(&ObjectRecord::Saved { state, tables }));
+            self.saved_refs.set(&self.key, saved_ids(&written.value));
         }
-        self.depth.with_stack(|| self.write(state, others_running))
-    }
-
-    /// The state's fingerprint, if it has one and no row has changed.
-    fn probe(&self, state: &impl Serialize, rows_are_out: bool) -> Option<u64> {
-        let (fingerprint, changed_rows) = self.look(state, rows_are_out)?;
-        changed_rows.is_none().then_some(fingerprint)
-    }
-
-    fn look(&self, state: &impl Serialize, rows_are_out: bool) -> Option<(u64, Option<u64>)> {
-        let probe = || self.depth.with_stack(|| fingerprint::exact(state, self.depth.nesting()));
-        let (fingerprint, probing) = during!(Probing(Probing { rows_are_out, changed_rows: None }), probe);
-        Some((fingerprint.ok()?, probing.changed_rows))
-    }
-
-    fn write<T: Serialize + DeserializeOwned>(
-        &mut self,
-        state: &T,
-        rows_are_out: bool,
-    ) -> Result<Vec<Batch>> {
-        let saving = Saving {
-            space: self.space,
-            depth: self.depth,
-            rows_are_out,
-            before: take(&mut self.tables),
-            after: BTreeMap::new(),
-            references: Vec::new(),
-            carrier: self.unknown.as_ref().map(|_| Box::default()),
-            changes: Vec::new(),
+        (self.tables, self.hash, self.print) = (tables, Some(hash), Some(print(hash, &written.caps)));
+        self.references.set(&self.key, written.caps);
+        for prefix in dropped.into_iter().map(|table| self.space.table(table)) {
+            head.put(&records::trash_key(&prefix), &[]);
+            self.references.forget_under(&prefix);
+            self.saved_refs.forget_under(&prefix);
+        }
+        let change = |(key, row): (bytes::Bytes, Option<Written>)| {
+            let value = row.as_ref().map(|row| row.as_row().into());
+            self.saved_refs.set(&key, row.as_ref().map(|row| saved_ids(&row.value)).unwrap_or_default());
+            self.references.set(&key, row.map(|row| row.caps).unwrap_or_default());
+            Change(key, value)
         };
-        let spelling = Unknown::spelling(self.unknown.as_deref());
-        let (encoded, saving) = during!(Saving(saving), || Record::encode(state, spelling, self.depth));
-        let (known, caps) = encoded?;
-        let mut record = known.clone();
-        let Saving { before: mut dropped, after: mut tables, references, mut carrier, changes, .. } = saving;
-        let hash = Some(blake3::hash(&record.bytes));
-        if let (Some(carrier), Some(unknown)) = (&mut carrier, &mut self.unknown) {
-            **unknown = carrier.state(unknown, record);
-            record = unknown.full.clone();
-        }
-        if !dropped.is_empty() {
-            // A table that this program does not know stays for as long as its id does.
-            record.tree().walk(&mut |part| {
-                if let Head::Unsigned(id) = part.head {
-                    tables.extend(dropped.remove_entry(&id));
-                }
-            });
-        }
-        // The rows that are written may be all that this program saw of that table.
-        if !changes.is_empty() && dropped.values().any(|odd| !odd.merged.is_empty()) {
-            return Err(saving::merged());
-        }
-        if let Some(carrier) = &mut carrier {
-            dropped.values().flat_map(|odd| odd.unknown.values()).for_each(|row| carrier.removed_row(row));
-            carrier.finish()?;
-        }
-        let (mut head, fingerprint) = (Batch::new(), self.probe(state, rows_are_out));
-        let is_new = hash != self.hash || !dropped.is_empty();
-        // Two values can have the same bytes, and only one of them comes back.
-        if is_new || fingerprint != self.fingerprint || self.reads_rows && !changes.is_empty() {
-            self.check(state, &known, &mut record, &tables)?;
-        }
-        if is_new {
-            let record =
-                ObjectRecord::Saved { state: record.for_ledger(), tables: tables.keys().copied().collect() };
-            head.put(&self.key, &records::to_bytes(&record));
-        }
-        dropped.keys().for_each(|&id| head.put(&records::trash_key(&self.space.table(id)), &[]));
+        let changes = Vec::from_iter(rows.into_iter().map(change));
+        add(self.saved_refs.take_uses(), &mut head)?;
         let batches = self.log.batches(head, &changes)?;
-
-        // Only now, so that a refused save leaves the references of the last good one.
-        dropped.keys().for_each(|&id| self.references.forget_under(&self.space.table(id)));
-        references.into_iter().for_each(|(key, caps)| self.references.set(&key, caps));
-        self.references.set(&self.key, renumber::references(self.unknown.as_deref(), &known, caps));
-        (self.tables, self.hash, self.fingerprint) = (tables, hash, fingerprint);
-        Ok(take(&mut self.owed).into_iter().chain(batches).collect())
+        Ok(if batches.is_empty() {
+            batches
+        } else {
+            take(&mut self.owed).into_iter().chain(batches).collect()
+        })
     }
+}
 
-    /// Refuses a state that would not come back from its record. Rows are checked as they are written, so the
-    /// copy gets them only if it looks at them as it loads, or fails without.
-    fn check<T: Serialize + DeserializeOwned>(
-        &mut self,
-        state: &T,
-        known: &Record,
-        record: &mut Record,
-        tables: &BTreeMap<TableId, Oddities>,
-    ) -> Result<()> {
-        let depth = self.depth;
-        let mut check = |most_rows, reads_rows: &mut bool| {
-            let rows = tables.keys().map(|&id| (id, Vec::new())).collect();
-            let were_seen = Arc::new(AtomicBool::new(false));
-            let trial = Trial { most_rows, depth, rows, were_seen: were_seen.clone() };
-            let loaded = || *reads_rows |= were_seen.load(Relaxed);
-            during!(Trial(trial), || record.check::<T>(state, known, loaded)).0.map(drop)
-        };
-        self.reads_rows = false;
-        // One row is enough for a field that is skipped if its table is empty.
-        for most_rows in [0, 1] {
-            let outcome = check(most_rows, &mut self.reads_rows);
-            if self.reads_rows {
-                break;
-            } else if outcome.is_ok() || tables.is_empty() {
-                return outcome;
-            }
-        }
-        check(usize::MAX, &mut self.reads_rows)
+/// Tells a state in memory from another. Its record's hash will not do: that has only the places of its references,
+/// and a `HashMap` that has just been loaded has other bytes than were saved.
+fn print(hash: blake3::Hash, caps: &[Cap]) -> blake3::Hash {
+    if caps.is_empty() {
+        return hash;
     }
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(hash.as_bytes());
+    caps.iter().for_each(|cap| _ = hasher.update(&cap.path_hash().to_le_bytes()));
+    hasher.finalize()
+}
+
+/// The saved references in an object's records, whether or not this program has its type. It blocks.
+#[cfg_attr(not(test), expect(dead_code))]
+pub(super) fn saved_refs(
+    term: Arc<LeaderTerm>,
+    space: Space,
+    name: &ObjectName,
+) -> Result<BTreeSet<SavedId>> {
+    let Some(ObjectRecord::Saved { state, tables }) = term.read(&space.object(name))? else {
+        return Ok(BTreeSet::new());
+    };
+    let rows = Rows { unwritten: Log::of(space, name).read(&term)?.0, term, space };
+    let in_rows = tables.into_iter().flat_map(|table| rows.of(table)).map(|row| Ok(row?.1));
+    let mut ids = BTreeSet::new();
+    for record in in_rows.chain([Record::parse(state)]) {
+        ids.extend(saved_ids(&record.map_err(records::unreadable)?.value));
+    }
+    Ok(ids)
 }
 
 /// Has the rows of a deleted object swept away.
 pub(super) fn erase(space: Space, name: &ObjectName, tables: Vec<TableId>, batch: &mut Batch) {
     for prefix in tables.into_iter().map(|id| space.table(id)).chain([Log::of(space, name).prefix]) {
         batch.put(&records::trash_key(&prefix), &[]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::data::head::SAVED_REF;
+    use crate::data::shape::{OTHER, Shape};
+    use crate::data::{Head, Read, Writer};
+    use crate::durable::group::Tenant;
+    use crate::{Node, Rest, Table};
+
+    struct Link(u8);
+
+    impl crate::Data for Link {
+        const SHAPE: &'static Shape = &Shape::new("link", OTHER, &[]);
+
+        fn write(&self, to: &mut Writer<'_>) -> data::Result<()> {
+            to.put(Head::Extension(SAVED_REF, &[self.0; 16]))
+        }
+    }
+
+    impl Read<'_> for Link {
+        fn read(from: &mut Reader<'_>) -> data::Result<Self> {
+            from.skip().map(|bytes| Self(bytes[2]))
+        }
+    }
+
+    #[derive(crate::Data)]
+    struct Newer {
+        rows: Table<u8, Entry>,
+        field: Option<Link>,
+        more: Table<u8, Link>,
+    }
+
+    #[derive(crate::Data)]
+    struct Entry {
+        link: Link,
+    }
+
+    #[derive(crate::Data)]
+    struct Older {
+        rows: Table<u8, Open>,
+    }
+
+    #[derive(crate::Data)]
+    struct Open {
+        rest: Rest,
+    }
+
+    /// Returns what it has gained and lost.
+    async fn save(term: &LeaderTerm, image: &mut Image, state: &impl OwnedData) -> Result<[Vec<u8>; 2]> {
+        let mut uses = Uses::default();
+        for batch in image.save_with(state, |found, _| {
+            uses = found;
+            Ok(())
+        })? {
+            term.write(batch)?.await?;
+        }
+        Ok([uses.gained, uses.lost].map(|ids| ids.iter().map(|id| id[0]).collect()))
+    }
+
+    #[tokio::test]
+    async fn saved_references_count_in_rows_and_in_what_is_only_carried() -> Result<()> {
+        let node = Node::builder().threads(1).temporary().start().await?;
+        let tenant = Tenant::of(&node.peer("carol").await?)?;
+        let (term, space, name) = (tenant.serving().await?, tenant.space, ObjectName::new("It", "it")?);
+        let rows = (1..5).map(|key| (key, Entry { link: Link(key) })).collect();
+        let newer = Newer { rows, field: Some(Link(1)), more: Table::from_iter([(0, Link(2))]) };
+        assert_eq!(save(&term, &mut Image::empty(space, &name), &newer).await?, [vec![1, 2, 3, 4], vec![]]);
+
+        let (mut older, mut image) =
+            Image::load::<Older>(term.clone(), space, &name, References::default())?.unwrap();
+        older.rows.remove(&3);
+        assert_eq!(save(&term, &mut image, &older).await?, [vec![], vec![3]]);
+        older.rows.clear();
+        assert_eq!(save(&term, &mut image, &older).await?, [vec![], vec![4]]);
+        assert_eq!(saved_refs(term, space, &name)?, [[1; 16], [2; 16]].into());
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Makes a save that is too large for one batch atomic.
 //!
 //! Its rows are first written to a log. One batch then writes the object's record and seals the log. The rows
-//! follow, and last the log is deleted. Whoever loads the object finishes a sealed log, and discards any other.
+//! follow, and last the log is deleted. A load reads a sealed log in place of those rows, and the next save finishes it.
 
 use std::collections::BTreeMap;
 
@@ -34,7 +34,6 @@ pub type Unwritten = BTreeMap<Bytes, Option<Bytes>>;
 
 /// One object's log. Its pieces are numbered, and the prefix alone is the key of its seal.
 pub struct Log {
-    space: Space,
     pub prefix: Vec<u8>,
 }
 
@@ -42,10 +41,7 @@ impl Log {
     /// It lies among the tables, at an id that follows from the object's name.
     pub fn of(space: Space, name: &ObjectName) -> Self {
         let hash = blake3::hash(&space.object(name));
-        Self {
-            space,
-            prefix: space.table(TableId::from_be_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))),
-        }
+        Self { prefix: space.table(TableId::from_be_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))) }
     }
 
     /// The batches that make `head` and `rows` take effect together, if written in order and however many fail.
@@ -77,27 +73,21 @@ impl Log {
         }
     }
 
-    /// Deals with the log of a save that was cut short, if there is one. It blocks.
-    ///
-    /// A [still](LeaderTerm::still) cannot write, so it gets the changes to read in place of the ledger's rows.
-    pub fn recover(&self, term: &LeaderTerm) -> Result<Unwritten> {
-        let write = |batch| tokio::runtime::Handle::current().block_on(term.write_in_turn(self.space, batch));
+    /// What a save that was cut short has left: its changes if it took effect, and the writes that finish it. It blocks.
+    pub fn read(&self, term: &LeaderTerm) -> Result<(Unwritten, Vec<Batch>)> {
         let sealed: u32 = term.read(&self.prefix)?.unwrap_or(0);
-        let (mut pieces, mut unwritten) = (Vec::new(), Unwritten::new());
+        let (mut pieces, mut unwritten, mut owed) = (Vec::new(), Unwritten::new(), Vec::new());
         // One that was never sealed may have left more pieces than the sealed one has.
         for number in 0.. {
             let Some(piece) = term.read::<Vec<Change>>(&self.piece(number))? else { break };
-            if number < sealed && term.still.is_some() {
+            if number < sealed {
+                owed.push(batch(|batch| apply(&piece, batch)));
                 unwritten.extend(piece.into_iter().map(|Change(key, value)| (key, value)));
-            } else if number < sealed {
-                write(batch(|batch| apply(&piece, batch)))?;
             }
             pieces.push(self.piece(number));
         }
-        if !pieces.is_empty() && term.still.is_none() {
-            write(self.clear(pieces.into_iter()))?;
-        }
-        Ok(unwritten)
+        owed.extend((!pieces.is_empty()).then(|| self.clear(pieces.into_iter())));
+        Ok((unwritten, owed))
     }
 
     fn piece(&self, number: u32) -> Vec<u8> {
@@ -184,9 +174,9 @@ mod tests {
             outcomes.push(version);
 
             // What was left of that save must not come back over a later one.
-            assert_eq!(term.scan(image.log.prefix.clone()).count(), 0);
             fill(&mut sheet, 1, 9);
             write(image.save(&sheet)?, usize::MAX).await?;
+            assert_eq!(term.scan(image.log.prefix.clone()).count(), 0);
             assert_eq!(versions(&load().await?.0), (9, vec![9, version, version]));
         }
         assert_eq!(outcomes, [1, 1, 1, 1, 2, 2, 2, 2, 2]);

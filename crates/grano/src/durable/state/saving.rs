@@ -1,114 +1,68 @@
 //! Writes the rows of an object's tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use grano_vat::{Cap, Error, Result};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use super::carry::Carrier;
-use super::record::{Depth, Record};
-use super::redo::Change;
-use super::renumber;
-use super::rows::{Oddities, Place, place};
-use super::unknown::Unknown;
-use crate::durable::records::{self, Space, TableId};
+use super::changes::{Changes, Was};
+use super::record::{Depth, Written};
+use crate::data::{Data, Fault, Mode, OwnedData, Reader, Result};
+use crate::durable::records::{Space, TableId};
 
 /// A save in progress.
 pub struct Saving {
     pub(super) space: Space,
     pub(super) depth: Depth,
-    /// Whether some method may still hold rows that it has borrowed.
-    pub rows_are_out: bool,
     /// The tables of the last save that this one has not met yet.
-    pub(super) before: BTreeMap<TableId, Oddities>,
-    pub(super) after: BTreeMap<TableId, Oddities>,
-    /// The references that each changed row now holds, by its key in the ledger.
-    pub(super) references: Vec<(Bytes, Vec<Cap>)>,
-    /// Only an object with unknown parts has one.
-    pub(super) carrier: Option<Box<Carrier>>,
-    pub(super) changes: Vec<Change>,
+    pub(super) before: BTreeSet<TableId>,
+    pub(super) after: BTreeSet<TableId>,
+    /// Each row that has been set or removed, by its key in the ledger.
+    pub(super) rows: Vec<(Bytes, Option<Written>)>,
+    /// Present if this is only a look, which changes nothing. It says whether a table has rows to save.
+    pub(super) has_unsaved_rows: Option<bool>,
 }
 
-/// The row that was saved under a key.
-pub struct Old<'k, K> {
-    pub key: &'k K,
-    /// It has only been borrowed since, and neither taken out nor overwritten.
-    pub is_in_place: bool,
+/// Where the row with this very key is written. The key is hashed, because callers may choose it, and so its length.
+pub(super) fn place(space: Space, table: TableId, key: &Written) -> Bytes {
+    [&space.table(table), &blake3::hash(&key.value).as_bytes()[..24]].concat().into()
 }
 
 impl Saving {
-    /// Whether the ledger holds this table's rows as part of this object.
-    pub fn keep_table(&mut self, id: TableId) -> bool {
-        self.before.remove(&id).map(|odd| self.after.insert(id, odd)).is_some()
-    }
-
-    pub fn new_table(&mut self) -> TableId {
-        let id = rand::random();
-        self.after.insert(id, Oddities::default());
-        id
-    }
-
-    /// Replaces the row `old`, if there was one, with `new`, if there is one.
-    pub fn set_row<K, V>(
+    /// Returns the id that stands for the table.
+    pub fn table<K: OwnedData + Ord + Clone, V: Data>(
         &mut self,
-        table: TableId,
-        old: Option<Old<'_, K>>,
-        new: Option<(&K, &V)>,
-    ) -> Result<()>
-    where
-        K: Ord + Serialize + DeserializeOwned,
-        V: Serialize + DeserializeOwned,
-    {
-        let odd = self.after.get_mut(&table).expect("the table is new or kept");
-        let (mut vacated, mut unknown) = (Vec::new(), None);
-        let is_in_place = old.as_ref().is_some_and(|old| old.is_in_place);
-        if let Some(old) = old {
-            let at = place(old.key, self.depth)?;
-            if odd.merged.contains(&at) {
-                return Err(merged());
-            }
-            (vacated, unknown) =
-                (odd.elsewhere.remove(&at).unwrap_or_else(|| vec![at]), odd.unknown.remove(&at));
+        rows: &BTreeMap<K, V>,
+        changes: &mut Option<Changes<K>>,
+    ) -> Result<TableId> {
+        if let Some(has_unsaved_rows) = &mut self.has_unsaved_rows {
+            *has_unsaved_rows |= changes.as_ref().is_none_or(|it| !it.rows.is_empty());
+            return Ok(changes.as_ref().map_or(0, |it| it.table));
         }
-        let prefix = self.space.table(table);
-        let mut change = |at: &Place, record: Option<&Record>, caps| {
-            let key = Bytes::from([&prefix[..], at].concat());
-            self.references.push((key.clone(), caps));
-            let value = record.map(|record| records::to_bytes(&record.for_ledger()).into());
-            self.changes.push(Change(key, value));
+        // One that comes from another object, or was left out while it was empty, is written afresh.
+        let kept = changes.take().filter(|it| self.before.remove(&it.table));
+        let table = kept.as_ref().map_or_else(rand::random, |it| it.table);
+        self.after.insert(table);
+        *changes = Some(Changes::none(table));
+        let Some(Changes { rows: changed, .. }) = kept else {
+            return rows.iter().try_for_each(|row| self.put(table, row)).map(|()| table);
         };
-        match (new, &mut self.carrier, unknown) {
-            (Some(row), carrier, unknown) => {
-                let at = place(row.0, self.depth)?;
-                let (known, caps) = Record::encode(&row, Unknown::spelling(unknown.as_ref()), self.depth)?;
-                let (mut record, caps) =
-                    (known.clone(), renumber::references(unknown.as_ref(), &known, caps));
-                if let Some(carrier) = carrier {
-                    let unknown = carrier.row::<V>(table, unknown.as_ref(), record, is_in_place);
-                    carrier.check()?;
-                    record = unknown.full.clone();
-                    odd.unknown.extend(unknown.is_some().then_some((at, unknown)));
-                }
-                // Two keys that differ only in what is not saved would share one place.
-                if record.check::<(K, V)>(&row, &known, || ())?.0.cmp(row.0).is_ne() {
-                    return Err(Error::failed("a table's key would load as one that is not equal to it"));
-                }
-                let free = if odd.squatted.contains(&at) { rand::random() } else { at };
-                odd.elsewhere.extend((free != at).then(|| (at, vec![free])));
-                change(&free, Some(&record), caps);
-                vacated.retain(|place| *place != free);
+        // First, since a removed key's place may be another's now.
+        for was in changed.values() {
+            if let Was::Removed(key) = was {
+                self.rows.push((place(self.space, table, &Written::of(key, self.depth, None)?), None));
             }
-            (None, Some(carrier), Some(unknown)) => carrier.removed_row(&unknown),
-            (None, Some(carrier), None) => carrier.removed_plain_row::<V>(),
-            (None, None, _) => {}
         }
-        vacated.iter().for_each(|at| change(at, None, Vec::new()));
+        let mut set = changed.keys().filter_map(|key| rows.get_key_value(key));
+        set.try_for_each(|row| self.put(table, row)).map(|()| table)
+    }
+
+    fn put<K: OwnedData + Ord>(&mut self, table: TableId, row: (&K, &impl Data)) -> Result<()> {
+        let key = Written::of(row.0, self.depth, None)?;
+        // Two keys that differ only in what is not saved would share one place.
+        if !K::SHAPE.is_scalar() && K::read(&mut Reader::new(&key.value, Mode::Load))?.cmp(row.0).is_ne() {
+            return Err(Fault::new("a table's key would load as one that is not equal to it"));
+        }
+        self.rows.push((place(self.space, table, &key), Some(Written::of(&row, self.depth, None)?)));
         Ok(())
     }
-}
-
-pub(super) fn merged() -> Error {
-    Error::failed("another version of this program saved several rows whose keys this one takes for equal")
 }

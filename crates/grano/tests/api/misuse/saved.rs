@@ -33,3 +33,30 @@ impl Misspelled {
     pub fn not_async(this: &This<Self>) {} //~ `This` is for an `async fn`
     pub async fn owned(this: This<Self>) {} //~ write `this: &This<Self>`
 }
+
+#[derive(grano::Data)]
+struct Locked {
+    lines: std::sync::Mutex<Vec<u64>>, //~ cannot be sent or saved
+}
+
+#[derive(grano::Data)]
+struct Counted {
+    hits: std::sync::atomic::AtomicU64, //~ cannot be sent or saved
+}
+
+#[derive(grano::Data)]
+struct Meter {
+    #[serde(flatten)]
+    shared: std::sync::Arc<std::sync::Mutex<Reading>>, //~ cannot be sent or saved
+}
+
+#[derive(grano::Data)]
+struct Reading {
+    value: u64,
+}
+
+#[derive(grano::Data)]
+struct BehindSerde {
+    #[data(serde)]
+    shared: std::sync::Mutex<u64>, //~ cannot tell whether
+}

@@ -1,0 +1,235 @@
+//! Brings a saved type's objects to this program's version.
+//!
+//! A trial first migrates them all in memory, one at a time, and only then is the new version recorded. After that,
+//! each is migrated when it is first loaded, or else in the background.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, stream};
+use grano_ledger::Batch;
+use grano_vat::{Error, Result};
+
+use super::group::{Group, Tenant};
+use super::load_check::FAILURES_PER_TYPE;
+use super::records::{self, ObjectName, ObjectRecord, Space};
+use super::slots::Slots;
+use super::state::version_of;
+use super::sweep::tenants;
+use super::term::{Commit, LeaderTerm};
+use super::versions::{Preparation, SavedType, Versions};
+
+/// How many objects the background migrates at once, so that they share syncs.
+const AT_ONCE: usize = 16;
+
+/// How often a failed trial is looked at, in case its objects have been deleted.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// Whether each type may be used in this term.
+pub(super) type Verdicts = Slots<&'static str, Verdict>;
+
+#[derive(Default)]
+pub(super) enum Verdict {
+    #[default]
+    Unknown,
+    Ready,
+    /// It stands until all of these objects have been deleted.
+    Failed(Vec<(Space, ObjectName)>, Error),
+}
+
+pub(super) enum Stopped {
+    /// The trial has listed the objects that are to blame.
+    ByOthers(Error),
+    Unfit(Error),
+}
+
+impl From<Error> for Stopped {
+    fn from(error: Error) -> Self {
+        Self::Unfit(error)
+    }
+}
+
+impl From<Stopped> for Error {
+    fn from(stopped: Stopped) -> Self {
+        let (Stopped::ByOthers(error) | Stopped::Unfit(error)) = stopped;
+        error
+    }
+}
+
+/// Must come before an object of this type is loaded or created. Run it in a task, which no caller can cut short.
+pub(super) async fn prepare(
+    group: &Arc<Group>,
+    term: &Arc<LeaderTerm>,
+    kind: &Arc<SavedType>,
+) -> Result<(), Stopped> {
+    let mut verdict = term.verdicts.lock(kind.name).await;
+    match &*verdict {
+        Verdict::Ready => return Ok(()),
+        Verdict::Failed(objects, error) => {
+            for (space, name) in objects {
+                if let Some(ObjectRecord::Saved { .. }) = term.read(&space.object(name))? {
+                    return Err(Stopped::ByOthers(error.clone()));
+                }
+            }
+        }
+        Verdict::Unknown => {}
+    }
+    let mut versions: Versions = term.read(&records::versions_key(kind.name))?.unwrap_or_default();
+    let preparation = kind.preparation(&versions).map_err(|error| Error::failed(error.message()))?;
+    if preparation == Preparation::Migrate {
+        let _pending = term.findings.suspect();
+        let Trial { passed, failures } = trial(group, term, kind).await?;
+        if let Some((tenant, name, error)) = failures.first() {
+            let why = format!(
+                "no {} is served, and none has been changed, since {name} of {:?} cannot be migrated to version {}: {}",
+                kind.name,
+                tenant.name,
+                kind.version,
+                error.message()
+            );
+            let objects = failures.into_iter().map(|(tenant, name, _)| (tenant.space, name)).collect();
+            if let Verdict::Unknown =
+                std::mem::replace(&mut *verdict, Verdict::Failed(objects, Error::failed(&why)))
+            {
+                in_background(group, term, retry(group.clone(), term.clone(), kind.clone()));
+            }
+            return Err(Stopped::ByOthers(Error::failed(why)));
+        } else if passed == 0 {
+            versions.clear();
+        } else if versions.is_empty() {
+            versions.insert(0, Default::default());
+        }
+    }
+    if preparation != Preparation::Nothing {
+        versions.insert(kind.version, kind.schema.clone());
+        // Writes commit in order, so every save follows this one, and no reader need wait for it.
+        drop(record(term, kind, &versions)?);
+    }
+    if versions.len() > 1 {
+        in_background(group, term, finish(group.clone(), term.clone(), kind.clone(), versions));
+    }
+    *verdict = Verdict::Ready;
+    Ok(())
+}
+
+fn record(term: &LeaderTerm, kind: &SavedType, versions: &Versions) -> Result<Commit> {
+    let mut batch = Batch::new();
+    batch.put(&records::versions_key(kind.name), &records::to_bytes(versions));
+    term.write(batch)
+}
+
+fn in_background(group: &Group, term: &LeaderTerm, work: impl Future<Output = Result<()>> + Send + 'static) {
+    let leadership = term.leadership.clone();
+    group.services.runtime.spawn(async move {
+        tokio::select! {
+            biased;
+            _ = leadership.ended() => {}
+            outcome = work => {
+                if let Err(error) = outcome {
+                    tracing::warn!(%error, "could not finish a migration");
+                }
+            }
+        }
+    });
+}
+
+#[derive(Default)]
+struct Trial {
+    passed: usize,
+    failures: Vec<(Arc<Tenant>, ObjectName, Error)>,
+}
+
+async fn trial(group: &Group, term: &Arc<LeaderTerm>, kind: &Arc<SavedType>) -> Result<Trial> {
+    let (tenants, term, kind) = (tenants(group), term.clone(), kind.clone());
+    let trying = move || {
+        let mut trial = Trial::default();
+        for tenant in tenants {
+            for name in outdated(&term, tenant.space, &kind) {
+                let name = name?;
+                let Err(error) = (kind.try_migrating)(term.clone(), tenant.space, &name) else {
+                    trial.passed += 1;
+                    continue;
+                };
+                term.note_load(&tenant, &name, Some(&error));
+                trial.failures.push((tenant.clone(), name, error));
+                if trial.failures.len() == FAILURES_PER_TYPE {
+                    return Ok(trial);
+                }
+            }
+        }
+        Ok(trial)
+    };
+    group.services.blocking(trying).await
+}
+
+/// A peer's objects that are at an earlier version. It blocks.
+fn outdated(
+    term: &LeaderTerm,
+    space: Space,
+    kind: &SavedType,
+) -> impl Iterator<Item = Result<ObjectName>> + use<> {
+    let (type_name, version) = (kind.name, kind.version);
+    let prefix = space.object(&ObjectName { type_name: type_name.into(), key: String::new() });
+    term.scan(prefix).filter_map(move |record| {
+        let name = record.and_then(|(key, value)| match records::from_bytes(&value)? {
+            ObjectRecord::Saved { state, .. } if version_of(&state) < version => {
+                ObjectName::new(type_name, str::from_utf8(&key).map_err(records::unreadable)?).map(Some)
+            }
+            _ => Ok(None),
+        });
+        name.transpose()
+    })
+}
+
+fn retry(group: Arc<Group>, term: Arc<LeaderTerm>, kind: Arc<SavedType>) -> BoxFuture<'static, Result<()>> {
+    let pending = term.findings.suspect();
+    Box::pin(async move {
+        let _pending = pending;
+        loop {
+            tokio::time::sleep(RETRY).await;
+            match prepare(&group, &term, &kind).await {
+                Err(Stopped::ByOthers(_)) => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+    })
+}
+
+/// Loads each object that is left, and then forgets the earlier versions.
+fn finish(
+    group: Arc<Group>,
+    term: Arc<LeaderTerm>,
+    kind: Arc<SavedType>,
+    mut versions: Versions,
+) -> BoxFuture<'static, Result<()>> {
+    Box::pin(async move {
+        for tenant in tenants(&group) {
+            let mut names = outdated(&term, tenant.space, &kind);
+            loop {
+                let page =
+                    move || Ok((names.by_ref().take(64 * AT_ONCE).collect::<Result<Vec<_>>>()?, names));
+                let next;
+                (next, names) = group.services.blocking(page).await?;
+                if next.is_empty() {
+                    break;
+                }
+                let migrate = async |name| tenant.try_loading(&term, &name, &kind).await;
+                stream::iter(next).for_each_concurrent(AT_ONCE, migrate).await;
+            }
+            let mut left = outdated(&term, tenant.space, &kind);
+            if let Some(name) = group.services.blocking(move || left.next().transpose()).await? {
+                // A peer that has been removed meanwhile has only records that wait to be swept away.
+                if tenant.peer().is_ok() {
+                    return Err(Error::failed(format!(
+                        "{name} of {:?} is still at an earlier version",
+                        tenant.name
+                    )));
+                }
+            }
+        }
+        record(&term, &kind, &versions.split_off(&kind.version))?.await?;
+        tracing::info!(r#type = kind.name, version = kind.version, "migrated every object of a type");
+        Ok(())
+    })
+}

@@ -1,0 +1,93 @@
+//! Which versions of a saved type the ledger may hold, and whether this program can go on from them.
+
+use std::any::TypeId;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use grano_vat::{Error, ErrorKind, Result};
+
+use super::kinds::Load;
+use super::records::{ObjectName, Space};
+use super::state::{Difference, Schema};
+use super::term::LeaderTerm;
+use super::turns::{self, Stored};
+use crate::data::shape::Shape;
+
+/// A type's record in the ledger: the widest schema of each version that an object may be at.
+///
+/// A type with no record has only objects of earlier releases, which are at version 0.
+pub(super) type Versions = BTreeMap<u32, Schema>;
+
+/// What a program has declared about a saved type.
+pub(super) struct SavedType {
+    pub name: &'static str,
+    pub state: TypeId,
+    pub version: u32,
+    pub schema: Schema,
+    shape_at: fn(u32) -> &'static Shape,
+    pub load: Load,
+    /// Migrates one object in memory, and drops it. It blocks.
+    pub try_migrating: fn(Arc<LeaderTerm>, Space, &ObjectName) -> Result<()>,
+}
+
+/// What must be done before a type's objects are loaded or created.
+#[derive(PartialEq)]
+pub(super) enum Preparation {
+    Nothing,
+    /// The program has new blank fields or new variants.
+    Widen,
+    Migrate,
+}
+
+impl SavedType {
+    pub fn of<O: Stored>(name: &'static str) -> Result<Self> {
+        if O::VERSION == 0 {
+            return Err(refusal(name, "its version is 0, and versions start at 1".into()));
+        }
+        let schema = Schema::of(O::SHAPE).map_err(|field| {
+            let cure = "make it `grano::Unsaved<_>` if it may be reset at any load, or `grano::Removed<_>` to drop what is stored";
+            refusal(name, format!("serde skips the field `{field}`, so it would not come back: save it, or {cure}"))
+        })?;
+        Ok(Self {
+            name,
+            state: TypeId::of::<O>(),
+            version: O::VERSION,
+            schema,
+            shape_at: O::shape_at,
+            load: turns::load::<O>,
+            try_migrating: turns::try_migrating::<O>,
+        })
+    }
+
+    /// Fails if this program must not touch the type's objects.
+    pub fn preparation(&self, stored: &Versions) -> Result<Preparation> {
+        let (name, own) = (self.name, self.version);
+        let refuse = |why: String| Err(refusal(name, why));
+        if let Some((newer, _)) = stored.last_key_value().filter(|(version, _)| **version > own) {
+            return refuse(format!(
+                "it is stored at version {newer}, and this program's is {own}: run the newer program, or restore a backup from before it"
+            ));
+        }
+        for (&version, schema) in stored.range(..own) {
+            if let Some(path) = schema.blank_lost_to((self.shape_at)(version)) {
+                return refuse(format!(
+                    "version {version} leaves `{name}{path}` out while it is blank, and this program would read that as another value: \
+                     keep the field and its `#[serde(default)]`, make it `grano::Removed<_>`, or migrate with `#[data(from = ..)]`"
+                ));
+            }
+        }
+        let Some(widest) = stored.get(&own) else { return Ok(Preparation::Migrate) };
+        match self.schema.compare(widest) {
+            Difference::NoWider => Ok(Preparation::Nothing),
+            Difference::Wider => Ok(Preparation::Widen),
+            Difference::Changed(path) => refuse(format!(
+                "`{name}{path}` is not what version {own} has stored: add `#[data(version = {})]` to the type",
+                own + 1
+            )),
+        }
+    }
+}
+
+fn refusal(name: &str, why: String) -> Error {
+    Error::new(ErrorKind::Invalid, format!("this program cannot save {name}: {why}"))
+}
