@@ -73,8 +73,9 @@ impl Scope {
         let by_method = turn::with_tally(|_, tally| match &tally.token {
             Some(token) if is_inside || token.cause().round < self.id => {
                 let is_last = now - self.began >= self.grace - self.grace / 10;
-                let is_circle = is_last && (token.hops >= LONGEST_CHAIN || self.extent.is_stop());
-                Some(is_one_way && is_circle || tally.streak.has_outlasted(self.grace / 3, now))
+                let is_circle = is_one_way && token.hops >= LONGEST_CHAIN;
+                let is_loop = tally.streak.has_outlasted(self.grace / 3, now);
+                Some(is_last && (is_circle || is_loop))
             }
             _ => is_inside.then(|| is_unwanted && now >= self.patience_ends()),
         });
@@ -144,6 +145,7 @@ impl Tables {
         if !stake.is_unheard() && self.intake(target) != Intake::Open {
             return None;
         }
+        self.tenant(host.id).last_send = Some(self.awake);
         // More would keep a hold from ending, or be lost with the cut.
         for scope in &mut self.drains {
             if scope.step != Step::CatchUp && scope.extent.has(Some(host.id)) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::{GatedSends, PeerId, Resource, SessionId};
+use grano_proto::{GatedSends, PeerId, Resource, SessionId, TICK};
 
 use crate::model::{Delivery, Peer, Source, State, Tables, Tenant, Vat};
 use crate::owed::{Extent, PATIENCE, Reach, Scope, Step};
@@ -191,7 +191,8 @@ impl Drain {
                 Reach::Promise => count.round < self.round,
                 reach => count.round < round && self.extent.is_within(reach),
             });
-            (messages > 0).then_some(Behind { peer, messages })
+            (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))
+                .then_some(Behind { peer, messages })
         };
         peers.map(Some).chain([None]).filter_map(of).collect()
     }
@@ -209,10 +210,35 @@ impl Drain {
         }
         (self.scope(state).since, self.has_all_sends) = (now, false);
         self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
-        if step == Step::CatchUp {
-            self.list_sends(state);
+        match step {
+            Step::CatchUp => self.list_sends(state),
+            Step::Hold => self.warn_senders(state),
+            Step::Cut => {}
         }
         true
+    }
+
+    /// What other nodes send from now on could come too late, so those that are sending are told to hold off.
+    fn warn_senders(&self, state: &mut State) {
+        let now = state.host.awake;
+        for peer in (0..state.host.tenants.len() as u32).map(PeerId).filter(|&it| self.extent.has(Some(it))) {
+            let tenant = state.host.tenants[peer.0 as usize].as_mut();
+            if let Some(last) =
+                tenant.and_then(|it| it.last_send.as_mut()).filter(|last| now - **last < PATIENCE)
+            {
+                *last = now;
+                self.scope(state).warned.insert(peer);
+                state.warn_off_all(peer);
+            }
+        }
+    }
+
+    /// Whether more may be on its way to a tenant whose senders have been told that.
+    fn expects_more(&self, state: &State, peer: PeerId) -> bool {
+        let last = state.host.tenants[peer.0 as usize].as_ref().and_then(|tenant| tenant.last_send);
+        last.is_some_and(|last| state.host.awake - last < TICK)
+            && self.outcome.is_none()
+            && state.host.drains.iter().any(|scope| scope.id == self.id && scope.warned.contains(&peer))
     }
 
     /// These have stayed behind, and so have the sessions that it waits for.

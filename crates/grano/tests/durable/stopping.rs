@@ -1051,7 +1051,8 @@ impl Porter {
 async fn a_facet_that_waits_first_passes_its_backlog_on_but_a_loop_is_still_refused() -> Result<()> {
     for (is_move, is_one_way, drops_reply) in (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0)) {
         let (network, wallet) = (Network::new(), Wallet::default());
-        let node = network.node(Node::builder()).await?;
+        // A loop is ended in the last tenth of this.
+        let node = network.node(Node::builder().grace(Duration::from_secs(21))).await?;
         let (guest, finish_work) = guest_of(&node);
         guest.host(Porter(guest.host(Wallet::default()))).oneway().carry_for_ever(is_one_way)?;
         let (porter, began) = (guest.host(Porter(guest.host(wallet.clone()))), tokio::time::Instant::now());

@@ -22,6 +22,13 @@ impl Shop {
         self.0.find(0, &self.0).await
     }
 
+    pub async fn take_stock(&self, shelves: u32) -> Result<()> {
+        for _ in 0..shelves {
+            self.0.work(100, Bytes::new()).await?;
+        }
+        Ok(())
+    }
+
     pub fn poll(&self) -> Reply<()> {
         Reply::later(grano::host_leaving().map(Ok))
     }
@@ -120,5 +127,36 @@ async fn calls_that_make_work_faster_than_it_ends_do_not_make_a_stop_drop_it() -
         let taken = futures_util::future::join_all(orders).await.iter().flatten().count();
         assert_eq!((unfinished, jobs.done() as usize), (vec![], taken), "after {head_start} s");
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_lets_a_long_job_make_all_its_calls() -> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let node = network.node(Node::builder()).await?;
+    let carol = node.transient_peer();
+    carol.host(Shop(carol.host(jobs.clone()))).oneway().take_stock(350u32)?;
+    assert_eq!((node.shutdown().await, jobs.done()), (vec![], 350));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_steady_sender_is_refused_before_the_cut_and_loses_nothing() -> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let carol = node.transient_peer();
+    let (worker, mut accepted) = (give(&carol, &carol.host(jobs.clone()), &alice).await?, 0);
+    let sending = async {
+        loop {
+            accepted += u32::from(worker.oneway().work(0, Bytes::new()).is_ok());
+            sleep(SECOND / 300).await;
+        }
+    };
+    let stopping = async {
+        sleep(SECOND).await;
+        node.shutdown().await
+    };
+    let unfinished = tokio::select! { biased; () = sending => unreachable!(), it = stopping => it };
+    assert_eq!((unfinished, jobs.done()), (vec![], accepted));
     Ok(())
 }
