@@ -1,23 +1,34 @@
 //! The bulk of a large message or reply, in which a lost, repeated or swapped chunk shows.
 
+use grano::glue::data::shape::Shape;
+use grano::glue::data::{Data, Read, Reader, Result, Writer};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
-use serde::{Deserialize, Deserializer, Serialize};
 
 use super::client::roll;
 use crate::record::{Event, Stamp, Time, log, now};
 
-#[derive(grano::Data, Serialize, Deserialize)]
 pub struct Ballast {
     /// When its receiver began to decode it. That takes a while, and comes after the message's delivery.
-    #[serde(deserialize_with = "read_clock")]
     pub since: Time,
     size: usize,
     bytes: Vec<u8>,
 }
 
-fn read_clock<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Time, D::Error> {
-    Time::deserialize(deserializer).map(|_| now())
+/// By hand, since the derive gives back only what it was given, and reading this starts a clock.
+impl Data for Ballast {
+    const SHAPE: &'static Shape = <(usize, Vec<u8>)>::SHAPE;
+
+    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+        (self.size, &self.bytes).write(to)
+    }
+}
+
+impl<'de> Read<'de> for Ballast {
+    fn read(from: &mut Reader<'de>) -> Result<Self> {
+        let since = now();
+        Read::read(from).map(|(size, bytes)| Self { since, size, bytes })
+    }
 }
 
 impl Ballast {

@@ -6,7 +6,6 @@ use futures_util::FutureExt;
 use grano::{CallOptions, ErrorKind, Promise, Ref, Reply, Ticket};
 use grano_vat::probe;
 use grano_vat::untyped::AsCap;
-use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -20,7 +19,7 @@ use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now,
 const DEEPEST: u32 = 4;
 
 /// A handle on its way to another holder.
-#[derive(grano::Data, Serialize, Deserialize)]
+#[derive(grano::Data)]
 pub struct Gift {
     cell: Ref<Cell>,
     pub handle: Id,

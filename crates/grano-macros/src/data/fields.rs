@@ -228,7 +228,7 @@ impl Named {
             self.writes.push(quote! {
                 if !(if to.is_save { #is_left_blank } else { #is_hidden }) {
                     to.name(#name)?;
-                    (#write)?;
+                    (#write).map_err(|fault| fault.in_field(#name))?;
                     count += 1;
                 }
             });

@@ -3,7 +3,7 @@
 use std::iter::zip;
 
 use super::{Any, Value};
-use crate::{ErrorKind, Ref, Result};
+use crate::Ref;
 
 type Pair<'a> = [&'a Ref<Any>; 2];
 
@@ -36,8 +36,9 @@ impl Value {
     ///
     /// # Errors
     ///
-    /// With [`ErrorKind::TimedOut`], if such a reference does not settle.
-    pub async fn same(&self, other: &Self) -> Result<bool> {
+    /// With [`TimedOut`](crate::ErrorKind::TimedOut), if such a reference does not settle.
+    #[cfg(target_os = "linux")]
+    pub async fn same(&self, other: &Self) -> crate::Result<bool> {
         let mut unsettled = Vec::new();
         if !self.may_equal(other, &mut unsettled) {
             return Ok(false);
@@ -45,7 +46,7 @@ impl Value {
         for pair in unsettled {
             for reference in pair {
                 if let Err(error) = Ref::identity(reference).await
-                    && error.kind() == ErrorKind::TimedOut
+                    && error.kind() == crate::ErrorKind::TimedOut
                     && Ref::failure(reference).is_none()
                 {
                     return Err(error);
