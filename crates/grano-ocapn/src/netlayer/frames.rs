@@ -3,6 +3,7 @@
 //! A peer that is receiving a lot has nothing to say, and a ping waits behind all that went before it. So
 //! output is cut into fragments with pings among them, whose pongs show that it is still arriving.
 //! Every ping carries the number of the last one that the session asked for, which tells the two apart.
+//! A peer may also send pongs of its own as heartbeats, so a random mark goes before that number.
 
 use std::{future::ready, io, sync::atomic::Ordering::Relaxed};
 
@@ -24,7 +25,7 @@ use tokio_tungstenite::{
 };
 
 use super::{Connection, Frame, Heard, MAX_MESSAGE, problem, watched::Watched};
-use crate::syrup;
+use crate::{keys::random_bytes, syrup};
 
 const FRAGMENT: usize = 64 << 10;
 
@@ -39,13 +40,13 @@ where
 {
     let unsent_pongs = socket.get_ref().unsent_pongs.clone();
     let (writer, reader) = socket.split();
-    let mut last_answered = 0;
+    let (mark, mut last_answered) = (random_bytes(), 0);
     let mut hear = move |message: io::Result<Message>| match message? {
         Message::Binary(bytes) => {
             Ok(Some(Heard::Message(syrup::decode(&bytes).map_err(problem)?, bytes.len())))
         }
-        Message::Pong(echo) => match echo[..].try_into().map(u64::from_be_bytes) {
-            Ok(number) if number > last_answered => {
+        Message::Pong(echo) => match number_of(&echo, &mark) {
+            Some(number) if number > last_answered => {
                 last_answered = number;
                 Ok(Some(Heard::Pong))
             }
@@ -61,14 +62,22 @@ where
         .take_while(|message| ready(!matches!(message, Ok(Message::Close(_)))))
         .filter_map(move |message| ready(hear(message.map_err(problem)).transpose()));
 
-    let mut output = Output::default();
+    let mut output = Output { mark, ..Output::default() };
     let outgoing =
         writer.sink_map_err(problem).with_flat_map(move |frame| stream::iter(output.split(frame)).map(Ok));
     Connection { incoming: incoming.fuse().boxed(), outgoing: Box::pin(outgoing), has_pings: true }
 }
 
+type Mark = [u8; 32];
+
+/// The number of the ping that a pong answers, if it answers one.
+fn number_of(pong: &[u8], mark: &Mark) -> Option<u64> {
+    pong.strip_prefix(mark)?.try_into().ok().map(u64::from_be_bytes)
+}
+
 #[derive(Default)]
 struct Output {
+    mark: Mark,
     last_asked: u64,
     bytes_since_ping: usize,
 }
@@ -101,7 +110,7 @@ impl Output {
 
     fn ping(&mut self) -> Message {
         self.bytes_since_ping = 0;
-        Message::Ping(Bytes::copy_from_slice(&self.last_asked.to_be_bytes()))
+        Message::Ping([&self.mark[..], &self.last_asked.to_be_bytes()].concat().into())
     }
 }
 

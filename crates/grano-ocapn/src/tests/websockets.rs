@@ -77,6 +77,20 @@ async fn a_peer_that_is_busy_receiving_is_not_silent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_heartbeat_neither_answers_a_ping_nor_hides_its_answer() {
+    let (mut connection, theirs) = connected(10_000).await;
+    let mut peer = client(theirs).await;
+    connection.outgoing.send(Frame::Ping).await.unwrap();
+    for count_or_time in [1u64, 1_800_000_000_000] {
+        peer.send(Message::Pong(count_or_time.to_be_bytes().to_vec().into())).await.unwrap();
+    }
+    assert!(tokio::time::timeout(Duration::from_secs(1), connection.incoming.next()).await.is_err());
+
+    let _reading = tokio::spawn(peer.count());
+    assert!(matches!(connection.incoming.next().await, Some(Ok(Heard::Pong))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_peer_that_falls_silent_is_cut_off_even_within_a_message() {
     let (mut connection, mut theirs) = connected(10_000).await;
     theirs.write_all(b"\x82\xfe\xff\xff and no more").await.unwrap();
