@@ -1,4 +1,4 @@
-# 11.25: an upload behind a refused call aborts its session (open)
+# 11.25: an upload behind a refused call aborted its session
 
 **Found by** a model testing the clients and connectors. Its script and report are lost, so it is not certain that this is what it saw. Another model found this case by reading, and reproduced it.
 
@@ -6,7 +6,7 @@
 
 **Cause.** No later call may start until the client has [heard of the refusal](bug-7.7-gap-hidden-by-a-break.md). The proof is a pong, which comes behind all that the client had queued. So the session can neither deliver nor stop reading.
 
-**What was considered.** Nothing was built.
+**What was considered** at first.
 
 | Option | Why not |
 |---|---|
@@ -16,4 +16,10 @@
 
 A client that waits for its socket to drain before it queues more is not affected.
 
-**Test.** The expected failure `ocapn_upload_behind_refusal.py`.
+**Fix.** The second option after all, as a limit. It is better than it looked: the client keeps its session and every reference, the calls that fit still run, and the rest say "send this again".
+Beyond three quarters of `session_bytes`, a held call loses its arguments, and is refused in its turn. A run of such refusals shares one ping.
+
+A one-way message cannot be refused, and a call with a reference in it must be decoded in order for the counts to be right. Those are kept whole in the last quarter, and can still end the session.
+Spilling to disk would only move the limit, and give strangers a way to fill the disk.
+
+**Test.** `an_upload_behind_a_refused_call_keeps_its_session`, which fails without the fix. The script that showed it now passes.

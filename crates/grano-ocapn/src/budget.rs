@@ -51,15 +51,21 @@ impl Budget {
     }
 
     pub fn is_exceeded(&self) -> bool {
-        self.is_exceeded_times(1)
+        self.is_beyond_quarters(4, 0)
     }
 
     pub fn is_half_used(&self) -> bool {
-        self.is_exceeded_times(2)
+        self.is_beyond_quarters(2, 0)
     }
 
-    fn is_exceeded_times(&self, factor: usize) -> bool {
-        let (used, by_all) = (self.used.load(Relaxed) * factor, self.used_by_all.load(Relaxed) * factor);
+    /// Whether to keep this much more, if one call could fail instead. The last quarter is for what could not.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        !self.is_beyond_quarters(3, bytes)
+    }
+
+    fn is_beyond_quarters(&self, quarters: usize, more: usize) -> bool {
+        let [used, by_all] =
+            [&self.used, &*self.used_by_all].map(|it| (it.load(Relaxed) + more) * 4 / quarters);
         used > self.limit || (used > self.equal_share && by_all > self.limit_for_all)
     }
 }

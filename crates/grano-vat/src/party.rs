@@ -230,6 +230,11 @@ impl Party {
         *unsent <= room / 2 && std::mem::take(is_choked)
     }
 
+    /// Whether too many of its replies have yet to leave.
+    pub fn is_behind(&self) -> bool {
+        self.standing.lock().unsent.1
+    }
+
     /// Whether any of its messages waits on this node.
     pub fn has_waiting(&self) -> bool {
         !self.standing.lock().waiting.is_empty()

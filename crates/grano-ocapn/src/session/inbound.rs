@@ -53,7 +53,7 @@ impl Session {
         })
     }
 
-    fn expect(
+    pub(super) fn expect(
         &mut self,
         answer: Option<Position>,
         resolver: Option<Position>,
@@ -77,12 +77,17 @@ impl Session {
     pub(super) fn responder(&self, mut reply: Reply) -> Responder {
         let (session, party) = (self.handle.clone(), self.calls.party.clone());
         let vat = self.endpoint.peer.vat().clone();
-        Responder::callback(move |outcome| {
+        Responder::callback(move |mut outcome| {
             // Here, since the object's next message may start before the session hears of this.
             if let Some(number) = refusal(&reply, &outcome) {
                 party.refuse(number);
             }
-            let large = outcome.as_ref().ok().map(Payload::cost).filter(|&bytes| bytes > SMALL_REPLY);
+            let mut large = outcome.as_ref().ok().map(Payload::cost).filter(|&bytes| bytes > SMALL_REPLY);
+            // Calls to another node have all left before their replies pile up, so waiting is not enough.
+            if large.take_if(|bytes| party.is_behind() && !session.budget.has_room_for(*bytes)).is_some() {
+                let why = "the method ran, but too many results wait to be read: ask for fewer at once";
+                outcome = Err(Error::failed(why));
+            }
             reply.unsent = large.map(|bytes| party.count_unsent(bytes, session.budget.spare() / 2, &vat));
             reply.charge = match &outcome {
                 Ok(value) => session.budget.charge_for(value),

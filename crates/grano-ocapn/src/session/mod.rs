@@ -237,7 +237,7 @@ impl Session {
                                 return End::ByThem(format!("the peer aborted: {:?}", clip(&reason)));
                             }
                             (Some(op), Some(kept)) => {
-                                self.refusals.hold(op, size, self.handle.budget.charge(kept));
+                                self.hold_back(op, size, kept);
                                 Ok(())
                             }
                             (Some(op), None) => self.receive(op, size),

@@ -41,6 +41,15 @@ impl Syrup {
         }
     }
 
+    /// Whether it has no record in it, and so no reference.
+    pub(crate) fn is_plain(&self) -> bool {
+        match self {
+            Self::List(items) | Self::Set(items) => items.iter().all(Self::is_plain),
+            Self::Dict(entries) => entries.iter().all(|(key, value)| key.is_plain() && value.is_plain()),
+            other => !matches!(other, Self::Record(..)),
+        }
+    }
+
     pub fn symbol(name: impl Into<Cow<'static, str>>) -> Self {
         Self::Symbol(name.into())
     }
