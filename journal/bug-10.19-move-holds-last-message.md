@@ -1,4 +1,4 @@
-# 10.19: an object is freed late if a move holds its last message (open)
+# 10.19: an object is freed late if a move holds its last message
 
 **Found by** the audit, on busy cores, and traced by a model from its records.
 
@@ -11,3 +11,5 @@ Their sender had been cut off 3 s before, and a silent holder's exports stay for
 postponement that protects such sends from being lost. Dropping the held messages would lose them too. A late free costs less than either.
 
 **Test.** The expected failure `move_holds_last_message.rs`. It passes without the 30 s of work.
+
+**Since closed,** when [a stop came to count its work](a-stop-counts-its-work.md).

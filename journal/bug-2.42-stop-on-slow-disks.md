@@ -10,3 +10,5 @@
 That would only move the limit, and changes what Raft is told is on the disk, so it was not built. Nothing is lost, and the opens fail as not delivered.
 
 **Test.** The expected failure `stop_on_slow_disks.py`.
+
+**Since closed,** when [a stop came to count its work](a-stop-counts-its-work.md).

@@ -35,3 +35,5 @@ A session can fall behind again while all that is refused, by calls whose replie
 A send on a promise that none of the ledger's peers has sent on, asked for or must answer gets 4 s. `move_ends_neighbours_send.rs` shows that.
 Until it settles, nothing tells it from a send that has nothing to do with the ledger. To wait for all of those was tried, and under load no move ended (4.36).
 To make them finite, a move would have to refuse every tenant's sends on promises, and any one of them could then hold it up ([4.41](bug-4.41-stuck-send-keeps-ledger-away.md)).
+
+**Since closed,** when [a stop came to count its work](a-stop-counts-its-work.md).

@@ -11,3 +11,5 @@ With no keeper to answer, `till` fails.
 A move serves again and starts afresh ([4.27](bug-4.27-move-gives-up-on-a-promise.md)). A stop could too, but has only 45 s for both tries, so that could cut a backlog which it now works off. That was not built.
 
 **Test.** `stop_waits_for_itself.rs`, an expected failure.
+
+**Since closed,** when [a stop came to count its work](a-stop-counts-its-work.md).

@@ -16,3 +16,5 @@ To tell the keeper only to stop waiting would not have let the home remove any o
 **Still open.** Unless she is removed the hand-back waits, and the home is not ready. `stuck_send_keeps_ledger_away.rs` shows that.
 The move cannot know that it need not wait: the answer may name an object that moves, or one on a third node, which a peer that has left cannot reach. Any shorter limit loses the messages of 4.27 again.
 A traced run of the audit, short of cores, showed tries that held calls for 15 to 35 s while local work trickled on, and were then put off for promises. That was not shortened.
+
+**Since closed,** when [a stop came to count its work](a-stop-counts-its-work.md).

@@ -14,3 +14,5 @@
 
 **Open.** If each job queues its successor only after it has started, the queue is empty for a moment, and the move tries again. The same tester showed that on the fix.
 To wait for the running method as well would let any endless one put every move off, and was not built. 4.42's fix stays, since without it those messages are lost. The expected failure is `job_chain_shuts_ledger.rs`.
+
+**Since closed,** when [a stop came to count its work](a-stop-counts-its-work.md).
