@@ -23,3 +23,5 @@ It cannot tell that from a stop of the whole cluster, in which holding it to the
 **Cost.** A removal waits up to 18.4 s for a silent keeper that has lately served or delivered. A keeper that reaches no serving member for 8 s drops what it had yet to deliver, and so does one that was deposed after such a silence.
 A keeper that runs 0.2.0 takes no lease, and a member that does is asked for none ([4.40](bug-4.40-old-keeper-grants-no-lease.md)).
 A guest's call to another member that does not start holds a keeper's stop up for 52 s, where it took 5. Until then the members' references to that keeper's own objects refuse calls but do not break.
+
+**Closed** in 0.4.0: [a stay ends with its lease](stays-end-with-their-lease.md).

@@ -1,4 +1,4 @@
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use crate::{Error, Member, MemberId, time::HUNG};
 
@@ -16,6 +16,10 @@ pub struct GroupStatus {
     pub phase: Phase,
     /// While it is starting: why one of the members that it waits for has given no report.
     pub obstacle: Option<String>,
+    /// If every other member has said that it has stopped, and none has been heard since: how long ago the first did.
+    pub deserted_for: Option<Duration>,
+    /// The members that have not answered this process, and so may not know that it runs.
+    pub unmet: Vec<MemberId>,
     /// The member that orders writes, if this node has heard from one lately.
     pub leader: Option<MemberId>,
     /// The member that began the latest leadership and has not handed it over.

@@ -47,12 +47,16 @@ pub(crate) struct Envelope {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     Report,
-    Append { request: AppendEntriesRequest<Types>, goal: Option<Goal> },
+    Append {
+        request: AppendEntriesRequest<Types>,
+        goal: Option<Goal>,
+    },
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
     Snapshot(Box<SnapshotPiece>),
     Part(Part),
-    Farewell(Farewell),
+    /// The sender has stopped for good. Its word goes to one member only.
+    Farewell(Option<Farewell>),
 }
 
 /// All that a member had promised when it stopped.

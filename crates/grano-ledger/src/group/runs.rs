@@ -16,11 +16,13 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::join_all;
+
 use super::Group;
 use crate::{
     Error, MemberId, Phase,
     rule::Rule,
-    time::{BUSY_TICK, ms},
+    time::{BUSY_TICK, Time, ms},
     wire::{Farewell, Report, Request, Run, Speaker},
 };
 
@@ -37,6 +39,8 @@ pub(super) struct Runs {
     pub known_to: BTreeSet<MemberId>,
     /// The member whose word showed that this one had forgotten nothing when it started.
     pub voucher: Option<MemberId>,
+    /// When each member's latest run said that it had stopped, if it has.
+    pub stopped: BTreeMap<MemberId, Time>,
     latest: BTreeMap<MemberId, Run>,
     retired: VecDeque<Run>,
     /// Each with the run that came next, once one has.
@@ -45,12 +49,13 @@ pub(super) struct Runs {
 
 impl Runs {
     pub(super) fn new(own: Run) -> Self {
-        let (known_to, latest, retired, farewells) = Default::default();
+        let (known_to, stopped, latest, retired, farewells) = Default::default();
         Self {
             own,
             is_refused: false,
             has_started: false,
             known_to,
+            stopped,
             voucher: None,
             latest,
             retired,
@@ -87,6 +92,7 @@ impl Runs {
         }
         if let Some(earlier) = self.latest.insert(member, run).filter(|&earlier| earlier != run) {
             self.retire(earlier);
+            self.stopped.remove(&member);
             if let Some((farewell, heir)) = self.farewells.remove(&member)
                 && (heir.is_none() || !Rule::OneHeir.holds())
             {
@@ -184,16 +190,33 @@ impl Group {
         }
     }
 
-    /// Stops Raft for good, and leaves word with the member that was heard from last. It never returns.
+    /// Stops Raft for good, tells the others, and leaves word with the one that was heard from last. It never returns.
     pub(super) async fn leave<T>(&self) -> T {
         let contact = self.latest_contact().or(self.voucher());
         self.halt(Error::shut_down(), Phase::CutOff).await;
-        let holder = self.members().into_iter().find(|member| Some(member.id) == contact);
-        if let Some((holder, farewell)) = holder.zip(self.farewell()) {
-            let _ = self.call(&holder, Request::Farewell(farewell), FAREWELL_TIMEOUT).await;
-        }
+        let (members, farewell) = (self.members(), self.farewell());
+        let telling = members.iter().filter(|member| member.id != self.me()).map(|member| {
+            let word = farewell.filter(|_| Some(member.id) == contact);
+            self.call(member, Request::Farewell(word), FAREWELL_TIMEOUT)
+        });
+        join_all(telling).await;
         let _ = self.left.set(());
         std::future::pending().await
+    }
+
+    pub(super) fn deserted_for(&self) -> Option<Duration> {
+        let (members, state) = (self.members(), self.state.lock());
+        let stops = members.iter().filter(|it| it.id != self.me()).map(|it| state.runs.stopped.get(&it.id));
+        Some(self.host.now() - *stops.min()??)
+    }
+
+    pub(super) fn unmet(&self) -> Vec<MemberId> {
+        let (members, state) = (self.members(), self.state.lock());
+        members
+            .iter()
+            .map(|it| it.id)
+            .filter(|id| *id != self.me() && !state.runs.known_to.contains(id))
+            .collect()
     }
 
     /// Returns once a member has left. One that is starting may have used up its last run's word by asking.

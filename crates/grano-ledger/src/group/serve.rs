@@ -65,8 +65,12 @@ impl Group {
             _ if is_foreign && self.history_id().is_some() => Ok(Response::OtherHistory),
             _ if is_astray => Err("the request was meant for another of its processes".into()),
             Request::Farewell(farewell) => {
-                raft?;
-                self.state.lock().runs.keep(from, farewell);
+                let runs = &mut self.state.lock().runs;
+                runs.stopped.extend(is_known.then(|| (from, self.host.now())));
+                if let Some(farewell) = farewell {
+                    raft?;
+                    runs.keep(from, farewell);
+                }
                 Ok(Response::Farewell)
             }
             Request::Append { request, goal } => self.append(&raft?, request, goal).await,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result, SecretKey, Vat};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::grant_record::GrantKey;
 use super::hand_over::PutOff;
@@ -14,13 +15,14 @@ use super::objects::Loaded;
 use super::records::{self, ObjectName, Space};
 use super::slots::Slots;
 use super::term::{LeaderTerm, moved};
-use super::{PATIENCE, PeerEvent, Services, bootstrap, contact, within};
+use super::{PATIENCE, PeerEvent, Services, bootstrap, contact, stays, within};
 use crate::Peer;
 use crate::tickets::GrantId;
 
 pub(super) struct Group {
     pub services: Arc<Services>,
     pub home: PublicKey,
+    pub started: Instant,
     /// Held by the task that serves a leadership, so that it has cleaned up before the next starts.
     pub term_lock: tokio::sync::Mutex<()>,
     /// Held while a peer of that name is created or removed.
@@ -88,6 +90,7 @@ impl Group {
         Arc::new(Self {
             services,
             home,
+            started: Instant::now(),
             term_lock,
             names,
             put_off: PutOff::default(),
@@ -163,6 +166,7 @@ impl Group {
 
     /// Brings the hosted peers in line with the ledger, and starts serving.
     pub fn install(self: &Arc<Self>, term: Arc<LeaderTerm>) -> Result<()> {
+        stays::allow_for_unmet(self, &term);
         let mut keys = HashMap::new();
         for record in term.scan(records::PEERS.to_vec()) {
             let (name, seed) = record?;
@@ -264,7 +268,7 @@ impl Group {
         });
     }
 
-    /// At a keeper: the home has removed this peer. Returns once nothing that it sent from here can start.
+    /// At a keeper: another member has removed this peer. Returns once nothing that it sent from here can start.
     pub async fn forget_moved(&self, key: PublicKey) {
         self.evict(|_, peer| peer.key() == key);
         let mut stays = self.moved_peers();

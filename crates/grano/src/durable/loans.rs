@@ -68,7 +68,7 @@ impl LeaderTerm {
         PATIENCE.max(with_margin(self.longest_lease(core) + LONGEST_LAPSE) + PATIENCE / 3)
     }
 
-    fn longest_lease(&self, core: &Vat) -> Duration {
+    pub fn longest_lease(&self, core: &Vat) -> Duration {
         core.config().lease.max(self.old_lease.unwrap_or_default())
     }
 

@@ -52,9 +52,9 @@ pub(crate) fn addresses_call(member: PublicKey) -> Payload {
     request(ADDRESSES, &[&member.0])
 }
 
-/// From a home to a keeper: this peer was removed. Replies once nothing that it sent from there can start.
-pub(super) fn forget_call(peer: PublicKey) -> Payload {
-    request(FORGET, &[&peer.0])
+/// From the member that serves to a keeper: this peer was removed. Replies once nothing that it sent from there can start.
+pub(super) fn forget_call(home: PublicKey, peer: PublicKey) -> Payload {
+    request(FORGET, &[&home.0, &peer.0])
 }
 
 /// From a home to a keeper: remove this peer. Replies whether there was one, or `None` if the keeper does not serve.
@@ -91,13 +91,10 @@ impl NodeBootstrap {
         codec::encode(&bytes::Bytes::from(reply))
     }
 
-    fn kept_for(&self, caller: Option<PublicKey>) -> Result<&Arc<Group>> {
-        let group = caller.and_then(|home| self.groups.get(&home)).filter(|group| !group.is_own());
-        group.ok_or_else(|| Error::new(ErrorKind::Refused, "only a peer's home may remove it"))
-    }
-
     async fn remove(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
-        let group = self.kept_for(from)?;
+        let group = from.and_then(|home| self.groups.get(&home)).filter(|group| !group.is_own());
+        let group =
+            group.ok_or_else(|| Error::new(ErrorKind::Refused, "only a peer's home may remove it"))?;
         let [name] = arguments(&call)?;
         let name = String::from_utf8(name.to_vec()).map_err(|_| malformed())?;
         let found = match group.leased() {
@@ -108,17 +105,17 @@ impl NodeBootstrap {
     }
 
     async fn forget(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
-        let group = self.kept_for(from)?;
-        let [peer] = arguments(&call)?;
+        let [home, peer] = arguments(&call)?;
+        let group = self.groups.get(&PublicKey(fixed(home)?)).filter(|group| !group.is_own());
+        let group = group.filter(|group| from.is_some_and(|caller| stays::is_member(group, caller)));
+        let group = group.ok_or_else(not_a_member)?;
         group.forget_moved(PublicKey(fixed(peer)?)).await;
         codec::encode(&())
     }
 
     fn renew(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
         let [home, peers] = arguments(call)?;
-        let (keeper, group) = from
-            .zip(self.groups.get(&PublicKey(fixed(home)?)))
-            .ok_or_else(|| Error::new(ErrorKind::Refused, "only a member of the same ledger may ask that"))?;
+        let (keeper, group) = from.zip(self.groups.get(&PublicKey(fixed(home)?))).ok_or_else(not_a_member)?;
         let peers = peers.chunks(32).map(|key| fixed(key).map(PublicKey)).collect::<Result<Vec<_>>>()?;
         codec::encode(&stays::renew(group, keeper, &peers)?)
     }
@@ -244,6 +241,10 @@ pub(super) fn fixed<const N: usize>(argument: &[u8]) -> Result<[u8; N]> {
     argument.try_into().map_err(|_| malformed())
 }
 
+fn not_a_member() -> Error {
+    Error::new(ErrorKind::Refused, "only a member of the same ledger may ask that")
+}
+
 fn malformed() -> Error {
     Error::new(ErrorKind::Invalid, "the arguments are not the byte strings that this method takes")
 }
@@ -275,13 +276,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_a_peers_home_can_make_a_keeper_forget_or_remove_it() -> Result<()> {
+    async fn no_stranger_can_make_a_keeper_forget_or_remove_a_peer() -> Result<()> {
         let (network, builder, data) = (Network::new(), crate::Node::builder, tempfile::tempdir().unwrap());
         let (home, stranger) = (network.node(builder()).await?, network.node(builder()).await?);
         let keeper = network.node(builder().data_dir(data.path()).keeps_for([home.contact()])).await?;
         let ask = async |caller: &Arc<Peer>| {
             let root = caller.root_of(&keeper.contact(), keeper.key());
-            let calls = [forget_call(PublicKey([7; 32])), remove_call("carol")].map(|call| root.call(call));
+            let calls = [forget_call(home.key(), PublicKey([7; 32])), remove_call("carol")]
+                .map(|call| root.call(call));
             let answers = futures_util::future::join_all(calls).await.into_iter();
             answers.map(|answer| answer.map(drop).map_err(|error| error.kind())).collect::<Vec<_>>()
         };

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Result, SecretKey};
-use tokio::time::sleep_until;
+use tokio::time::{Instant, sleep_until};
 
 use super::group::Group;
 use super::node_bootstrap::remove_call;
 use super::records::{self, Space};
 use super::term::LeaderTerm;
-use super::{Durable, stays, task_error, within};
+use super::{Durable, PATIENCE, stays, task_error, within};
 use crate::codec;
 
 /// How long a home waits for its ledger before it asks a keeper, and before it asks again.
@@ -32,8 +32,7 @@ impl Durable {
             match runtime.spawn(ask_keeper(group.clone(), name.to_owned())).await.map_err(task_error)? {
                 Ok(Some(found)) => break Ok(found),
                 Ok(None) => {}
-                // A release before 0.3.1 has no such method.
-                Err(error) if matches!(error.kind(), ErrorKind::NotDelivered | ErrorKind::Invalid) => {}
+                Err(error) if error.kind() == ErrorKind::NotDelivered => {}
                 Err(_) => is_unsure = true,
             }
         };
@@ -66,12 +65,14 @@ async fn ask_keeper(group: Arc<Group>, name: String) -> Result<Option<bool>> {
 pub(super) async fn remove(group: Arc<Group>, term: Arc<LeaderTerm>, name: String) -> Result<bool> {
     let services = group.services.clone();
     let patience = term.patience_for_revoking(&services.core);
+    let patience = patience.max(term.stays_end(|_| true).duration_since(Instant::now()) + PATIENCE / 3);
     let removing = async move {
         let _name = group.names.lock(name.clone()).await;
         let key = records::peer_key(&name);
         let Some(seed) = term.read(&key)? else {
             // An earlier leader may have died in the middle of removing it.
-            tokio::join!(term.outlast_old_peers(), sleep_until(term.stays_end(|_| false)));
+            let unmet = stays::unmet(&group);
+            tokio::join!(term.outlast_old_peers(), sleep_until(term.stays_end(|key| unmet.contains(key))));
             return Ok(false);
         };
         let public = SecretKey::from_seed(seed).public();

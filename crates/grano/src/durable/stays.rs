@@ -1,7 +1,8 @@
 //! A keeper goes on delivering what a peer had sent after that peer has left it, but not once the home has removed it.
 //!
 //! It does so under a lease from the member that serves. A removal tells each keeper, and outlasts the lease of one that
-//! does not answer.
+//! does not answer. When a whole cluster stops nobody serves, so the others' word that they have stopped renews the
+//! lease for a while. A process that a keeper has yet to meet allows for that.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -9,7 +10,8 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use grano_vat::{Contact, ErrorKind, LONGEST_LAPSE, Peer, PublicKey, Result, Time};
+use grano_ledger::GroupStatus;
+use grano_vat::{Contact, LONGEST_LAPSE, Peer, PublicKey, Result, Time};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout_at};
 
 use super::group::Group;
@@ -20,21 +22,35 @@ use crate::codec;
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
 
-/// How long a removal waits for a keeper that holds no lease. Release 0.2.0 delivers without one.
-const FOR_KEEPERS: Duration = Duration::from_secs(2);
+/// How long the other members' word that they have stopped goes on renewing a lease.
+const DESERTED: Duration = Duration::from_secs(52);
 
 /// The peers among those asked about that have been removed. `None` from a member that does not serve.
 type Renewal = Option<Vec<[u8; 32]>>;
 
-fn other_members(group: &Group) -> Vec<Contact> {
-    let status = group.services.ledger.status().into_iter().filter(|status| status.home.0 == group.home.0);
-    let members = status.flat_map(|status| status.members).map(contact);
-    members.filter(|member| member.key != group.services.key).collect()
+fn status(group: &Group) -> GroupStatus {
+    let status = group.services.ledger.status().into_iter().find(|status| status.home.0 == group.home.0);
+    status.expect("the ledger has each of the node's groups")
 }
 
-fn serves(group: &Group, member: PublicKey) -> bool {
-    let mut status = group.services.ledger.status().into_iter();
-    status.any(|it| it.home.0 == group.home.0 && it.serving.is_some_and(|server| server.0 == member.0))
+fn other_members(group: &Group) -> Vec<Contact> {
+    status(group).members.into_iter().map(contact).filter(|member| member.key != group.services.key).collect()
+}
+
+pub(super) fn is_member(group: &Group, node: PublicKey) -> bool {
+    node == group.home || status(group).members.iter().any(|member| member.id.0 == node.0)
+}
+
+/// The members that may still go by an earlier process's word that it had stopped.
+pub(super) fn unmet(group: &Group) -> Vec<PublicKey> {
+    status(group).unmet.into_iter().map(|member| PublicKey(member.0)).collect()
+}
+
+/// As a term begins: notes the last renewal that each of those can have had. The word took at most a link's lease.
+pub(super) fn allow_for_unmet(group: &Group, term: &LeaderTerm) {
+    let last = group.started + term.longest_lease(&group.services.core) + DESERTED;
+    let keepers = unmet(group).into_iter().filter(|member| term.was_kept && *member != group.home);
+    term.stays.lock().extend(keepers.map(|keeper| (keeper, last)));
 }
 
 /// At a keeper whose leadership has just ended: keeps the lease for as long as anything of these peers' may start.
@@ -53,11 +69,13 @@ pub(super) async fn keep_leased(group: Arc<Group>, mut peers: Vec<Weak<Peer>>, m
             return;
         }
         let (now, peers) = (core.now(), peers.iter().filter_map(Weak::upgrade));
+        if status(&group).deserted_for.is_some_and(|span| span < DESERTED) {
+            expiry = now + LONGEST_LAPSE;
+        }
         match answer {
-            // The other members may be stopping too, and a stop must not drop what it has accepted.
-            _ if now >= expiry && !core.has_stopped_work() => {
+            _ if now >= expiry => {
                 tracing::warn!(home = %group.home, "nobody serves the ledger, so what its peers had sent from here is dropped");
-                return peers.for_each(|peer| peer.end_flushes());
+                return peers.for_each(|peer| group.end_stay(&peer));
             }
             Some((since, Some(removed))) => {
                 expiry = expiry.max(since + LONGEST_LAPSE);
@@ -101,27 +119,20 @@ impl Durable {
 async fn ask(group: &Group, member: Option<Contact>, peers: Arc<[PublicKey]>) -> Renewal {
     let Some(member) = member else { return renew(group, group.services.key, &peers).ok()? };
     let node = group.services.core.peer(&group.services.key)?;
-    match node.root_of(&member, member.key).call(renew_call(group.home, &peers)).await {
-        // Release 0.2.0 has no such method. Its home waits for no lease, and no peer is removed while it serves.
-        Err(error)
-            if error.kind() == ErrorKind::Invalid
-                && (member.key == group.home || serves(group, member.key)) =>
-        {
-            Some(Vec::new())
-        }
-        answer => answer.and_then(codec::decode::<Renewal>).ok()?,
-    }
+    let answer = node.root_of(&member, member.key).call(renew_call(group.home, &peers)).await;
+    answer.and_then(codec::decode::<Renewal>).ok()?
 }
 
 /// Answers a keeper. One that has since been replaced may keep a lease that it has.
 pub(super) fn renew(group: &Group, keeper: PublicKey, peers: &[PublicKey]) -> Result<Renewal> {
-    let is_member = keeper == group.services.key || other_members(group).iter().any(|it| it.key == keeper);
-    let Some(term) = group.leased().filter(|term| is_member || term.stays.lock().contains_key(&keeper))
+    let Some(term) =
+        group.leased().filter(|term| is_member(group, keeper) || term.stays.lock().contains_key(&keeper))
     else {
         return Ok(None);
     };
     // First, so that a removal is either seen below or sees this.
-    term.stays.lock().insert(keeper, Instant::now());
+    let now = Instant::now();
+    term.stays.lock().entry(keeper).and_modify(|last| *last = now.max(*last)).or_insert(now);
     let mut removed = Vec::new();
     for peer in peers {
         removed.extend(term.has_removed(peer)?.then_some(peer.0));
@@ -129,19 +140,21 @@ pub(super) fn renew(group: &Group, keeper: PublicKey, peers: &[PublicKey]) -> Re
     Ok(group.is_leased(&term).then_some(removed))
 }
 
-/// Once a removal has committed: returns when no other keeper can be delivering what that peer sent. Only the home can
-/// tell them, so a keeper outlasts their leases.
+/// Once a removal has committed: returns when no other keeper can be delivering what that peer sent.
 pub(super) async fn end_all(group: &Group, term: &LeaderTerm, removed: PublicKey) {
     let Some(node) = group.services.core.peer(&group.services.key) else { return };
-    let keepers = other_members(group);
+    let mut keepers = other_members(group);
+    keepers.retain(|member| member.key != group.home);
     let tell = async |keeper: &Contact| {
-        let end = term.stays_end(|key| *key == keeper.key);
-        let call = node.root_of(keeper, keeper.key).call(forget_call(removed));
-        if !matches!(timeout_at(end.max(Instant::now() + FOR_KEEPERS), call).await, Ok(Ok(_))) {
-            sleep_until(end).await;
-        }
+        let telling = async {
+            while node.root_of(keeper, keeper.key).call(forget_call(group.home, removed)).await.is_err() {
+                sleep(RENEW_EVERY).await;
+            }
+        };
+        // If it never answers, its lease runs out.
+        let _ = timeout_at(term.stays_end(|key| *key == keeper.key), telling).await;
     };
-    let is_replaced = |key: &PublicKey| keepers.iter().all(|keeper| keeper.key != *key);
+    let is_replaced = |key: &PublicKey| *key != group.services.key && keepers.iter().all(|it| it.key != *key);
     let has_replaced = term.stays.lock().keys().any(is_replaced);
     let replaced_end = if has_replaced { term.stays_end(is_replaced) } else { Instant::now() };
     tokio::join!(join_all(keepers.iter().map(tell)), sleep_until(replaced_end));

@@ -35,19 +35,25 @@ struct Town {
     ticket: Ticket,
     closed: Option<Pause>,
     network: Network,
-    _rest: (Node, Ref<Till>, [Site; 3]),
+    sites: [Site; 3],
+    _rest: (Node, Ref<Till>),
+}
+
+/// As in a ring, each keeper would keep the other's ledger too.
+async fn start(network: &Network, sites: &[Site; 3], index: usize) -> Result<Node> {
+    let builder = Node::builder().key(sites[index].key()).data_dir(sites[index].data());
+    let builder = match index {
+        0 => builder.keepers(sites[1..].iter().map(Site::contact)),
+        _ => builder.keeps_for([sites[0].contact(), sites[3 - index].contact()]),
+    };
+    network.node(builder).await
 }
 
 impl Town {
     async fn new() -> Result<Self> {
         let (network, sites, mut nodes) = (Network::new(), [(); 3].map(|()| Site::new()), Vec::new());
-        for (index, site) in sites.iter().enumerate() {
-            let builder = Node::builder().key(site.key()).data_dir(site.data());
-            let builder = match index {
-                0 => builder.keepers(sites[1..].iter().map(Site::contact)),
-                _ => builder.keeps_for([sites[0].contact()]),
-            };
-            nodes.push(network.node(builder).await?);
+        for index in 0..3 {
+            nodes.push(start(&network, &sites, index).await?);
         }
         nodes[0].peer("carol").await?;
         let (shop, till) = (network.node(Node::builder().temporary()).await?, Till::default());
@@ -60,13 +66,14 @@ impl Town {
             ticket,
             closed: hosted.as_cap().pause(),
             network,
-            _rest: (shop, hosted, sites),
+            sites,
+            _rest: (shop, hosted),
         })
     }
 
     /// Returns Carol as the keeper that has taken her hosts her.
     async fn move_away(&self) -> Peer {
-        let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step);
+        let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step || !it.is_member);
         eventually("the members are in step", async || self.nodes.iter().all(is_in_step)).await;
         eventually("a keeper serves", async || self.nodes[0].drain().await.is_ok()).await;
         eventually("a keeper hosts her", async || self.guest().is_some()).await;
@@ -88,6 +95,11 @@ impl Town {
         pay(self.move_away().await.open::<Till>(&self.ticket).await?)?;
         self.move_home().await;
         Ok(())
+    }
+
+    /// The number of the keeper that hosts her.
+    fn keeper(&self) -> usize {
+        if self.nodes[1].hosted_peers().is_empty() { 2 } else { 1 }
     }
 
     fn takings(&self) -> u32 {
@@ -140,7 +152,7 @@ async fn a_removal_outlasts_a_keeper_that_is_cut_off_and_a_lease_outlasts_a_slow
     let takings = async |is_removed: bool| -> Result<u32> {
         let mut town = Town::new().await?;
         town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
-        let keeper = if town.nodes[1].hosted_peers().is_empty() { 2 } else { 1 };
+        let keeper = town.keeper();
         town.move_home().await;
         if is_removed {
             [0, 3 - keeper]
@@ -185,19 +197,82 @@ async fn a_home_removes_the_guest_whose_stuck_send_keeps_its_ledger_away() -> Re
 }
 
 #[tokio::test]
-async fn a_keeper_goes_on_delivering_while_one_serves_that_grants_no_lease() -> Result<()> {
+async fn a_removal_at_one_keeper_ends_what_the_other_still_delivers() -> Result<()> {
     let mut town = Town::new().await?;
     town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
-    let first = if town.nodes[1].hosted_peers().is_empty() { 2 } else { 1 };
+    let first = town.keeper();
     town.nodes[first].drain().await?;
     let second = &town.nodes[3 - first];
     eventually("the other keeper has her", async || !second.hosted_peers().is_empty()).await;
-    // Like that of release 0.2.0, this root has no method that renews.
-    let own = second.hosted_peers()[0].raw().vat().peer(&second.key()).expect("a node has its own peer");
-    own.set_root(Ref::new(Till::default()).as_cap().clone());
-    sleep(grano_vat::LONGEST_LAPSE + Duration::from_secs(2)).await;
+    // By then the removal waits for nothing but the first keeper, which it has to tell.
+    sleep(2 * grano_vat::LONGEST_LAPSE + Duration::from_secs(3)).await;
+    let removal = timeout(Duration::from_secs(5), town.nodes[0].remove_peer("carol"));
+    assert!(removal.await.expect("it waits out no lease")?);
     town.closed = None;
-    eventually("the send arrives", async || town.takings() == 1).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(town.takings(), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_removal_outlasts_a_keeper_that_is_stopping_and_cut_off() -> Result<()> {
+    let mut town = Town::new().await?;
+    town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
+    let first = town.keeper();
+    town.move_home().await;
+    [0, 3 - first].iter().for_each(|&other| town.network.cut(&town.nodes[first], &town.nodes[other]));
+    let keeper = town.nodes[first].clone();
+    tokio::spawn(async move { keeper.close().await });
+    assert!(town.nodes[0].remove_peer("carol").await?);
+    town.closed = None;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(town.takings(), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_keeper_delivers_for_a_guest_while_the_whole_cluster_stops() -> Result<()> {
+    let deliver = async |has_left: bool| -> Result<()> {
+        let mut town = Town::new().await?;
+        town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
+        if has_left {
+            town.move_home().await;
+        }
+        town.nodes.iter().cloned().for_each(|node| drop(tokio::spawn(async move { node.close().await })));
+        sleep(2 * grano_vat::LONGEST_LAPSE).await;
+        town.closed = None;
+        eventually("the send arrives", async || town.takings() == 1).await;
+        Ok(())
+    };
+    tokio::try_join!(deliver(false), deliver(true)).map(drop)
+}
+
+/// Each of the others has told the keeper that it has stopped, and it does not hear that they are back.
+#[tokio::test]
+async fn a_removal_outlasts_a_keeper_that_takes_the_others_for_stopped() -> Result<()> {
+    let mut town = Town::new().await?;
+    town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
+    let first = town.keeper();
+    town.move_home().await;
+    let keeper = town.nodes[first].clone();
+    let stopping = tokio::spawn(async move { keeper.close().await });
+    sleep(Duration::from_secs(2)).await;
+    for index in [3 - first, 0] {
+        town.nodes[index].close().await;
+        town.network.cut(&town.nodes[first], &town.nodes[index]);
+        town.nodes[index] = start(&town.network, &town.sites, index).await?;
+        eventually("the home serves", async || town.nodes[0].ledger_status()[0].is_serving).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    let home = town.nodes[0].clone();
+    let mut removal = tokio::spawn(async move { home.remove_peer("carol").await });
+    assert!(timeout(3 * grano_vat::LONGEST_LAPSE, &mut removal).await.is_err(), "it has returned too soon");
+    town.closed = None;
+    eventually("the keeper was still delivering", async || town.takings() == 1).await;
+    stopping.await.unwrap();
+    town.network.heal();
+    town.nodes[first] = start(&town.network, &town.sites, first).await?;
+    assert!(timeout(Duration::from_secs(15), removal).await.expect("the keeper can answer now").unwrap()?);
     Ok(())
 }
 
@@ -206,7 +281,7 @@ async fn a_keeper_that_is_stopping_delivers_for_a_guest_until_she_is_removed() -
     let takings = async |is_removed: bool, has_left: bool| -> Result<u32> {
         let mut town = Town::new().await?;
         town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
-        let keeper = town.nodes[if town.nodes[1].hosted_peers().is_empty() { 2 } else { 1 }].clone();
+        let keeper = town.nodes[town.keeper()].clone();
         if has_left {
             town.move_home().await;
         }

@@ -1,0 +1,28 @@
+# A keeper delivers for a guest only under a lease, also while it stops
+
+**The problem.** After a peer has left a keeper, that keeper goes on delivering what the peer had sent. A removal must end that before it returns. Two cases missed it.
+
+- **6.36.** `forget` took its caller for the peer's home. When a keeper made the removal, the other keeper searched the caller's own ledger, found nothing, and answered that it had done. The call now names the ledger, and any member may make it.
+- **[6.32](bug-6.32-removed-peer-flushes.md).** A keeper that was stopping ignored its lease, for up to 60 s, and a removal waited 18.4 s. It could not tell a cut from a stop of the whole cluster, in which nobody renews the lease and accepted sends must still arrive.
+
+| For 6.32 | Cost |
+|---|---|
+| A removal waits for the longest stop | About 80 s after every crash of a keeper that had served, where it is 18.4 s. A trial took 82 s. It also ties the removal to a number that belongs to stops. |
+| The lease ends it, always | A stop of the whole cluster drops what has not started after 8 s, which arrives today. |
+| A stopping keeper asks for a longer lease | The others are gone within milliseconds, before it can ask. |
+| The others stay up while a keeper delivers | One slow receiver holds up three stops, and a keeper that still serves has no stay to show them. |
+| **The others say that they have stopped** | Chosen. |
+
+**The choice.** The missing fact was whether the others had stopped, and they know that. A member that leaves its ledger now tells both others, within the half second that it already spent on telling one.
+While a keeper has that word from every other member, for up to 52 s, it counts as a renewal. The word is void once it meets a later process of that member.
+
+Only a new process can then make a removal. If the keeper has answered it, the word is void and the usual wait is enough. If not, the removal waits as if that keeper had renewed 52 s and a link's lease after the process started.
+Both sides read one constant in `stays.rs`, and neither depends on how long a stop takes. An ordinary start hears both others, so the long wait needs a start beside a silent keeper, within 81 s, on a ledger that a keeper has lately served.
+A removal asks a silent keeper again four times a second, so the wait ends when that is back.
+
+**A wrong guess.** The test healed the network and expected the stopping keeper to answer. It takes no new links, so only its next process can. That is safe, since it then counts as unmet.
+
+**What is left,** by reading. A node that has been running for over a minute, and is made a keeper and serves within that minute of the cluster's stop, does not allow for the word.
+
+**Tests.** In `durable/handing_back.rs`, these failed before: `a_removal_at_one_keeper_ends_what_the_other_still_delivers`, `a_removal_outlasts_a_keeper_that_is_stopping_and_cut_off` and `a_removal_outlasts_a_keeper_that_takes_the_others_for_stopped`.
+`a_keeper_delivers_for_a_guest_while_the_whole_cluster_stops` holds the other side.
