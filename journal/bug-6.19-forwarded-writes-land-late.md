@@ -1,6 +1,6 @@
 # 6.19: writes that a role has forwarded land after its revocation
 
-**Fixed for the stock objects, and open for a program's own.** Found by a model writing programs as a user would.
+**Since fixed by [forwards](forwards.md).** This entry is the first attempt, which fixed only the stock objects. Found by a model writing programs as a user would.
 
 **How it shows.** Alice's 50 writes start at her role, which passes them on to a busy document. Her role is revoked, and they start there afterwards.
 

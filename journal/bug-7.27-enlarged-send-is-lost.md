@@ -1,6 +1,6 @@
 # 7.27: a one-way message that a facet enlarges can be lost in silence
 
-**Fixed for messages from another node or an OCapN peer, and otherwise open.** Found by a model reading the fix of [9.19](bug-9.19-small-messages-make-large-calls.md).
+**The rest has since been fixed by [forwards](forwards.md) and [duties](duty.md).** This entry covers messages from another node or an OCapN peer. Found by a model reading the fix of [9.19](bug-9.19-small-messages-make-large-calls.md).
 
 **How it showed.** A facet passed each of 40 small one-way messages on as a call of 256 KiB, to a busy object. Most were refused, a later call ran, and the sender heard nothing.
 
@@ -23,4 +23,4 @@ Later messages can start before the break, if the refusal comes from another nod
 | Refuse the call | That is this bug. |
 
 A message that a facet on another node has passed on arrives as a call, with the flag that also marks every OCapN call. To break that session would cut an endpoint's clients off for a plain call, whose caller does hear of its failure.
-A second flag would end rolling upgrades. Neither was built. The expected failure `facet_loses_enlarged_send.rs` shows the first case.
+A second flag would end rolling upgrades. Neither was built.

@@ -762,6 +762,7 @@ impl Drop for Row {
 
 /// A turn's place in its target's gates, from before they are checked until its synchronous part has run.
 /// So either the turn sees a closing, or the closer sees the turn.
+#[derive(Default)]
 pub(crate) struct Entered(Gates);
 
 impl Entered {
@@ -785,13 +786,17 @@ impl Drop for Entered {
 }
 
 /// A holder's message that has yet to start. Its references do not show a break until none is left.
-pub(crate) struct OnItsWay(pub Option<Entered>);
+#[derive(Default)]
+pub(crate) struct OnItsWay(pub Entered);
 
 impl Drop for OnItsWay {
+    #[inline]
     fn drop(&mut self) {
         // It may go under the lock, and wakes the watchers.
-        let entered = self.0.take();
-        flat::run(move || drop(entered));
+        if !self.0.0.is_empty() {
+            let entered = std::mem::take(&mut self.0);
+            flat::run(move || drop(entered));
+        }
     }
 }
 

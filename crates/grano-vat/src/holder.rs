@@ -52,7 +52,7 @@ impl Peer {
     pub(crate) fn set_out(&self) -> Result<OnItsWay> {
         let entered = Entered::new(&self.presence);
         if !self.is_removed() {
-            return Ok(OnItsWay(Some(entered)));
+            return Ok(OnItsWay(entered));
         }
         drop(entered);
         Err(self.absence().unwrap_or_else(sender_removed))

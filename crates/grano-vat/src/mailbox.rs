@@ -31,7 +31,7 @@ pub(crate) struct Cleared {
     pub turn: Turn,
     pub payload: Payload,
     pub responder: Responder,
-    pub _entered: (Entered, Option<OnItsWay>),
+    pub _entered: (Entered, OnItsWay),
     /// Present if it came from another node.
     pub start: Option<Start>,
 }
@@ -362,12 +362,12 @@ impl Deliver for State {
                 // Another node's call may be a long poll, and is owed only its start.
                 tally.token = token.filter(|_| !matches!(&source, Source::Remote(_, it) if it.is_call));
                 let (start, on_its_way) = match &mut source {
-                    Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), None),
+                    Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), OnItsWay::default()),
                     Source::Local { on_its_way, responder, slip, duty, from, via, .. } => {
                         tally.upstream =
                             Upstream::of_local(responder, duty.stake, slip.as_deref(), via.as_ref());
                         tally.from = *from;
-                        (None, on_its_way.take())
+                        (None, std::mem::take(on_its_way))
                     }
                 };
                 let (responder, origin, options) = self.open(peer, source, payload.cost());
@@ -527,6 +527,8 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     let follows_aside = !(mailbox.aside.is_empty() && mailbox.parked.is_empty())
         && is_held(delivery.lane())
         && !mailbox.is_call_back(delivery);
+    // The end of the parking has it looked at again.
+    let is_parked = follows_aside && mailbox.has_parked(delivery.object().id());
     let idles = mailbox.idles;
     let intake = state.host.intake(&delivery.target);
     let is_remote_call = matches!(delivery.source, Source::Remote(..)) && delivery.token.is_none();
@@ -542,6 +544,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     };
     let may_start = match &delivery.source {
         Source::Remote(..) if is_stopped => false,
+        Source::Remote(_, receipt) if is_parked => state.fate(receipt, now).map_or(Ok(false), Err)?,
         Source::Remote(_, receipt) => match state.clear(receipt, now, idles) {
             Verdict::Drop => return Err(None),
             Verdict::Yield => {
@@ -599,7 +602,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
             mailbox.hold_for_stop(delivery);
         }
         // A drain must know that one from this node is waiting. Others' are too many to look at every tick.
-        if matches!(delivery.source, Source::Local { .. }) && !is_stopped {
+        if matches!(delivery.source, Source::Local { .. }) && !is_stopped && !is_parked {
             mailbox.awaits_lease = true;
             state.host.sleepers.insert(peer);
         }

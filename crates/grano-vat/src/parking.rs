@@ -7,7 +7,18 @@ use grano_proto::rules::mark;
 use grano_wire::ObjectId;
 
 use crate::model::{Cap, Delivery, Hold, Mailbox, Parked, Sender, Source};
-use crate::turn::{self, Origin};
+use crate::turn::{self, Origin, Turn};
+
+impl Turn {
+    /// Its message's sender and object.
+    pub fn lane(&self) -> (Sender, ObjectId) {
+        let object = self.target.object().expect("only local objects have turns").id();
+        match &self.origin {
+            Origin::Remote(session, ..) => (Sender::Remote(session.id), object),
+            Origin::Local(..) => (Sender::Here, object),
+        }
+    }
+}
 
 impl Hold {
     /// For the sender of the message whose method is running, which waits for `target`. A method that has returned
@@ -15,19 +26,15 @@ impl Hold {
     pub fn take(target: &Cap) -> Option<Hold> {
         turn::with_turn(|turn| {
             mark("a method held its sender's later messages");
-            let (object, peer) = turn.target.hosted()?;
-            let sender = match &turn.origin {
-                Origin::Remote(session, ..) => Sender::Remote(session.id),
-                Origin::Local(..) => Sender::Here,
-            };
+            let ((_, peer), (sender, object)) = (turn.target.hosted()?, turn.lane());
             let (handed, from, target) =
                 (turn.tally.handed, turn.tally.from, target.object().map(|it| it.giver()));
             let mut state = peer.vat.lock();
             state.host.posted += 1;
-            let key = (object.id(), sender, state.host.posted);
+            let key = (object, sender, state.host.posted);
             let mailbox = &mut state.host.tenant(peer.id).mailbox;
             mailbox.parked.insert(key, Parked { handed, from, target });
-            mailbox.hold_lane((sender, object.id()), handed);
+            mailbox.hold_lane((sender, object), handed);
             Some(Hold(peer.clone(), key))
         })
     }
@@ -62,6 +69,11 @@ impl Mailbox {
         self.parked.range((object, Sender::Here, 0)..=(object, last, u64::MAX)).map(|(_, parked)| parked)
     }
 
+    /// Whether any sender's messages to the object are being held.
+    pub fn has_parked(&self, object: ObjectId) -> bool {
+        self.parked_at(object, Sender::Anyone).next().is_some()
+    }
+
     /// Whether the object's messages from this node are being held.
     #[inline]
     pub fn parks_this_node(&self, object: ObjectId) -> bool {
@@ -71,13 +83,13 @@ impl Mailbox {
     /// Whether a message is from an object that a hold waits for, and follows none of its own. If it waited too, each
     /// could be waiting for the other.
     pub fn is_call_back(&self, delivery: &Delivery) -> bool {
-        let Source::Local { from: from @ Some(_), .. } = delivery.source else { return false };
+        let Source::Local { from, .. } = delivery.source else { return false };
         let parked = || self.parked_at(delivery.object().id(), Sender::Anyone);
         let is_its_own = |earlier: &Delivery| {
             earlier.has_object_of(delivery)
                 && matches!(earlier.source, Source::Local { from: it, .. } if it == from)
         };
-        parked().any(|it| it.target == from)
+        parked().any(|it| it.target == Some(from))
             && parked().all(|it| it.from != from)
             && !self.aside.iter().any(is_its_own)
     }

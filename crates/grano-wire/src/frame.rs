@@ -144,7 +144,7 @@ impl ExportId {
 }
 
 /// The random number that a host gives an object. It grants nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl ObjectId {

@@ -48,6 +48,10 @@ impl Doc {
         sleep(2 * SECOND).await;
     }
 
+    pub async fn write_slowly(&mut self, _line: Bytes) {
+        sleep(SECOND / 100).await;
+    }
+
     pub async fn call_back(&mut self, role: Ref<Role>) -> Result<()> {
         sleep(SECOND).await;
         role.ping().await
@@ -325,4 +329,78 @@ async fn a_forward_keeps_no_object_that_its_facet_has_let_go() {
     drop(it.own);
     sleep(60 * SECOND).await;
     assert_eq!(Arc::strong_count(&it.doc.polls), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn parked_forwards_outlast_their_sender_s_stop_and_their_facet_s() {
+    for (of_doc, stops_facet) in PLACES.into_iter().flat_map(|place| [(place, false), (place, true)]) {
+        let it = Scene::new(of_doc).await;
+        let (alices, (share, _revoker)) =
+            (it.network.node(Node::builder()).await.unwrap(), it.role.revocable().unwrap());
+        let role = give(&it.carol, &share, &alices.transient_peer()).await.unwrap();
+        let _busy = it.own.stay_busy();
+        (0..100usize).try_for_each(|number| role.oneway().append(number, PAGE)).unwrap();
+        sleep(SECOND / 2).await;
+        let _ = if stops_facet { it.node.shutdown().await } else { alices.shutdown().await };
+        sleep(10 * SECOND).await;
+        assert!(it.doc.lines.lock().iter().copied().eq(0..100), "{of_doc:?}, {stops_facet}");
+    }
+}
+
+/// The role's own reference still works, so a later forward would find a new way there.
+#[tokio::test(start_paused = true)]
+async fn no_forward_passes_one_that_was_lost_when_its_target_s_node_lost_the_gate_s() {
+    let it = Scene::new(Place::Far).await;
+    let (erin, alice) = (it.network.peer().await, it.network.peer().await);
+    let folder = erin.host(Folder(give(&it.carol, &it.role, &erin).await.unwrap()));
+    let (share, _revoker) = folder.revocable().unwrap();
+    let role = give(&erin, &share, &alice).await.unwrap().role().await.unwrap();
+    role.append(0usize, 0usize).await.unwrap();
+
+    it.network.cut(&erin, &it.dave);
+    for number in 1..60usize {
+        let _ = role.oneway().append(number, 0usize);
+        sleep(SECOND).await;
+        if number == 30 {
+            it.network.heal();
+        }
+    }
+    let lines = it.lines();
+    assert!(lines.iter().copied().eq(0..lines.len()), "{lines:?}");
+    assert!(lines.len() == 60 || Ref::failure(&role).is_some(), "she is not told");
+}
+
+#[derive(Trace)]
+struct Folder(Ref<Role>);
+
+#[grano::object]
+impl Folder {
+    pub fn role(&self) -> Ref<Role> {
+        self.0.clone()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forward_gets_its_turn_at_a_target_that_others_keep_full() {
+    for of_doc in PLACES {
+        let it = Scene::new(of_doc).await;
+        let (_alice, role) = it.holder(Place::Far, &it.role).await;
+        let doc = give(&it.dave, &it.own, &it.carol).await.unwrap();
+        // Each of these has a call waiting at all times.
+        let writer = async || loop {
+            doc.write_slowly(Bytes::from(vec![0; 30 << 10])).await.unwrap();
+        };
+        let writers = futures_util::future::join_all(
+            (0..if of_doc == Place::Far { 100 } else { 50 }).map(|_| writer()),
+        );
+        let forwards = async {
+            sleep(SECOND).await;
+            (0..20usize).try_for_each(|number| role.oneway().append(number, PAGE / 2)).unwrap();
+            timeout(30 * SECOND, role.len(None::<usize>)).await.expect("it starves")
+        };
+        tokio::select! {
+            _ = writers => unreachable!(),
+            len = forwards => assert_eq!(len, Ok(20), "at {of_doc:?}"),
+        }
+    }
 }

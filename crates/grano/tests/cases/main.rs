@@ -9,6 +9,7 @@ mod duplicate_activation;
 mod failure_after_broken;
 mod foreign_document;
 mod forwarding_facet;
+mod forwards_under_load;
 mod late_caller;
 mod mounted_ticket;
 mod move_keeps_document;

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
 use futures_util::{StreamExt, TryStreamExt};
-use grano::{Bytes, Node, Promise, Ref, Reply, Result, Ticket};
+use grano::{Bytes, Forward, Node, Promise, Ref, Reply, Result, Ticket};
 use tokio::time::sleep;
 
 use crate::heap;
@@ -56,6 +56,10 @@ impl Doc {
             forever().await;
             Ok(())
         })
+    }
+
+    pub fn forwarded(&self) -> Forward<()> {
+        self.0[0].forward().later()
     }
 
     pub async fn jam(&mut self) {
@@ -154,6 +158,11 @@ fn async_methods_with_a_large_state() {
 #[test]
 fn late_answers() {
     is_charged(async |scene| calls(scene, |doc| doc.later()).await);
+}
+
+#[test]
+fn forwards() {
+    is_charged(async |scene| calls(scene, |doc| doc.forwarded()).await);
 }
 
 #[test]

@@ -3,37 +3,32 @@
 //! It goes behind the gates that she came through, with her deadline, and ends when she withdraws it. It is never
 //! refused for want of room. It waits instead, and her later messages to the facet wait behind it (`parking`).
 
+mod gated_import;
+mod room;
+
 use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Waker};
-use std::time::Duration;
 
 use grano_proto::rules::mark;
-use grano_proto::{Duty, Resource, Stake, WINDOW, cancelled};
+use grano_proto::{Duty, Resource, Stake, cancelled};
 use grano_wire::{Error, ErrorKind, Result};
 
+use self::room::{Lane, Unanswered};
 use crate::gate::Gates;
 use crate::held::spawn_late;
-use crate::model::{
-    Cap, Charge, Command, Control, GatedImport, Hold, Kind, Membrane, Passing, Payload, Peer, Responder,
-    Stage,
-};
+use crate::model::{Cap, Charge, Command, Control, Hold, Kind, Passing, Payload, Peer, Responder, Stage};
 use crate::reply::Reply;
 use crate::turn::{self, Options, Origin, Turn};
 use crate::wait::either;
 
 /// What waiting for the answer takes, beyond what any running method does.
-const FORWARD_BYTES: usize = 1024;
-/// A [`GatedImport`] that has not been used for this long is let go, since it keeps its object.
-const KEPT_FOR: Duration = Duration::from_secs(20);
-/// How often that is looked at, and how long one that has broken goes on failing its messages.
-const REVIEW: Duration = Duration::from_secs(1);
+const FORWARD_BYTES: usize = 2304;
 
 /// What a forward takes from the message that it passes on.
 struct Forward {
     peer: Arc<Peer>,
+    lane: Lane,
     target: Cap,
     gates: Gates,
     options: Options,
@@ -45,6 +40,7 @@ struct Sent {
     route: Cap,
     reply: Reply,
     control: Option<Arc<Control>>,
+    _unanswered: Unanswered,
 }
 
 impl Cap {
@@ -103,6 +99,7 @@ impl Forward {
             gates: turn.target.gates().clone(),
             options: Options { deadline, is_binding, trace },
             stake: if turn.tally.stake.is_for_one_way() { Stake::PassedOn } else { Stake::Forwarded },
+            lane: Lane(peer.clone(), turn.lane()),
             peer,
         }
     }
@@ -125,11 +122,7 @@ impl Forward {
         let is_unsettled = self.target.is_pending();
         let route = self.gated()?;
         let is_known = self.gates.is_empty() || !is_unsettled && !route.is_pending();
-        let has_room = || match route.hosted() {
-            Some(_) => route.has_room_to_forward(WINDOW, false),
-            None => pin!(route.ready()).poll(&mut Context::from_waker(Waker::noop())).is_ready(),
-        };
-        Ok((is_known && has_room()).then_some(route))
+        Ok((is_known && self.lane.has_room(&route)).then_some(route))
     }
 
     /// Holds the caller's later messages, and charges for this one, until the result is dropped.
@@ -147,14 +140,14 @@ impl Forward {
                 self.target.settled().await?;
                 self.gated()?.settled().await?
             };
-            route.room_to_forward().await;
+            self.lane.room(&route).await;
             Ok(route)
         };
         either(async { Err(self.peer.when_closed(self.gates.clone()).await) }, route).await
     }
 
     fn send(&self, route: Cap, payload: Payload) -> Sent {
-        let (responder, reply) = Responder::pair();
+        let ((responder, reply), _unanswered) = (Responder::pair(), self.lane.count(payload.cost()));
         let post = || {
             route.post_as(payload, responder, |message| {
                 message.duty = Duty::accepted(self.stake);
@@ -164,7 +157,7 @@ impl Forward {
             })
         };
         let control = turn::with_options(self.options, post).1.pop();
-        Sent { route, reply, control }
+        Sent { route, reply, control, _unanswered }
     }
 
     /// What the caller is told. Only a refusal keeps its kind: any other would say that her own reference has ended.
@@ -185,7 +178,7 @@ impl Forward {
 impl Sent {
     /// Tells the target's method if the caller goes before that has answered.
     async fn result(self, gone: impl Future<Output = Error>) -> Result<Payload> {
-        let Sent { route, reply, control } = self;
+        let Sent { route, reply, control, _unanswered } = self;
         let tell = async {
             match (gone.await.kind(), control) {
                 (_, None) => {}
@@ -213,64 +206,5 @@ async fn abandon(route: Cap, control: Arc<Control>) {
             }
         }
         vat.ticked.listen().await;
-    }
-}
-
-impl Cap {
-    /// For a local object, at which fewer than `limit` bytes may wait. A forward that `has_waited` joins its peer's
-    /// queue however long that is, or other senders could keep it out for ever.
-    fn has_room_to_forward(&self, limit: usize, has_waited: bool) -> bool {
-        let (object, host) = self.hosted().expect("it is hosted");
-        let mut state = host.vat.lock();
-        let has_quota = state.accounts.admit(host.id, Resource::InboxBytes, 0).is_ok();
-        let mailbox = &mut state.host.tenant(host.id).mailbox;
-        let (backlog, is_short) = (mailbox.backlog_bytes(object.id()), mailbox.queue_bytes < WINDOW);
-        // The inbox may be full of what waits behind this forward.
-        let is_admitted = if has_quota { is_short || has_waited } else { is_short && backlog == 0 };
-        let has_room = is_admitted && backlog < limit && !mailbox.parks_this_node(object.id());
-        mailbox.wants_room |= !has_room;
-        has_room
-    }
-
-    async fn room_to_forward(&self) {
-        let Some((_, host)) = self.hosted() else { return self.ready().await };
-        let (mut tick, mut has_waited) = (host.vat.ticked.listen(), false);
-        loop {
-            let room = host.room.listen();
-            // Waking has every held message looked at again, so it waits until many can go.
-            if self.has_room_to_forward(WINDOW / 2, has_waited) || self.failure().is_some() {
-                return;
-            }
-            if either(async { ((&mut tick).await, true).1 }, async { (room.await, false).1 }).await {
-                (tick, has_waited) = (host.vat.ticked.listen(), true);
-            }
-        }
-    }
-}
-
-impl Peer {
-    /// `import` behind `gates`, which its host then holds. That takes two round trips, so it is kept for a while.
-    fn gated_import(self: &Arc<Self>, import: &Cap, gates: &Gates) -> Cap {
-        let key = (gates.serial(), import.address().addr());
-        if let Some(known) = self.gated_imports.lock().get(&key).and_then(|known| known.upgrade()) {
-            known.is_used.store(true, Relaxed);
-            return known.gated.clone();
-        }
-        let gated =
-            gates.revocable_part().map(|gates| Membrane::new(self, gates).let_out(import, Some(self)));
-        let (gated, _keys) = (gated.unwrap_or_else(Cap::broken), (import.clone(), gates.clone()));
-        let entry = Arc::new(GatedImport { gated: gated.clone(), is_used: false.into(), _keys });
-        self.gated_imports.lock().insert(key, Arc::downgrade(&entry));
-        let peer = self.clone();
-        let keep = async move {
-            let mut idle = Duration::ZERO;
-            while idle < KEPT_FOR && entry.gated.failure().is_none() {
-                peer.vat.sleep_until(peer.vat.now() + REVIEW).await;
-                idle = if entry.is_used.swap(false, Relaxed) { Duration::ZERO } else { idle + REVIEW };
-            }
-            peer.gated_imports.lock().remove(&key);
-        };
-        self.vat.spawn(keep).detach();
-        gated
     }
 }

@@ -1,0 +1,98 @@
+//! Whether there is room for a forward.
+//!
+//! Its caller has a window of forwards that are unanswered, as she would have of messages that she sent herself. So
+//! other senders cannot keep her out. Beyond that a forward goes only if its target has little waiting.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+
+use grano_proto::{Resource, WINDOW};
+use grano_wire::ObjectId;
+
+use crate::model::{Cap, Peer, Sender};
+use crate::wait::either;
+
+/// One sender's messages to one facet of this peer's.
+#[derive(Clone)]
+pub(super) struct Lane(pub Arc<Peer>, pub (Sender, ObjectId));
+
+/// Bytes of a lane's window, until this is dropped.
+pub(super) struct Unanswered(Lane, usize);
+
+impl Lane {
+    pub fn count(&self, bytes: usize) -> Unanswered {
+        *self.0.forwarded.lock().entry(self.1).or_default() += bytes;
+        Unanswered(self.clone(), bytes)
+    }
+
+    fn unanswered(&self) -> usize {
+        self.0.forwarded.lock().get(&self.1).copied().unwrap_or_default()
+    }
+
+    /// For a forward whose method is running.
+    pub fn has_room(&self, route: &Cap) -> bool {
+        // Each parking has all that waits at the facet set aside and put back, so a long backlog goes on in large
+        // parts. It has been admitted, and takes little more memory at its target.
+        let of_backlog = || self.0.vat.lock().host.tenant(self.0.id).mailbox.backlog_bytes(self.1.1) / 2;
+        let unanswered = self.unanswered();
+        (unanswered < WINDOW || unanswered < of_backlog()) && route.has_memory() || route.is_clear(WINDOW)
+    }
+
+    /// For one that is parked. Waking has every held message looked at again, so it waits until many can go.
+    pub async fn room(&self, route: &Cap) {
+        let has_window = async {
+            loop {
+                let tick = self.0.vat.ticked.listen();
+                if self.unanswered() < WINDOW / 2 && route.has_memory() || route.failure().is_some() {
+                    return;
+                }
+                tick.await;
+            }
+        };
+        let is_clear = async {
+            let Some((_, host)) = route.hosted() else { return route.ready().await };
+            loop {
+                let room = host.room.listen();
+                if route.is_clear(WINDOW / 2) {
+                    return;
+                }
+                either(room, host.vat.ticked.listen()).await;
+            }
+        };
+        either(has_window, is_clear).await;
+    }
+}
+
+impl Drop for Unanswered {
+    fn drop(&mut self) {
+        let Lane(peer, lane) = &self.0;
+        let mut forwarded = peer.forwarded.lock();
+        let left = forwarded.remove(lane).unwrap_or_default() - self.1;
+        forwarded.extend((left > 0).then_some((*lane, left)));
+    }
+}
+
+impl Cap {
+    /// Whether the place where its messages wait on this node can take more.
+    fn has_memory(&self) -> bool {
+        match self.hosted() {
+            Some((_, host)) => host.vat.lock().accounts.admit(host.id, Resource::InboxBytes, 0).is_ok(),
+            None => !self.is_pending() && self.bytes_ahead_if_half_full().is_none(),
+        }
+    }
+
+    /// Whether a message would not join a long queue. At a local object, fewer than `limit` bytes may wait.
+    fn is_clear(&self, limit: usize) -> bool {
+        let Some((object, host)) = self.hosted() else {
+            return pin!(self.ready()).poll(&mut Context::from_waker(Waker::noop())).is_ready();
+        };
+        // The inbox may be full of what waits behind this forward, so an idle object takes it all the same.
+        let limit = if self.has_memory() { limit } else { 1 };
+        let mut state = host.vat.lock();
+        let mailbox = &mut state.host.tenant(host.id).mailbox;
+        let is_clear = mailbox.has_room(object.id()) && mailbox.backlog_bytes(object.id()) < limit;
+        mailbox.wants_room |= !is_clear;
+        is_clear
+    }
+}
