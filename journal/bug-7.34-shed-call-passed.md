@@ -10,7 +10,7 @@
 | Note the refusal at once, and write it later | Not built. A note would have two states, and would have to be taken out when its call is cancelled or its session breaks first. The queue would still grow without bound. |
 | Give the call back to the endpoint, which fails it in the same step | Chosen. The queue is gone, so there is no time in which a refusal is decided and unknown. |
 
-Refusing is now part of receiving. That is cheaper than queueing the call and refusing it later.
+Refusing is now part of receiving. What that costs was not measured.
 
 ## Every other place that refuses
 

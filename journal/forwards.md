@@ -15,7 +15,7 @@ Returning a call's `Reply` must stop compiling, while `Reply::later` goes on wor
 | Calls return a new type | Every program that names `Reply<T>` for a call breaks, for no gain. A mismatch of types cannot name its cure. |
 | The macro rewrites the return type | `Reply<T>` would mean two things, and the error needs each returned expression wrapped anyway. |
 | The macro refuses what looks like a call | A helper or a variable hides one. |
-| The macro accepts only a `Reply` that it sees made | Chosen. It follows branches, variables and the block's other methods. In this repository it flagged about 45 real calls, and 26 uses of two helpers outside the block. |
+| The macro accepts only a `Reply` that it sees made | Chosen. It follows branches, variables and the block's other methods. In this repository it flagged about 45 real calls, and 25 uses of two helpers outside the block. |
 
 Three things went wrong at first.
 
