@@ -108,7 +108,7 @@ impl App {
 mod tests {
     use super::*;
 
-    #[derive(Default, grano::Data, serde::Serialize, serde::Deserialize)]
+    #[derive(Default, grano::Data)]
     struct Folder;
 
     #[grano::object]

@@ -262,7 +262,7 @@ pub(crate) enum ObjectCommand {
 }
 
 /// What a grant is minted with.
-#[derive(Args, Default, grano::Data, serde::Serialize, serde::Deserialize)]
+#[derive(Args, Default, grano::Data)]
 pub(crate) struct GrantOptions {
     /// Note whom or what it is for. Listings show this, and the ticket does not
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]

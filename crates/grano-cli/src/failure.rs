@@ -4,10 +4,9 @@ use std::fmt::{self, Display};
 use std::path::Path;
 
 use grano::ErrorKind;
-use serde::{Deserialize, Serialize};
 
 /// The exit codes of a failed command. Those from 64 up follow `sysexits.h`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, grano::Data)]
 pub(crate) enum Exit {
     /// The method, or the command itself, failed.
     Failed = 1,
@@ -43,7 +42,7 @@ impl Exit {
     }
 }
 
-#[derive(Debug, grano::Data, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 pub(crate) struct Failure {
     pub exit: Exit,
     pub message: String,

@@ -11,7 +11,6 @@ use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{self, Cap, Responder};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use serde::Serialize;
 use tokio::{
     runtime,
     sync::{Semaphore, oneshot},
@@ -50,7 +49,7 @@ impl grano::Trace for Ocapn {
 }
 
 /// What an endpoint holds now, over all its sessions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, grano::Data, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, grano::Data)]
 pub struct Stats {
     pub sessions: usize,
     /// Our objects, promises and resolvers that foreign peers hold.

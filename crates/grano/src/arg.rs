@@ -24,15 +24,15 @@ use crate::{Promise, Ref};
 pub trait Arg<T> {
     /// Writes what a `T` of the same value would write.
     #[doc(hidden)]
-    fn write(&self, to: &mut Writer<'_>) -> Result<()>;
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()>;
 }
 
 macro_rules! args {
     ($([$($params:tt)*] $given:ty => $wanted:ty, |$value:ident, $to:ident| $write:expr;)*) => {$(
         impl<$($params)*> Arg<$wanted> for $given {
             #[inline]
-            fn write(&self, $to: &mut Writer<'_>) -> Result<()> {
-                let $value = self;
+            fn write(this: &Self, $to: &mut Writer<'_>) -> Result<()> {
+                let $value = this;
                 $write
             }
         }

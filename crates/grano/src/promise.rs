@@ -7,10 +7,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use grano_vat::Cap;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sync_wrapper::SyncWrapper;
 
-use crate::codec::table;
 use crate::data::shape::Shape;
 use crate::data::{self, Data, Read, Reader, Writer};
 use crate::patience::Patience;
@@ -119,29 +117,19 @@ impl<T: ?Sized> Clone for Promise<T> {
     }
 }
 
+data::serde::never!([T: ?Sized] Promise<T>);
+
 /// A promise travels as a [`Ref`] does.
-impl<T: ?Sized> Serialize for Promise<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.reference.serialize(serializer)
-    }
-}
-
-impl<'de, T: ?Sized> Deserialize<'de> for Promise<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        table::deserialize(deserializer).map(Self::to_the_end)
-    }
-}
-
 impl<T: ?Sized> Data for Promise<T> {
     const SHAPE: &'static Shape = Ref::<T>::SHAPE;
 
     #[inline]
-    fn write(&self, to: &mut Writer<'_>) -> data::Result<()> {
-        self.reference.write(to)
+    fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        Data::write(&this.reference, to)
     }
 
-    fn show_references(&self, tracer: &mut Tracer<'_>) {
-        self.trace(tracer);
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        this.trace(tracer);
     }
 }
 

@@ -5,9 +5,7 @@ use std::marker::PhantomData;
 use std::ops::Deref;
 
 use grano_vat::{Cap, Error, PublicKey};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::codec::table;
 use crate::data::shape::{REFERENCE, Shape};
 use crate::data::{self, Data, Read, Reader, Writer};
 use crate::interface::Target;
@@ -141,30 +139,18 @@ impl<T: ?Sized> fmt::Debug for Ref<T> {
     }
 }
 
-/// Works only as part of a call or its result.
-impl<T: ?Sized> Serialize for Ref<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        table::serialize(&self.cap, serializer)
-    }
-}
-
-/// Works only as part of a call or its result.
-impl<'de, T: ?Sized> Deserialize<'de> for Ref<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        table::deserialize(deserializer).map(Self::from_cap)
-    }
-}
+data::serde::never!([T: ?Sized] Ref<T>);
 
 impl<T: ?Sized> Data for Ref<T> {
     const SHAPE: &'static Shape = &Shape::new("reference", REFERENCE, &[]);
 
     #[inline]
-    fn write(&self, to: &mut Writer<'_>) -> data::Result<()> {
-        to.reference(&self.cap)
+    fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        to.reference(&this.cap)
     }
 
-    fn show_references(&self, tracer: &mut Tracer<'_>) {
-        self.trace(tracer);
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        this.trace(tracer);
     }
 }
 

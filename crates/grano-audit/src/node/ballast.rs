@@ -19,8 +19,8 @@ pub struct Ballast {
 impl Data for Ballast {
     const SHAPE: &'static Shape = <(usize, Vec<u8>)>::SHAPE;
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        (self.size, &self.bytes).write(to)
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        Data::write(&(this.size, &this.bytes), to)
     }
 }
 

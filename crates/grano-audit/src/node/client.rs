@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::handle::{Gift, Handle};
@@ -22,7 +21,7 @@ use super::{Phase, Spec, TENANTS, moving, sharing};
 use crate::record::{Authority, Event, Gate, Id, Origin, log, new_id};
 
 /// A ticket, and what it should open.
-#[derive(Clone, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, grano::Data)]
 pub struct Pass {
     pub ticket: Ticket,
     pub authority: Authority,

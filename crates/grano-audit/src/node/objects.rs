@@ -6,7 +6,6 @@ use grano::{
     Data, Decided, Error, GrantId, Mint, Peer, Promise, Ref, Reply, Result, Table, This, Ticket, Unsaved,
 };
 use grano_vat::untyped::Raw;
-use serde::{Deserialize, Serialize};
 
 use super::ballast::Ballast;
 use super::client::{self, Pass, noted};
@@ -380,7 +379,7 @@ impl Desk {
     }
 }
 
-#[derive(Clone, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, grano::Data)]
 pub struct Voucher {
     pub certificate: Id,
     pub bytes: Vec<u8>,

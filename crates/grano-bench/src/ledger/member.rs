@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use grano::{Contact, GrantId, GrantInfo, Node, Peer, SecretKey, Table, Ticket};
-use serde::{Deserialize, Serialize};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -120,7 +119,7 @@ impl Token {
 }
 
 /// A saved object whose two parts must always agree.
-#[derive(Default, grano::Data, Serialize, Deserialize)]
+#[derive(Default, grano::Data)]
 pub struct Diary {
     written: u64,
     entries: Table<u64, u64>,

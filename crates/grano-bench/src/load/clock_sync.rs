@@ -3,8 +3,6 @@
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use serde::{Deserialize, Serialize};
-
 use super::{Run, run};
 use crate::check::Sample;
 use crate::clock::{Nanos, SECOND, duration, from_seconds};
@@ -19,7 +17,7 @@ const DRIFT: Nanos = 20_000;
 /// How far this machine's run clock may be from the root's, or -1 until it has heard its parent.
 static ERROR: AtomicI64 = AtomicI64::new(-1);
 
-#[derive(Clone, Copy, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Copy, grano::Data)]
 pub struct Reading {
     now: Nanos,
     error: Nanos,

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano::{ErrorKind, Peer, Result, Table, Ticket};
-use serde::{Deserialize, Serialize};
 
 use super::objects::Desk;
 use super::repair::RETRY;
@@ -20,7 +19,7 @@ const FLURRY: Nanos = 200 * MILLISECOND;
 const ROWS: u64 = 16;
 
 /// A field and a table, which are stored apart and must stay in step.
-#[derive(Default, grano::Data, Serialize, Deserialize)]
+#[derive(Default, grano::Data)]
 pub struct Diary {
     entries: u64,
     rows: Table<u64, u64>,

@@ -33,9 +33,9 @@ pub struct Padded<H> {
 impl<H: Pod> Data for Padded<H> {
     const SHAPE: &'static Shape = grano::Bytes::SHAPE;
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        let header = bytemuck::bytes_of(&self.header);
-        let size = header.len().max(self.size as usize);
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        let header = bytemuck::bytes_of(&this.header);
+        let size = header.len().max(this.size as usize);
         let (mut inline, mut large) = ([0; INLINE], Vec::new());
         let bytes = inline.get_mut(..size).unwrap_or_else(|| {
             large.resize(size, 0);

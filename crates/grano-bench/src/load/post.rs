@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result};
 use futures_util::StreamExt;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::Run;
 use super::tokens::token_log_path;
@@ -25,7 +24,7 @@ use crate::summary::Summary;
 const CHUNK: u64 = 1 << 20;
 pub const SUMMARY_EXTENSION: &str = "summary";
 
-#[derive(Clone, Copy, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Copy, grano::Data)]
 pub enum Parcel {
     Tokens,
     /// With the bound on the sender's clock error.
@@ -35,7 +34,7 @@ pub enum Parcel {
 }
 
 /// The points after the load at which the machines wait for one another.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, grano::Data)]
 pub enum Stage {
     Released,
     Drained,

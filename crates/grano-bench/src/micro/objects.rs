@@ -107,7 +107,7 @@ impl Drop for Object {
 }
 
 /// Counts the bytes that it is sent.
-#[derive(Default, grano::Data, serde::Serialize, serde::Deserialize)]
+#[derive(Default, grano::Data)]
 pub struct Sink {
     bytes: u64,
 }

@@ -9,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use grano::{Node, NodeBuilder, Peer, Ref};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use rustix::thread::CpuSet;
-use serde::{Deserialize, Serialize};
 
 use super::meter::{Caller, Laps, Loops};
 use super::objects::{Agent, Object, Sink};
@@ -75,7 +74,7 @@ pub fn pin(cores: &[usize]) -> Result<()> {
 }
 
 /// A process whose costs can be read.
-#[derive(Clone, Copy, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Copy, grano::Data)]
 pub struct Process(u32);
 
 impl Process {

@@ -1,10 +1,9 @@
 use grano::{Error, Ref, Reply, Result, Trace};
-use serde::{Deserialize, Serialize};
 
 use super::{Document, Share};
 
 /// Works on the documents and shares that it is handed, and can reach nothing else.
-#[derive(Default, grano::Data, Serialize, Deserialize, Trace)]
+#[derive(Default, grano::Data, Trace)]
 pub struct Bot {
     kept: Option<Ref<Document>>,
 }

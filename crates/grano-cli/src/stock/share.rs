@@ -1,7 +1,6 @@
 use std::sync::Arc;
 
 use grano::{Bytes, Data, Error, Forward, Peer, Ref, Reply, Result, Table, Trace, Unsaved};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::for_caller;
@@ -54,7 +53,7 @@ fn no_such_file() -> Error {
 }
 
 /// A file in a listing.
-#[derive(Clone, Debug, PartialEq, Eq, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, grano::Data)]
 pub struct Entry {
     /// The path below the folder that was listed.
     pub path: String,

@@ -97,7 +97,7 @@ async fn a_rename_that_fails_changes_nothing() -> Result<()> {
 mod earlier {
     use super::*;
 
-    #[derive(Default, grano::Data, serde::Serialize, serde::Deserialize)]
+    #[derive(Default, grano::Data)]
     pub struct Share {
         files: Table<String, Bytes>,
     }
@@ -109,7 +109,7 @@ mod earlier {
         }
     }
 
-    #[derive(grano::Data, serde::Serialize, serde::Deserialize)]
+    #[derive(grano::Data)]
     pub struct Document {
         pub lines: Table<u64, String>,
     }

@@ -158,7 +158,7 @@ fn a_program_whose_kinds_could_be_confused_refuses_to_run() {
     macro_rules! saved_type {
         ($module:ident::$name:ident) => {
             mod $module {
-                #[derive(Default, grano::Data, serde::Serialize, serde::Deserialize)]
+                #[derive(Default, grano::Data)]
                 pub struct $name;
 
                 #[grano::object]

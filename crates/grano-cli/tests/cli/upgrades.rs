@@ -3,7 +3,6 @@
 use grano::glue::data;
 use grano::{Node, Table};
 use rustix::process::Signal;
-use serde::{Deserialize, Serialize};
 
 use crate::site::{Site, eventually, get};
 
@@ -18,7 +17,7 @@ struct Damaged;
 impl data::Data for Damaged {
     const SHAPE: &'static data::shape::Shape = <String as data::Data>::SHAPE;
 
-    fn write(&self, to: &mut data::Writer<'_>) -> data::Result<()> {
+    fn write(_: &Self, to: &mut data::Writer<'_>) -> data::Result<()> {
         to.put(data::Head::Bool(true))
     }
 }
@@ -58,7 +57,7 @@ fn a_node_that_cannot_load_its_objects_is_not_ready() {
     site.await_ready(0);
 }
 
-#[derive(grano::Data, Serialize, Deserialize)]
+#[derive(grano::Data)]
 struct Pad;
 
 #[grano::object]

@@ -184,3 +184,30 @@ fn only_a_type_that_can_hold_references_is_given_to_the_collector() {
     assert!(holds!(watchers: Unsaved<Vec<Ref<It>>>));
     assert!(holds!(#[serde(skip)] watchers: Vec<Ref<It>>));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_derive_hides_no_name_of_the_program() -> Result<()> {
+    #[derive(Debug, PartialEq, Data)]
+    struct Page {
+        #[serde(default = "start")]
+        from: u8,
+        #[serde(default = "count")]
+        to: u8,
+    }
+    fn start() -> u8 {
+        1
+    }
+    fn count() -> u8 {
+        20
+    }
+    #[grano::object]
+    impl Page {
+        pub fn write(&self, line: u8) -> u8 {
+            self.from + self.to + line
+        }
+    }
+    let network = Network::new();
+    let page = network.peer().await.host(Value::Map(Vec::new()).to::<Page>()?);
+    assert_eq!(page.write(100u8).await?, 121);
+    Ok(())
+}

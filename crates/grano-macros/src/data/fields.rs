@@ -1,7 +1,6 @@
 //! The fields of a struct or of a variant.
 
 use proc_macro2::TokenStream;
-use quote::{quote, quote_spanned};
 use serde_derive_internals::ast::{Container, Field, Style};
 use serde_derive_internals::attr::Default;
 use syn::spanned::Spanned;
@@ -44,36 +43,33 @@ impl Kind {
 /// One field's value, with no name.
 fn value(field: &Field, index: usize) -> Result<Body> {
     let (ty, local, span) = (field.ty, local(index, field), field.ty.span());
-    let (to, from) = (quote!(to), quote!(from));
     if Kind::of(field)? != Kind::Serde {
         return Ok(Body {
-            shape: quote_spanned!(span=> <#ty as __g::Data>::SHAPE),
-            write: quote_spanned!(span=> <#ty as __g::Data>::write(#local, #to)),
-            read: quote_spanned!(span=> <#ty as __g::Read>::read(#from)),
+            shape: code_at!(span=> <#ty as __g::Data>::SHAPE),
+            write: code_at!(span=> <#ty as __g::Data>::write(#local, to)),
+            read: code_at!(span=> <#ty as __g::Read>::read(from)),
         });
     }
     let (writer, reader) = (field.attrs.serialize_with(), field.attrs.deserialize_with());
-    let writer = writer.map_or(quote_spanned!(span=> __g::serde::Serialize::serialize), |it| quote!(#it));
-    let reader = reader.map_or(quote_spanned!(span=> __g::serde::Deserialize::deserialize), |it| quote!(#it));
-    let with = quote_spanned! {span=>
+    let writer = writer.map_or(code_at!(span=> __g::serde::Serialize::serialize), |it| code!(#it));
+    let reader = reader.map_or(code_at!(span=> __g::serde::Deserialize::deserialize), |it| code!(#it));
+    let with = code_at! {span=>
         &__g::serde::With::<#ty> { serialize: |it, to| #writer(it, to), deserialize: |from| #reader(from) }
     };
     Ok(Body {
-        shape: quote!(__s::Shape::OPAQUE),
-        write: quote_spanned!(span=> __g::serde::With::write(#with, #local, #to)),
-        read: quote_spanned!(span=> __g::serde::With::read(#with, #from)),
+        shape: code!(__s::Shape::OPAQUE),
+        write: code_at!(span=> __g::serde::With::write(#with, #local, to)),
+        read: code_at!(span=> __g::serde::With::read(#with, from)),
     })
 }
 
 /// What the program's code fills in for a field that is not there.
 fn default(it: &Container, Field { attrs, member, ty, .. }: &Field) -> Option<TokenStream> {
     match (attrs.default(), it.attrs.default()) {
-        (Default::Path(make), _) => Some(quote!(#make())),
-        (Default::Default, _) => {
-            Some(quote_spanned!(ty.span()=> <#ty as ::core::default::Default>::default()))
-        }
-        (_, Default::Path(make)) => Some(quote!(#make().#member)),
-        (_, Default::Default) => Some(quote!(<Self as ::core::default::Default>::default().#member)),
+        (Default::Path(make), _) => Some(code!(#make())),
+        (Default::Default, _) => Some(code_at!(ty.span()=> <#ty as ::core::default::Default>::default())),
+        (_, Default::Path(make)) => Some(code!(#make().#member)),
+        (_, Default::Default) => Some(code!(<Self as ::core::default::Default>::default().#member)),
         _ => None,
     }
 }
@@ -98,22 +94,22 @@ pub fn named(
 ) -> Result<Body> {
     let mut named = Named::default();
     if let Some((key, name)) = tag {
-        named.parts.push(quote!(__s::Part::of::<str>(#key)));
-        named.writes.push(quote!(to.name(#key)?; to.name(#name)?; count += 1;));
+        named.parts.push(code!(__s::Part::of::<str>(#key)));
+        named.writes.push(code!(to.name(#key)?; to.name(#name)?; count += 1;));
     }
     let values = fields.iter().enumerate().map(|(index, field)| named.add(it, field, index));
     let (values, members) = (values.collect::<Result<Vec<_>>>()?, fields.iter().map(|field| &field.member));
     let Named { parts, inline, writes, slots, arms, rest } = named;
     let shape = struct_shape(&parts, &inline, &references::in_unwritten(fields)?);
-    let own = rest.is_some().then(|| quote!(let own = const { #shape };));
-    let (rest, denies) = (rest.unwrap_or(quote!(None)), it.attrs.deny_unknown_fields());
-    let read = quote!({
+    let own = rest.is_some().then(|| code!(let own = const { #shape };));
+    let (rest, denies) = (rest.unwrap_or(code!(None)), it.attrs.deny_unknown_fields());
+    let read = code!({
         let start = from.input;
         #(#slots)*
         from.fields(whole, #rest, #denies, |from, name, is_parked| match name { #(#arms)* _ => Ok(false) })?;
         Ok(#path { #(#members: #values),* })
     });
-    Ok(Body { write: quote!({ #own let mut count = 0; #(#writes)* Ok(count) }), shape, read })
+    Ok(Body { write: code!({ #own let mut count = 0; #(#writes)* Ok(count) }), shape, read })
 }
 
 impl Named {
@@ -121,36 +117,36 @@ impl Named {
     fn add(&mut self, it: &Container, field: &Field, index: usize) -> Result<TokenStream> {
         let (Field { attrs, ty, .. }, local, span) = (field, local(index, field), field.ty.span());
         let names = Names::new(attrs.name(), attrs.aliases(), field.member.span())?;
-        let (to, from, opaque) = (quote!(to), quote!(from), quote!(__s::Shape::OPAQUE));
-        let blank = quote_spanned!(span=> <#ty as ::core::default::Default>::default());
+        let opaque = code!(__s::Shape::OPAQUE);
+        let blank = code_at!(span=> <#ty as ::core::default::Default>::default());
         let kind = Kind::of(field)?;
         if let Kind::Unsaved | Kind::Removed | Kind::Rest = kind {
-            self.slots.push(quote_spanned!(span=> __g::require_marker::<#ty>();));
+            self.slots.push(code_at!(span=> __g::require_marker::<#ty>();));
         }
         Ok(match kind {
             Kind::Unsaved => {
-                quote_spanned!(span=> <::grano::Unsaved<_> as ::core::default::Default>::default())
+                code_at!(span=> <::grano::Unsaved<_> as ::core::default::Default>::default())
             }
             Kind::Removed => {
                 let any = &names.pattern;
-                self.parts.push(names.part(&quote!(__s::Role::Removed), &opaque));
-                self.arms.push(quote!(#any => <#ty>::pass(from),));
+                self.parts.push(names.part(&code!(__s::Role::Removed), &opaque));
+                self.arms.push(code!(#any => <#ty>::pass(from),));
                 blank
             }
             Kind::Rest if self.rest.is_some() => {
                 return Err(Error::new(span, "a struct has one `Rest`: remove this"));
             }
             Kind::Rest => {
-                self.rest = Some(quote!(Some(&mut #local)));
-                self.slots.push(quote!(let mut #local = __g::Rest::default();));
-                let write = quote_spanned!(span=> __g::Rest::write);
-                self.writes.push(quote!(count += #write(#local, to, own)?;));
-                quote_spanned!(span=> #local)
+                self.rest = Some(code!(Some(&mut #local)));
+                self.slots.push(code!(let mut #local = __g::Rest::default();));
+                let write = code_at!(span=> __g::Rest::write);
+                self.writes.push(code!(count += #write(#local, to, own)?;));
+                code_at!(span=> #local)
             }
             Kind::Skipped => {
                 // It holds nothing that could be lost.
                 if types::inside(ty, "PhantomData").is_none() {
-                    self.parts.push(names.part(&quote!(__s::Role::Skipped), &opaque));
+                    self.parts.push(names.part(&code!(__s::Role::Skipped), &opaque));
                 }
                 default(it, field).unwrap_or(blank)
             }
@@ -162,11 +158,10 @@ impl Named {
                 return unseen(span, "a flattened field that is skipped");
             }
             Kind::Flattened => {
-                self.inline.push(quote_spanned!(span=> <#ty as __g::Data>::SHAPE));
-                self.writes
-                    .push(quote_spanned!(span=> count += <#ty as __g::Fields>::write_fields(#local, #to)?;));
-                let read = quote_spanned!(span=> <#ty as __g::ReadFields>::read_fields(#from, None));
-                quote!(from.at(start, |from| #read)?)
+                self.inline.push(code_at!(span=> <#ty as __g::Data>::SHAPE));
+                self.writes.push(code_at!(span=> count += <#ty as __g::Fields>::write_fields(#local, to)?;));
+                let read = code_at!(span=> <#ty as __g::ReadFields>::read_fields(from, None));
+                code!(from.at(start, |from| #read)?)
             }
             Kind::Data | Kind::Serde => self.add_value(it, field, index, &names, kind)?,
         })
@@ -184,48 +179,48 @@ impl Named {
         let (Body { shape, write, read }, Names { own: name, pattern, .. }) = (value(field, index)?, names);
         let default = default(it, field);
         let (is_option, has_blank, is_blank, absent, is_same) = if kind == Kind::Data {
-            let data = quote_spanned!(span=> <#ty as __g::Data>);
-            let absent = quote_spanned!(span=> <#ty as __g::Read>::absent());
+            let data = code_at!(span=> <#ty as __g::Data>);
+            let absent = code_at!(span=> <#ty as __g::Read>::absent());
             (
-                quote_spanned!(span=> #data::IS_OPTION),
-                quote_spanned!(span=> #data::HAS_BLANK),
-                quote_spanned!(span=> #data::is_blank),
+                code_at!(span=> #data::IS_OPTION),
+                code_at!(span=> #data::HAS_BLANK),
+                code_at!(span=> #data::is_blank),
                 absent,
-                quote!(__g::Writer::is_same),
+                code!(__g::Writer::is_same),
             )
         } else {
-            let is_same = quote!(__g::serde::Comparable::is_same);
+            let is_same = code!(__g::serde::Comparable::is_same);
             match types::inside(ty, "Option") {
-                Some(_) => (quote!(true), quote!(true), quote!(Option::is_none), quote!(Some(None)), is_same),
-                None => (quote!(false), quote!(false), quote!((|_: &#ty| false)), quote!(None), is_same),
+                Some(_) => (code!(true), code!(true), code!(Option::is_none), code!(Some(None)), is_same),
+                None => (code!(false), code!(false), code!((|_: &#ty| false)), code!(None), is_same),
             }
         };
         let is_skipped = attrs.skip_deserializing() || attrs.skip_serializing();
         let (may_be_blank, otherwise) = match (attrs.default(), &default) {
-            _ if is_skipped => (quote!(false), quote!(Skipped)),
-            (Default::Default, _) => (has_blank, quote!(Defaulted)),
-            (_, Some(_)) => (quote!(false), quote!(Defaulted)),
-            (_, None) => (is_option, quote!(Required)),
+            _ if is_skipped => (code!(false), code!(Skipped)),
+            (Default::Default, _) => (has_blank, code!(Defaulted)),
+            (_, Some(_)) => (code!(false), code!(Defaulted)),
+            (_, None) => (is_option, code!(Required)),
         };
-        let mut role = quote!(if #may_be_blank { __s::Role::Blank } else { __s::Role::#otherwise });
-        let is_left_blank = quote_spanned!(span=> (#may_be_blank && #is_blank(#local)));
+        let mut role = code!(if #may_be_blank { __s::Role::Blank } else { __s::Role::#otherwise });
+        let is_left_blank = code_at!(span=> (#may_be_blank && #is_blank(#local)));
 
         // A save leaves out only what is blank. A call leaves out what serde would, if that comes back the same.
-        let is_hidden = attrs.skip_serializing_if().map_or(quote!(false), |test| {
+        let is_hidden = attrs.skip_serializing_if().map_or(code!(false), |test| {
             let comes_back = match &default {
-                _ if attrs.skip_deserializing() => quote!(true),
-                Some(default) => quote!(#is_left_blank || #is_same(#local, &#default)),
+                _ if attrs.skip_deserializing() => code!(true),
+                Some(default) => code!(#is_left_blank || #is_same(#local, &#default)),
                 None => is_left_blank.clone(),
             };
             let lost = format!("`{name}` is skipped, and would not come back the same");
-            quote!(#test(#local) && (#comes_back || return Err(__g::Fault::new(#lost))))
+            code!(#test(#local) && (#comes_back || return Err(__g::Fault::new(#lost))))
         });
         if attrs.skip_serializing_if().is_some() && default.is_none() {
             let why = format!("`{name}` could not be read once it is skipped: add `#[serde(default)]`");
-            role = quote_spanned!(span=> { assert!(#may_be_blank, #why); #role });
+            role = code_at!(span=> { assert!(#may_be_blank, #why); #role });
         }
         if !attrs.skip_serializing() {
-            self.writes.push(quote! {
+            self.writes.push(code! {
                 if !(if to.is_save { #is_left_blank } else { #is_hidden }) {
                     to.name(#name)?;
                     (#write).map_err(|fault| fault.in_field(#name))?;
@@ -238,17 +233,17 @@ impl Named {
         if attrs.skip_deserializing() {
             return Ok(default.expect("serde gives it one"));
         }
-        self.slots.push(quote!(let mut #local = None;));
+        self.slots.push(code!(let mut #local = None;));
         self.arms.push(
-            quote!(#pattern => from.field(#name, &mut #local, is_parked, |it| #is_blank(it), |from| #read),),
+            code!(#pattern => from.field(#name, &mut #local, is_parked, |it| #is_blank(it), |from| #read),),
         );
         let absent = match default {
             Some(default) => {
-                quote!((#may_be_blank || #is_skipped || from.mode != __g::Mode::Load).then(|| #default))
+                code!((#may_be_blank || #is_skipped || from.mode != __g::Mode::Load).then(|| #default))
             }
             None => absent,
         };
-        Ok(quote! {
+        Ok(code! {
             match #local {
                 Some((value, _)) => value,
                 None => #absent.ok_or_else(|| __g::Fault::missing(#name))?,
@@ -262,7 +257,7 @@ pub fn struct_shape(
     inline: &[TokenStream],
     keeps_references: &TokenStream,
 ) -> TokenStream {
-    quote!({
+    code!({
         let it = &const {
             __s::Shape {
                 form: "struct",
@@ -280,8 +275,8 @@ pub fn struct_shape(
 /// Makes a whole map of named fields.
 pub fn closed(Body { shape, write, read }: Body) -> Body {
     Body {
-        write: quote!(to.fields(|to| #write)),
-        read: quote!({ let whole = Some(const { #shape }); #read }),
+        write: code!(to.fields(|to| #write)),
+        read: code!({ let whole = Some(const { #shape }); #read }),
         shape,
     }
 }
@@ -293,12 +288,12 @@ pub fn transparent(fields: &[Field]) -> Result<Body> {
     let others = fields.iter().filter(|field| !field.attrs.transparent()).map(|field| {
         let member = &field.member;
         match types::inside(field.ty, "PhantomData") {
-            Some(_) => Ok(quote!(#member: ::core::marker::PhantomData)),
+            Some(_) => Ok(code!(#member: ::core::marker::PhantomData)),
             None => unseen(field.ty.span(), "a second field of a transparent struct"),
         }
     });
     let others = others.collect::<Result<Vec<_>>>()?;
-    Ok(Body { shape, write, read: quote!(Ok(Self { #member: (#read)?, #(#others),* })) })
+    Ok(Body { shape, write, read: code!(Ok(Self { #member: (#read)?, #(#others),* })) })
 }
 
 /// Fields of any style, as a whole value.
@@ -317,23 +312,23 @@ pub fn content(it: &Container, path: &TokenStream, style: Style, fields: &[Field
         let Body { shape, write, read } = value(field, index)?;
         shapes.push(shape);
         writes.push(write);
-        reads.push(quote!(#member: (#read)?));
+        reads.push(code!(#member: (#read)?));
     }
-    let (count, read) = (fields.len(), quote!(Ok(#path { #(#reads),* })));
+    let (count, read) = (fields.len(), code!(Ok(#path { #(#reads),* })));
     let places = (0..count).map(|index| index.to_string());
     Ok(match style {
         Style::Unit => Body {
-            shape: quote!(<() as __g::Data>::SHAPE),
-            write: quote!(to.put(__g::Head::Nil)),
-            read: quote!(<() as __g::Read>::read(from).and_then(|()| #read)),
+            shape: code!(<() as __g::Data>::SHAPE),
+            write: code!(to.put(__g::Head::Nil)),
+            read: code!(<() as __g::Read>::read(from).and_then(|()| #read)),
         },
         Style::Newtype => Body { shape: shapes.remove(0), write: writes.remove(0), read },
         _ => {
-            let parts = quote!([#(__s::Part { shape: || #shapes, ..__s::Part::of::<()>(#places) }),*]);
+            let parts = code!([#(__s::Part { shape: || #shapes, ..__s::Part::of::<()>(#places) }),*]);
             Body {
-                shape: quote!(&const { __s::Shape::new("tuple", __s::LIST, &const { #parts }) }),
-                write: quote!(to.within(__g::Head::List(#count), |to| { #((#writes)?;)* Ok(()) })),
-                read: quote!(from.tuple(#count, |from| #read)),
+                shape: code!(&const { __s::Shape::new("tuple", __s::LIST, &const { #parts }) }),
+                write: code!(to.within(__g::Head::List(#count), |to| { #((#writes)?;)* Ok(()) })),
+                read: code!(from.tuple(#count, |from| #read)),
             }
         }
     })

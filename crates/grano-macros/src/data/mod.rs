@@ -1,12 +1,24 @@
 //! `#[derive(Data)]`. It reads serde's attributes with serde's own parser, and writes the bytes that serde would.
 
+/// `quote!`, with local names that cannot hide a function which a serde attribute names.
+macro_rules! code {
+    ($($tokens:tt)*) => { ::quote::quote_spanned!(::proc_macro2::Span::mixed_site()=> $($tokens)*) };
+}
+
+/// The same, with errors shown at `$span`.
+macro_rules! code_at {
+    ($span:expr=> $($tokens:tt)*) => {
+        ::quote::quote_spanned!(::proc_macro2::Span::mixed_site().located_at($span)=> $($tokens)*)
+    };
+}
+
 mod bounds;
 mod fields;
 mod references;
 mod variants;
 
 use proc_macro2::{Literal, Span, TokenStream};
-use quote::{format_ident, quote, quote_spanned};
+use quote::format_ident;
 use serde_derive_internals::ast::{self, Container, Field, Style};
 use serde_derive_internals::attr::{Name, TagType};
 use serde_derive_internals::{Ctxt, Derive};
@@ -68,17 +80,16 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
     let ((writing, arguments, write_bounds), (reading, _, read_bounds)) =
         (writing.split_for_impl(), reading.split_for_impl());
     let name = &it.ident;
-    let (written, read_as) = (quote!(#name #arguments #write_bounds), quote!(#name #arguments #read_bounds));
+    let (written, read_as) = (code!(#name #arguments #write_bounds), code!(#name #arguments #read_bounds));
 
-    let mut field_impls = quote!();
+    let mut field_impls = code!();
     let Body { shape, write, read } = match &it.data {
         _ if options.serde => {
-            let with = quote_spanned!(name.span()=> __g::serde::With::<Self>::own());
-            let (writing, reading) = (quote!(self, to), quote!(from));
+            let with = code_at!(name.span()=> __g::serde::With::<Self>::own());
             Body {
-                shape: quote!(__s::Shape::OPAQUE),
-                write: quote_spanned!(name.span()=> __g::serde::With::write(&#with, #writing)),
-                read: quote_spanned!(name.span()=> __g::serde::With::read(&#with, #reading)),
+                shape: code!(__s::Shape::OPAQUE),
+                write: code_at!(name.span()=> __g::serde::With::write(&#with, this, to)),
+                read: code_at!(name.span()=> __g::serde::With::read(&#with, from)),
             }
         }
         _ if it.attrs.type_from().or(it.attrs.type_try_from()).or(it.attrs.type_into()).is_some() => {
@@ -93,9 +104,9 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
                 TagType::Internal { tag } => Some((&**tag, it.attrs.name().serialize_name())),
                 _ => None,
             };
-            let Body { shape, write, read } = fields::named(&it, &quote!(Self), fields, tag)?;
-            let bind = pattern(&quote!(Self), fields);
-            field_impls = quote! {
+            let Body { shape, write, read } = fields::named(&it, &code!(Self), fields, tag)?;
+            let bind = pattern(&code!(Self), fields);
+            field_impls = code! {
                 impl #writing __g::Fields for #written {
                     #[inline]
                     fn write_fields(&self, to: &mut __g::Writer<'_>) -> __g::Result<usize> {
@@ -112,36 +123,37 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
             };
             Body {
                 shape,
-                write: quote!(to.fields(|to| __g::Fields::write_fields(self, to))),
-                read: quote!(__g::ReadFields::read_fields(from, Some(<Self as __g::Data>::SHAPE))),
+                write: code!(to.fields(|to| __g::Fields::write_fields(this, to))),
+                read: code!(__g::ReadFields::read_fields(from, Some(<Self as __g::Data>::SHAPE))),
             }
         }
         ast::Data::Struct(style, fields) => {
             let Body { shape, write, read } = match it.attrs.transparent() {
                 true => fields::transparent(fields)?,
-                false => fields::content(&it, &quote!(Self), *style, fields)?,
+                false => fields::content(&it, &code!(Self), *style, fields)?,
             };
-            let bind = pattern(&quote!(Self), fields);
-            Body { shape, write: quote!({ let #bind = self; #write }), read }
+            let bind = pattern(&code!(Self), fields);
+            Body { shape, write: code!({ let #bind = this; #write }), read }
         }
     };
     let (show, unwritten) = references::show(&it, input, options.serde)?;
+    let tracer = references::tracer();
     let versions = versions(options);
     // A generic type's shape is checked where it is used.
     let is_generic = input.generics.params.len() > input.generics.lifetimes().count();
     let check = (!is_generic).then(|| {
-        let lifetimes = input.generics.lifetimes().map(|_| quote!('static));
-        quote_spanned!(name.span()=> const _: &__s::Shape = <#name<#(#lifetimes),*> as __g::Data>::SHAPE;)
+        let lifetimes = input.generics.lifetimes().map(|_| code!('static));
+        code_at!(name.span()=> const _: &__s::Shape = <#name<#(#lifetimes),*> as __g::Data>::SHAPE;)
     });
     let holds_references = (!is_generic).then(|| {
-        quote! {
+        code! {
             fn holds_references() -> bool {
                 static KNOWN: ::core::sync::atomic::AtomicU8 = ::core::sync::atomic::AtomicU8::new(0);
                 <Self as __g::Data>::SHAPE.holds_references(&KNOWN)
             }
         }
     });
-    Ok(quote! {
+    Ok(code! {
         #[allow(unused, non_snake_case, clippy::all)]
         const _: () = {
             use ::core::option::Option::{self, None, Some};
@@ -151,11 +163,11 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
             #[automatically_derived]
             impl #writing __g::Data for #written {
                 const SHAPE: &'static __s::Shape = #shape;
-                fn write(&self, to: &mut __g::Writer<'_>) -> __g::Result<()> {
+                fn write(this: &Self, to: &mut __g::Writer<'_>) -> __g::Result<()> {
                     let _checked = <Self as __g::Data>::SHAPE;
                     #write
                 }
-                fn show_references(&self, tracer: &mut ::grano::Tracer<'_>) { #show }
+                fn show_references(this: &Self, #tracer: &mut ::grano::Tracer<'_>) { #show }
             }
             #[automatically_derived]
             impl #reading __g::Read<'__de> for #read_as {
@@ -189,10 +201,10 @@ fn wraps_itself(it: &Container, fields: &[Field]) -> bool {
 }
 
 fn versions(Options { version, from, .. }: Options) -> TokenStream {
-    let version = version.map(|number| quote!(const VERSION: u32 = #number;));
+    let version = version.map(|number| code!(const VERSION: u32 = #number;));
     let migrate = from.map(|old| {
-        let last = quote!(<#old as __g::Read>::VERSION);
-        quote! {
+        let last = code!(<#old as __g::Read>::VERSION);
+        code! {
             fn migrate(from: &mut __g::Reader<'__de>, version: u32) -> __g::Result<Self> {
                 const { assert!(#last < <Self as __g::Read>::VERSION, "`from` must name an earlier version: raise `version`") };
                 if version > #last {
@@ -205,7 +217,7 @@ fn versions(Options { version, from, .. }: Options) -> TokenStream {
             }
         }
     });
-    quote!(#version #migrate)
+    code!(#version #migrate)
 }
 
 fn unseen<T>(span: Span, what: &str) -> Result<T> {
@@ -215,7 +227,7 @@ fn unseen<T>(span: Span, what: &str) -> Result<T> {
 
 /// Errors about it point at the field's type.
 fn local(index: usize, field: &Field) -> syn::Ident {
-    format_ident!("__f{index}", span = Span::call_site().located_at(field.ty.span()))
+    format_ident!("__f{index}", span = Span::mixed_site().located_at(field.ty.span()))
 }
 
 fn pattern(path: &TokenStream, fields: &[Field]) -> TokenStream {
@@ -223,7 +235,7 @@ fn pattern(path: &TokenStream, fields: &[Field]) -> TokenStream {
         fields.iter().map(|field| &field.member),
         fields.iter().enumerate().map(|(index, field)| local(index, field)),
     );
-    quote!(#path { #(#members: #locals),* })
+    code!(#path { #(#members: #locals),* })
 }
 
 /// What a field or a variant is called.
@@ -242,11 +254,11 @@ impl<'a> Names<'a> {
         }
         let aliases = Vec::from_iter(all.into_iter().map(String::as_str).filter(|it| *it != own));
         let bytes = aliases.iter().chain([&own]).map(|it| Literal::byte_string(it.as_bytes()));
-        Ok(Self { own, pattern: quote!(#(#bytes)|*), aliases })
+        Ok(Self { own, pattern: code!(#(#bytes)|*), aliases })
     }
 
     fn part(&self, role: &TokenStream, shape: &TokenStream) -> TokenStream {
         let Self { own, aliases, .. } = self;
-        quote!(__s::Part { name: #own, aliases: &[#(#aliases),*], role: #role, shape: || #shape })
+        code!(__s::Part { name: #own, aliases: &[#(#aliases),*], role: #role, shape: || #shape })
     }
 }

@@ -1,7 +1,6 @@
 //! What the derive shows the cycle collector, so that the type needs no `Trace`.
 
 use proc_macro2::TokenStream;
-use quote::{quote, quote_spanned};
 use serde_derive_internals::ast::{self, Container, Field};
 use syn::spanned::Spanned;
 use syn::{DeriveInput, Result, Type, parse_quote};
@@ -11,39 +10,43 @@ use super::{local, pattern, variants};
 use crate::trace::{self, Walk};
 use crate::types;
 
+/// The name that [`Walk`]'s code uses.
+pub fn tracer() -> syn::Ident {
+    syn::Ident::new("tracer", proc_macro2::Span::call_site())
+}
+
 /// The body of `show_references`, and items that do not compile if a field that is not data hides references.
 pub fn show(it: &Container, input: &DeriveInput, is_serde: bool) -> Result<(TokenStream, TokenStream)> {
     if is_serde {
         return Ok(Default::default());
     }
-    let mut walk = Walk::default();
+    let (mut walk, tracer) = (Walk::default(), tracer());
     let mut arm = |path: TokenStream, fields: &[Field]| {
         let visits = fields.iter().enumerate().map(|(index, field)| {
             let (ty, local) = (field.ty, local(index, field));
-            Ok(match (unwritten(field, &quote!(#local))?, Kind::of(field)?) {
-                _ if trace::is_skipped(field.original)? => quote!(tracer.skip();),
+            Ok(match (unwritten(field, &code!(#local))?, Kind::of(field)?) {
+                _ if trace::is_skipped(field.original)? => code!(#tracer.skip();),
                 (Some((ty, value)), _) => walk.visit(ty, value),
                 (_, Kind::Data | Kind::Flattened) => {
-                    let tracer = quote!(tracer);
-                    quote_spanned!(ty.span()=> <#ty as __g::Data>::show_references(#local, #tracer);)
+                    code_at!(ty.span()=> <#ty as __g::Data>::show_references(#local, #tracer);)
                 }
-                _ => quote!(),
+                _ => code!(),
             })
         });
         let (bind, visits) = (pattern(&path, fields), visits.collect::<Result<TokenStream>>()?);
-        Ok(quote!(#bind => { #visits }))
+        Ok(code!(#bind => { #visits }))
     };
     let arms = match &it.data {
-        ast::Data::Struct(_, fields) => arm(quote!(Self), fields)?,
+        ast::Data::Struct(_, fields) => arm(code!(Self), fields)?,
         ast::Data::Enum(all) => {
             let sent = all.iter().filter(|variant| !variants::is_skipped(variant));
-            sent.map(|ast::Variant { ident, fields, .. }| arm(quote!(Self::#ident), fields))
+            sent.map(|ast::Variant { ident, fields, .. }| arm(code!(Self::#ident), fields))
                 .collect::<Result<_>>()?
         }
     };
     let (name, arguments) = (&input.ident, input.generics.split_for_impl().1);
     Ok((
-        quote!(match self { #arms _ => tracer.skip() }),
+        code!(match this { #arms _ => #tracer.skip() }),
         walk.checks(&input.generics, &parse_quote!(#name #arguments)),
     ))
 }
@@ -52,7 +55,7 @@ pub fn show(it: &Container, input: &DeriveInput, is_serde: bool) -> Result<(Toke
 pub fn in_unwritten(fields: &[Field]) -> Result<TokenStream> {
     let mut walk = Walk::default();
     for field in fields {
-        if let Some((ty, value)) = unwritten(field, &quote!())?
+        if let Some((ty, value)) = unwritten(field, &code!())?
             && !trace::is_skipped(field.original)?
         {
             walk.visit(ty, value);
@@ -64,7 +67,7 @@ pub fn in_unwritten(fields: &[Field]) -> Result<TokenStream> {
 /// The type and the value of a field that need not be data.
 fn unwritten<'a>(field: &Field<'a>, value: &TokenStream) -> Result<Option<(&'a Type, TokenStream)>> {
     Ok(match Kind::of(field)? {
-        Kind::Unsaved => types::inside(field.ty, "Unsaved").map(|ty| (ty, quote!((&#value.0)))),
+        Kind::Unsaved => types::inside(field.ty, "Unsaved").map(|ty| (ty, code!((&#value.0)))),
         Kind::Skipped if types::inside(field.ty, "PhantomData").is_none() => Some((field.ty, value.clone())),
         _ => None,
     })

@@ -8,9 +8,8 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use grano::{Node, NodeBuilder, Peer, Ref, Result};
 use grano_ocapn::{Config, Ocapn};
-use serde::{Deserialize, Serialize};
 
-#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data)]
 pub struct Summary {
     pub lines: u32,
     pub last: Option<String>,

@@ -55,16 +55,16 @@ macro_rules! lists {
         impl<T: Data, $($params)*> Data for $ty {
             const SHAPE: &'static Shape = &Shape::new($form, LIST, &[Part::of::<T>("item")]);
             const HAS_BLANK: bool = true;
-            fn is_blank(&self) -> bool {
-                self.is_empty()
+            fn is_blank(this: &Self) -> bool {
+                this.is_empty()
             }
             #[inline]
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-                to.within(Head::List(self.len()), |to| self.iter().try_for_each(|item| item.write(to)))
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                to.within(Head::List(this.len()), |to| this.iter().try_for_each(|item| Data::write(item, to)))
             }
-            fn show_references(&self, tracer: &mut Tracer<'_>) {
+            fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
                 if !T::SHAPE.is_scalar() {
-                    self.iter().for_each(|item| item.show_references(tracer));
+                    this.iter().for_each(|item| Data::show_references(item, tracer));
                 }
             }
         }
@@ -101,19 +101,19 @@ macro_rules! maps {
         impl<K: Data, V: Data, $($params)*> Data for $ty {
             const SHAPE: &'static Shape = &Shape::new("map", MAP, &[Part::of::<K>("key"), Part::of::<V>("value")]);
             const HAS_BLANK: bool = true;
-            fn is_blank(&self) -> bool {
-                self.is_empty()
+            fn is_blank(this: &Self) -> bool {
+                this.is_empty()
             }
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-                to.within(Head::Map(self.len()), |to| {
-                    self.iter().try_for_each(|(key, value)| key.write(to).and_then(|()| value.write(to)))
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                to.within(Head::Map(this.len()), |to| {
+                    this.iter().try_for_each(|(key, value)| Data::write(key, to).and_then(|()| Data::write(value, to)))
                 })
             }
-            fn show_references(&self, tracer: &mut Tracer<'_>) {
+            fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
                 if !(K::SHAPE.is_scalar() && V::SHAPE.is_scalar()) {
-                    for (key, value) in self {
-                        key.show_references(tracer);
-                        value.show_references(tracer);
+                    for (key, value) in this {
+                        Data::show_references(key, tracer);
+                        Data::show_references(value, tracer);
                     }
                 }
             }
@@ -139,12 +139,12 @@ maps!([S] indexmap::IndexMap<K, V, S>, [K: Eq + Hash, S: BuildHasher + Default];
 impl<T: Data, const N: usize> Data for [T; N] {
     const SHAPE: &'static Shape = &Shape::new("array", LIST, &[Part::of::<T>("item")]);
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        self[..].write(to)
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        Data::write(&this[..], to)
     }
 
-    fn show_references(&self, tracer: &mut Tracer<'_>) {
-        self[..].show_references(tracer);
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        Data::show_references(&this[..], tracer);
     }
 }
 

@@ -42,8 +42,8 @@ trusted! {
 impl Data for Path {
     const SHAPE: &'static Shape = PathBuf::SHAPE;
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        to.name(self.to_str().ok_or_else(|| Fault::new("the path is not UTF-8"))?)
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        to.name(this.to_str().ok_or_else(|| Fault::new("the path is not UTF-8"))?)
     }
 }
 
@@ -65,13 +65,13 @@ macro_rules! ranges {
     ($($ty:ident as $form:ident, |$it:ident| $written:expr, |$read:pat_param| $made:expr;)*) => {$(
         impl<T: Data> Data for $ty<T> {
             const SHAPE: &'static Shape = $form::<T>::SHAPE;
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-                let $it = self;
-                $written.write(to)
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                let $it = this;
+                Data::write(&$written, to)
             }
-            fn show_references(&self, tracer: &mut Tracer<'_>) {
-                let $it = self;
-                $written.show_references(tracer);
+            fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+                let $it = this;
+                Data::show_references(&$written, tracer);
             }
         }
 

@@ -8,17 +8,17 @@ use super::{Data, Fault, Head, Read, Reader, Result, Writer};
 impl Data for Value {
     const SHAPE: &'static Shape = &Shape::new("json", NIL | BOOL | INTEGER | FLOAT | TEXT | LIST | MAP, &[]);
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        match self {
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        match this {
             Self::Null => to.put(Head::Nil),
-            Self::Bool(truth) => truth.write(to),
+            Self::Bool(truth) => Data::write(truth, to),
             Self::Number(it) => {
                 let whole = it.as_u64().map(Head::Unsigned).or(it.as_i64().map(Head::Signed));
                 to.put(whole.or(it.as_f64().map(Head::F64)).ok_or_else(not_finite)?)
             }
-            Self::String(text) => text.write(to),
-            Self::Array(items) => items.write(to),
-            Self::Object(entries) => entries.write(to),
+            Self::String(text) => Data::write(text, to),
+            Self::Array(items) => Data::write(items, to),
+            Self::Object(entries) => Data::write(entries, to),
         }
     }
 }
@@ -44,13 +44,13 @@ impl Data for Map<String, Value> {
         &Shape::new("map", MAP, &[Part::of::<String>("key"), Part::of::<Value>("value")]);
     const HAS_BLANK: bool = true;
 
-    fn is_blank(&self) -> bool {
-        self.is_empty()
+    fn is_blank(this: &Self) -> bool {
+        this.is_empty()
     }
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        to.within(Head::Map(self.len()), |to| {
-            self.iter().try_for_each(|(key, value)| to.name(key).and_then(|()| value.write(to)))
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        to.within(Head::Map(this.len()), |to| {
+            this.iter().try_for_each(|(key, value)| to.name(key).and_then(|()| Data::write(value, to)))
         })
     }
 }

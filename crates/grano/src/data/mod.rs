@@ -65,6 +65,7 @@ pub type Result<T, E = Fault> = std::result::Result<T, E>;
     note = "a lock or an atomic is not data: take it out, and change the value in a `&mut self` method"
 )]
 pub trait Data {
+    // No function takes `self`, which on a `Ref` would hide the object's method of that name.
     #[doc(hidden)]
     const SHAPE: &'static Shape;
     /// Its `Default` is fixed for ever, as `None`, 0 and an empty list are.
@@ -75,16 +76,16 @@ pub trait Data {
     const IS_OPTION: bool = false;
 
     #[doc(hidden)]
-    fn is_blank(&self) -> bool {
+    fn is_blank(_: &Self) -> bool {
         false
     }
 
     #[doc(hidden)]
-    fn write(&self, to: &mut Writer<'_>) -> Result<()>;
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()>;
 
     /// As [`Trace::trace`](crate::Trace::trace).
     #[doc(hidden)]
-    fn show_references(&self, _: &mut Tracer<'_>) {}
+    fn show_references(_: &Self, _: &mut Tracer<'_>) {}
 }
 
 /// Data that can also be read, perhaps by borrowing.
@@ -185,7 +186,7 @@ pub fn encode<T: Data + ?Sized>(value: &T) -> crate::Result<Payload> {
 /// Appends a value to a payload.
 #[inline]
 pub fn encode_into<T: Data + ?Sized>(value: &T, payload: &mut Payload) -> crate::Result<()> {
-    value.write(&mut Writer::for_call(payload)).map_err(Fault::not_encoded)
+    T::write(value, &mut Writer::for_call(payload)).map_err(Fault::not_encoded)
 }
 
 /// Decodes a payload that holds one value.

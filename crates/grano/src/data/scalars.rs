@@ -18,13 +18,13 @@ macro_rules! write {
             const SHAPE: &'static Shape = &Shape::new($form, $heads, &[]);
             const HAS_BLANK: bool = true;
             #[inline]
-            fn is_blank(&self) -> bool {
-                let $it = self;
+            fn is_blank(this: &Self) -> bool {
+                let $it = this;
                 $is_blank
             }
             #[inline]
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-                let $it = self;
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                let $it = this;
                 to.put($head)
             }
         }
@@ -130,18 +130,18 @@ macro_rules! integers {
             const SHAPE: &'static Shape = &Shape::new(stringify!($ty), INTEGER, &[]);
             const HAS_BLANK: bool = true;
             #[inline]
-            fn is_blank(&self) -> bool {
-                *self == 0
+            fn is_blank(this: &Self) -> bool {
+                *this == 0
             }
             #[inline]
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-                if let Ok(number) = u64::try_from(*self) {
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                if let Ok(number) = u64::try_from(*this) {
                     to.put(Head::Unsigned(number))
-                } else if let Ok(number) = i64::try_from(*self) {
+                } else if let Ok(number) = i64::try_from(*this) {
                     to.put(Head::Signed(number))
                 } else {
-                    let sign = if *self < 0 { 0xff } else { 0 };
-                    to.put(Head::Extension(BIG_INTEGER, &[&[sign], &self.to_be_bytes()[..]].concat()))
+                    let sign = if *this < 0 { 0xff } else { 0 };
+                    to.put(Head::Extension(BIG_INTEGER, &[&[sign], &this.to_be_bytes()[..]].concat()))
                 }
             }
         }
@@ -167,8 +167,8 @@ macro_rules! integers {
 
         impl Data for NonZero<$ty> {
             const SHAPE: &'static Shape = &Shape::new(concat!("nonzero ", stringify!($ty)), INTEGER, &[]);
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-                self.get().write(to)
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                Data::write(&this.get(), to)
             }
         }
 
@@ -191,11 +191,11 @@ macro_rules! newtypes {
     ($($ty:ident)*) => {$(
         impl<T: Data> Data for $ty<T> {
             const SHAPE: &'static Shape = T::SHAPE;
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-                self.0.write(to)
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                Data::write(&this.0, to)
             }
-            fn show_references(&self, tracer: &mut crate::Tracer<'_>) {
-                self.0.show_references(tracer);
+            fn show_references(this: &Self, tracer: &mut crate::Tracer<'_>) {
+                Data::show_references(&this.0, tracer);
             }
         }
 
@@ -212,7 +212,7 @@ newtypes!(Reverse Saturating Wrapping);
 impl<T: ?Sized> Data for PhantomData<T> {
     const SHAPE: &'static Shape = <()>::SHAPE;
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+    fn write(_: &Self, to: &mut Writer<'_>) -> Result<()> {
         to.put(Head::Nil)
     }
 }

@@ -15,15 +15,15 @@ macro_rules! pointers {
             const SHAPE: &'static Shape = T::SHAPE;
             const HAS_BLANK: bool = T::HAS_BLANK;
             const IS_OPTION: bool = T::IS_OPTION;
-            fn is_blank(&self) -> bool {
-                T::is_blank(self)
+            fn is_blank(this: &Self) -> bool {
+                T::is_blank(this)
             }
             #[inline]
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-                T::write(self, to)
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                T::write(this, to)
             }
-            fn show_references(&self, $tracer: &mut Tracer<'_>) {
-                let $it = self;
+            fn show_references(this: &Self, $tracer: &mut Tracer<'_>) {
+                let $it = this;
                 $show
             }
         }
@@ -96,23 +96,23 @@ impl<T: Data> Data for Option<T> {
     const IS_OPTION: bool = true;
     const HAS_BLANK: bool = true;
 
-    fn is_blank(&self) -> bool {
-        self.is_none()
+    fn is_blank(this: &Self) -> bool {
+        this.is_none()
     }
 
     #[inline]
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        let Some(value) = self else { return to.put(Head::Nil) };
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        let Some(value) = this else { return to.put(Head::Nil) };
         let start = to.out.len();
-        value.write(to)?;
+        Data::write(value, to)?;
         if T::SHAPE.heads & NIL != 0 {
             Writer::mark_some(to.out, start);
         }
         Ok(())
     }
 
-    fn show_references(&self, tracer: &mut Tracer<'_>) {
-        self.iter().for_each(|value| value.show_references(tracer));
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        this.iter().for_each(|value| Data::show_references(value, tracer));
     }
 }
 
@@ -153,17 +153,17 @@ impl<'de> Reader<'de> {
 impl<T: Data, E: Data> Data for Result<T, E> {
     const SHAPE: &'static Shape = &Shape::new("result", MAP, &[Part::of::<T>("Ok"), Part::of::<E>("Err")]);
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        to.within(Head::Map(1), |to| match self {
-            Ok(value) => to.name("Ok").and_then(|()| value.write(to)),
-            Err(error) => to.name("Err").and_then(|()| error.write(to)),
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        to.within(Head::Map(1), |to| match this {
+            Ok(value) => to.name("Ok").and_then(|()| Data::write(value, to)),
+            Err(error) => to.name("Err").and_then(|()| Data::write(error, to)),
         })
     }
 
-    fn show_references(&self, tracer: &mut Tracer<'_>) {
-        match self {
-            Ok(value) => value.show_references(tracer),
-            Err(error) => error.show_references(tracer),
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        match this {
+            Ok(value) => Data::show_references(value, tracer),
+            Err(error) => Data::show_references(error, tracer),
         }
     }
 }
@@ -191,15 +191,15 @@ macro_rules! tuples {
                 &[$(Part::of::<$ty>(stringify!($at)),)* Part::of::<$last>(stringify!($last_at))],
             );
             #[inline]
-            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
                 to.within(Head::List($last_at + 1), |to| {
-                    $(self.$at.write(to)?;)*
-                    self.$last_at.write(to)
+                    $(Data::write(&this.$at, to)?;)*
+                    Data::write(&this.$last_at, to)
                 })
             }
-            fn show_references(&self, tracer: &mut Tracer<'_>) {
-                $(self.$at.show_references(tracer);)*
-                self.$last_at.show_references(tracer);
+            fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+                $(Data::show_references(&this.$at, tracer);)*
+                Data::show_references(&this.$last_at, tracer);
             }
         }
 

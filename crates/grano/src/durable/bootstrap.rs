@@ -8,7 +8,7 @@ use grano_vat::{BoxFuture, Call, Cap, Error, Method, Payload, Result, Servant, t
 use super::group::Tenant;
 use super::node_bootstrap::{arguments, fixed};
 use super::term::moved;
-use crate::codec;
+use crate::data;
 use crate::tickets::requests::{OPEN, OPEN_HERE, PARENT, REVOKE, is_unserved};
 use crate::tickets::{GrantId, Secret};
 
@@ -70,7 +70,7 @@ impl Servant for Bootstrap {
                 method @ (OPEN | OPEN_HERE | PARENT) => {
                     self.open(method, call.payload).await.map(Payload::of_cap)
                 }
-                _ => self.revoke(is_from_home, call.payload).await.and_then(|found| codec::encode(&found)),
+                _ => self.revoke(is_from_home, call.payload).await.and_then(|found| data::encode(&found)),
             });
         })
     }

@@ -13,7 +13,7 @@ use grano_vat::{
 use super::group::Group;
 use super::hand_over::{PUT_OFF, hear_put_off};
 use super::{contact, grants, peers, removal, stays};
-use crate::codec;
+use crate::data;
 use crate::tickets::requests::{IS_CHANGING_HANDS, IS_REMOVED, SERVED_BY, request};
 
 const LEDGER: &str = "ledger";
@@ -88,7 +88,7 @@ impl NodeBootstrap {
             return Err(Error::new(ErrorKind::Invalid, "the ledger takes no message that long"));
         }
         let reply = self.ledger.handle(MemberId(from.0), message.to_vec()).await;
-        codec::encode(&bytes::Bytes::from(reply))
+        data::encode(&bytes::Bytes::from(reply))
     }
 
     async fn remove(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
@@ -101,7 +101,7 @@ impl NodeBootstrap {
             Some(term) => Some(removal::remove(group.clone(), term, name).await?),
             None => None,
         };
-        codec::encode(&found)
+        data::encode(&found)
     }
 
     async fn forget(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
@@ -110,14 +110,14 @@ impl NodeBootstrap {
         let group = group.filter(|group| from.is_some_and(|caller| stays::is_member(group, caller)));
         let group = group.ok_or_else(not_a_member)?;
         group.forget_moved(PublicKey(fixed(peer)?)).await;
-        codec::encode(&())
+        data::encode(&())
     }
 
     fn renew(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
         let [home, peers] = arguments(call)?;
         let (keeper, group) = from.zip(self.groups.get(&PublicKey(fixed(home)?))).ok_or_else(not_a_member)?;
         let peers = peers.chunks(32).map(|key| fixed(key).map(PublicKey)).collect::<Result<Vec<_>>>()?;
-        codec::encode(&stays::renew(group, keeper, &peers)?)
+        data::encode(&stays::renew(group, keeper, &peers)?)
     }
 
     async fn vouch(call: Payload) -> Result<Payload> {
@@ -128,7 +128,7 @@ impl NodeBootstrap {
 
     fn put_off(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
         let ([why], own) = (arguments(call)?, self.groups.values().find(|group| group.is_own()));
-        codec::encode(&hear_put_off(own.expect("a node has a ledger"), from, why)?)
+        data::encode(&hear_put_off(own.expect("a node has a ledger"), from, why)?)
     }
 
     fn is_removed(&self, call: &Payload) -> Result<Payload> {
@@ -141,7 +141,7 @@ impl NodeBootstrap {
                     && group.is_leased(&term)
             })
         });
-        codec::encode(&removed)
+        data::encode(&removed)
     }
 
     fn served_by(&self, call: &Payload) -> Result<Payload> {
@@ -150,7 +150,7 @@ impl NodeBootstrap {
         let group = self.ledger.status().into_iter().find(|group| group.home == home);
         let server =
             group.and_then(|group| group.members.into_iter().find(|it| Some(it.id) == group.serving));
-        codec::encode(&server.map(|server| (server.id.0, server.hints)))
+        data::encode(&server.map(|server| (server.id.0, server.hints)))
     }
 
     /// Whether its last server has let the ledger go, or this node leads a majority and is about to serve.
@@ -158,7 +158,7 @@ impl NodeBootstrap {
         let [home] = arguments(call)?;
         let home = PublicKey(fixed(home)?);
         let status = self.ledger.status().into_iter().find(|group| group.home.0 == home.0);
-        codec::encode(&status.zip(self.groups.get(&home)).is_some_and(|(status, group)| {
+        data::encode(&status.zip(self.groups.get(&home)).is_some_and(|(status, group)| {
             let leads = status.leader.is_some_and(|leader| leader.0 == group.services.key.0);
             let is_running =
                 matches!(status.phase, Phase::Following | Phase::Leading | Phase::Behind | Phase::CutOff);
@@ -170,7 +170,7 @@ impl NodeBootstrap {
         let [key] = arguments(call)?;
         let id = MemberId(fixed(key)?);
         let mut members = self.ledger.status().into_iter().flat_map(|group| group.members);
-        codec::encode(&members.find(|member| member.id == id).unwrap_or_default().hints)
+        data::encode(&members.find(|member| member.id == id).unwrap_or_default().hints)
     }
 }
 
@@ -222,7 +222,7 @@ impl Transport for Links {
         Box::pin(async move {
             reply
                 .await
-                .and_then(codec::decode::<bytes::Bytes>)
+                .and_then(data::decode::<bytes::Bytes>)
                 .map(Vec::from)
                 .map_err(|error| error.to_string())
         })

@@ -14,7 +14,7 @@ use super::node_bootstrap::remove_call;
 use super::records::{self, Space};
 use super::term::LeaderTerm;
 use super::{Durable, PATIENCE, stays, task_error, within};
-use crate::codec;
+use crate::data;
 
 /// How long a home waits for its ledger before it asks a keeper, and before it asks again.
 const FOR_HAND_BACK: Duration = Duration::from_secs(2);
@@ -52,7 +52,7 @@ async fn ask_keeper(group: Arc<Group>, name: String) -> Result<Option<bool>> {
     let Some((keeper, node)) = group.stand_in().zip(node) else { return Ok(None) };
     let at_home = group.peer(&name);
     let found: Option<bool> =
-        codec::decode(node.root_of(&keeper, keeper.key).call(remove_call(&name)).await?)?;
+        data::decode(node.root_of(&keeper, keeper.key).call(remove_call(&name)).await?)?;
     if let Some(peer) = found.and(at_home) {
         group.evict(|_, other| other.key() == peer.key());
         peer.raw().removed().await;

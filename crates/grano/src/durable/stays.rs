@@ -18,7 +18,7 @@ use super::group::Group;
 use super::node_bootstrap::{forget_call, renew_call};
 use super::term::LeaderTerm;
 use super::{Durable, contact};
-use crate::codec;
+use crate::data;
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
 
@@ -120,7 +120,7 @@ async fn ask(group: &Group, member: Option<Contact>, peers: Arc<[PublicKey]>) ->
     let Some(member) = member else { return renew(group, group.services.key, &peers).ok()? };
     let node = group.services.core.peer(&group.services.key)?;
     let answer = node.root_of(&member, member.key).call(renew_call(group.home, &peers)).await;
-    answer.and_then(codec::decode::<Renewal>).ok()?
+    answer.and_then(data::decode::<Renewal>).ok()?
 }
 
 /// Answers a keeper. One that has since been replaced may keep a lease that it has.

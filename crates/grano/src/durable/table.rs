@@ -92,18 +92,18 @@ impl<K: OwnedData + Ord + Clone, V: Data> Data for Table<K, V> {
         &Shape::new("table", MAP | OTHER, &[Part::of::<K>("key"), Part::of::<V>("value")]);
     const HAS_BLANK: bool = true;
 
-    fn is_blank(&self) -> bool {
-        self.rows.is_empty()
+    fn is_blank(this: &Self) -> bool {
+        this.rows.is_empty()
     }
 
-    fn write(&self, to: &mut Writer<'_>) -> data::Result<()> {
-        let Some(saving) = &mut to.saving else { return self.rows.write(to) };
-        let id = saving.table(&self.rows, &mut self.changes.lock())?;
+    fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        let Some(saving) = &mut to.saving else { return Data::write(&this.rows, to) };
+        let id = saving.table(&this.rows, &mut this.changes.lock())?;
         to.put(Head::Extension(TABLE, &id.to_be_bytes()))
     }
 
-    fn show_references(&self, tracer: &mut Tracer<'_>) {
-        self.rows.show_references(tracer);
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        Data::show_references(&this.rows, tracer);
     }
 }
 

@@ -25,8 +25,8 @@ impl Data for ByteString<'_> {
     const SHAPE: &'static Shape = bytes::Bytes::SHAPE;
 
     #[inline]
-    fn write(&self, to: &mut Writer<'_>) -> data::Result<()> {
-        to.put(Head::Bytes(&self.0))
+    fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        to.put(Head::Bytes(&this.0))
     }
 }
 

@@ -22,7 +22,7 @@ impl Outgoing {
     pub fn arg<T>(mut self, value: &impl Arg<T>) -> Self {
         // The list of arguments is one level.
         if let Ok(payload) = &mut self.0
-            && let Err(fault) = Writer::for_call(payload).deeper(true, |to| value.write(to))
+            && let Err(fault) = Writer::for_call(payload).deeper(true, |to| Arg::<T>::write(value, to))
         {
             self.0 = Err(fault.not_encoded());
         }

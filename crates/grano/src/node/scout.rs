@@ -7,7 +7,7 @@ use grano_vat::{Contact, Error, PublicKey, Result};
 
 use super::Node;
 use crate::durable::addresses_call;
-use crate::{DialPolicy, codec};
+use crate::{DialPolicy, data};
 
 /// How long a new keeper has to answer. It may have been started a moment ago.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -23,7 +23,7 @@ pub(super) fn start() -> future::BoxFuture<'static, Result<Node>> {
 pub(super) async fn ask(scout: &Node, node: &Contact, member: PublicKey) -> Option<Result<Vec<String>>> {
     let peer = scout.transient_peer();
     let node_bootstrap = peer.raw().root_of(node, node.key);
-    let answer = node_bootstrap.call(addresses_call(member)).await.and_then(codec::decode);
+    let answer = node_bootstrap.call(addresses_call(member)).await.and_then(data::decode);
     Some(answer).filter(|answer| !answer.as_ref().is_err_and(Error::is_broken))
 }
 

@@ -11,39 +11,41 @@ use crate::{Ref, Sturdy, Trace, Tracer, Value};
 impl Data for Value {
     const SHAPE: &'static Shape = &Shape::new("value", ANY, &[]);
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        match self {
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        match this {
             Self::Null => to.put(Head::Nil),
             Self::Some(value) if matches!(**value, Self::Null | Self::Some(_)) => {
-                to.deeper(true, |to| Some(value).write(to))
+                to.deeper(true, |to| Data::write(&Some(value), to))
             }
             Self::Some(_) => Err(Fault::new("`Value::Some` holds only `Null` or another `Some`")),
-            Self::Bool(truth) => truth.write(to),
-            Self::Int(number) => number.write(to),
+            Self::Bool(truth) => Data::write(truth, to),
+            Self::Int(number) => Data::write(number, to),
             Self::BigInt(number) if i128::try_from(number).is_ok() => {
                 Err(Fault::new("`Value::BigInt` holds only what does not fit in `Value::Int`"))
             }
             Self::BigInt(number) => to.put(Head::Extension(BIG_INTEGER, &number.to_signed_bytes_be())),
-            Self::Float(number) => number.write(to),
-            Self::Text(text) => text.write(to),
-            Self::Bytes(bytes) => bytes.write(to),
-            Self::List(items) => items.write(to),
+            Self::Float(number) => Data::write(number, to),
+            Self::Text(text) => Data::write(text, to),
+            Self::Bytes(bytes) => Data::write(bytes, to),
+            Self::List(items) => Data::write(items, to),
             Self::Map(pairs) => to.within(Head::Map(pairs.len()), |to| {
-                pairs.iter().try_for_each(|(key, value)| key.write(to).and_then(|()| value.write(to)))
+                pairs
+                    .iter()
+                    .try_for_each(|(key, value)| Data::write(key, to).and_then(|()| Data::write(value, to)))
             }),
-            Self::Ref(reference) => reference.write(to),
+            Self::Ref(reference) => Data::write(reference, to),
             Self::Symbol(name) => to.put(Head::Extension(SYMBOL, name.as_bytes())),
             // As a map, so that it counts against the limit on nesting.
             Self::Tagged(tag, value) => to.within(Head::Map(1), |to| {
-                to.put(Head::Extension(TAG, tag.as_bytes())).and_then(|()| value.write(to))
+                to.put(Head::Extension(TAG, tag.as_bytes())).and_then(|()| Data::write(value, to))
             }),
             Self::Error(text) => to.put(Head::Extension(ERROR, text.as_bytes())),
             Self::Sturdy(Sturdy(bytes)) => to.put(Head::Extension(STURDY, bytes)),
         }
     }
 
-    fn show_references(&self, tracer: &mut Tracer<'_>) {
-        self.trace(tracer);
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        this.trace(tracer);
     }
 }
 

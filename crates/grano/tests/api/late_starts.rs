@@ -20,8 +20,8 @@ struct Freeze(usize);
 impl Data for Freeze {
     const SHAPE: &'static Shape = usize::SHAPE;
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        self.0.write(to)
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        Data::write(&this.0, to)
     }
 }
 

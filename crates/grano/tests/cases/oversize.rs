@@ -1,9 +1,8 @@
 //! A one-way message past a limit is refused at its sender.
 
 use crate::support::{case, offer, site};
-use serde::{Deserialize, Serialize};
 
-#[derive(grano::Data, Serialize, Deserialize)]
+#[derive(grano::Data)]
 struct Level(Vec<Level>);
 
 #[derive(Default)]

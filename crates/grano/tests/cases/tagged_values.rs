@@ -3,30 +3,29 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use crate::support::{case, offer, site};
-use serde::{Deserialize, Serialize};
 
 const ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 
-#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data)]
 #[serde(tag = "type")]
 enum Tagged {
     Login { from: IpAddr },
 }
 
-#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data)]
 #[serde(untagged)]
 enum Untagged {
     Address(IpAddr),
     Port(u16),
 }
 
-#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data)]
 struct Flattened {
     #[serde(flatten)]
     origin: Origin,
 }
 
-#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data)]
 struct Origin {
     from: IpAddr,
 }

@@ -8,13 +8,12 @@ use grano::testing::{Network, give};
 use grano::{Node, Peer, Promise, Ref, Result, This, Ticket, Trace};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::objects::{eventually, stay_busy};
 use crate::sites::Site;
 
-#[derive(Clone, Copy, Debug, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, grano::Data)]
 enum Manner {
     OneWay,
     DroppedReply,

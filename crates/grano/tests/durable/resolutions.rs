@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures_util::future::try_join_all;
 use grano::{Node, Promise, Ref, Resolver, Result, This};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::sites::Site;
@@ -25,7 +24,7 @@ const LOG: usize = 0;
 const P: usize = 1;
 const Q: usize = 2;
 
-#[derive(Clone, Copy, Debug, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, grano::Data)]
 enum Step {
     Send(usize),
     Resolve(usize, usize),

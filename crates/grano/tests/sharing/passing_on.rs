@@ -100,7 +100,7 @@ impl Desk {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, grano::Data, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, PartialEq, grano::Data)]
 enum How {
     Call,
     OneWay,
@@ -108,7 +108,7 @@ enum How {
     Outright,
 }
 
-#[derive(Clone, Copy, grano::Data, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, grano::Data)]
 enum Task {
     OfPeer,
     OfTokio,

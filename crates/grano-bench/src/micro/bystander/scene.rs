@@ -5,7 +5,6 @@ use std::time::Duration;
 use anyhow::Result;
 use grano::{Node, Peer, Ref, Ticket};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::Stress;
 use crate::clock::{Nanos, monotonic, to_seconds};
@@ -16,7 +15,7 @@ use crate::micro::party::Process;
 const AFTERMATH: Duration = Duration::from_secs(2);
 
 /// What Alice tells the client.
-#[derive(grano::Data, Serialize, Deserialize)]
+#[derive(grano::Data)]
 pub struct Brief {
     pub name: String,
     pub size: usize,
@@ -28,7 +27,7 @@ pub struct Brief {
 }
 
 /// The part of a stress that is timed, on the machine's monotonic clock.
-#[derive(Clone, Copy, grano::Data, Serialize, Deserialize)]
+#[derive(Clone, Copy, grano::Data)]
 pub struct Window {
     pub start: Nanos,
     pub end: Nanos,
@@ -36,7 +35,7 @@ pub struct Window {
     pub busy: Option<[f64; 2]>,
 }
 
-#[derive(grano::Data, Serialize, Deserialize)]
+#[derive(grano::Data)]
 pub struct Outcome {
     pub window: Option<Window>,
     pub failure: Option<String>,

@@ -6,7 +6,7 @@ use grano::{Bytes, Fallible, Node, Table};
 
 use crate::stage::{check, drop_packets, is_control, members, pause, site};
 
-#[derive(Default, grano::Data, serde::Serialize, serde::Deserialize)]
+#[derive(Default, grano::Data)]
 struct Book(Table<usize, Bytes>);
 
 #[grano::object]

@@ -7,7 +7,7 @@ use crate::stage::{check, home_with};
 
 const OBJECTS: usize = 100_000;
 
-#[derive(grano::Data, serde::Serialize, serde::Deserialize)]
+#[derive(grano::Data)]
 struct Empty;
 
 #[grano::object]

@@ -45,8 +45,8 @@ impl<T> DerefMut for Serde<T> {
 impl<T: Serialize + DeserializeOwned + Comparable> Data for Serde<T> {
     const SHAPE: &'static Shape = Shape::OPAQUE;
 
-    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
-        With::own().write(&self.0, to)
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        With::own().write(&this.0, to)
     }
 }
 
@@ -165,8 +165,8 @@ macro_rules! trusted {
     ($($ty:ty: $form:literal, $heads:ident;)*) => {$(
         impl $crate::data::Data for $ty {
             const SHAPE: &'static $crate::data::shape::Shape = &$crate::data::shape::Shape::new($form, $crate::data::shape::$heads, &[]);
-            fn write(&self, to: &mut $crate::data::Writer<'_>) -> $crate::data::Result<()> {
-                ::serde::Serialize::serialize(self, &mut $crate::data::serde::Encoder::new(to.out, false, to.levels))
+            fn write(this: &Self, to: &mut $crate::data::Writer<'_>) -> $crate::data::Result<()> {
+                ::serde::Serialize::serialize(this, &mut $crate::data::serde::Encoder::new(to.out, false, to.levels))
             }
         }
 
@@ -179,3 +179,30 @@ macro_rules! trusted {
 }
 
 pub(crate) use trusted;
+
+/// No type has this. It makes serde's derive on a type with a reference an error that names its cure.
+#[diagnostic::on_unimplemented(
+    message = "serde cannot write or read what may hold a reference: derive `grano::Data` in place of `Serialize` and `Deserialize`",
+    note = "to store a reference outside grano, mint a ticket"
+)]
+pub trait Never<'a> {}
+
+macro_rules! never {
+    ([$($params:tt)*] $ty:ty) => {
+        #[doc(hidden)]
+        impl<$($params)*> ::serde::Serialize for $ty where for<'a> (): $crate::data::serde::Never<'a> {
+            fn serialize<S: ::serde::Serializer>(&self, _: S) -> ::std::result::Result<S::Ok, S::Error> {
+                unreachable!("no type has the bound")
+            }
+        }
+
+        #[doc(hidden)]
+        impl<'de, $($params)*> ::serde::Deserialize<'de> for $ty where for<'a> (): $crate::data::serde::Never<'a> {
+            fn deserialize<D: ::serde::Deserializer<'de>>(_: D) -> ::std::result::Result<Self, D::Error> {
+                unreachable!("no type has the bound")
+            }
+        }
+    };
+}
+
+pub(crate) use never;

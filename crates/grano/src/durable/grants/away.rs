@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use grano_vat::{ErrorKind, Result};
 
-use crate::codec;
+use crate::data;
 use crate::durable::group::Tenant;
 use crate::durable::{task_error, within};
 use crate::tickets::GrantId;
@@ -28,7 +28,7 @@ impl Tenant {
                 match services.runtime.spawn(asking).await.map_err(task_error)? {
                     Ok(found) => {
                         *is_unsure = was_unsure;
-                        return codec::decode(found);
+                        return data::decode(found);
                     }
                     Err(error) if error.kind() == ErrorKind::NotDelivered => *is_unsure = was_unsure,
                     Err(error) if error.is_broken() => {}

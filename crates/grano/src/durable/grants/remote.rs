@@ -24,7 +24,7 @@ use crate::durable::term::{LeaderTerm, moved};
 use crate::durable::{PATIENCE, records, task_error, within};
 use crate::tickets::requests::{NO_PARENT, PARENT, request};
 use crate::tickets::{GrantId, Secret, Ticket};
-use crate::{Peer, codec};
+use crate::{Peer, data};
 
 /// The most that another node can make each grant's record take.
 const MAX_VOUCHER_BYTES: usize = 4096;
@@ -82,7 +82,7 @@ pub(super) async fn vouch(core: &Vat, gate: &Arc<Gate>) -> Result<RemoteParent> 
 /// Answers a node that holds one of this node's gates. Only those who were given its name can know it.
 pub(in crate::durable) async fn answer_holder(core: &Vat, id: GateId) -> Result<Payload> {
     let gate = core.gate_named(GateName { maker: core.key(), id }).ok_or_else(moved)?;
-    codec::encode(&bytes::Bytes::from(records::to_bytes(&vouch(core, gate.original()).await?)))
+    data::encode(&bytes::Bytes::from(records::to_bytes(&vouch(core, gate.original()).await?)))
 }
 
 /// The gates of remote parents that are still held for other opens. It keeps none alive.
@@ -122,7 +122,7 @@ impl Tenant {
         // The gate is held over a link, so there is no need to dial.
         let root = self.peer()?.raw().root_of(&Contact { key: maker, hints: Vec::new() }, maker);
         let asking = async move {
-            let voucher: bytes::Bytes = codec::decode(root.call(vouch_call(id)).await?)?;
+            let voucher: bytes::Bytes = data::decode(root.call(vouch_call(id)).await?)?;
             match voucher.len() {
                 ..=MAX_VOUCHER_BYTES => records::from_bytes(&voucher),
                 _ => Err(Error::failed("its answer is too long")),

@@ -259,8 +259,8 @@ mod tests {
     impl crate::Data for Link {
         const SHAPE: &'static Shape = &Shape::new("link", OTHER, &[]);
 
-        fn write(&self, to: &mut Writer<'_>) -> data::Result<()> {
-            to.put(Head::Extension(SAVED_REF, &[self.0; 16]))
+        fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+            to.put(Head::Extension(SAVED_REF, &[this.0; 16]))
         }
     }
 

@@ -100,13 +100,10 @@ impl Written {
     /// Without `saving`, a table is an ordinary map.
     pub fn of(value: &impl Data, depth: Depth, saving: Option<&mut Saving>) -> Result<Self> {
         let (mut out, mut caps) = (Vec::new(), Vec::new());
-        value.write(&mut Writer {
-            out: &mut out,
-            caps: &mut caps,
-            is_save: true,
-            levels: depth.0,
-            saving,
-        })?;
+        Data::write(
+            value,
+            &mut Writer { out: &mut out, caps: &mut caps, is_save: true, levels: depth.0, saving },
+        )?;
         Ok(Self { value: out, caps })
     }
 

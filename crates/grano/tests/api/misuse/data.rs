@@ -73,6 +73,12 @@ struct Nap {
     rest: Rest, //~ rename your type
 }
 
+fn write_down(doc: Ref<Any>, value: grano::Value) {
+    fn by_serde(_: impl grano::glue::data::serde::Serialize) {}
+    by_serde(doc); //~ derive `grano::Data` in place of `Serialize`
+    by_serde(vec![value]); //~ derive `grano::Data` in place of `Serialize`
+}
+
 fn compare(one: grano::Value, all: Vec<grano::Value>) -> bool {
     one == all[0] //~ use `one.same(&other).await?`
         || all.contains(&one) //~ use `one.same(&other).await?`
