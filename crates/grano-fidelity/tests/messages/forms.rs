@@ -7,7 +7,7 @@ use grano::testing::{Network, give};
 use grano::{Any, Data, ErrorKind, Object, Ref, Result, Unsaved, Value};
 use serde_json::json;
 
-use crate::variants::arrives;
+use crate::variants::{arrival, arrives};
 
 #[tokio::test(start_paused = true)]
 async fn well_known_types_need_no_mark() -> Result<()> {
@@ -19,6 +19,8 @@ async fn well_known_types_need_no_mark() -> Result<()> {
         columns: indexmap::IndexMap<String, u8>,
         by: grano::PublicKey,
     }
+    let odd = || chrono::DateTime::UNIX_EPOCH.with_timezone(&chrono::FixedOffset::east_opt(20).unwrap());
+    assert_eq!(arrival(odd).await?, None);
     arrives(|| Event {
         id: uuid::Uuid::from_u128(7),
         at: chrono::DateTime::from_timestamp(1_700_000_000, 7).unwrap(),
@@ -209,5 +211,54 @@ async fn the_derive_hides_no_name_of_the_program() -> Result<()> {
     let network = Network::new();
     let page = network.peer().await.host(Value::Map(Vec::new()).to::<Page>()?);
     assert_eq!(page.write(100u8).await?, 121);
+    Ok(())
+}
+
+#[test]
+fn a_value_as_deep_as_the_limit_fits_on_a_stack() -> Result<()> {
+    #[derive(Debug, PartialEq, Data)]
+    #[serde(tag = "type")]
+    enum Tagged {
+        Next { a: Option<String>, b: Option<u64>, c: Option<[u8; 32]>, next: Option<Box<Untagged>> },
+    }
+    #[derive(Debug, PartialEq, Data)]
+    #[serde(untagged)]
+    enum Untagged {
+        Next { next: Box<Tagged> },
+    }
+    let tagged = |next| Tagged::Next { a: None, b: None, c: None, next };
+    let deepen = |inner, _| Untagged::Next { next: tagged(Some(Box::new(inner))).into() };
+    let deep = (1..grano::MAX_DEPTH / 2).fold(Untagged::Next { next: tagged(None).into() }, deepen);
+    assert_eq!(Value::of(&deep)?.to::<Untagged>()?, deep);
+    assert!(Value::of(&[deep]).is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cycle_through_derived_data_is_freed() -> Result<()> {
+    #[derive(Data)]
+    enum Edge {
+        To(Vec<(u8, Option<Ref<Knot>>)>),
+    }
+    #[derive(Default, Data)]
+    struct Knot {
+        edges: std::collections::BTreeMap<u8, Edge>,
+        watchers: Unsaved<Vec<Ref<Knot>>>,
+        #[trace(skip)]
+        alive: Unsaved<Option<tokio::sync::oneshot::Sender<()>>>,
+    }
+    #[grano::object]
+    impl Knot {
+        pub fn tie(&mut self, other: Ref<Knot>) {
+            self.edges.insert(0, Edge::To(vec![(0, Some(other.clone()))]));
+            self.watchers.push(other);
+        }
+    }
+    let node = grano::Node::builder().threads(2).start().await?;
+    let (peer, (alive, freed)) = (node.transient_peer(), tokio::sync::oneshot::channel());
+    let knot = peer.host(Knot { alive: Unsaved(Some(alive)), ..Knot::default() });
+    knot.tie(&knot).await?;
+    drop(knot);
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(60), freed).await.is_ok());
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use grano_vat::{ErrorKind, PublicKey, TraceContext};
 
-use super::serde::trusted;
+use super::serde::{With, trusted};
 use super::shape::Shape;
 use super::{Data, Fault, Read, Reader, Result, Writer};
 use crate::Tracer;
@@ -16,9 +16,7 @@ trusted! {
     IpAddr: "ip", TEXT;
     Ipv4Addr: "ipv4", TEXT;
     Ipv6Addr: "ipv6", TEXT;
-    SocketAddr: "socket", TEXT;
     SocketAddrV4: "socket v4", TEXT;
-    SocketAddrV6: "socket v6", TEXT;
     PathBuf: "path", TEXT;
     Duration: "duration", MAP;
     SystemTime: "time", MAP;
@@ -27,11 +25,34 @@ trusted! {
     TraceContext: "trace context", MAP;
 }
 
+/// Their text has no room for some values, such as an offset with seconds in it.
+macro_rules! checked {
+    ($($ty:ty: $form:literal, $heads:ident;)*) => {$(
+        impl Data for $ty {
+            const SHAPE: &'static Shape = &Shape::new($form, super::shape::$heads, &[]);
+            fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                With::own().write(this, to)
+            }
+        }
+
+        impl<'de> Read<'de> for $ty {
+            fn read(from: &mut Reader<'de>) -> Result<Self> {
+                serde::Deserialize::deserialize(super::serde::Decoder::new(from))
+            }
+        }
+    )*};
+}
+
+checked! {
+    SocketAddr: "socket", TEXT;
+    SocketAddrV6: "socket v6", TEXT;
+}
+
 #[cfg(feature = "uuid")]
 trusted!(uuid::Uuid: "uuid", TEXT;);
 
 #[cfg(feature = "chrono")]
-trusted! {
+checked! {
     chrono::DateTime<chrono::Utc>: "date and time", TEXT;
     chrono::DateTime<chrono::FixedOffset>: "date, time and offset", TEXT;
     chrono::NaiveDate: "date", TEXT;

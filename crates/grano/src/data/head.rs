@@ -46,12 +46,14 @@ impl<'a> Head<'a> {
         Self::take(input).ok_or_else(Fault::cut_short)
     }
 
-    /// Passes over so many whole values.
-    pub fn skip(input: &mut &'a [u8], mut values: usize) -> Result<(), Fault> {
+    /// Passes over so many whole values, and says how many heads that took.
+    pub fn skip(input: &mut &'a [u8], mut values: usize) -> Result<usize, Fault> {
+        let mut heads = 0;
         while values > 0 {
+            heads += 1;
             values = (values - 1).saturating_add(Self::read(input)?.parts());
         }
-        Ok(())
+        Ok(heads)
     }
 
     /// The fault of finding this in the place of something else. It never quotes text, which may be a secret.

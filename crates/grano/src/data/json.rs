@@ -7,6 +7,11 @@ use super::{Data, Fault, Head, Read, Reader, Result, Writer};
 
 impl Data for Value {
     const SHAPE: &'static Shape = &Shape::new("json", NIL | BOOL | INTEGER | FLOAT | TEXT | LIST | MAP, &[]);
+    const HAS_BLANK: bool = true;
+
+    fn is_blank(this: &Self) -> bool {
+        this.is_null()
+    }
 
     fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
         match this {
@@ -14,7 +19,13 @@ impl Data for Value {
             Self::Bool(truth) => Data::write(truth, to),
             Self::Number(it) => {
                 let whole = it.as_u64().map(Head::Unsigned).or(it.as_i64().map(Head::Signed));
-                to.put(whole.or(it.as_f64().map(Head::F64)).ok_or_else(not_finite)?)
+                // With serde_json's `arbitrary_precision`, it may have more digits than a float.
+                let float = || it.as_f64().filter(|&float| Number::from_f64(float).as_ref() == Some(it));
+                to.put(
+                    whole
+                        .or_else(|| float().map(Head::F64))
+                        .ok_or_else(|| Fault::new("the number does not fit in 64 bits"))?,
+                )
             }
             Self::String(text) => Data::write(text, to),
             Self::Array(items) => Data::write(items, to),

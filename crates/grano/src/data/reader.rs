@@ -10,6 +10,9 @@ use super::{Fault, MAX_DEPTH, Rest, Result};
 /// One byte of a message can become dozens, so a message's own limit is no bound.
 const MAX_DECODED: usize = 4 * grano_vat::wire::MAX_MESSAGE;
 
+/// Finding a tag passes over all that comes before it, and may do so again at each level.
+const MAX_PASSED: usize = 4 * grano_vat::wire::MAX_MESSAGE;
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mode {
     /// Passes over unknown fields, fills in defaults and rounds floats.
@@ -32,6 +35,8 @@ pub struct Reader<'de> {
     pub(crate) deepest: u32,
     /// About what the items read so far take in memory, besides their text and bytes.
     pub(crate) taken: usize,
+    /// How many heads it has passed over.
+    pub(crate) passed: usize,
     /// Where a list of numbers is put for a type that can only borrow bytes.
     pub(crate) spare: Option<&'de Bump>,
     /// Present for an object's state, and not for a row.
@@ -54,6 +59,7 @@ impl<'de> Reader<'de> {
             level: 0,
             deepest,
             taken: 0,
+            passed: 0,
             spare: None,
             #[cfg(feature = "ledger")]
             loading: None,
@@ -104,7 +110,13 @@ impl<'de> Reader<'de> {
     /// Passes over one value, and returns its bytes.
     pub fn skip(&mut self) -> Result<&'de [u8]> {
         let start = self.input;
-        Head::skip(&mut self.input, 1).map(|()| self.since(start))
+        self.passed = self.passed.saturating_add(Head::skip(&mut self.input, 1)?);
+        if self.passed > MAX_PASSED && self.mode == Mode::Call {
+            return Err(Fault::new(
+                "it is so large and so deep that finding its variants would take too long",
+            ));
+        }
+        Ok(self.since(start))
     }
 
     #[inline]
@@ -239,17 +251,18 @@ impl<'de> Reader<'de> {
     }
 
     /// The input from the value of one key on, in the map that comes next. The map stays unread.
-    pub fn find(&self, key: &str) -> Result<Option<&'de [u8]>> {
-        let mut from = Self::new(self.input, self.mode);
-        for _ in 0..from.map()? {
-            let found = from.peek()? == Head::Text(key.as_bytes());
-            from.skip()?;
-            if found {
-                return Ok(Some(from.input));
+    pub fn find(&mut self, key: &str) -> Result<Option<&'de [u8]>> {
+        self.at(self.input, |from| {
+            for _ in 0..from.map()? {
+                let found = from.peek()? == Head::Text(key.as_bytes());
+                from.skip()?;
+                if found {
+                    return Ok(Some(from.input));
+                }
+                from.skip()?;
             }
-            from.skip()?;
-        }
-        Ok(None)
+            Ok(None)
+        })
     }
 
     /// Takes the head of a map from a variant's name to its content, if one comes next.
@@ -259,13 +272,13 @@ impl<'de> Reader<'de> {
         matches!(Head::read(&mut rest), Ok(Head::Map(1))).then(|| self.input = rest).is_some()
     }
 
-    pub fn tag(&self, key: &str) -> Result<&'de [u8]> {
+    pub fn tag(&mut self, key: &str) -> Result<&'de [u8]> {
         let value = self.find(key)?.ok_or_else(|| Fault::missing(key))?;
-        Self::new(value, self.mode).name().map_err(|fault| fault.in_field(key))
+        self.at(value, Self::name).map_err(|fault| fault.in_field(key))
     }
 
     /// Picks an untagged variant by the sort of the next value, and by its keys.
-    pub fn choose(&self, variants: &[shape::Part]) -> Result<usize> {
+    pub fn choose(&mut self, variants: &[shape::Part]) -> Result<usize> {
         let head = self.peek()?;
         // JavaScript writes 1.0 as an integer, and Python's bytes will do for a list of numbers.
         let sorts = match head {
@@ -282,10 +295,25 @@ impl<'de> Reader<'de> {
             Head::Extension(REFERENCE, _) => [shape::REFERENCE, 0],
             Head::Extension(..) => [shape::OTHER, 0],
         };
-        let has_key = |key: &str| matches!(self.find(key), Ok(Some(_)));
-        let fits = |sort, shape: &Shape| shape.heads & sort != 0 && shape.is_content_with(&has_key);
-        let find = |sort| variants.iter().position(|variant| fits(sort, (variant.shape)()));
-        sorts.into_iter().find_map(find).ok_or_else(|| head.is_not("a value that fits one of the variants"))
+        for sort in sorts {
+            for (index, variant) in variants.iter().enumerate() {
+                let shape = (variant.shape)();
+                if shape.heads & sort != 0 && self.has_fields_of(shape)? {
+                    return Ok(index);
+                }
+            }
+        }
+        Err(head.is_not("a value that fits one of the variants"))
+    }
+
+    /// Whether the map that comes next has all that a struct of this shape needs.
+    fn has_fields_of(&mut self, shape: &Shape) -> Result<bool> {
+        for part in shape.parts.iter().filter(|part| shape.is("struct") && part.is_sure()) {
+            if self.find(part.name)?.is_none() {
+                return Ok(false);
+            }
+        }
+        shape.inline.iter().try_fold(true, |has_all, inner| Ok(has_all && self.has_fields_of(inner)?))
     }
 }
 
@@ -299,4 +327,25 @@ fn was_saved() -> Cap {
 #[cold]
 fn too_large() -> Fault {
     Fault::new(format_args!("it has so many items that it would take over {MAX_DECODED} bytes of memory"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::data::Read;
+
+    #[test]
+    fn what_is_passed_over_counts_again_at_each_level() {
+        #[derive(Debug, crate::Data)]
+        #[serde(tag = "t")]
+        enum Chain {
+            A { n: Option<Box<Chain>> },
+        }
+        // Each tag comes last, behind all that is inside it.
+        let bytes = [b"\x82\xa1n".repeat(100), vec![0xc0], b"\xa1t\xa1A".repeat(100)].concat();
+        let read =
+            |left| Chain::read(&mut Reader { passed: MAX_PASSED - left, ..Reader::new(&bytes, Mode::Call) });
+        assert!(read(30_000).is_ok());
+        assert!(read(10_000).unwrap_err().to_string().contains("would take too long"));
+    }
 }

@@ -89,7 +89,8 @@ impl Part {
         Self { name, aliases: &[], role: Role::Required, shape: of::<T> }
     }
 
-    const fn is_sure(&self) -> bool {
+    /// Whether every map of its struct has this key.
+    pub(super) const fn is_sure(&self) -> bool {
         matches!(self.role, Role::Required) && self.aliases.is_empty()
     }
 }
@@ -130,13 +131,6 @@ impl Shape {
     pub const fn shadows(&self, later: &Self) -> bool {
         self.heads & later.heads != 0
             && !(self.is("struct") && later.is("struct") && self.needs_more_than(later))
-    }
-
-    /// Whether a map with these keys has all that it needs.
-    pub(super) fn is_content_with(&self, has_key: &impl Fn(&str) -> bool) -> bool {
-        !self.is("struct")
-            || self.parts.iter().all(|part| !part.is_sure() || has_key(part.name))
-                && self.inline.iter().all(|inner| inner.is_content_with(has_key))
     }
 
     /// Whether it has no parts to look into, and is no reference.
