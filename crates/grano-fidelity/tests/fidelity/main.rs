@@ -3,6 +3,7 @@
 mod d110e4e;
 mod keys;
 mod large;
+mod model;
 mod references;
 mod released;
 mod rollbacks;

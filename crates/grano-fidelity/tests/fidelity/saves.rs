@@ -3,7 +3,7 @@
 use std::collections::{BinaryHeap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use grano::{Data, Node, Ref, Result, Serde, Table, This, Unsaved};
+use grano::{Data, Node, OwnedData, Ref, Result, Serde, Table, This, Unsaved};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::references::Listener;
@@ -206,5 +206,21 @@ async fn adding_up_a_table_across_awaits_costs_the_same_whether_or_not_it_is_sav
         times.push(began.elapsed());
     }
     assert!(times[1] < times[0] * 10 + Duration::from_millis(500), "{times:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_generic_type_can_hold_a_table() -> Result<()> {
+    #[derive(Debug, Data)]
+    struct Index<K, V> {
+        rows: Table<K, V>,
+        last: Option<V>,
+    }
+    #[derive(Debug, Data)]
+    struct Named<V: OwnedData>(Index<u8, V>);
+    assert_eq!(
+        accepted([Named(Index { rows: Table::from_iter([(1, 'a')]), last: Some('a') })]).await?,
+        [true]
+    );
     Ok(())
 }

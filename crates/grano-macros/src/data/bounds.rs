@@ -4,7 +4,7 @@ use quote::{ToTokens, quote};
 use serde_derive_internals::ast::{self, Container};
 use serde_derive_internals::attr::Default;
 use syn::visit::{self, Visit};
-use syn::{Generics, Result, Type, TypePath, WherePredicate, parse_quote};
+use syn::{Generics, Result, Type, TypeParamBound, TypePath, WherePredicate, parse_quote};
 
 use super::fields::Kind;
 use super::variants;
@@ -28,6 +28,14 @@ pub fn of(it: &Container, is_serde: bool) -> Result<(Generics, Generics)> {
     if is_generic && matches!(it.attrs.default(), Default::Default) {
         both.push(parse_quote!(Self: ::core::default::Default));
     }
+    // A table's rows are not in the reader's input, so they cannot borrow from it.
+    let mut tables = Tables { keys: Vec::new(), used: Used { generics: it.generics, found: Vec::new() } };
+    fields.iter().for_each(|field| tables.visit_type(field.ty));
+    both.extend(tables.keys.iter().map(|key| parse_quote!(#key: ::core::cmp::Ord + ::core::clone::Clone)));
+    both.extend(tables.used.found.iter().map(|used| parse_quote!(#used: ::grano::OwnedData)));
+    // A second bound beside that one would be ambiguous.
+    let is_owned =
+        |used: &TypePath| tables.used.found.contains(&used) || is_declared_owned(it.generics, used);
     for field in fields {
         let (ty, kind) = (field.ty, Kind::of(field)?);
         let mut used = Used { generics: it.generics, found: Vec::new() };
@@ -40,8 +48,9 @@ pub fn of(it: &Container, is_serde: bool) -> Result<(Generics, Generics)> {
         match kind {
             Kind::Data | Kind::Flattened | Kind::Removed => {
                 writes.extend(used.iter().map(|used| -> WherePredicate { parse_quote!(#used: __g::Data) }));
+                let may_borrow = used.iter().filter(|used| !is_owned(used));
                 reads.extend(
-                    used.iter().map(|used| -> WherePredicate { parse_quote!(#used: __g::Read<'__de>) }),
+                    may_borrow.map(|used| -> WherePredicate { parse_quote!(#used: __g::Read<'__de>) }),
                 );
             }
             Kind::Serde if !used.is_empty() => {
@@ -76,6 +85,40 @@ pub fn of(it: &Container, is_serde: bool) -> Result<(Generics, Generics)> {
     reading.make_where_clause().predicates.extend(both.into_iter().chain(reads));
     reading.params.insert(0, parse_quote!('__de));
     Ok((writing, reading))
+}
+
+fn is_declared_owned(generics: &Generics, used: &TypePath) -> bool {
+    let inline = generics.type_params().filter(|it| used.path.is_ident(&it.ident)).flat_map(|it| &it.bounds);
+    let apart =
+        generics.where_clause.iter().flat_map(|it| &it.predicates).filter_map(|predicate| match predicate {
+            WherePredicate::Type(it) if matches!(&it.bounded_ty, Type::Path(path) if path == used) => {
+                Some(&it.bounds)
+            }
+            _ => None,
+        });
+    inline.chain(apart.flatten()).any(|bound| {
+        matches!(bound, TypeParamBound::Trait(it) if it.path.segments.last().is_some_and(|last| last.ident == "OwnedData"))
+    })
+}
+
+/// What a type's tables have of its parameters.
+struct Tables<'a> {
+    keys: Vec<&'a TypePath>,
+    used: Used<'a>,
+}
+
+impl<'a> Visit<'a> for Tables<'a> {
+    fn visit_type(&mut self, ty: &'a Type) {
+        match types::split(ty) {
+            Some((name, arguments)) if name == "Table" && arguments.len() == 2 => {
+                let before = self.used.found.len();
+                self.used.visit_type(arguments[0]);
+                self.keys.extend(&self.used.found[before..]);
+                self.used.visit_type(arguments[1]);
+            }
+            _ => visit::visit_type(self, ty),
+        }
+    }
 }
 
 /// The type parameters, and their associated types, that a type holds values of.

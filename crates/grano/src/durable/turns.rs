@@ -21,6 +21,10 @@ use crate::glue::{Dispatch, EndsEachTurn};
 use crate::{Hosted, Object, OwnedData};
 
 /// An object that can keep its state in the ledger. Its async methods take [`This`](crate::This).
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be saved: it needs `#[derive(grano::Data)]`, and `#[grano::object]` on its `impl` block",
+    note = "in generic code, write `T: grano::Savable`"
+)]
 pub trait Savable: Object + OwnedData {}
 
 impl<O: Object + OwnedData> Savable for O where <O::Interface as Dispatch<O>>::Turns: EndsEachTurn<O> {}

@@ -60,3 +60,12 @@ struct BehindSerde {
     #[data(serde)]
     shared: std::sync::Mutex<u64>, //~ cannot tell whether
 }
+
+struct Underived;
+
+#[grano::object]
+impl Underived {}
+
+fn register_underived() {
+    Node::builder().saved::<Underived>(); //~ it needs `#[derive(grano::Data)]`
+}
