@@ -20,3 +20,8 @@ With real nodes a write then takes 3 to 5 s at a round trip of 1.3 s, and up to 
 
 **Open.** From about 2 s little or nothing is left of a lease when it comes, so the home cannot serve, and its heartbeats still keep the keepers from standing. At 2.2 s the fix made no difference.
 It could fall silent, but would be handed the group back as soon as it was in step. The expected failure is `far_from_keepers.py`.
+
+**Closed** in 0.4.0. A leader whose answers have all taken over 2.1 s for 20 s falls silent, by the rule for a hung disk. Any answer counts, and a report comes from memory, so keepers that are only slow to sync do not set it off.
+The fear of being handed straight back was a wrong guess: a successor must have answered within 1 s, so the home needs no state of being unwilling. The limit is not 2 s because the simulation still writes at 2.04 s.
+In `a_keeper_takes_over_from_a_home_that_is_too_far_to_serve_and_keeps_it_until_that_is_near`, a keeper writes within 35 s at five round trips from 2.2 to 5 s. It failed before.
+`far_from_keepers.py`, at 3 s on real processes, passed before it was deleted. Real processes were not tried between 1.7 and 3 s.

@@ -9,13 +9,15 @@ use super::Group;
 use crate::{
     Error, Member, MemberId,
     raft::{self, Command, Raft},
-    time::{BUSY_TICK, ELECTION, HEARTBEAT, HUNG, LEASE, Time, ms},
+    time::{BUSY_TICK, ELECTION, GIVE_UP, HEARTBEAT, HUNG, LEASE, Time, ms},
     wire::Report,
 };
 
 /// The longest that a hand-over waits for the writes in flight.
 const WIND_DOWN: Duration = ms(1000);
-/// How long a leader whose disk hangs leaves the others to elect one. If they cannot, it goes on before its leadership has ended.
+/// An answer that takes longer than this leaves too little of a lease to serve under.
+const FAR: Duration = ms(2100);
+/// How long a leader that falls silent leaves the others to elect one. If they cannot, it goes on before its leadership has ended.
 pub(super) const SILENCE: Duration = ms(8000);
 /// How far behind, in entries, a member may be and be handed the group before it knows itself to be in step.
 const CLOSE: u64 = 8;
@@ -151,24 +153,36 @@ impl Group {
         let _ = raft.trigger().transfer_leader(successor).await;
     }
 
-    /// A leader whose disk hangs can hand nothing over. It falls silent instead, if the others can go on without it.
-    pub(super) fn check_disk(&self) {
+    /// Notes how long another member took to answer.
+    pub(super) fn note_round_trip(&self, sent: Time) {
+        let (now, mut state) = (self.host.now(), self.state.lock());
+        let earlier = state.late_answers.filter(|&(_, last)| now < last + GIVE_UP);
+        state.late_answers = (now > sent + FAR).then(|| (earlier.map_or(now, |(first, _)| first), now));
+    }
+
+    /// A leader whose disk hangs, or that is too far from all the others, can neither serve nor hand over. It falls
+    /// silent instead, if they can go on without it.
+    pub(super) fn check_fitness(&self) {
         self.host.disk.probe();
-        if !self.host.disk.is_hung() {
-            self.state.lock().silent_in = None;
-        } else if let Some(term) = self.leading_term()
+        let is_far = self.state.lock().late_answers.is_some_and(|(first, last)| last > first + HUNG);
+        let (why, heard_within) = match () {
+            () if self.host.disk.is_hung() => ("a write has not ended", LEASE),
+            () if is_far => ("no member has answered in time", GIVE_UP),
+            () => return self.state.lock().silent_in = None,
+        };
+        if let Some(term) = self.leading_term()
             && (self.host.config.takeover || !self.is_home())
-            && self.others_can_go_on(term)
+            && self.others_can_go_on(term, heard_within)
             && !self.has_fallen_silent(term, SILENCE + HUNG)
         {
             self.state.lock().silent_in = Some((term, self.host.now()));
-            tracing::error!(home = %self.home, "a write has not ended for {HUNG:?}, so the other members take over");
+            tracing::error!(home = %self.home, "{why} for {HUNG:?}, so the other members take over");
         }
     }
 
     /// One of them must be willing to serve. The rest of the majority need only vote and take its writes.
-    fn others_can_go_on(&self, term: u64) -> bool {
-        let (membership, stance) = (self.membership(), |id| self.recent_stance(id, term));
+    fn others_can_go_on(&self, term: u64, heard_within: Duration) -> bool {
+        let (membership, stance) = (self.membership(), |id| self.stance_within(heard_within, id, term));
         membership.voter_ids().filter_map(stance).any(|it| it.willing)
             && raft::is_quorum(&membership, |id| stance(id).is_some_and(|it| it.willing || it.is_in_step))
     }

@@ -230,7 +230,7 @@ impl RaftNetworkV2<Types> for Client {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         if self.group.has_fallen_silent(request.vote.leader_id.term, SILENCE) {
-            return Err(unreachable("this member's disk hangs").into());
+            return Err(unreachable("this member has fallen silent").into());
         }
         if self.is_silent && !request.entries.is_empty() {
             self.await_running().await?;

@@ -5,6 +5,7 @@ use futures_util::FutureExt;
 use super::{HOME, Sim, disk::Image, id};
 use crate::{
     Batch, Lease, MemberId, Phase, codec,
+    time::ms,
     wire::{Reply, Request},
 };
 
@@ -91,6 +92,30 @@ fn a_home_whose_leases_all_come_too_late_gives_up() {
     sim.expect_within(17_000, "its callers stop waiting", |_| first.is_ended());
     (sim.net.home_delay, sim.checker.writing) = (0, true);
     assert_eq!(sim.finish(), Ok(()));
+}
+
+#[test]
+fn a_keeper_takes_over_from_a_home_that_is_too_far_to_serve_and_keeps_it_until_that_is_near() {
+    for delay in [1100, 1250, 1500, 2000, 2500] {
+        let mut sim = answered_late(delay);
+        (sim.net.home_delay, sim.checker.writing) = (delay, true);
+        sim.expect_write(35_000, &[1, 2]);
+        let leaderships = sim.checker.leaderships;
+        sim.run(40_000);
+        sim.expect(sim.checker.leaderships == leaderships, "the keeper's leadership goes on");
+        sim.net.home_delay = 0;
+        assert_eq!(sim.finish(), Ok(()), "at {delay} ms");
+    }
+}
+
+#[test]
+fn a_home_does_not_fall_silent_for_keepers_that_are_near_and_slow_to_sync() {
+    let mut sim = Sim::new(0, true);
+    let term = sim.status(HOME).unwrap().term;
+    [1, 2].into_iter().for_each(|node| sim.computers[node].disk.set_sync_time(ms(4000)));
+    (0..10).for_each(|_| sim.expect_write(15_000, &[HOME]));
+    sim.expect(sim.status(HOME).unwrap().term == term, "there is no election");
+    expect_first_leadership(sim);
 }
 
 #[test]
