@@ -113,6 +113,12 @@ fn other_languages_spellings_are_read() -> Result<()> {
     let drawing = Value::of(&json!({ "allShapes": shapes, "width": 2, "extra": [null] }))?.to();
     let all_shapes = vec![Shape::Circle { radius: 1.0 }, Shape::Unknown];
     assert_eq!(drawing, Ok(Drawing { all_shapes, size: Size::Exact(2.0), note: None }));
+    #[derive(Debug, PartialEq, Data)]
+    #[serde(tag = "type", content = "to")]
+    enum Step {
+        Seek(Option<u8>),
+    }
+    assert_eq!(Value::of(&json!({ "type": "Seek" }))?.to(), Ok(Step::Seek(None)));
     assert_eq!(Value::Bytes(vec![0, 255].into()).to(), Ok([0u16, 255]));
     Ok(())
 }

@@ -128,7 +128,7 @@ fn body(it: &Container, Variant { ident, fields, style, .. }: &Variant, name: &s
         (TagType::Adjacent { tag, content }, _) => {
             let part = code!(__s::Part { shape: || const { #shape }, ..__s::Part::of::<()>(#content) });
             let read = code!({
-                let content = from.find(#content)?.ok_or_else(|| __g::Fault::missing(#content))?;
+                let content = from.content(#content)?;
                 #pass
                 from.at(content, |from| from.within(1, |from| #read))
             });

@@ -3,7 +3,7 @@
 use bumpalo::Bump;
 use grano_vat::Cap;
 
-use super::head::{BIG_INTEGER, COMPACT, Head, REFERENCE, SOME};
+use super::head::{BIG_INTEGER, COMPACT, Head, NIL, REFERENCE, SOME};
 use super::shape::{self, Shape};
 use super::{Fault, MAX_DEPTH, Rest, Result};
 
@@ -251,7 +251,7 @@ impl<'de> Reader<'de> {
     }
 
     /// The input from the value of one key on, in the map that comes next. The map stays unread.
-    pub fn find(&mut self, key: &str) -> Result<Option<&'de [u8]>> {
+    fn find(&mut self, key: &str) -> Result<Option<&'de [u8]>> {
         self.at(self.input, |from| {
             for _ in 0..from.map()? {
                 let found = from.peek()? == Head::Text(key.as_bytes());
@@ -270,6 +270,12 @@ impl<'de> Reader<'de> {
     pub fn has_content(&mut self) -> bool {
         let mut rest = self.input;
         matches!(Head::read(&mut rest), Ok(Head::Map(1))).then(|| self.input = rest).is_some()
+    }
+
+    /// The content beside a tag. A caller may leave out a nil, as JavaScript's does for `undefined`.
+    pub fn content(&mut self, key: &str) -> Result<&'de [u8]> {
+        let nil = (self.mode == Mode::Call).then_some(&[NIL][..]);
+        self.find(key)?.or(nil).ok_or_else(|| Fault::missing(key))
     }
 
     pub fn tag(&mut self, key: &str) -> Result<&'de [u8]> {
