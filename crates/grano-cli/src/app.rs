@@ -49,6 +49,11 @@ impl App {
         self.change(|kinds| kinds.insert(kind, Kind::restored(restore)))
     }
 
+    /// Lets holders [save](grano::Ref::save) their references to a kind that has been added, as a share's `link` does.
+    pub fn allow_saved_refs(self, kind: &str) -> Self {
+        self.change(|kinds| kinds.allow_saved_refs(kind))
+    }
+
     /// Takes a stock kind out, so that one of yours can have its name or its type's name.
     ///
     /// Tickets and saved objects that were made with that type's name then belong to your type.

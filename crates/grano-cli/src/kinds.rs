@@ -19,6 +19,8 @@ type Page = BoxFuture<'static, Result<Vec<GrantInfo>>>;
 pub(crate) struct Kind {
     type_name: &'static str,
     register: Box<dyn Fn(NodeBuilder) -> NodeBuilder + Send + Sync>,
+    allow_saved_refs: fn(NodeBuilder) -> NodeBuilder,
+    allows_saved_refs: bool,
     mint: fn(&Peer, &str) -> Mint,
     grants: fn(Peer, String, Option<GrantId>, usize) -> Page,
     storage: Option<Storage>,
@@ -36,6 +38,8 @@ impl Kind {
         Self {
             type_name: <T::Interface as Interface>::NAME,
             register: Box::new(NodeBuilder::saved::<T>),
+            allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
+            allows_saved_refs: false,
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,
             storage: Some(Storage {
@@ -61,6 +65,8 @@ impl Kind {
         Self {
             type_name: <T::Interface as Interface>::NAME,
             register: Box::new(move |builder| builder.restore_with(restore)),
+            allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
+            allows_saved_refs: false,
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,
             storage: None,
@@ -133,8 +139,21 @@ impl Kinds {
         self.0.remove(name).map(drop).ok_or_else(|| format!("there is no kind `{name}` to take out"))
     }
 
+    pub(crate) fn allow_saved_refs(&mut self, name: &str) -> Result<(), String> {
+        let kind = self
+            .0
+            .get_mut(name)
+            .ok_or_else(|| format!("add the kind `{name}` before allowing saved references to it"))?;
+        kind.allows_saved_refs = true;
+        Ok(())
+    }
+
     pub(crate) fn register(&self, builder: NodeBuilder) -> NodeBuilder {
-        self.0.values().fold(builder, |builder, kind| (kind.register)(builder))
+        let builder = self.0.values().fold(builder, |builder, kind| (kind.register)(builder));
+        self.0
+            .values()
+            .filter(|kind| kind.allows_saved_refs)
+            .fold(builder, |builder, kind| (kind.allow_saved_refs)(builder))
     }
 
     pub(crate) fn get(&self, name: &str) -> Result<&Kind> {

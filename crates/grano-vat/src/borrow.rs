@@ -8,10 +8,21 @@ use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
-use grano_wire::{Error, ErrorKind};
+use grano_wire::{Error, ErrorKind, Result};
 
+use crate::gate::Gates;
 use crate::model::{Awaits, Borrowing, Cap, Kind, Membrane, Outcome, Peer};
 use crate::wait::{notify_all, until};
+
+/// A reference, and the gates that its holder checks on it.
+pub struct Parts {
+    /// It has the gates that its host checks.
+    pub unguarded: Cap,
+    /// See [`Cap::guarded_for_good`].
+    pub guard: Gates,
+    /// See [`Peer::inherit_again`].
+    pub inherited: Gates,
+}
 
 /// A call's borrowings, which are over when this is dropped.
 #[derive(Default)]
@@ -113,6 +124,19 @@ impl Cap {
             }
             false => judge(self.clone()),
         };
+    }
+
+    /// Takes a settled reference apart, for a holder that will put it together again after a restart.
+    pub fn to_keep(&self) -> Result<Parts> {
+        let (end, guard) = self.unwrap()?;
+        if guard.as_ref().is_some_and(|guard| guard.borrowed().is_some()) {
+            let why = "this reference is only borrowed, since it came back through a share to another object than the \
+                       one that handed it out. Move it with a method that takes names, or keep it with `Ref::while_shared`";
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
+        self.failure().map_or(Ok(()), Err)?;
+        let guard = guard.map(|guard| guard.gates.clone()).unwrap_or_default();
+        Ok(Parts { unguarded: end.clone(), guard, inherited: end.inherited_gates() })
     }
 
     /// If the running call has borrowed this reference, it goes on working for as long as the share lasts.

@@ -146,7 +146,7 @@ impl Gate {
         if self.is_stand_in || !parents.row().is_some_and(|row| row.has_tag) {
             return Ok(self.clone());
         }
-        let parents = parents.with_claims(|_| true);
+        let parents = parents.claimed();
         let mut known = self.stand_in.lock();
         Ok(known.upgrade().unwrap_or_else(|| {
             let spec = GateSpec { parents, is_membrane: true, host: self.spec.host, ..GateSpec::default() };
@@ -372,6 +372,11 @@ impl Gates {
     /// Its tagged gates, in that order, except those that another node has put on.
     pub fn tags(&self) -> impl Iterator<Item = &Arc<Gate>> {
         self.rows().filter(|row| row.gate.spec.tag != 0 && !row.is_claimed).map(|row| &row.gate)
+    }
+
+    /// The same gates, none of which is among its [`tags`](Self::tags).
+    pub fn claimed(&self) -> Gates {
+        self.with_claims(|_| true)
     }
 
     /// The same gates, of which just these are claimed.

@@ -192,7 +192,7 @@ impl Cap {
     }
 
     /// This reference behind a guard that [`Cap::outright`] leaves on.
-    pub(crate) fn guarded_for_good(self, peer: &Arc<Peer>, gates: Gates) -> Cap {
+    pub fn guarded_for_good(self, peer: &Arc<Peer>, gates: Gates) -> Cap {
         if gates.is_empty() {
             return self;
         }

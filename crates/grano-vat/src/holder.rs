@@ -108,6 +108,14 @@ impl Cap {
         gated.holder.as_ref()?.absence().or_else(|| gated.gap())
     }
 
+    /// The peer that a settled reference was passed to, or else its host.
+    pub fn holding_peer(&self) -> Option<Arc<Peer>> {
+        match &self.end().0 {
+            Kind::Remote(remote) => Some(remote.session.local.clone()),
+            _ => self.holder().cloned().or_else(|| self.local_peer()),
+        }
+    }
+
     /// This reference, which has no guard, with another holder or none.
     #[inline]
     pub(crate) fn held_by(&self, holder: Option<&Arc<Peer>>) -> Cap {

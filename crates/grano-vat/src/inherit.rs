@@ -96,19 +96,28 @@ impl Peer {
         let give = |result: Result<Cap>| resolver.complete(result.map(Payload::of_cap), None);
         Responder::callback(move |result| match result.and_then(|it| Ok((it.into_cap()?, gates?))) {
             Err(error) => give(Err(error)),
-            Ok((import, gates)) if is_answered(&gates) => give(peer.put_behind(import, gates, charge)),
+            Ok((import, gates)) if is_answered(&gates) => give(peer.put_behind(import, gates, Some(charge))),
             Ok((import, gates)) => {
                 let waiter = peer.clone();
                 let wait = async move {
                     let answered = waiter.await_makers(&gates).await;
-                    give(answered.and_then(|()| waiter.put_behind(import, gates, charge)));
+                    give(answered.and_then(|()| waiter.put_behind(import, gates, Some(charge))));
                 };
                 peer.spawn(wait).detach();
             }
         })
     }
 
-    fn put_behind(self: &Arc<Self>, bare: Cap, gates: Gates, charge: Charge) -> Result<Cap> {
+    /// Has a settled reference inherit gates that this node holds already, as one that was [kept](Cap::to_keep) did.
+    pub fn inherit_again(self: &Arc<Self>, reference: &Cap, gates: &Gates) -> Result<Cap> {
+        reference.map_end(|end| match end.inherited() {
+            Some(it) => self.put_behind(it.bare.clone(), it.guard.gates.union(gates)?, None),
+            None if end.object().is_some() => end.through_all(&gates.claimed()),
+            None => self.put_behind(end.clone(), gates.clone(), None),
+        })
+    }
+
+    fn put_behind(self: &Arc<Self>, bare: Cap, gates: Gates, charge: Option<Charge>) -> Result<Cap> {
         let remote = match &bare.0 {
             Kind::Remote(remote) if Rule::InheritGuards.holds() => remote,
             Kind::Remote(_) | Kind::Broken(_) => return Ok(bare),

@@ -20,6 +20,9 @@ use crate::turn::Context;
 use crate::vat::Links;
 use crate::wait::notify_all;
 
+/// Why a call to the root of a peer that has none fails.
+pub const NO_ROOT: &str = "the peer opens no tickets on that node";
+
 impl Peer {
     /// The peer's identity.
     pub fn key(&self) -> PublicKey {
@@ -148,7 +151,7 @@ impl Peer {
     /// A peer that is arriving or leaving has no root for a moment. A refusal would be taken as the
     /// last word on a good ticket, so this only says that the call was not delivered here.
     pub(crate) fn root(&self) -> Result<Cap> {
-        self.root.lock().clone().ok_or_else(|| Error::not_delivered("the peer opens no tickets on that node"))
+        self.root.lock().clone().ok_or_else(|| Error::not_delivered(NO_ROOT))
     }
 
     /// The root object of peer `host` on `node`, which is dialled if need be. Calls to it carry no references.

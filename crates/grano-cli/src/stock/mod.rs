@@ -16,11 +16,13 @@ pub use self::share::{Entry, Folder, Share};
 use crate::App;
 
 pub(crate) fn register(app: App) -> App {
-    app.saved::<Document>("document")
+    let app = app
+        .saved::<Document>("document")
         .restored("reader", Reader::restore)
         .saved::<Share>("share")
         .restored("folder", Folder::restore)
-        .saved::<Bot>("bot")
+        .saved::<Bot>("bot");
+    ["document", "reader", "share", "folder", "bot"].into_iter().fold(app, App::allow_saved_refs)
 }
 
 /// An object behind the gates that the running call came through. A first-contact ticket would not add them.

@@ -1,6 +1,9 @@
 use std::sync::Arc;
 
-use grano::{Bytes, Data, Error, Forward, Peer, Ref, Reply, Result, Table, Trace, Unsaved};
+use grano::{
+    Any, Bytes, Data, Error, Forward, Peer, Promise, Ref, Reply, Result, SavedRef, Table, This, Trace,
+    Unsaved,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::for_caller;
@@ -12,6 +15,8 @@ use super::room::{Room, check_write};
 #[derive(Default, Data)]
 pub struct Share {
     files: Table<String, Bytes>,
+    #[serde(default)]
+    links: Table<String, SavedRef<Any>>,
     room: Unsaved<Option<Room>>,
     /// What a listing of every file takes. It is added up again when the share is loaded.
     listing_bytes: Unsaved<Option<usize>>,
@@ -20,6 +25,8 @@ pub struct Share {
 
 /// A listing must fit in one message.
 const MAX_LISTING: usize = grano::MAX_MESSAGE - (1 << 20);
+
+const MAX_LINKS: usize = 10_000;
 
 fn entry_bytes(path: &str) -> usize {
     path.len() + 24
@@ -45,6 +52,11 @@ impl Default for Family {
 
 fn size(path: &str, content: &Bytes) -> usize {
     path.len() + content.len()
+}
+
+/// What every path in a folder starts with.
+fn prefix_of(folder: Option<String>) -> Result<String> {
+    Ok(folder.as_deref().map(checked).transpose()?.map(|path| format!("{path}/")).unwrap_or_default())
 }
 
 /// The path stays out of it: that would show a folder's holder where the folder lies.
@@ -136,8 +148,7 @@ impl Share {
 
     /// Every file, or every file at any depth in one folder.
     pub fn list(&self, folder: Option<String>) -> Result<Vec<Entry>> {
-        let prefix =
-            folder.as_deref().map(checked).transpose()?.map(|path| format!("{path}/")).unwrap_or_default();
+        let prefix = prefix_of(folder)?;
         let [whole, capped, shortest] = paths::LENGTHS;
         let fits = |longest: &usize| {
             let names = self.starting_with(&prefix).map(|(path, _)| &path[prefix.len()..]);
@@ -151,6 +162,39 @@ impl Share {
             bytes: content.len() as u64,
         };
         Ok(self.starting_with(&prefix).map(entry).collect())
+    }
+
+    /// Keeps a link to an object on any node, in place of any under that path.
+    ///
+    /// It outlasts restarts and the caller's access to this share, and ends with her access to the object.
+    pub async fn link(this: &This<Self>, path: String, object: Ref<Any>) -> Result<()> {
+        let path = check_new(checked(&path)?).and(checked(&path))?.to_owned();
+        let object = Ref::save(&Ref::outright(&object)).await?;
+        this.update(|share| {
+            if share.links.len() >= MAX_LINKS && share.links.get(&path).is_none() {
+                return Err(Error::failed(format!("a share can have {MAX_LINKS} links")));
+            }
+            share.links.insert(path, object);
+            Ok(())
+        })
+        .await?
+    }
+
+    /// The object that a link leads to.
+    pub fn follow(&self, path: String) -> Result<Promise<Any>> {
+        self.links.get(checked(&path)?).map(SavedRef::get).ok_or_else(|| Error::failed("no such link"))
+    }
+
+    /// The path of every link, or of every link at any depth in one folder.
+    pub fn links(&self, folder: Option<String>) -> Result<Vec<String>> {
+        let prefix = prefix_of(folder)?;
+        let paths = self.links.range(prefix.clone()..).map_while(|(path, _)| path.strip_prefix(&prefix));
+        Ok(paths.map(str::to_owned).collect())
+    }
+
+    /// Removes a link, and says whether it was there.
+    pub fn unlink(&mut self, path: String) -> Result<bool> {
+        Ok(self.links.remove(checked(&path)?).is_some())
     }
 
     /// A reference to one folder, which reaches nothing outside it.
@@ -220,6 +264,27 @@ impl Folder {
             |entries: &Vec<Entry>| entries.iter().map(|entry| entry.path.len() + size_of::<Entry>()).sum();
         let share = for_caller(&self.share)?;
         Ok(Reply::later(self.family.pace.call(move || share.list(Some(folder)), bytes).await))
+    }
+
+    /// Keeps a link to an object on any node, in place of any under that path.
+    pub fn link(&self, path: String, object: Ref<Any>) -> Result<Forward<()>> {
+        Ok(self.share.forward().link(self.within(&path)?, Ref::outright(&object)))
+    }
+
+    /// The object that a link leads to.
+    pub fn follow(&self, path: String) -> Result<Promise<Any>> {
+        Ok(self.share.follow(self.within(&path)?))
+    }
+
+    /// The path of every link, or of every link at any depth in one folder.
+    pub fn links(&self, folder: Option<String>) -> Result<Forward<Vec<String>>> {
+        let folder = folder.map_or_else(|| Ok(self.path.clone()), |folder| self.within(&folder))?;
+        Ok(self.share.forward().links(Some(folder)))
+    }
+
+    /// Removes a link, and says whether it was there.
+    pub fn unlink(&self, path: String) -> Result<Forward<bool>> {
+        Ok(self.share.forward().unlink(self.within(&path)?))
     }
 
     /// A reference to one folder, which reaches nothing outside it.

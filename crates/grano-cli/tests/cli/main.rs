@@ -6,6 +6,7 @@ mod cluster;
 mod copies;
 mod deadlines;
 mod keepers;
+mod links;
 mod listings;
 mod logs;
 mod memory;

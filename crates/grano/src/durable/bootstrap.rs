@@ -1,18 +1,19 @@
-//! A peer's root object, which anyone may call, and which opens tickets and lends parents' gates.
+//! A peer's root object, which anyone may call, and which opens tickets, saves references and lends parents' gates.
 //! At a keeper it also revokes for the home.
 
 use std::sync::Arc;
 
 use grano_vat::{BoxFuture, Call, Cap, Error, Method, Payload, Result, Servant, turn};
 
+use super::grants::ended_as_revoked;
 use super::group::Tenant;
 use super::node_bootstrap::{arguments, fixed};
 use super::term::moved;
 use crate::data;
-use crate::tickets::requests::{OPEN, OPEN_HERE, PARENT, REVOKE, is_unserved};
+use crate::tickets::requests::{OPEN, OPEN_HERE, PARENT, RELEASE, REOPEN, REVOKE, SAVER, is_unserved};
 use crate::tickets::{GrantId, Secret};
 
-const METHODS: [&str; 4] = [OPEN, OPEN_HERE, PARENT, REVOKE];
+const METHODS: [&str; 7] = [OPEN, OPEN_HERE, PARENT, REOPEN, RELEASE, SAVER, REVOKE];
 
 pub(super) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
     peer.set_root(peer.host(Box::new(Bootstrap(tenant))));
@@ -28,6 +29,8 @@ impl Bootstrap {
         let term = self.0.group.leased().ok_or_else(moved)?;
         let opened = match method {
             PARENT => self.0.lender(&term, &secret).await,
+            REOPEN => self.0.reopen_saved(&term, &secret).await.map_err(ended_as_revoked),
+            RELEASE => self.0.release_saved(&term, &secret).await,
             _ => self.0.open(&term, &secret).await,
         };
         // Without the lease, even a refusal may be out of date.
@@ -67,7 +70,8 @@ impl Servant for Bootstrap {
         Box::pin(async move {
             call.responder.reply(match METHODS[call.method as usize] {
                 OPEN_HERE if is_from_here => self.open_here(call.payload).await.map(Payload::of_cap),
-                method @ (OPEN | OPEN_HERE | PARENT) => {
+                SAVER => self.0.saver().map(Payload::of_cap),
+                method @ (OPEN | OPEN_HERE | PARENT | REOPEN | RELEASE) => {
                     self.open(method, call.payload).await.map(Payload::of_cap)
                 }
                 _ => self.revoke(is_from_home, call.payload).await.and_then(|found| data::encode(&found)),

@@ -6,12 +6,12 @@ use grano_ledger::Batch;
 use grano_vat::PublicKey;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::grants::{RemoteParent, Root};
+use super::grants::{Parents, RemoteParent, Root};
 use super::records::{self, ObjectName, Space};
 use crate::tickets::GrantId;
 
 /// One grant of one of a ledger's peers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct GrantKey {
     pub host: PublicKey,
     pub id: GrantId,
@@ -63,6 +63,15 @@ pub(super) struct GrantRecord {
     /// Whose quota it counts against. A grant with none is a root.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub root: Option<Root>,
+    /// Present if it stands for a saved reference. It is then in no listing, and no ticket opens it.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub hidden: Option<Hidden>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hidden {
+    /// The tag of the gate that [`grant`](crate::grant) named for the reference.
+    pub through: Option<u128>,
 }
 
 /// postcard cannot tell that a record has ended, except by failing to read more.
@@ -73,6 +82,43 @@ fn absent_in_old_records<'de, T: Deserialize<'de> + Default, D: Deserializer<'de
 }
 
 impl GrantRecord {
+    /// A grant of `host` with no options.
+    pub fn new(
+        proof: [u8; 16],
+        object: ObjectName,
+        generation: u64,
+        host: PublicKey,
+        parents: Parents,
+    ) -> Self {
+        let (own, foreign): (Vec<_>, Vec<_>) = parents.local.into_iter().partition(|it| it.host == host);
+        Self {
+            proof,
+            object,
+            expires: None,
+            own_parents: own.iter().map(|parent| parent.id.0).collect(),
+            generation,
+            instance: None,
+            first_contact: false,
+            label: String::new(),
+            foreign_parents: foreign.iter().map(|parent| (parent.host, parent.id.0)).collect(),
+            ends_descendants: true,
+            remote_parents: parents.remote,
+            root: None,
+            hidden: None,
+        }
+    }
+
+    /// Whether a restore has closed it. Nobody can name a hidden one to reopen it, so that follows its parents here.
+    pub fn is_closed(&self, generation: u64) -> bool {
+        let follows =
+            self.hidden.is_some() && !(self.own_parents.is_empty() && self.foreign_parents.is_empty());
+        self.generation != generation && !follows
+    }
+
+    pub fn all_parents(&self, host: PublicKey) -> Parents {
+        Parents { local: self.parents(host).collect(), remote: self.remote_parents.clone() }
+    }
+
     pub fn expiry(&self) -> Option<SystemTime> {
         self.expires.map(|millis| UNIX_EPOCH + Duration::from_millis(millis))
     }

@@ -1,7 +1,7 @@
 //! The types that a node can bring back, which the ledger knows by name alone.
 
 use std::any::{TypeId, type_name};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ pub(super) enum Kind {
 pub(super) struct Kinds {
     /// By the name of each one's interface.
     registered: HashMap<&'static str, Registered>,
+    /// The types whose references may be saved.
+    open_to_saving: HashSet<&'static str>,
     /// Why a registration cannot stand.
     conflict: Option<Error>,
     /// How long a restore may take, and how long the instance before it may take to be dropped.
@@ -45,7 +47,12 @@ struct Registered {
 
 impl Default for Kinds {
     fn default() -> Self {
-        Self { registered: HashMap::new(), conflict: None, restore_timeout: Duration::from_secs(25) }
+        Self {
+            registered: HashMap::new(),
+            open_to_saving: HashSet::new(),
+            conflict: None,
+            restore_timeout: Duration::from_secs(25),
+        }
     }
 }
 
@@ -76,7 +83,21 @@ impl Kinds {
         self.registered.get(&*name.type_name).is_some_and(|it| it.may_be_facet)
     }
 
+    pub fn allow_saved_refs<T: Interface + ?Sized>(&mut self) {
+        self.open_to_saving.insert(T::NAME);
+    }
+
+    pub fn allows_saved_refs(&self, name: &ObjectName) -> bool {
+        self.open_to_saving.contains(&*name.type_name)
+    }
+
     pub fn check(&self) -> Result<()> {
+        if let Some(name) = self.open_to_saving.iter().find(|name| !self.registered.contains_key(*name)) {
+            let why = format!(
+                "nothing could reopen a saved reference to a {name}: register it with `.restore(..)` or `.saved()`"
+            );
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
         self.conflict.clone().map_or(Ok(()), Err)
     }
 

@@ -22,9 +22,11 @@ use super::admission::{Admission, Place};
 use super::group::Tenant;
 use super::parcel::{Parcel, Stake};
 use super::records::ObjectName;
+use super::saved_refs::{self, Pin, Save};
+use super::state::Image;
 use super::term::{Commit, LeaderTerm};
 use super::within;
-use crate::Peer;
+use crate::{OwnedData, Peer};
 
 pub(super) struct Outbox {
     /// Every reference to the object has this gate, which ties it to its term.
@@ -64,6 +66,7 @@ struct Write {
     batch: Batch,
     /// Once the first write of a save is queued, the save may take effect.
     is_first: bool,
+    pins: Option<Arc<Vec<Pin>>>,
 }
 
 enum Step {
@@ -176,9 +179,14 @@ impl Outbox {
         Stake::of(call, &self.unanswered)
     }
 
+    /// What would bring the ledger up to the object's `state`.
+    pub fn changes(&self, image: &mut Image, state: &impl OwnedData) -> Result<Save> {
+        saved_refs::save(image, state, &self.term, self.tenant.space, &self.name)
+    }
+
     /// Queues a turn's changes. Whatever is queued later waits for them to commit.
-    pub fn save(self: &Arc<Self>, changes: Result<Vec<Batch>>) {
-        if changes.as_ref().is_ok_and(Vec::is_empty) {
+    pub fn save(self: &Arc<Self>, changes: Result<Save>) {
+        if changes.as_ref().is_ok_and(|save| save.batches.is_empty()) {
             return;
         }
         let mut state = self.lock_for_work();
@@ -189,9 +197,10 @@ impl Outbox {
         } else {
             changes
         } {
-            Ok(batches) => {
+            Ok(Save { batches, pins }) => {
+                let pins = (!pins.is_empty()).then(|| Arc::new(pins));
                 for (index, batch) in batches.into_iter().enumerate() {
-                    self.admit(&mut state, Write { batch, is_first: index == 0 });
+                    self.admit(&mut state, Write { batch, is_first: index == 0, pins: pins.clone() });
                 }
             }
             Err(error) => state.steps.push_back(Step::Wait(self.refuse(undone(&error)))),
@@ -239,7 +248,7 @@ impl Outbox {
     }
 
     /// The state is locked, so that the object cannot be closed meanwhile.
-    fn write(&self, state: &State, place: Place, Write { batch, is_first }: Write) -> Commit {
+    fn write(&self, state: &State, place: Place, Write { batch, is_first, pins: _pins }: Write) -> Commit {
         let unsaved = move |error: Error| if is_first { undone(&error) } else { cut_short(&error) };
         let closed = || Error::failed("the object was unloaded");
         let writing = match &state.deletion {

@@ -7,6 +7,8 @@
 //! | `d` peer `i` type `\0` key `\xff` grant id | nothing: that grant is for that object |
 //! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
+//! | `d` peer `h` id | a [saved reference](super::saved_refs) that the peer holds |
+//! | `d` peer `u` that id, type `\0` key | nothing: that object's state has it, unless the object was deleted |
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
 //! | `d` peer `s` type `\0` key `\xff` type `\0` key | nothing: the second object was restored on the first, and is not named after it |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
@@ -26,6 +28,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::grants::Root;
+use super::state::SavedId;
 use crate::tickets::GrantId;
 
 pub(super) const PEERS: &[u8] = b"p";
@@ -122,6 +125,22 @@ impl Space {
 
     pub fn descendants_of(&self, root: &Root) -> Vec<u8> {
         [self.all(), b"q", root].concat()
+    }
+
+    pub fn saved_refs(&self) -> Vec<u8> {
+        [self.all(), b"h"].concat()
+    }
+
+    pub fn saved_ref(&self, id: &SavedId) -> Vec<u8> {
+        [self.all(), b"h", id].concat()
+    }
+
+    pub fn uses_of(&self, id: &SavedId) -> Vec<u8> {
+        [self.all(), b"u", id].concat()
+    }
+
+    pub fn use_by(&self, id: &SavedId, user: &ObjectName) -> Vec<u8> {
+        [&self.uses_of(id), user.type_name.as_bytes(), b"\0", user.key.as_bytes()].concat()
     }
 
     pub fn objects(&self) -> Vec<u8> {

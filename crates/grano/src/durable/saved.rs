@@ -12,6 +12,7 @@ use super::kinds::Kind;
 use super::objects::{Loaded, discard};
 use super::outbox::Outbox;
 use super::records::{self, ObjectName, ObjectRecord};
+use super::saved_refs;
 use super::state::{self, Image};
 use super::term::moved;
 use super::turns::host;
@@ -25,7 +26,7 @@ impl Peer {
     /// has committed. Put large collections in a [`Table`](crate::Table).
     ///
     /// - A method that panics is undone. One that returns an error is saved.
-    /// - References in the state come back broken after a restart. Tickets come back usable.
+    /// - A [`Ref`] in the state comes back broken after a restart. Hold a [`SavedRef`](crate::SavedRef) instead.
     /// - An `async` method changes the state through [`This::update`](crate::This::update).
     /// - Late answers, what they send, and the promises that a method resolves wait as replies do.
     pub async fn create<O: Object + OwnedData>(&self, key: &str, object: O) -> Result<Ref<O::Interface>> {
@@ -48,7 +49,7 @@ impl Peer {
                 None => {}
             }
             let mut image = Image::empty(tenant.space, &name);
-            for batch in image.save(&object)? {
+            for batch in saved_refs::save(&mut image, &object, &term, tenant.space, &name)?.batches {
                 term.write_in_turn(tenant.space, batch).await?;
             }
             let resident = host(Outbox::new(tenant.clone(), term, name.clone())?, object, image);
@@ -110,6 +111,7 @@ impl Peer {
             };
             // First, so that no crash leaves their descendants standing with nothing to revoke them by.
             tenant.revoke_all(&term, &name, &why).await?;
+            let _saved_refs = saved_refs::note_deletion(&tenant, &term, &name).await?;
             let mut batch = Batch::new();
             batch.put(&key, &records::to_bytes(&ObjectRecord::Deleted));
             batch.put(&unfinished, &[]);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano_vat::{Cap, turn};
+use grano_vat::{Cap, Gates, PublicKey, turn};
 
 use super::records::{self, ObjectName};
 use crate::GrantId;
@@ -45,7 +45,10 @@ pub fn key() -> Option<String> {
 /// and not by whom, since a holder can pass a reference on. Only what this node saw counts: an object that another
 /// node has handed out through a share of this peer's does not take on that share's grant.
 pub fn grant() -> Option<GrantId> {
-    let (gates, host) = (turn::gates(), turn::peer()?.key());
+    grant_among(&turn::gates(), turn::peer()?.key())
+}
+
+pub(super) fn grant_among(gates: &Gates, host: PublicKey) -> Option<GrantId> {
     gates
         .tags()
         .filter(|gate| !gate.is_of_another_than(&host))

@@ -49,6 +49,10 @@ impl Settings {
         self.kinds.register_saved::<O>();
     }
 
+    pub fn allow_saved_refs<T: crate::Interface + ?Sized>(&mut self) {
+        self.kinds.allow_saved_refs::<T>();
+    }
+
     pub fn set_restore_timeout(&mut self, limit: Duration) {
         self.kinds.restore_timeout = limit;
     }

@@ -10,7 +10,7 @@ use super::grants::Stored;
 use super::group::{Group, Tenant};
 use super::objects::Loaded;
 use super::term::{LeaderTerm, PAGE};
-use super::{grants, load_check, records};
+use super::{grants, load_check, records, saved_refs};
 
 const MEMORY_EVERY: Duration = Duration::from_secs(5);
 
@@ -60,7 +60,16 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
         tidy(resume()).await;
         every(DELETIONS_EVERY, resume).await
     };
-    tokio::join!(memory, clock, trash, grants, loans, deletions, load_check::run(tenants(group), term));
+    tokio::join!(
+        memory,
+        clock,
+        trash,
+        grants,
+        loans,
+        deletions,
+        saved_refs::run(group, term),
+        load_check::run(tenants(group), term)
+    );
 }
 
 async fn every<F: Future<Output = Result<()>>>(period: Duration, work: impl Fn() -> F) {

@@ -22,6 +22,7 @@ use super::load_check::Findings;
 use super::migration::Verdicts;
 use super::objects::Loaded;
 use super::records::{self, Closing, Space};
+use super::saved_refs::SavedRefs;
 use super::slots::Slots;
 use crate::tickets::GrantId;
 
@@ -79,13 +80,14 @@ pub(super) struct Memory {
     pub objects: Slots<records::ObjectName, Option<Loaded>>,
     pub facets: Facets,
     pub shares: Shares,
+    pub saved_refs: SavedRefs,
     budget: Budget,
 }
 
 impl Default for Memory {
     fn default() -> Self {
-        let (grants, objects, facets, shares) = Default::default();
-        Self { grants, objects, facets, shares, budget: Budget::of_a_tenant() }
+        let (grants, objects, facets, shares, saved_refs) = Default::default();
+        Self { grants, objects, facets, shares, saved_refs, budget: Budget::of_a_tenant() }
     }
 }
 
@@ -196,9 +198,12 @@ impl LeaderTerm {
         Gate::new(GateSpec { tenure: Some(self.tenure.clone()), tag, ..GateSpec::default() })
     }
 
+    pub fn memory_in_use(&self, space: Space) -> Option<Arc<Memory>> {
+        self.memories.read().as_ref()?.get(&space).cloned()
+    }
+
     pub fn memory(&self, space: Space) -> Arc<Memory> {
-        let known = self.memories.read().as_ref().and_then(|memories| memories.get(&space).cloned());
-        known
+        self.memory_in_use(space)
             .or_else(|| Some(self.memories.write().as_mut()?.entry(space).or_default().clone()))
             .unwrap_or_default()
     }
@@ -216,6 +221,7 @@ impl LeaderTerm {
             memory.objects.sweep(Loaded::age).await;
             memory.facets.sweep();
             memory.shares.sweep().await;
+            memory.saved_refs.sweep();
         }
         self.gates.sweep();
     }

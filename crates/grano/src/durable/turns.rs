@@ -47,8 +47,10 @@ pub(super) fn load<O: Stored>(outbox: Arc<Outbox>, name: ObjectName) -> Result<R
     let (object, mut image) = read::<O>(&outbox, &name, References::default())?;
     if image.is_migrated() {
         let write = |batch| outbox.term.write_in_turn(outbox.tenant.space, batch);
-        let batches = contain("saved", || image.save(&object))?;
-        batches.into_iter().try_for_each(|batch| tokio::runtime::Handle::current().block_on(write(batch)))?;
+        let save = contain("saved", || outbox.changes(&mut image, &object))?;
+        save.batches
+            .into_iter()
+            .try_for_each(|batch| tokio::runtime::Handle::current().block_on(write(batch)))?;
     }
     Ok(host(outbox, object, image))
 }
@@ -118,8 +120,8 @@ impl<O: Stored> Saved<O> {
         let Self { object, image, home } = self;
         home.warmer.warm_this();
         if !has_panicked {
-            let changes = contain("saved", || image.save(&object.0));
-            let has_changed = !changes.as_ref().is_ok_and(Vec::is_empty);
+            let changes = contain("saved", || home.order.outbox.changes(image, &object.0));
+            let has_changed = !changes.as_ref().is_ok_and(|save| save.batches.is_empty());
             home.order.outbox.save(changes);
             return has_changed;
         } else if contain("saved", || Ok(image.shows(&object.0))) == Ok(true) {

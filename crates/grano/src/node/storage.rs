@@ -80,6 +80,15 @@ impl NodeBuilder {
         self
     }
 
+    /// Lets whoever holds a reference to a `T` [save](crate::Ref::save) it. `T` must be saved or restored.
+    ///
+    /// Such a reference ends with the grants that it came through, and no longer at a restart. So one that was given
+    /// outright lasts until its object is deleted.
+    pub fn allow_saved_refs<T: crate::Interface + ?Sized>(mut self) -> Self {
+        self.durable.allow_saved_refs::<T>();
+        self
+    }
+
     /// Keeps a small file at `path`, outside the data folder, by which the node notices that the
     /// folder has gone missing or was rolled back to a snapshot.
     ///

@@ -11,6 +11,13 @@ pub const OPEN_HERE: &str = "open_here";
 /// Like an open, for a grant in another ledger that was minted under one of the host's.
 #[cfg(feature = "ledger")]
 pub const PARENT: &str = "parent";
+/// Gives an object that makes the hidden grants of saved references. The next two open and forget one.
+#[cfg(feature = "ledger")]
+pub const SAVER: &str = "saver";
+#[cfg(feature = "ledger")]
+pub const REOPEN: &str = "reopen";
+#[cfg(feature = "ledger")]
+pub const RELEASE: &str = "release";
 #[cfg(feature = "ledger")]
 pub const REVOKE: &str = "revoke";
 pub const IS_REMOVED: &str = "is_removed";

@@ -23,6 +23,7 @@ mod payments;
 mod peers;
 mod resolutions;
 mod saved;
+mod saved_refs;
 mod sites;
 mod stopping;
 mod tickets;

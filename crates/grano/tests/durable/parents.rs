@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use grano::testing::{Network, give};
-use grano::{ErrorKind, Grant, Node, NodeBuilder, Peer, Promise, Quotas, Ref, Result, Ticket, Trace};
+use grano::{
+    ErrorKind, Forward, Grant, Node, NodeBuilder, Peer, Promise, Quotas, Ref, Result, Ticket, Trace,
+};
 use tokio::time::sleep;
 
 use crate::objects::eventually;
@@ -328,6 +330,29 @@ impl Tray {
     pub fn sheet(&self) -> &Ref<Sheet> {
         &self.0
     }
+
+    pub fn share(&self) -> Forward<Ticket> {
+        self.0.forward().share()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mint_that_a_facet_forwards_to_another_node_ends_with_the_facets_ticket() -> Result<()> {
+    let network = Network::new();
+    let (alice, (_a, carol), (_b, dave)) =
+        (network.peer().await, lone(&network, "carol").await?, lone(&network, "dave").await?);
+    let (key, carols) = sheet_of(&dave).await?;
+    let tray = carol.host(Tray(carol.open(carols.ticket()).await?));
+    for is_first_contact in [false, true] {
+        let mint = carol.mint_for(&tray, "tray").outright();
+        let alices = if is_first_contact { mint.first_contact() } else { mint }.await?;
+        let bobs = alice.open::<Tray>(alices.ticket()).share().await?;
+        let grandchild = alice.open::<Sheet>(&bobs).share().await?;
+        let sheet = alice.open::<Sheet>(&grandchild).await?;
+        cuts_off(&key, &sheet, carol.revoke(alices.id())).await?;
+        assert_refused(&alice, &bobs).await;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -254,8 +254,11 @@ impl Standing {
         Self { tenant, term, ancestors: HashMap::new(), is_deleted: HashMap::new(), skipped: 0 }
     }
 
-    /// `None` unless it stands.
+    /// `None` unless it stands, and is not hidden.
     pub fn describe(&mut self, grant: Stored) -> Result<Option<Unchecked<GrantInfo>>> {
+        if grant.1.hidden.is_some() {
+            return Ok(None);
+        }
         let Some(Life { expires, closed, remote }) = self.life(&grant)? else {
             self.skipped += 1;
             if self.skipped == CLUTTER {
@@ -293,7 +296,7 @@ impl Standing {
     fn own_life(&self, record: &GrantRecord) -> Life {
         Life {
             expires: record.expiry(),
-            closed: record.generation != self.term.generation,
+            closed: record.is_closed(self.term.generation),
             remote: record.remote_parents[..].into(),
         }
     }

@@ -201,7 +201,7 @@ impl Request {
             gates = gates.union(live.gates())?;
         }
         let parents = tenant.parents_among(&term, &gates).await?;
-        let place = match parents.local.is_empty() && parents.remote.is_empty() {
+        let place = match parents.is_empty() {
             true => None,
             false => Some(tenant.place(&term, &parents, &object).await?),
         };
@@ -215,21 +215,13 @@ impl Request {
 
         let secret = Secret::random();
         let (id, proof) = secret.digest();
-        let (own, foreign): (Vec<_>, Vec<_>) =
-            parents.local.into_iter().partition(|it| it.host == tenant.key);
         let record = GrantRecord {
-            proof,
-            object,
             expires: self.expires,
-            own_parents: own.iter().map(|parent| parent.id.0).collect(),
-            foreign_parents: foreign.iter().map(|parent| (parent.host, parent.id.0)).collect(),
-            generation: term.generation,
             instance,
             first_contact: self.first_contact,
             label: self.label,
-            ends_descendants: true,
-            remote_parents: parents.remote,
             root: place.as_ref().map(|place| place.root),
+            ..GrantRecord::new(proof, object, term.generation, tenant.key, parents)
         };
         let mut batch = Batch::new();
         record.put(tenant.grant_key(id), &mut batch);
@@ -280,7 +272,7 @@ fn check_restorable(tenant: &Tenant, term: &LeaderTerm, name: &ObjectName) -> Re
     }
 }
 
-fn check_hosted(tenant: &Tenant, live: &Cap) -> Result<()> {
+pub(super) fn check_hosted(tenant: &Tenant, live: &Cap) -> Result<()> {
     if let Some(failure) = live.failure() {
         return Err(failure);
     }

@@ -6,6 +6,7 @@
 mod access;
 mod away;
 mod facets;
+mod hidden;
 mod listing;
 mod mint;
 mod open;
@@ -19,24 +20,31 @@ mod upgrade;
 
 pub use self::access::{Access, access};
 pub(super) use self::facets::{deleted, resume_deletions};
+pub(super) use self::hidden::{ended_as_revoked, offer_of_host};
 pub use self::listing::GrantInfo;
 pub(super) use self::listing::Stored;
 pub use self::mint::{Decided, Grant, Mint, Undecided};
+pub(super) use self::parents::Parents;
 pub(super) use self::quota::Root;
 pub(super) use self::remote::{RemoteParent, answer_holder};
 pub use self::tree::{GrantTree, GrantTreeEntry};
 pub(super) use self::upgrade::bring_up_to_date;
+use super::slots::Slots;
+use crate::GrantId;
 
 /// What a tenant's grants keep in memory during a term, besides their gates.
 #[derive(Default)]
 pub(super) struct Shares {
     held: remote::HeldParents,
     descendants: quota::Descendants,
+    /// Each hidden grant that has been offered and not yet written holds its lock.
+    offers: Slots<GrantId, ()>,
 }
 
 impl Shares {
     pub async fn sweep(&self) {
         self.held.sweep();
         self.descendants.sweep().await;
+        self.offers.sweep(|()| false).await;
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result};
 
 use super::listing::{self, Standing};
+use super::parents::Parents;
 use super::remote::RemoteParent;
 use crate::durable::foundations::NOT_YET;
 use crate::durable::grant_gates::orphaned;
@@ -31,6 +32,9 @@ impl Tenant {
     /// The reference that a ticket's secret stands for.
     pub async fn open(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
         let (key, record) = self.check(term, secret)?;
+        if record.hidden.is_some() {
+            return Err(unknown());
+        }
         let gate = self.open_gate(term, key).await?;
         if let Err(lost) = self.check_instances(term, &gate.spec().parents) {
             if lost.kind() == ErrorKind::Refused {
@@ -39,12 +43,38 @@ impl Tenant {
             return Err(lost);
         }
         self.check_old_facets(term, &gate.spec().parents).await?;
-        match self.granted(term, &record).await {
+        match self.object_of(term, &record).await {
             _ if gate.is_closed() => Err(self.refusal(term, key).await?),
-            // A refusal is final.
-            Err(error) if error.message().ends_with(NOT_YET) => Err(Error::failed(error.message())),
             object => object?.through(&gate),
         }
+    }
+
+    pub(super) async fn object_of(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+        grant: &GrantRecord,
+    ) -> Result<Cap> {
+        match self.granted(term, grant).await {
+            // A refusal is final.
+            Err(error) if error.message().ends_with(NOT_YET) => Err(Error::failed(error.message())),
+            object => object,
+        }
+    }
+
+    /// The gates of these grants, if what depends on them may open.
+    pub async fn gates_of(self: &Arc<Self>, term: &Arc<LeaderTerm>, parents: &Parents) -> Result<Gates> {
+        let mut gates = Gates::default();
+        for parent in &parents.remote {
+            gates = gates.union(&self.hold(term, parent).await?)?;
+        }
+        for &parent in &parents.local {
+            gates = gates.union(&self.gates_for_child(term, parent).await?)?;
+            // A removed peer's records are deleted only later. A removal after this check finds the gate.
+            if parent.host != self.key && term.has_removed(&parent.host)? {
+                return Err(unknown());
+            }
+        }
+        Ok(gates)
     }
 
     /// The gates of a grant, if a child of it may open.
@@ -92,7 +122,7 @@ impl Tenant {
         })
     }
 
-    fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantKey, GrantRecord)> {
+    pub(super) fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantKey, GrantRecord)> {
         let (id, proof) = secret.digest();
         let (key, date) = (self.grant_key(id), self.services().core.date());
         // Both sides are hashes, so the time that this takes tells nothing of the secret.
@@ -138,7 +168,7 @@ impl Tenant {
         let date = self.services().core.date();
         let record =
             term.read::<GrantRecord>(&key.record())?.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?;
-        if record.generation != term.generation {
+        if record.is_closed(term.generation) {
             return Err(Error::new(ErrorKind::Refused, CLOSED));
         }
         let missing: Vec<_> = record.parents(key.host).filter(|parent| !made.contains_key(parent)).collect();

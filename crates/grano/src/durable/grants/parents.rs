@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use grano_vat::{Error, ErrorKind, Gate, Gates, MAX_GATES, Result};
+use serde::{Deserialize, Serialize};
 
 use super::remote::{self, RemoteParent};
 use crate::durable::grant_record::GrantKey;
@@ -14,14 +15,20 @@ const MAX_ANCESTORS: usize = 1000;
 const _: () = assert!(MAX_ANCESTORS + 16 <= MAX_GATES);
 
 /// The grants that some gates stand for, except those that are known to be another's ancestors.
-#[derive(Default)]
-pub(super) struct Parents {
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::durable) struct Parents {
     pub local: Vec<GrantKey>,
     pub remote: Vec<RemoteParent>,
 }
 
+impl Parents {
+    pub fn is_empty(&self) -> bool {
+        self.local.is_empty() && self.remote.is_empty()
+    }
+}
+
 impl Tenant {
-    pub(super) async fn parents_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
+    pub async fn parents_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
         if gates.iter().filter(|gate| gate.spec().tag != 0).count() > MAX_ANCESTORS {
             let why = format!("a grant can depend on {MAX_ANCESTORS} others at most");
             return Err(Error::new(ErrorKind::Invalid, why));

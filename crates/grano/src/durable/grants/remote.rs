@@ -105,7 +105,7 @@ impl HeldParents {
 /// The child's side.
 impl Tenant {
     /// Runs `work` as no method's, so that its calls wait for no save and come through no share.
-    pub(super) async fn apart<T: Send + 'static>(
+    pub async fn apart<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
@@ -221,7 +221,7 @@ impl Servant for Lender {
 }
 
 /// An object that is only there to carry gates.
-struct Probe;
+pub(super) struct Probe;
 
 impl Servant for Probe {
     fn method(&self, _: &str) -> Option<Method> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use grano_ledger::Batch;
 use grano_vat::Result;
 
-use super::listing::Standing;
+use super::listing::{Listing, Standing};
 use crate::durable::Durable;
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
@@ -32,14 +32,26 @@ impl Peer {
         self.reopen_pages(&tenant).await.map_err(|error| error.for_started())
     }
 
-    async fn reopen_pages(&self, tenant: &Tenant) -> Result<usize> {
-        let (mut reopened, mut after) = (0, None);
+    /// It reads the records, since no listing has the hidden grants.
+    async fn reopen_pages(&self, tenant: &Arc<Tenant>) -> Result<usize> {
+        let term = tenant.serving().await?;
+        let (mut grants, generation) = (tenant.all_grants(&term, None, PAGE), term.generation);
+        let next_closed = move |standing: &mut Standing| {
+            for grant in grants.by_ref() {
+                let grant = grant?;
+                if grant.1.is_closed(generation) && standing.stands(&grant)? {
+                    return Ok(Some((grant.0.id, Default::default())));
+                }
+            }
+            Ok(None)
+        };
+        let (mut closed, mut reopened) = (Listing::new(tenant.clone(), term, next_closed), 0);
         loop {
-            let page = self.grants_after(after, 16 * PAGE).await?;
-            let Some(last) = page.last() else { return Ok(reopened) };
-            after = Some(last.id);
-            let closed: Vec<_> = page.iter().filter(|grant| grant.closed).map(|grant| grant.id).collect();
-            reopened += tenant.reopen(&closed, true).await?;
+            let page = closed.page(16 * PAGE).await?;
+            if page.is_empty() {
+                return Ok(reopened);
+            }
+            reopened += tenant.reopen(&page, true).await?;
         }
     }
 }

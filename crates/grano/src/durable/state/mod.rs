@@ -80,8 +80,9 @@ impl Image {
         let Some(ObjectRecord::Saved { state, tables }) = term.read(&image.key)? else { return Ok(None) };
         let unwritten;
         (unwritten, image.owed) = image.log.read(&term)?;
+        let reader = term.clone();
         let reading = || image.read::<T>(Record::parse(state)?, &tables, Rows { term, space, unwritten });
-        let state = { reading }().map_err(|fault| {
+        let state = super::saved_refs::loading(&reader, space, reading).map_err(|fault| {
             Error::failed(format!("the saved state of {name} does not fit its type: {fault}"))
         })?;
         image.print = image.look(&state).map(|(print, _)| print);
@@ -220,7 +221,6 @@ fn print(hash: blake3::Hash, caps: &[Cap]) -> blake3::Hash {
 }
 
 /// The saved references in an object's records, whether or not this program has its type. It blocks.
-#[cfg_attr(not(test), expect(dead_code))]
 pub(super) fn saved_refs(
     term: Arc<LeaderTerm>,
     space: Space,

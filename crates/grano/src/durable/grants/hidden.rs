@@ -1,0 +1,182 @@
+//! The host's side of a saved reference: a hidden grant, under all the gates that the reference had.
+//!
+//! It has no gate of its own. So it opens as the reference that it was, and its release cuts off no copy.
+
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use grano_ledger::Batch;
+use grano_vat::{
+    BoxFuture, Call, Cap, Contact, Error, ErrorKind, Gates, Method, NO_ROOT, Payload, Result, Servant,
+};
+use parking_lot::Mutex;
+
+use super::open::unknown;
+use super::remote::{Probe, has_ended};
+use crate::durable::grant_record::{GrantRecord, Hidden};
+use crate::durable::group::Tenant;
+use crate::durable::serving;
+use crate::durable::term::LeaderTerm;
+use crate::tickets::requests::{CLOSED, SAVER, request};
+use crate::tickets::{Secret, Ticket};
+use crate::{Peer, data};
+
+const OFFER: &str = "offer";
+const ACCEPT: &str = "accept";
+
+/// A hidden grant that its host writes only once its holder has recorded the ticket.
+pub(in crate::durable) struct Offer {
+    pub ticket: Ticket,
+    unwritten: Cap,
+}
+
+/// Asks the host of a settled reference.
+pub(in crate::durable) async fn offer_of_host(holder: &Peer, reference: Cap) -> Result<Offer> {
+    let (host, object) = reference.host().zip(reference.identity()).ok_or_else(not_savable)?;
+    // There is a link to it, so there is no need to dial.
+    let root = holder.raw().root_of(&Contact { key: object.node, hints: Vec::new() }, host);
+    let saver = root.call_for_cap(request(SAVER, &[]));
+    let offer = saver.call(Payload { caps: vec![reference], ..request(OFFER, &[]) }).await;
+    let mut offer = offer.map_err(|error| if error.message() == NO_ROOT { not_savable() } else { error })?;
+    let unwritten = offer.caps.pop().ok_or_else(not_savable)?;
+    Ok(Offer { ticket: data::decode::<String>(offer)?.parse()?, unwritten })
+}
+
+impl Offer {
+    pub async fn accept(self) -> Result<()> {
+        self.unwritten.call(request(ACCEPT, &[])).await.map(drop)
+    }
+}
+
+fn not_savable() -> Error {
+    Error::new(
+        ErrorKind::Invalid,
+        "this reference cannot be saved, since its host is no tenant with a ledger",
+    )
+}
+
+/// A ticket that has ended is refused, but the reference that a saved one stands for was revoked.
+pub(in crate::durable) fn ended_as_revoked(error: Error) -> Error {
+    match has_ended(&error) {
+        true => {
+            Error::new(ErrorKind::Revoked, "the saved reference has ended, with a share or with its object")
+        }
+        false => error,
+    }
+}
+
+impl Tenant {
+    /// An object that makes offers for the references that it is shown. A root takes none.
+    pub fn saver(self: &Arc<Self>) -> Result<Cap> {
+        let tenant = self.clone();
+        let offer = move |mut call: Payload| offer(tenant.clone(), call.caps.pop()).boxed();
+        Ok(self.peer()?.raw().host(Box::new(OneMethod(OFFER, offer))))
+    }
+
+    /// The reference that a hidden grant's secret stands for.
+    pub async fn reopen_saved(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
+        let (key, record) = self.check(term, secret)?;
+        let hidden = record.hidden.as_ref().ok_or_else(unknown)?;
+        if record.is_closed(term.generation) {
+            return Err(Error::refused(CLOSED));
+        }
+        let gates = self.gates_of(term, &record.all_parents(key.host)).await?;
+        // It counts as fetched through the same grant as before, and through none that another node put on it.
+        let through = gates.iter().find(|gate| Some(gate.spec().tag) == hidden.through);
+        let fetched = through.map_or(Ok(Gates::default()), |gate| Gates::default().with(gate))?;
+        let gates = if fetched.len() == gates.len() { fetched } else { fetched.union(&gates.claimed())? };
+        self.object_of(term, &record).await?.through_all(&gates)
+    }
+
+    /// Forgets a hidden grant, if it is there. The result is only for the search that found this host.
+    pub async fn release_saved(&self, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
+        let _no_offer = term.memory(self.space).shares.offers.lock(secret.digest().0).await;
+        match self.check(term, secret) {
+            Ok((key, record)) if record.hidden.is_some() => {
+                let mut batch = Batch::new();
+                record.delete(key, &mut batch);
+                self.services().patiently(term.write(batch)?).await?;
+            }
+            Err(error) if error.kind() != ErrorKind::Refused => return Err(error),
+            _ => {}
+        }
+        Ok(self.peer()?.raw().host(Box::new(Probe)))
+    }
+}
+
+async fn offer(tenant: Arc<Tenant>, reference: Option<Cap>) -> Result<Payload> {
+    let invalid = |why: String| Error::new(ErrorKind::Invalid, why);
+    let live = reference.ok_or_else(|| invalid("no reference came with the call".into()))?.settled().await?;
+    tenant.services().check_may_save()?;
+    super::mint::check_hosted(&tenant, &live)?;
+    let unnamed = || {
+        invalid(
+            "this reference cannot be saved, since its host could not bring the object back by a key".into(),
+        )
+    };
+    let object = serving::name_of(&live).ok_or_else(unnamed)?;
+    if !tenant.services().kinds.allows_saved_refs(&object) {
+        return Err(invalid(format!(
+            "references to a {0} cannot be saved, unless its host adds `.allow_saved_refs::<{0}>()`",
+            object.type_name
+        )));
+    }
+    let term = tenant.serving().await?;
+    // A facet that works by somebody's access may bear a key too, but that would restore another.
+    if tenant.object(&term, &object).await?.identity() != live.identity() {
+        return Err(unnamed());
+    }
+    let parents = tenant.parents_among(&term, live.gates()).await?;
+    let place = tenant.place(&term, &parents, &object).await?;
+
+    let secret = Secret::random();
+    let (id, proof) = secret.digest();
+    let through = serving::grant_among(live.gates(), tenant.key).map(|id| id.gate_tag());
+    let record = GrantRecord {
+        root: Some(place.root),
+        hidden: Some(Hidden { through }),
+        ..GrantRecord::new(proof, object, term.generation, tenant.key, parents)
+    };
+    let mut batch = Batch::new();
+    record.put(tenant.grant_key(id), &mut batch);
+    record.index(tenant.grant_key(id), &mut batch);
+    let (home, keepers) = tenant.addresses(&term)?;
+    let mut reply = data::encode(&Ticket::new(tenant.key, secret, home, keepers.into_iter()).to_string())?;
+
+    // A release waits for this, or it could pass an acceptance that is on its way.
+    let offered = term.memory(tenant.space).shares.offers.lock(id).await;
+    let (peer, unwritten) = (tenant.peer()?, Mutex::new(Some((batch, place, offered))));
+    let accept = move |_| {
+        let (tenant, term, unwritten) = (tenant.clone(), term.clone(), unwritten.lock().take());
+        async move {
+            let (batch, place, offered) = unwritten.ok_or_else(|| Error::failed("it was accepted before"))?;
+            let space = tenant.space;
+            let writing =
+                async move { term.write_in_turn(space, batch).await.map(|()| drop((place, offered))) };
+            tenant.services().finish(writing).await.and_then(|()| data::encode(&()))
+        }
+        .boxed()
+    };
+    reply.caps.push(peer.raw().host(Box::new(OneMethod(ACCEPT, accept))));
+    Ok(reply)
+}
+
+/// An object with one method, of this name.
+struct OneMethod<F>(&'static str, F);
+
+impl<F> Servant for OneMethod<F>
+where
+    F: Fn(Payload) -> futures_util::future::BoxFuture<'static, Result<Payload>> + Send + Sync + 'static,
+{
+    fn method(&self, name: &str) -> Option<Method> {
+        (name == self.0).then_some(Method { index: 0, exclusive: false, is_async: true })
+    }
+
+    fn call_async(&self, Call { payload, responder, .. }: Call) -> BoxFuture<'_> {
+        Box::pin(async move { responder.reply(self.1(payload).await) })
+    }
+
+    fn type_name(&self) -> &'static str {
+        "Saver"
+    }
+}

@@ -1,0 +1,196 @@
+//! Saving a reference, and getting it back.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::panic::{RefUnwindSafe, UnwindSafe};
+use std::sync::Arc;
+
+use grano_ledger::Batch;
+use grano_vat::{Cap, Error, ErrorKind, Parts, Result};
+
+use super::uses::Pin;
+use super::{Live, Row};
+use crate::data::head::SAVED_REF;
+use crate::data::shape::{self, Shape};
+use crate::data::{self, Data, Fault, Head, Read, Reader, Writer};
+use crate::durable::grants::{ended_as_revoked, offer_of_host};
+use crate::durable::group::Tenant;
+use crate::durable::records::{self, Space};
+use crate::durable::state::SavedId;
+use crate::durable::term::{LeaderTerm, moved};
+use crate::tickets::requests::REOPEN;
+use crate::{Peer, Promise, Ref};
+
+/// A reference that a saved object can hold, from [`Ref::save`]. It works after any restart or takeover, on either side.
+///
+/// - It keeps the gates and the guard that the reference had, so it ends with the same shares.
+/// - It belongs to the peer that saved it, whose objects may pass it among them in memory. In a message it travels as
+///   the live reference, which the receiver takes as a [`Ref`].
+/// - Once no saved object and no clone holds it, its host is told to forget it. What [`get`](Self::get) gave goes on working.
+/// - Like a loaded object, a handle ends when its peer's ledger moves. The object that is loaded next has a new one.
+pub struct SavedRef<T: ?Sized> {
+    handle: Arc<Handle>,
+    interface: PhantomData<fn(&T)>,
+}
+
+struct Handle {
+    pin: Pin,
+    term: Arc<LeaderTerm>,
+    space: Space,
+}
+
+impl<T: ?Sized> Ref<T> {
+    /// Makes a reference that a saved object can hold. That takes one write at this peer, and one at the object's host.
+    ///
+    /// It is the running peer's, or outside any, the peer's that holds `this`. An argument of a shared call ends with
+    /// that share, unless it is first made [`outright`](Self::outright).
+    ///
+    /// # Errors
+    ///
+    /// [`ErrorKind::Invalid`] if the host has not [allowed](crate::NodeBuilder::allow_saved_refs) it for that type, or
+    /// if the reference is only borrowed or depends on a [`revocable`](Self::revocable) one.
+    pub fn save(this: &Self) -> impl Future<Output = Result<SavedRef<T>>> + Send + use<T> {
+        let (reference, running) = (this.as_cap().clone(), Peer::current());
+        async move {
+            let reference = reference.settled().await?;
+            let holder = running.or_else(|| reference.holding_peer().map(Peer::from_raw));
+            let nobody =
+                || Error::new(ErrorKind::Invalid, "no peer holds this reference, so none can save it");
+            let tenant = Tenant::of(&holder.ok_or_else(nobody)?)?;
+            let handle = tenant.apart(save(tenant.clone(), reference)).await?;
+            Ok(SavedRef { handle: Arc::new(handle), interface: PhantomData })
+        }
+    }
+}
+
+async fn save(tenant: Arc<Tenant>, reference: Cap) -> Result<Handle> {
+    tenant.services().check_may_save()?;
+    let Parts { unguarded, guard, inherited } = reference.to_keep()?;
+    let term = tenant.serving().await?;
+    let guard = tenant.parents_among(&term, &guard).await?;
+    let inherited = tenant.parents_among(&term, &inherited).await?;
+    let offer = offer_of_host(&tenant.peer()?, unguarded).await?;
+
+    // Before the host writes, so that no crash leaves a grant that nobody will release.
+    let (handle, mut batch) = (Handle::new(&term, tenant.space, rand::random()), Batch::new());
+    let row = Row { holder: tenant.key, ticket: offer.ticket.to_string(), guard, inherited };
+    batch.put(&tenant.space.saved_ref(&handle.pin.id), &records::to_bytes(&row));
+    let writing = async move { term.write_in_turn(handle.space, batch).await.map(|()| handle) };
+    let handle = tenant.services().finish(writing).await?;
+    offer.accept().await?;
+    Ok(handle)
+}
+
+async fn reopen(tenant: Arc<Tenant>, row: Row) -> Result<Cap> {
+    let peer = tenant.peer()?;
+    let mut reference = peer.ask_host(&row.ticket()?, REOPEN);
+    if row.guard.is_empty() && row.inherited.is_empty() {
+        return Ok(reference);
+    }
+    let term = tenant.serving().await?;
+    let gates_of = async |parents| tenant.gates_of(&term, parents).await.map_err(ended_as_revoked);
+    let (guard, inherited) = (gates_of(&row.guard).await?, gates_of(&row.inherited).await?);
+    if !inherited.is_empty() {
+        reference = peer.raw().inherit_again(&reference.settled().await?, &inherited)?;
+    }
+    Ok(reference.guarded_for_good(peer.raw(), guard))
+}
+
+impl Handle {
+    fn new(term: &Arc<LeaderTerm>, space: Space, id: SavedId) -> Self {
+        Self { pin: Pin::new(&term.memory(space).saved_refs.handles, id), term: term.clone(), space }
+    }
+
+    fn get(&self) -> Cap {
+        if self.term.is_ended() {
+            return Cap::broken(moved());
+        }
+        let memory = self.term.memory(self.space);
+        let mut live = memory.saved_refs.live.lock();
+        let known = live.get_mut(&self.pin.id).filter(|live| live.reference.failure().is_none());
+        if let Some(Live { reference, idle_sweeps }) = known {
+            *idle_sweeps = 0;
+            return reference.clone();
+        }
+        let reference = self.open().unwrap_or_else(Cap::broken);
+        let broken = live.insert(self.pin.id, Live { reference: reference.clone(), idle_sweeps: 0 });
+        // An object's `Drop` may ask for one.
+        drop((live, broken));
+        reference
+    }
+
+    fn open(&self) -> Result<Cap> {
+        let released = || Error::new(ErrorKind::Revoked, "this saved reference has been released");
+        let row: Row = self.term.read(&self.space.saved_ref(&self.pin.id))?.ok_or_else(released)?;
+        let peer = Peer::from_raw(self.term.core.peer(&row.holder).ok_or_else(moved)?);
+        let (tenant, (promise, resolver)) = (Tenant::of(&peer)?, Cap::promise());
+        resolver.belong_to(peer.raw());
+        // Later calls share it, so it must be no part of the one that is running.
+        peer.spawn_own(
+            async move { resolver.resolve(reopen(tenant, row).await.unwrap_or_else(Cap::broken)) },
+        );
+        Ok(promise)
+    }
+}
+
+impl<T: ?Sized> SavedRef<T> {
+    /// The live reference, which is opened again if the last one is known to have broken. Calls need not wait for that.
+    ///
+    /// No call is repeated: one that meets a break fails, as on any reference. After a revocation calls fail with
+    /// [`ErrorKind::Revoked`]. It gives the same reference, and so keeps calls in order, until that breaks or nobody
+    /// has asked for it for 30 s.
+    pub fn get(&self) -> Promise<T> {
+        Promise::to_the_end(self.handle.get())
+    }
+}
+
+scoped_tls::scoped_thread_local!(static LOADING: (Arc<LeaderTerm>, Space));
+
+/// Runs code that reads a tenant's saved state.
+pub(in crate::durable) fn loading<R>(term: &Arc<LeaderTerm>, space: Space, read: impl FnOnce() -> R) -> R {
+    LOADING.set(&(term.clone(), space), read)
+}
+
+impl<T: ?Sized> Data for SavedRef<T> {
+    const SHAPE: &'static Shape = &Shape::new("saved reference", shape::REFERENCE | shape::OTHER, &[]);
+
+    fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        match to.is_save {
+            true => to.put(Head::Extension(SAVED_REF, &this.handle.pin.id)),
+            false => to.reference(&this.handle.get()),
+        }
+    }
+}
+
+impl<'de, T: ?Sized> Read<'de> for SavedRef<T> {
+    fn read(from: &mut Reader<'de>) -> data::Result<Self> {
+        if from.mode == data::Mode::Call || !LOADING.is_set() {
+            return Err(Fault::new(
+                "a `SavedRef` cannot be received: take a `Ref`, and save it with `Ref::save`",
+            ));
+        }
+        match from.head()? {
+            Head::Extension(SAVED_REF, id) if let Ok(id) = id.try_into() => {
+                let handle = LOADING.with(|(term, space)| Handle::new(term, *space, id));
+                Ok(Self { handle: Arc::new(handle), interface: PhantomData })
+            }
+            other => Err(other.is_not("a saved reference")),
+        }
+    }
+}
+
+impl<T: ?Sized> Clone for SavedRef<T> {
+    fn clone(&self) -> Self {
+        Self { handle: self.handle.clone(), interface: PhantomData }
+    }
+}
+
+impl<T: ?Sized> fmt::Debug for SavedRef<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SavedRef<{}>", std::any::type_name::<T>())
+    }
+}
+
+// It owns no live reference, so an object may hold one without deriving `Trace`.
+impl<T: ?Sized> UnwindSafe for SavedRef<T> {}
+impl<T: ?Sized> RefUnwindSafe for SavedRef<T> {}

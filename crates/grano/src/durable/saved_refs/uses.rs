@@ -1,0 +1,111 @@
+//! What uses each row: saved objects, by an index that is written with their state, and handles in memory.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use grano_ledger::Batch;
+use grano_vat::{Error, ErrorKind, Result};
+use parking_lot::Mutex;
+
+use crate::OwnedData;
+use crate::durable::group::Tenant;
+use crate::durable::records::{ObjectName, Space};
+use crate::durable::state::{self, Image, SavedId, Uses};
+use crate::durable::term::LeaderTerm;
+
+#[derive(Default)]
+pub(super) struct Handles {
+    counts: HashMap<SavedId, usize>,
+    /// The rows whose last handle has gone since they were looked at.
+    pub dropped: HashSet<SavedId>,
+}
+
+impl Handles {
+    /// Whether a save that uses this row may have been queued since [`Self::dropped`] was taken, or may yet be.
+    pub fn may_gain_use(&self, id: &SavedId) -> bool {
+        self.counts.contains_key(id) || self.dropped.contains(id)
+    }
+}
+
+/// Keeps a row from being released.
+pub(in crate::durable) struct Pin {
+    pub(super) id: SavedId,
+    handles: Arc<Mutex<Handles>>,
+}
+
+impl Pin {
+    pub(super) fn new(handles: &Arc<Mutex<Handles>>, id: SavedId) -> Self {
+        *handles.lock().counts.entry(id).or_default() += 1;
+        Self { id, handles: handles.clone() }
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        let mut handles = self.handles.lock();
+        let others = handles.counts.remove(&self.id).expect("it was counted") - 1;
+        match others {
+            0 => _ = handles.dropped.insert(self.id),
+            _ => _ = handles.counts.insert(self.id, others),
+        }
+    }
+}
+
+/// The writes of one save.
+pub(in crate::durable) struct Save {
+    pub batches: Vec<Batch>,
+    /// Keep these until the writes have been queued.
+    pub pins: Vec<Pin>,
+}
+
+/// Like [`Image::save`], with the index of uses.
+pub(in crate::durable) fn save(
+    image: &mut Image,
+    state: &impl OwnedData,
+    term: &LeaderTerm,
+    space: Space,
+    name: &ObjectName,
+) -> Result<Save> {
+    let mut pins = Vec::new();
+    let batches = image.save_with(state, |Uses { gained, lost }, batch| {
+        if gained.is_empty() && lost.is_empty() {
+            return Ok(());
+        }
+        let handles = &term.memory(space).saved_refs.handles;
+        for id in gained {
+            // Fields that are only carried have no handles.
+            let has_handle = handles.lock().counts.contains_key(&id);
+            pins.push(Pin::new(handles, id));
+            if !has_handle && !term.has_any(space.uses_of(&id))? {
+                let why = "a `SavedRef` in it is another peer's, or is from before the ledger moved: save the `Ref` again";
+                return Err(Error::new(ErrorKind::Invalid, why));
+            }
+            batch.put(&space.use_by(&id, name), &[]);
+        }
+        for id in lost {
+            pins.push(Pin::new(handles, id));
+            batch.delete(&space.use_by(&id, name));
+        }
+        Ok(())
+    })?;
+    Ok(Save { batches, pins })
+}
+
+/// For an object that is about to be deleted. Drop the result once that is queued, and its rows are looked at.
+pub(in crate::durable) async fn note_deletion(
+    tenant: &Tenant,
+    term: &Arc<LeaderTerm>,
+    name: &ObjectName,
+) -> Result<Vec<Pin>> {
+    let (term, space, name) = (term.clone(), tenant.space, name.clone());
+    let reading = move || {
+        if !term.has_any(space.saved_refs())? {
+            return Ok(Vec::new());
+        }
+        // A damaged object can still be deleted. The next term looks at every row.
+        let ids = state::saved_refs(term.clone(), space, &name).unwrap_or_default();
+        let handles = &term.memory(space).saved_refs.handles;
+        Ok(ids.into_iter().map(|id| Pin::new(handles, id)).collect())
+    };
+    tenant.services().blocking(reading).await
+}
