@@ -41,3 +41,8 @@ A listing could not see a remote revocation, and would have shown Bob for an hou
 Each descendant has an index entry under its root, at its own host, so one tenant bounds its own storage and needs nobody's word. The count in memory only rises, and is taken again from the index when it reaches the limit.
 Taking deletions off was rejected: two revocations of one grant can both find its record, so a holder could drive the count down. A full root is counted at most once in 10 µs for each descendant.
 Walking the index of children instead would miss those whose parent's record has gone. The default, 100,000, is about 30 MB, and leaves room for a saved reference to each document of a large drive.
+
+## Forwards
+
+A role that forwards `share` to another node's document could not re-share: its forward was marked as working for an unknown share, though it carries the caller's gates. It now has only the mark that her own message had.
+A forward also takes a first-contact ticket's gate to other nodes. That is no membrane, so the lender would have lent nothing, and it lends a stand-in.

@@ -141,7 +141,7 @@ impl Gate {
 
     /// What to add when another node names this gate. Anyone who has learnt its name can, so a reference must not
     /// come to pass for one that was fetched through it. See [`Gates::tags`].
-    pub(crate) fn stand_in(self: &Arc<Self>) -> Result<Arc<Gate>> {
+    pub fn stand_in(self: &Arc<Self>) -> Result<Arc<Gate>> {
         let parents = Gates::NONE.with(self)?;
         if self.is_stand_in || !parents.row().is_some_and(|row| row.has_tag) {
             return Ok(self.clone());

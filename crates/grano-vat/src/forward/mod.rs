@@ -33,6 +33,8 @@ struct Forward {
     gates: Gates,
     options: Options,
     stake: Stake,
+    /// Its caller worked for a share that is not among `gates`. Those go along, so its target can mint under them.
+    is_for_other_share: bool,
 }
 
 /// A forward that has been sent on `route`.
@@ -99,6 +101,7 @@ impl Forward {
             gates: turn.target.gates().clone(),
             options: Options { deadline, is_binding, trace },
             stake: if turn.tally.stake.is_for_one_way() { Stake::PassedOn } else { Stake::Forwarded },
+            is_for_other_share: turn.tally.is_for_share,
             lane: Lane(peer.clone(), turn.lane()),
             peer,
         }
@@ -150,6 +153,7 @@ impl Forward {
         let ((responder, reply), _unanswered) = (Responder::pair(), self.lane.count(payload.cost()));
         let post = || {
             route.post_as(payload, responder, |message| {
+                message.is_for_share = self.is_for_other_share;
                 message.duty = Duty::accepted(self.stake);
                 if self.stake == Stake::PassedOn {
                     message.pass_on(Passing { upstream: turn::upstream(), _room: None, _hold: None });

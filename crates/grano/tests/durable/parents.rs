@@ -331,6 +331,10 @@ impl Tray {
         &self.0
     }
 
+    pub async fn ask_another(&self) -> Result<Ticket> {
+        Ref::new(Tray(self.0.clone())).share().await
+    }
+
     pub fn share(&self) -> Forward<Ticket> {
         self.0.forward().share()
     }
@@ -346,7 +350,10 @@ async fn a_mint_that_a_facet_forwards_to_another_node_ends_with_the_facets_ticke
     for is_first_contact in [false, true] {
         let mint = carol.mint_for(&tray, "tray").outright();
         let alices = if is_first_contact { mint.first_contact() } else { mint }.await?;
-        let bobs = alice.open::<Tray>(alices.ticket()).share().await?;
+        let hers = alice.open::<Tray>(alices.ticket());
+        let bobs = hers.share().await?;
+        // The gates of a call of the facet's own do not go along, even if that is forwarded in turn.
+        assert!(is_first_contact || hers.ask_another().await.unwrap_err().message().contains("unknown here"));
         let grandchild = alice.open::<Sheet>(&bobs).share().await?;
         let sheet = alice.open::<Sheet>(&grandchild).await?;
         cuts_off(&key, &sheet, carol.revoke(alices.id())).await?;

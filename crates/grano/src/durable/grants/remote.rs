@@ -195,6 +195,9 @@ impl Tenant {
             return Err(unknown());
         }
         let gates = self.gates_for_child(term, self.grant_key(id)).await?;
+        // Only a membrane spreads to a result. A forward takes a first-contact ticket's gate to other nodes too.
+        let own = gates.iter().next().expect("it has the grant's own");
+        let gates = if own.spec().is_membrane { gates.clone() } else { gates.with(&own.stand_in()?)? };
         Ok(peer.raw().host(Box::new(Lender(peer.raw().host(Box::new(Probe)).through_all(&gates)?))))
     }
 }
