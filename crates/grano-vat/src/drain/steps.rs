@@ -234,11 +234,18 @@ impl Drain {
     }
 
     /// Whether more may be on its way to a tenant whose senders have been told that.
+    ///
+    /// Some never fall silent: what they have accepted on a promise, or have held for a save, is sent regardless.
     fn expects_more(&self, state: &State, peer: PeerId) -> bool {
+        let now = state.host.awake;
         let last = state.host.tenants[peer.0 as usize].as_ref().and_then(|tenant| tenant.last_send);
-        last.is_some_and(|last| state.host.awake - last < TICK)
-            && self.outcome.is_none()
-            && state.host.drains.iter().any(|scope| scope.id == self.id && scope.warned.contains(&peer))
+        let listens = |scope: &Scope| {
+            scope.id == self.id
+                && scope.step == Step::Hold
+                && now - scope.since < PATIENCE
+                && scope.warned.contains(&peer)
+        };
+        last.is_some_and(|last| now - last < TICK) && state.host.drains.iter().any(listens)
     }
 
     /// These have stayed behind, and so have the sessions that it waits for.

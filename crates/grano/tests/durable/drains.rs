@@ -246,3 +246,24 @@ async fn an_undrain_calls_a_drain_off() -> Result<()> {
     sleep(SECOND).await;
     account.count().await
 }
+
+#[tokio::test]
+async fn a_drain_ends_though_another_node_goes_on_sending_on_promises() -> Result<()> {
+    let (bank, jobs) = (Bank::with_grace(8 * SECOND).await?, Worker::default());
+    let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
+    let own = carol.host(jobs.clone());
+    let worker = alice.open::<Worker>(carol.mint_for(&own, "jobs").outright().await?.ticket()).await?;
+    // Alice's node accepts each before it knows where that will go, so no warning stops them.
+    let directory = alice.host(Worker::default());
+    let sending = async {
+        loop {
+            let _ = directory.find(50, &worker).oneway().work(0, Bytes::new());
+            sleep(SECOND / 50).await;
+        }
+    };
+    let draining = async {
+        eventually("they arrive", async || jobs.done() > 0).await;
+        bank.nodes[0].drain().await
+    };
+    tokio::select! { () = sending => unreachable!(), drained = draining => drained }
+}
