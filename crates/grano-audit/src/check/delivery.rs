@@ -44,6 +44,9 @@ fn count(history: &History, handle: &Handle, verdict: &mut Verdict) {
     for (_, failure) in handle.messages.iter().filter_map(Message::failure) {
         verdict.count(&format!("messages that failed: {:?}", failure.kind), 1);
     }
+    if was_shed_and_killed(history, handle) {
+        verdict.count("references that went on after a shed call, until their host's death", 1);
+    }
     if handle.follows.is_some() && delivered > 0 {
         verdict.count("references shared after writes through an equal one", 1);
     }
@@ -57,6 +60,15 @@ fn count(history: &History, handle: &Handle, verdict: &mut Verdict) {
         Origin::Opened if delivered > 0 => verdict.count("tickets opened and used", 1),
         _ => {}
     }
+}
+
+/// Here a break could hide a refusal, and so a gap.
+fn was_shed_and_killed(history: &History, handle: &Handle) -> bool {
+    let failed_as =
+        |kind| move |it: &Message| it.wants_reply && it.failure().is_some_and(|(_, why)| why.kind == kind);
+    let Some(shed) = handle.messages.iter().position(failed_as(ErrorKind::Overloaded)) else { return false };
+    handle.deliveries().any(|(seq, delivery)| seq > shed && history.death(delivery.host).is_some())
+        && handle.messages.iter().any(failed_as(ErrorKind::OutcomeUnknown))
 }
 
 fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl FnMut(Rule, String)) {

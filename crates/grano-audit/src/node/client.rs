@@ -94,6 +94,10 @@ pub fn is_resting() -> bool {
     client().is_resting.load(Ordering::Relaxed)
 }
 
+pub fn has_reached(phase: Phase) -> bool {
+    client().spec.folder.has_reached(phase)
+}
+
 pub fn is_settled(peer: &Peer) -> bool {
     peer.home() == Some(client().node) && peer.name().is_some_and(|name| name.starts_with("tenant"))
 }

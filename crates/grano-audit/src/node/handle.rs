@@ -197,6 +197,11 @@ impl Handle {
         }
     }
 
+    pub fn grind(&mut self) {
+        let stamp = self.stamp(true);
+        await_answer(stamp, self.cell.grind(stamp));
+    }
+
     pub fn linger(&mut self) {
         let stamp = self.stamp(true);
         await_answer(stamp, self.cell.linger(stamp));

@@ -12,7 +12,7 @@ use super::client::{self, Pass, noted};
 use super::closing::Closing;
 use super::handle::{Gift, Handle};
 use super::identity::Shelf;
-use super::{polls, sharing, tills};
+use super::{polls, sharing, swamp, tills};
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Time, log, log_at, new_id, now, span};
 
 #[derive(Data)]
@@ -120,6 +120,14 @@ impl Cell {
     pub fn toil(&self, stamp: Stamp) -> Seen {
         self.witness(stamp);
         std::thread::sleep(Duration::from_millis(15));
+        self.seen(stamp)
+    }
+
+    /// Holds its worker too briefly for that, so a node with one takes at most a thousand of these a second.
+    pub fn grind(&self, stamp: Stamp) -> Seen {
+        self.witness(stamp);
+        swamp::note_grind(stamp);
+        std::thread::sleep(Duration::from_millis(1));
         self.seen(stamp)
     }
 
@@ -358,6 +366,10 @@ impl Desk {
     pub fn drain(&self, gift: Gift) {
         let mut handle = gift.accept();
         (0..12).for_each(|_| handle.trade(0, Ballast::any_size() / 4));
+    }
+
+    pub fn flood(&self, gifts: Vec<Gift>) {
+        tokio::spawn(swamp::flood(gifts.into_iter().map(Gift::accept).collect()));
     }
 
     pub fn take_ticket(&self, pass: Pass) {
