@@ -61,6 +61,11 @@ The old load finished a large save that had been cut short. Now it reads the sea
 
 - I expected a record's hash to tell whether a panic had changed anything. It cannot: a loaded `HashMap` has another order, and a replaced reference has the same index. Using one hash for both would also have put the wrong references back after a rollback. So an image keeps a second one, of memory.
 - After the ten listed failures were deleted, the check passed for up to a second, until the trial ran again. It now counts as pending while a trial has yet to pass.
+- **I took the trial for proof that a later program can finish a migration.** A tester stopped a conversion from dollars to cents halfway, and ran the clean-up release that lacked it: 84 of 100 accounts were saved unconverted, since both versions had one shape.
+  The record now keeps each old version's route, which is what reads it and the conversions that follow. A program must continue that route. That also refuses some harmless programs, but only until the migration ends.
+- I let a migration carry a stored field that it did not name, so a forgotten `alias` showed the default. It must now name them all.
+- With a trial for each type, one type could migrate while another failed, and then neither program ran. The types that a program raises now pass or fail together. Version 0 keeps one trial for each, as no earlier release can open the folder anyway.
+- An array's length was not in the schema.
 
 ## Result
 

@@ -1,8 +1,8 @@
 //! Only a migration makes values up, and what it makes is saved before anybody sees it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use futures_util::future::try_join_all;
 use grano::{Data, Node, Removed, Result, Table, Unsaved};
@@ -110,7 +110,7 @@ async fn objects_that_nobody_opens_are_migrated_and_then_the_old_version_can_go(
     let mut disk = library(0..200).await?;
     assert_says(
         disk.refusal::<third_alone::Book>().await,
-        "version 1 leaves `Book.fax` out while it is blank",
+        "version 1 stores `Book.fax`, which this program does not name",
     );
     let mut starts = async || {
         disk.start::<third::Book>().await.unwrap();
@@ -200,7 +200,10 @@ async fn a_blank_that_was_left_out_is_not_read_as_another_value() -> Result<()> 
     let mut disk = Disk::new();
     disk.create(zero::Limit { most: 0 }).await?;
     assert_says(disk.refusal::<five::Limit>().await, "leaves `Limit.most` out while it is blank");
-    assert_says(disk.refusal::<renamed::Limit>().await, "leaves `Limit.most` out while it is blank");
+    assert_says(
+        disk.refusal::<renamed::Limit>().await,
+        "stores `Limit.most`, which this program does not name",
+    );
     assert_says(library([1]).await?.refusal::<forgetful::Book>().await, "make it `grano::Removed<_>`");
     Ok(())
 }
@@ -228,5 +231,129 @@ async fn a_field_that_would_not_come_back_must_say_so() -> Result<()> {
     assert_says(disk.refusal::<skipping_in_rows::Door>().await, "make it `grano::Unsaved<_>`");
     disk.create(declaring::Door { knocks: Unsaved(3) }).await?;
     assert_eq!(disk.with(|it: &mut declaring::Door| *it.knocks).await?, 0);
+    Ok(())
+}
+
+runs!(titled, Post { title: String, pins: [u8; 4] });
+runs!(
+    without_alias,
+    #[data(version = 2)]
+    Post {
+        #[serde(default)]
+        name: String,
+        pins: [u8; 4]
+    }
+);
+runs!(more_pins, Post { title: String, pins: [u8; 8] });
+
+#[tokio::test]
+async fn a_forgotten_alias_or_a_longer_array_refuses_the_start() -> Result<()> {
+    let mut disk = Disk::new();
+    disk.create(titled::Post { title: "Roof".into(), pins: [0; 4] }).await?;
+    assert_says(
+        disk.refusal::<without_alias::Post>().await,
+        "stores `Post.title`, which this program does not name",
+    );
+    assert_says(disk.refusal::<more_pins::Post>().await, "`Post.pins` is not what version 1 has stored");
+    Ok(())
+}
+
+fn in_cents<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    u64::deserialize(from).map(|dollars| dollars * 100)
+}
+
+runs!(dollars, Account { balance: u64 });
+runs!(
+    cents,
+    #[data(version = 2, from = dollars::Account)]
+    Account { balance: u64 }
+);
+runs!(
+    tidied,
+    #[data(version = 2)]
+    Account { balance: u64 }
+);
+runs!(
+    tidied_3,
+    #[data(version = 3)]
+    Account { balance: u64 }
+);
+runs!(
+    by_serde,
+    #[data(version = 3)]
+    Account {
+        #[serde(deserialize_with = "in_cents")]
+        balance: u64
+    }
+);
+runs!(
+    chained,
+    #[data(version = 3, from = cents::Account)]
+    Account { balance: u64 }
+);
+
+impl From<dollars::Account> for cents::Account {
+    fn from(old: dollars::Account) -> Self {
+        // The one conversion that is not the trial's fails, so that the migration stays unfinished.
+        static CONVERSIONS: AtomicU64 = AtomicU64::new(0);
+        assert!(
+            old.balance != 7 || CONVERSIONS.fetch_add(1, SeqCst) == 0 || IS_MENDED.load(SeqCst),
+            "on purpose"
+        );
+        Self { balance: old.balance * 100 }
+    }
+}
+
+static IS_MENDED: AtomicBool = AtomicBool::new(false);
+
+impl From<cents::Account> for chained::Account {
+    fn from(cents::Account { balance }: cents::Account) -> Self {
+        Self { balance }
+    }
+}
+
+#[tokio::test]
+async fn an_unfinished_migration_is_finished_the_same_way_or_not_at_all() -> Result<()> {
+    let mut disk = Disk::new();
+    let carol = disk.start::<dollars::Account>().await?;
+    for balance in [5, 7] {
+        carol.create(&balance.to_string(), dollars::Account { balance }).await?;
+    }
+    let carol = disk.start::<cents::Account>().await?;
+    assert_eq!(run(&carol, "5", |it: &mut cents::Account| it.balance).await?, 500);
+
+    let unfinished = "its migration from version 1 has not ended";
+    assert_says(disk.refusal::<tidied::Account>().await, unfinished);
+    assert_says(disk.refusal::<tidied_3::Account>().await, unfinished);
+    assert_says(disk.refusal::<by_serde::Account>().await, unfinished);
+    IS_MENDED.store(true, SeqCst);
+    let carol = disk.start::<chained::Account>().await?;
+    for (key, cents) in [("5", 500), ("7", 700)] {
+        assert_eq!(run(&carol, key, |it: &mut chained::Account| it.balance).await?, cents);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_program_that_raises_two_types_migrates_neither_if_one_fails() -> Result<()> {
+    let mut disk = library([300]).await?;
+    disk.create(flag::Invite { accepted: true }).await?;
+    disk.stop().await;
+    let builder = || Node::builder().data_dir(disk.folder.path().join("data"));
+    let newer = || builder().saved::<third::Book>().saved::<raised::Invite>().start();
+
+    let node = newer().await?;
+    let error = node.peer("carol").await?.load::<raised::Invite>("it").await.unwrap_err();
+    assert_says(error, r#"no Invite is served, and none has been changed, since Book "300""#);
+    node.shutdown().await;
+
+    let node = builder().saved::<first::Book>().saved::<flag::Invite>().start().await?;
+    let carol = node.peer("carol").await?;
+    assert!(run(&carol, "it", |it: &mut flag::Invite| it.accepted).await?);
+    run(&carol, "300", |it: &mut first::Book| it.pages = 30).await?;
+    node.shutdown().await;
+
+    let node = newer().await?;
+    assert!(run(&node.peer("carol").await?, "it", |it: &mut raised::Invite| it.accepted.is_some()).await?);
     Ok(())
 }

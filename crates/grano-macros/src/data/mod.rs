@@ -212,6 +212,9 @@ fn versions(Options { version, from, .. }: Options) -> TokenStream {
                 }
                 Self::try_from(<#old as __g::Read>::migrate(from, version)?).map_err(__g::Fault::new)
             }
+            fn conversions() -> ::std::vec::Vec<u32> {
+                [<#old as __g::Read>::conversions(), ::std::vec![#last]].concat()
+            }
             fn shape_at(version: u32) -> &'static __s::Shape {
                 if version > #last { <Self as __g::Data>::SHAPE } else { <#old as __g::Read>::shape_at(version) }
             }

@@ -136,8 +136,27 @@ maps! {
 #[cfg(feature = "indexmap")]
 maps!([S] indexmap::IndexMap<K, V, S>, [K: Eq + Hash, S: BuildHasher + Default];);
 
+/// An array's form has its length, so that a saved type cannot change that unseen.
+struct Array<const N: usize>;
+
+impl<const N: usize> Array<N> {
+    const SPELLING: &'static [u8; 16] = &{
+        let (mut spelling, mut at, mut left) = (*b"array 0000000000", 16, N);
+        while left > 0 {
+            at -= 1;
+            spelling[at] += (left % 10) as u8;
+            left /= 10;
+        }
+        spelling
+    };
+    const FORM: &'static str = match str::from_utf8(Self::SPELLING) {
+        Ok(form) => form,
+        Err(_) => unreachable!(),
+    };
+}
+
 impl<T: Data, const N: usize> Data for [T; N] {
-    const SHAPE: &'static Shape = &Shape::new("array", LIST, &[Part::of::<T>("item")]);
+    const SHAPE: &'static Shape = &Shape::new(Array::<N>::FORM, LIST, &[Part::of::<T>("item")]);
 
     fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
         Data::write(&this[..], to)

@@ -106,6 +106,11 @@ pub trait Read<'de>: Data + Sized {
         Self::read(from)
     }
 
+    /// The versions of the earlier types that [`Self::migrate`] converts from, oldest first.
+    fn conversions() -> Vec<u32> {
+        Vec::new()
+    }
+
     /// The shape that [`Self::migrate`] reads that version as.
     fn shape_at(_version: u32) -> &'static Shape {
         Self::SHAPE

@@ -103,15 +103,18 @@ impl Kinds {
 
     /// Refuses a program that cannot go on from what its own ledger holds. One that it keeps is checked at a takeover.
     pub fn check_stored(&self, ledger: &grano_ledger::Ledger) -> Result<()> {
-        for registered in self.registered.values() {
-            if let Kind::Saved(saved) = &registered.kind
-                && let Some(versions) =
-                    ledger.peek(&records::versions_key(saved.name)).map_err(ledger_error)?
-            {
+        for saved in self.saved() {
+            if let Some(versions) = ledger.peek(&records::versions_key(saved.name)).map_err(ledger_error)? {
                 saved.preparation(&records::from_bytes(&versions)?)?;
             }
         }
         Ok(())
+    }
+
+    pub fn saved(&self) -> impl Iterator<Item = &Arc<SavedType>> {
+        self.registered
+            .values()
+            .filter_map(|it| if let Kind::Saved(saved) = &it.kind { Some(saved) } else { None })
     }
 
     pub fn get(&self, type_name: &str) -> Option<&Kind> {

@@ -27,15 +27,29 @@ const AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_secs(1);
 
 /// Whether each type may be used in this term.
-pub(super) type Verdicts = Slots<&'static str, Verdict>;
-
 #[derive(Default)]
-pub(super) enum Verdict {
+pub(super) struct Verdicts {
+    types: Slots<&'static str, Readiness>,
+    /// By the type's name, or `None` for all those whose version the program has raised.
+    trials: Slots<Option<&'static str>, Verdict>,
+}
+
+#[derive(Default, PartialEq)]
+enum Readiness {
     #[default]
     Unknown,
+    /// A task keeps looking.
+    Stopped,
     Ready,
+}
+
+#[derive(Default)]
+enum Verdict {
+    #[default]
+    Untried,
+    Passed,
     /// It stands until all of these objects have been deleted.
-    Failed(Vec<(Space, ObjectName)>, Error),
+    Failed(Vec<(Space, ObjectName)>, String),
 }
 
 pub(super) enum Stopped {
@@ -63,54 +77,86 @@ pub(super) async fn prepare(
     term: &Arc<LeaderTerm>,
     kind: &Arc<SavedType>,
 ) -> Result<(), Stopped> {
-    let mut verdict = term.verdicts.lock(kind.name).await;
-    match &*verdict {
-        Verdict::Ready => return Ok(()),
-        Verdict::Failed(objects, error) => {
-            for (space, name) in objects {
-                if let Some(ObjectRecord::Saved { .. }) = term.read(&space.object(name))? {
-                    return Err(Stopped::ByOthers(error.clone()));
-                }
-            }
-        }
-        Verdict::Unknown => {}
+    let mut readiness = term.verdicts.types.lock(kind.name).await;
+    if *readiness == Readiness::Ready {
+        return Ok(());
     }
-    let mut versions: Versions = term.read(&records::versions_key(kind.name))?.unwrap_or_default();
+    let mut versions = stored(term, kind)?;
     let preparation = kind.preparation(&versions).map_err(|error| Error::failed(error.message()))?;
     if preparation == Preparation::Migrate {
         let _pending = term.findings.suspect();
-        let Trial { passed, failures } = trial(group, term, kind).await?;
-        if let Some((tenant, name, error)) = failures.first() {
-            let why = format!(
-                "no {} is served, and none has been changed, since {name} of {:?} cannot be migrated to version {}: {}",
-                kind.name,
-                tenant.name,
-                kind.version,
-                error.message()
-            );
-            let objects = failures.into_iter().map(|(tenant, name, _)| (tenant.space, name)).collect();
-            if let Verdict::Unknown =
-                std::mem::replace(&mut *verdict, Verdict::Failed(objects, Error::failed(&why)))
-            {
+        if let Some(why) = judge(group, term, kind, !versions.is_empty()).await? {
+            if std::mem::replace(&mut *readiness, Readiness::Stopped) == Readiness::Unknown {
                 in_background(group, term, retry(group.clone(), term.clone(), kind.clone()));
             }
+            let why = format!("no {} is served, and none has been changed, since {why}", kind.name);
             return Err(Stopped::ByOthers(Error::failed(why)));
-        } else if passed == 0 {
+        }
+        let mut all =
+            Vec::from_iter(tenants(group).map(|it| outdated(term, it.space, kind))).into_iter().flatten();
+        if group.services.blocking(move || all.next().transpose()).await?.is_none() {
             versions.clear();
         } else if versions.is_empty() {
             versions.insert(0, Default::default());
         }
     }
     if preparation != Preparation::Nothing {
-        versions.insert(kind.version, kind.schema.clone());
+        kind.enter(&mut versions);
         // Writes commit in order, so every save follows this one, and no reader need wait for it.
         drop(record(term, kind, &versions)?);
     }
     if versions.len() > 1 {
         in_background(group, term, finish(group.clone(), term.clone(), kind.clone(), versions));
     }
-    *verdict = Verdict::Ready;
+    *readiness = Readiness::Ready;
     Ok(())
+}
+
+fn stored(term: &LeaderTerm, kind: &SavedType) -> Result<Versions> {
+    Ok(term.read(&records::versions_key(kind.name))?.unwrap_or_default())
+}
+
+/// Says why the type's trial has failed, if it has.
+///
+/// The types whose version `is_raised` pass or fail together, since any one's record would keep the earlier program
+/// from starting. No program from before those records can open this folder anyway.
+async fn judge(
+    group: &Group,
+    term: &Arc<LeaderTerm>,
+    kind: &Arc<SavedType>,
+    is_raised: bool,
+) -> Result<Option<String>> {
+    let mut verdict = term.verdicts.trials.lock((!is_raised).then_some(kind.name)).await;
+    match &*verdict {
+        Verdict::Untried => {}
+        Verdict::Passed => return Ok(None),
+        Verdict::Failed(objects, why) => {
+            for (space, name) in objects {
+                if let Some(ObjectRecord::Saved { .. }) = term.read(&space.object(name))? {
+                    return Ok(Some(why.clone()));
+                }
+            }
+        }
+    }
+    let mut kinds = vec![kind.clone()];
+    for other in group.services.kinds.saved().filter(|it| is_raised && it.name != kind.name) {
+        let versions = stored(term, other)?;
+        if !versions.is_empty() && other.preparation(&versions) == Ok(Preparation::Migrate) {
+            kinds.push(other.clone());
+        }
+    }
+    let (mut objects, mut why) = (Vec::new(), None);
+    for kind in &kinds {
+        for (tenant, name, error) in trial(group, term, kind).await? {
+            let (peer, version, error) = (&tenant.name, kind.version, error.message());
+            why.get_or_insert_with(|| {
+                format!("{name} of {peer:?} cannot be migrated to version {version}: {error}")
+            });
+            objects.push((tenant.space, name));
+        }
+    }
+    *verdict = why.clone().map_or(Verdict::Passed, |why| Verdict::Failed(objects, why));
+    Ok(why)
 }
 
 fn record(term: &LeaderTerm, kind: &SavedType, versions: &Versions) -> Result<Commit> {
@@ -134,31 +180,27 @@ fn in_background(group: &Group, term: &LeaderTerm, work: impl Future<Output = Re
     });
 }
 
-#[derive(Default)]
-struct Trial {
-    passed: usize,
-    failures: Vec<(Arc<Tenant>, ObjectName, Error)>,
-}
-
-async fn trial(group: &Group, term: &Arc<LeaderTerm>, kind: &Arc<SavedType>) -> Result<Trial> {
+/// Returns the first few objects that cannot be migrated.
+async fn trial(
+    group: &Group,
+    term: &Arc<LeaderTerm>,
+    kind: &Arc<SavedType>,
+) -> Result<Vec<(Arc<Tenant>, ObjectName, Error)>> {
     let (tenants, term, kind) = (tenants(group), term.clone(), kind.clone());
     let trying = move || {
-        let mut trial = Trial::default();
+        let mut failures = Vec::new();
         for tenant in tenants {
             for name in outdated(&term, tenant.space, &kind) {
                 let name = name?;
-                let Err(error) = (kind.try_migrating)(term.clone(), tenant.space, &name) else {
-                    trial.passed += 1;
-                    continue;
-                };
+                let Err(error) = (kind.try_migrating)(term.clone(), tenant.space, &name) else { continue };
                 term.note_load(&tenant, &name, Some(&error));
-                trial.failures.push((tenant.clone(), name, error));
-                if trial.failures.len() == FAILURES_PER_TYPE {
-                    return Ok(trial);
+                failures.push((tenant.clone(), name, error));
+                if failures.len() == FAILURES_PER_TYPE {
+                    return Ok(failures);
                 }
             }
         }
-        Ok(trial)
+        Ok(failures)
     };
     group.services.blocking(trying).await
 }

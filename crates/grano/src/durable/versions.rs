@@ -5,25 +5,41 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use grano_vat::{Error, ErrorKind, Result};
+use serde::{Deserialize, Serialize};
 
 use super::kinds::Load;
 use super::records::{ObjectName, Space};
-use super::state::{Difference, Schema};
+use super::state::{Difference, Loss, Schema};
 use super::term::LeaderTerm;
 use super::turns::{self, Stored};
 use crate::data::shape::Shape;
 
-/// A type's record in the ledger: the widest schema of each version that an object may be at.
+/// A type's record in the ledger: each version that an object may be at.
 ///
 /// A type with no record has only objects of earlier releases, which are at version 0.
-pub(super) type Versions = BTreeMap<u32, Schema>;
+pub(super) type Versions = BTreeMap<u32, Version>;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Version {
+    /// The widest that any program has had. Empty for version 0.
+    schema: Schema,
+    /// Present once a migration from it has begun. The rest of its objects must go the same way.
+    route: Option<Route>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Route {
+    reads: Schema,
+    conversions: Vec<u32>,
+}
 
 /// What a program has declared about a saved type.
 pub(super) struct SavedType {
     pub name: &'static str,
     pub state: TypeId,
     pub version: u32,
-    pub schema: Schema,
+    schema: Schema,
+    conversions: Vec<u32>,
     shape_at: fn(u32) -> &'static Shape,
     pub load: Load,
     /// Migrates one object in memory, and drops it. It blocks.
@@ -53,6 +69,7 @@ impl SavedType {
             state: TypeId::of::<O>(),
             version: O::VERSION,
             schema,
+            conversions: O::conversions(),
             shape_at: O::shape_at,
             load: turns::load::<O>,
             try_migrating: turns::try_migrating::<O>,
@@ -68,16 +85,31 @@ impl SavedType {
                 "it is stored at version {newer}, and this program's is {own}: run the newer program, or restore a backup from before it"
             ));
         }
-        for (&version, schema) in stored.range(..own) {
-            if let Some(path) = schema.blank_lost_to((self.shape_at)(version)) {
+        for (&version, Version { schema, route }) in stored.range(..own) {
+            if route.as_ref().is_some_and(|begun| !self.route(version).continues(begun)) {
                 return refuse(format!(
-                    "version {version} leaves `{name}{path}` out while it is blank, and this program would read that as another value: \
-                     keep the field and its `#[serde(default)]`, make it `grano::Removed<_>`, or migrate with `#[data(from = ..)]`"
+                    "its migration from version {version} has not ended, and this program would migrate the rest another way: \
+                     run the program that began it until it logs \"migrated every object\", or keep its type and name that in `#[data(from = ..)]`"
                 ));
+            }
+            match schema.loss_to((self.shape_at)(version)) {
+                Some(Loss::Unnamed(path)) => {
+                    return refuse(format!(
+                        "version {version} stores `{name}{path}`, which this program does not name: \
+                         keep it, give its new name `#[serde(alias = ..)]`, or make it `grano::Removed<_>`"
+                    ));
+                }
+                Some(Loss::Blank(path)) => {
+                    return refuse(format!(
+                        "version {version} leaves `{name}{path}` out while it is blank, and this program would read that as another value: \
+                         keep its type and its `#[serde(default)]`, or migrate with `#[data(from = ..)]`"
+                    ));
+                }
+                None => {}
             }
         }
         let Some(widest) = stored.get(&own) else { return Ok(Preparation::Migrate) };
-        match self.schema.compare(widest) {
+        match self.schema.compare(&widest.schema) {
             Difference::NoWider => Ok(Preparation::Nothing),
             Difference::Wider => Ok(Preparation::Widen),
             Difference::Changed(path) => refuse(format!(
@@ -85,6 +117,24 @@ impl SavedType {
                 own + 1
             )),
         }
+    }
+
+    /// Adds this program's version, and how it migrates the others.
+    pub fn enter(&self, stored: &mut Versions) {
+        stored.iter_mut().for_each(|(&version, it)| it.route = Some(self.route(version)));
+        stored.insert(self.version, Version { schema: self.schema.clone(), route: None });
+    }
+
+    fn route(&self, version: u32) -> Route {
+        let conversions = self.conversions.iter().copied().filter(|from| *from >= version).collect();
+        Route { reads: Schema::read_by((self.shape_at)(version)), conversions }
+    }
+}
+
+impl Route {
+    fn continues(&self, begun: &Self) -> bool {
+        self.conversions.starts_with(&begun.conversions)
+            && !matches!(self.reads.compare(&begun.reads), Difference::Changed(_))
     }
 }
 

@@ -27,7 +27,7 @@ use self::record::{Depth, Record, Written};
 pub(super) use self::record::{handle, version_of};
 use self::redo::{Change, Log};
 pub(crate) use self::saving::Saving;
-pub(super) use self::schema::{Difference, Schema};
+pub(super) use self::schema::{Difference, Loss, Schema};
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
 use super::term::LeaderTerm;
 use crate::data::{self, Fault, Mode, OwnedData, Reader};

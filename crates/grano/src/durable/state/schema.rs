@@ -17,20 +17,28 @@ struct Node {
     parts: BTreeMap<String, (Role, usize)>,
 }
 
-/// Their blank is the same: no items.
-const COLLECTIONS: [&str; 4] = ["list", "set", "map", "table"];
+/// Their items can be read as each other's, and their blank is to have none.
+const COLLECTIONS: [&str; 5] = ["array", "list", "set", "map", "table"];
 
 impl Schema {
-    /// Fails with the name of a field that would not come back.
+    /// What a type writes. Fails with the name of a field that would not come back.
     pub fn of(shape: &'static Shape) -> Result<Self, &'static str> {
         let mut schema = Self::default();
-        schema.add(shape, &mut HashMap::new()).map(|_| schema)
+        schema.add(shape, &mut HashMap::new(), false).map(|_| schema)
+    }
+
+    /// What a migration reads: also former names and removed fields.
+    pub fn read_by(shape: &'static Shape) -> Self {
+        let mut schema = Self::default();
+        schema.add(shape, &mut HashMap::new(), true).expect("only writing refuses a field");
+        schema
     }
 
     fn add(
         &mut self,
         shape: &'static Shape,
         seen: &mut HashMap<*const Shape, usize>,
+        is_reading: bool,
     ) -> Result<usize, &'static str> {
         let index = *seen.entry(shape).or_insert(self.0.len());
         if index < self.0.len() {
@@ -40,22 +48,23 @@ impl Schema {
         let mut pieces = vec![shape];
         while let Some(piece) = pieces.pop() {
             pieces.extend(piece.inline);
-            for &Part { name, role, shape, .. } in piece.parts {
+            for &Part { name, aliases, role, shape } in piece.parts {
                 match role {
-                    Role::Removed => {}
-                    Role::Skipped => return Err(name),
-                    _ => {
-                        let part = self.add(shape(), seen)?;
-                        self.0[index].parts.insert(name.into(), (role, part));
-                    }
+                    Role::Removed if !is_reading => continue,
+                    Role::Skipped if !is_reading => return Err(name),
+                    _ => {}
                 }
+                let part = self.add(shape(), seen, is_reading)?;
+                let former =
+                    aliases.iter().filter(|_| is_reading).map(|&alias| (alias.into(), (Role::Removed, part)));
+                self.0[index].parts.extend(former.chain([(name.into(), (role, part))]));
             }
         }
         Ok(index)
     }
 
-    /// Where a migration that reads `new` could take a blank that this schema left out for another value.
-    pub fn blank_lost_to(&self, new: &'static Shape) -> Option<String> {
+    /// Where a migration that reads `new` could miss what this schema has stored.
+    pub fn loss_to(&self, new: &'static Shape) -> Option<Loss> {
         let (mut pairs, mut seen) = (vec![(0, new, String::new())], HashSet::new());
         while let Some((index, mut new, path)) = pairs.pop() {
             let Some(old) = self.0.get(index) else { break };
@@ -64,17 +73,18 @@ impl Schema {
             }
             for (name, &(role, inner)) in &old.parts {
                 let (path, part) = (child(&path, name), find(new, name).filter(|_| old.is_like(new)));
-                // What is stored there is dropped on purpose, or carried, or refused.
-                let is_left_alone =
-                    part.map_or(role != Role::Blank && new.is(&old.form), |it| it.role == Role::Removed);
-                if is_left_alone {
-                    continue;
+                match part {
+                    Some(part) if part.role == Role::Removed => continue,
+                    None if new.is("struct") && old.is_like(new) => return Some(Loss::Unnamed(path)),
+                    // The trial refuses an object that has it.
+                    None if new.is(&old.form) => continue,
+                    _ => {}
                 }
                 let is = part.map_or(Shape::OPAQUE, |part| (part.shape)());
                 if role == Role::Blank
                     && !(self.0[inner].is_like(is) && part.is_some_and(|part| part.role == role))
                 {
-                    return Some(path);
+                    return Some(Loss::Blank(path));
                 }
                 pairs.extend(seen.insert((inner, &raw const *is)).then_some((inner, is, path)));
             }
@@ -111,6 +121,14 @@ impl Schema {
     }
 }
 
+/// Each has the path of a field.
+pub enum Loss {
+    /// It would be carried unseen, though it may only have been renamed.
+    Unnamed(String),
+    /// It is left out while it is blank, and that would be read as another value.
+    Blank(String),
+}
+
 /// How a schema stands to another, in blank fields and variants.
 pub enum Difference {
     /// It is the same, or has fewer, as after a rollback.
@@ -124,7 +142,7 @@ impl Node {
     fn is_like(&self, other: &Shape) -> bool {
         other.is(&self.form)
             || (other.heads | self.heads) & !(INTEGER | FLOAT) == 0
-            || [other.form, &self.form].iter().all(|form| COLLECTIONS.contains(form))
+            || [other.form, &self.form].iter().all(|form| COLLECTIONS.iter().any(|it| form.starts_with(it)))
     }
 }
 
