@@ -75,6 +75,12 @@ impl Error {
         matches!(self.kind(), ErrorKind::NotDelivered | ErrorKind::OutcomeUnknown)
     }
 
+    /// Whether the call's method has not started, and never will. A refund is then safe.
+    pub fn did_not_run(&self) -> bool {
+        use ErrorKind::*;
+        matches!(self.kind(), NotDelivered | Revoked | Refused | Overloaded | Invalid | Cancelled)
+    }
+
     /// Whether the call was turned away though its reference works, and its caller could not have foreseen that.
     #[doc(hidden)]
     pub fn is_refusal(&self) -> bool {

@@ -62,6 +62,17 @@ impl Account {
         Ok(())
     }
 
+    /// The manual's transfer, with a door between its steps.
+    pub async fn transfer_or_refund(this: &This<Self>, door: Ref<Door>, to: Ref<Account>) -> Result<()> {
+        this.update(|account| account.add(-30)).await?;
+        let _ = door.pass().await;
+        let deposited = to.deposit(30i64).await;
+        if deposited.as_ref().is_err_and(Error::did_not_run) {
+            this.update(|account| account.add(30)).await?;
+        }
+        deposited
+    }
+
     pub async fn deposit_later(this: &This<Self>, amount: i64) -> Result<()> {
         tokio::task::yield_now().await;
         this.update(|account| account.add(amount)).await
@@ -159,6 +170,29 @@ async fn a_stop_in_the_middle_of_a_transfer_makes_no_money() -> Result<()> {
 
     let (_node, alice) = start(&here).await?;
     assert_eq!(alice.load::<Account>("cash").await?.balance().await?, 70);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_transfer_is_refunded_if_either_ticket_is_revoked_in_its_middle() -> Result<()> {
+    for revoked in 0..2 {
+        let site = Site::new();
+        let (node, carol) = start(&site).await?;
+        let (client, mut grants, mut accounts) = (node.transient_peer(), Vec::new(), Vec::new());
+        for key in ["cash", "payee"] {
+            carol.create(key, Account::with(100)).await?;
+            let grant = carol.mint::<Account>(key).outright().await?;
+            accounts.push(client.open::<Account>(grant.ticket()).await?);
+            grants.push(grant.id());
+        }
+        let (reply, door) = at_door(&client, |door| accounts[0].transfer_or_refund(door, &accounts[1])).await;
+        carol.revoke(grants[revoked]).await?;
+        drop(door);
+        assert!(!reply.await.unwrap_err().did_not_run());
+        let history = async |key| carol.load::<Account>(key).await?.history().await;
+        eventually("the refund is made", async || history("cash").await == Ok(vec![-30, 30])).await;
+        assert!(history("payee").await?.is_empty());
+    }
     Ok(())
 }
 
