@@ -66,6 +66,11 @@ The old load finished a large save that had been cut short. Now it reads the sea
 - I let a migration carry a stored field that it did not name, so a forgotten `alias` showed the default. It must now name them all.
 - With a trial for each type, one type could migrate while another failed, and then neither program ran. The types that a program raises now pass or fail together. Version 0 keeps one trial for each, as no earlier release can open the folder anyway.
 - An array's length was not in the schema.
+- **"Nothing can move the outermost struct" is false for a type that holds itself.** Older code's undo, `*self = self.history.pop()`, stored a newer field twice, once as carried and once from the `Rest`, and no newer program could load it.
+  Now the object's own `Rest` takes its newer fields, if it has one, and a save that would still repeat a name is refused. A flattened struct cannot tell whose an unknown field is, so it may have no `Rest`.
+- A `Rest` in a row does carry a table, since that is a map there. A load refused that map once it had left the row. It now takes it: the schema already refuses a map that becomes a table.
+- An untagged enum takes an integer for a float, for JavaScript's sake. In a load that turned a newer program's `Count(3)` into `Number(3.0)`.
+- The manual's transfer refunded only after `NotDelivered`, and so lost the money when either ticket was revoked. `Error::did_not_run` names all six kinds.
 
 ## Result
 

@@ -202,3 +202,82 @@ async fn a_caller_can_neither_read_nor_plant_what_a_rest_holds() -> Result<()> {
     assert_eq!(disk.with(names).await?, ["alice", "", ""]);
     Ok(())
 }
+
+#[derive(Debug, Data)]
+#[serde(untagged)]
+pub enum OldCell {
+    Number(f64),
+    List(Vec<u8>),
+}
+
+#[derive(Debug, Data)]
+#[serde(untagged)]
+pub enum Cell {
+    Number(f64),
+    List(Vec<u8>),
+    Count(i64),
+    Blob(grano::Bytes),
+}
+
+runs!(old_sheet, Sheet { cell: OldCell });
+runs!(new_sheet, Sheet { cell: Cell });
+
+#[tokio::test]
+async fn a_newer_untagged_variant_is_not_taken_for_one_that_is_like_it() -> Result<()> {
+    for cell in [Cell::Count(3), Cell::Blob("a".into())] {
+        let (mut disk, shown) = (Disk::new(), format!("{cell:?}"));
+        disk.create(new_sheet::Sheet { cell }).await?;
+        assert_says(disk.with(|_: &mut old_sheet::Sheet| ()).await.unwrap_err(), "one of the variants");
+        assert_says(disk.show::<new_sheet::Sheet>().await?, &shown);
+    }
+    Ok(())
+}
+
+runs!(plain, Draft { earlier: Table<u8, Draft>, rest: Rest });
+runs!(coloured, Draft { earlier: Table<u8, Draft>, colour: Option<String>, #[serde(default)] notes: Table<u8, u8> });
+
+/// A red draft, which was blue before. Each has a note with that number, if any.
+async fn draft(red: Option<u8>, blue: Option<u8>) -> Result<Disk> {
+    let draft = |colour: &str, note: Option<u8>, earlier| coloured::Draft {
+        earlier,
+        colour: Some(colour.into()),
+        notes: note.map(|note| (note, note)).into_iter().collect(),
+    };
+    let mut disk = Disk::new();
+    disk.create(draft("red", red, Table::from_iter([(1, draft("blue", blue, Table::new()))]))).await?;
+    Ok(disk)
+}
+
+fn undo(draft: &mut plain::Draft) {
+    *draft = draft.earlier.remove(&1).unwrap();
+}
+
+#[tokio::test]
+async fn the_rest_of_an_objects_own_struct_moves_with_it_and_its_tables_stay() -> Result<()> {
+    let mut disk = draft(Some(7), None).await?;
+    let swap =
+        |it: &mut plain::Draft| std::mem::swap(&mut it.rest, &mut it.earlier.get_mut(&1).unwrap().rest);
+    disk.with(swap).await?;
+    let colours = |it: &mut coloured::Draft| format!("{:?} {:?}", it.colour, it.earlier[&1].colour);
+    assert_eq!(disk.with(colours).await?, r#"Some("blue") Some("red")"#);
+    disk.with(undo).await?;
+    assert_says(disk.show::<coloured::Draft>().await?, r#"colour: Some("red"), notes: {7: 7}"#);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_newer_table_that_older_code_has_moved_out_of_a_row_loads() -> Result<()> {
+    let mut disk = draft(None, Some(8)).await?;
+    disk.with(undo).await?;
+    disk.with(|it: &mut coloured::Draft| it.notes.insert(9, 9)).await?;
+    assert_says(disk.show::<coloured::Draft>().await?, r#"colour: Some("blue"), notes: {8: 8, 9: 9}"#);
+    Ok(())
+}
+
+#[tokio::test]
+async fn older_code_cannot_save_a_newer_field_twice() -> Result<()> {
+    let mut disk = draft(Some(7), Some(8)).await?;
+    assert_says(disk.with(undo).await.unwrap_err(), "`notes` would have two values");
+    assert_says(disk.show::<coloured::Draft>().await?, r#"colour: Some("red"), notes: {7: 7}"#);
+    Ok(())
+}

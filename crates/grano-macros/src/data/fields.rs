@@ -100,7 +100,7 @@ pub fn named(
     let values = fields.iter().enumerate().map(|(index, field)| named.add(it, field, index));
     let (values, members) = (values.collect::<Result<Vec<_>>>()?, fields.iter().map(|field| &field.member));
     let Named { parts, inline, writes, slots, arms, rest } = named;
-    let shape = struct_shape(&parts, &inline, &references::in_unwritten(fields)?);
+    let shape = struct_shape(&parts, &inline, rest.is_some(), &references::in_unwritten(fields)?);
     let own = rest.is_some().then(|| code!(let own = const { #shape };));
     let (rest, denies) = (rest.unwrap_or(code!(None)), it.attrs.deny_unknown_fields());
     let read = code!({
@@ -158,7 +158,9 @@ impl Named {
                 return unseen(span, "a flattened field that is skipped");
             }
             Kind::Flattened => {
-                self.inline.push(code_at!(span=> <#ty as __g::Data>::SHAPE));
+                let why = "a flattened struct cannot tell which newer fields are its own: move the `Rest` to the outer struct";
+                let shape = code_at!(span=> <#ty as __g::Data>::SHAPE);
+                self.inline.push(code_at!(span=> { assert!(!#shape.has_rest, #why); #shape }));
                 self.writes.push(code_at!(span=> count += <#ty as __g::Fields>::write_fields(#local, to)?;));
                 let read = code_at!(span=> <#ty as __g::ReadFields>::read_fields(from, None));
                 code!(from.at(start, |from| #read)?)
@@ -255,6 +257,7 @@ impl Named {
 pub fn struct_shape(
     parts: &[TokenStream],
     inline: &[TokenStream],
+    has_rest: bool,
     keeps_references: &TokenStream,
 ) -> TokenStream {
     code!({
@@ -264,6 +267,7 @@ pub fn struct_shape(
                 heads: __s::MAP,
                 parts: &const { [#(#parts),*] },
                 inline: &[#(#inline),*],
+                has_rest: #has_rest,
                 keeps_references: || #keeps_references,
             }
         };

@@ -175,7 +175,7 @@ impl<'de> Reader<'de> {
             // Defaults that 0.2.0 to 0.3.1 saved under a name with a 0 before it.
             let mut parked = Vec::new();
             for _ in 0..count {
-                let (start, name) = (from.input, from.name()?);
+                let name = from.name()?;
                 if take(from, name, false)? {
                     continue;
                 }
@@ -185,7 +185,7 @@ impl<'de> Reader<'de> {
                     (Mode::Call, ..) if !denies_unknown => {}
                     _ if whole.is_none_or(|whole| whole.count(name) > 0) => {}
                     (Mode::Call, ..) | (.., None) => return Err(Fault::unknown("field", name)),
-                    (.., Some(rest)) => rest.0.push(from.since(start).into()),
+                    (.., Some(rest)) => rest.0.push(from.carry(name, value).into()),
                 }
             }
             parked
@@ -238,6 +238,18 @@ impl<'de> Reader<'de> {
             _ => *slot = Some((value, bytes)),
         }
         Ok(true)
+    }
+
+    /// An unknown field, as each save will write it back.
+    pub(crate) fn carry(&self, name: &[u8], value: &[u8]) -> Vec<u8> {
+        let mut entry = Vec::new();
+        Head::Text(name).write(&mut entry);
+        if self.is_compact {
+            Head::Map(1).write(&mut entry);
+            Head::Extension(COMPACT, &[]).write(&mut entry);
+        }
+        entry.extend(value);
+        entry
     }
 
     /// Takes the wrapper of a field that has been carried since version 0.1.0, if one comes next.
@@ -301,7 +313,8 @@ impl<'de> Reader<'de> {
             Head::Extension(REFERENCE, _) => [shape::REFERENCE, 0],
             Head::Extension(..) => [shape::OTHER, 0],
         };
-        for sort in sorts {
+        // In a load, the second sort can only be a newer program's variant.
+        for sort in sorts.into_iter().take(if self.mode == Mode::Load { 1 } else { 2 }) {
             for (index, variant) in variants.iter().enumerate() {
                 let shape = (variant.shape)();
                 if shape.heads & sort != 0 && self.has_fields_of(shape)? {

@@ -65,3 +65,31 @@ impl<'de, T: Read<'de>> Removed<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+    use crate::Data;
+
+    #[derive(Data)]
+    struct Older {
+        rest: Rest,
+    }
+
+    #[derive(Data)]
+    struct Newer {
+        host: Ipv4Addr,
+    }
+
+    #[test]
+    fn a_rest_remembers_that_a_field_has_the_compact_form_of_version_0_1() -> Result<()> {
+        let stored = Reader::new(b"\x81\xa4host\x94\x7f\x00\x00\x01", Mode::Migrate { converts: false });
+        let older = Older::read(&mut Reader { is_compact: true, ..stored })?;
+        let mut saved = grano_vat::Payload::default();
+        Data::write(&older, &mut Writer { is_save: true, ..Writer::for_call(&mut saved) })?;
+        assert_eq!(Newer::read(&mut Reader::new(&saved.bytes, Mode::Load))?.host, Ipv4Addr::LOCALHOST);
+        Ok(())
+    }
+}

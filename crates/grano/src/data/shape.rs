@@ -30,6 +30,7 @@ pub struct Shape {
     pub parts: &'static [Part],
     /// Structs whose fields are in its own map.
     pub inline: &'static [&'static Shape],
+    pub has_rest: bool,
     /// Whether a field that it does not write may hold references.
     pub keeps_references: fn() -> bool,
 }
@@ -99,7 +100,7 @@ impl Shape {
     pub const OPAQUE: &Self = &Self::new("serde", ANY & !REFERENCE, &[]);
 
     pub const fn new(form: &'static str, heads: Heads, parts: &'static [Part]) -> Self {
-        Self { form, heads, parts, inline: &[], keeps_references: || false }
+        Self { form, heads, parts, inline: &[], has_rest: false, keeps_references: || false }
     }
 
     pub const fn is(&self, form: &str) -> bool {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::state::{Changes, handle};
 use crate::data::head::TABLE;
 use crate::data::shape::{MAP, OTHER, Part, Shape};
-use crate::data::{self, Head, Mode, Read, Reader, Writer};
+use crate::data::{self, Head, Read, Reader, Writer};
 use crate::{Data, OwnedData, Trace, Tracer};
 
 /// A sorted map for the large part of a saved object, such as a folder's files or a document's
@@ -115,7 +115,7 @@ impl<'de, K: OwnedData + Ord + Clone, V: OwnedData> Read<'de> for Table<K, V> {
                 let (rows, changes) = loading.borrow_mut().table(id)?;
                 Ok(Self { rows, changes: changes.into() })
             }
-            (Some(_), None) if from.mode == Mode::Load => Err(from.peek()?.is_not("a table")),
+            // Also in a load: older code may have moved it out of a row, in a `Rest`.
             _ => BTreeMap::read(from).map(Self::from),
         }
     }

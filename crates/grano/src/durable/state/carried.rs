@@ -1,9 +1,8 @@
 //! The fields of an object's own struct that this program does not know. Each save writes them back.
 //!
-//! Nothing can move or swap that struct, so they cannot end up in another's place.
+//! They stay with the object, as a database row's other columns do. If that struct has a `Rest`, only tables are here.
 
-use super::record::{Record, heads};
-use crate::data::head::COMPACT;
+use super::record::{Record, handle, heads};
 use crate::data::shape::Shape;
 use crate::data::{Fault, Head, Mode, Reader, Result};
 
@@ -18,23 +17,20 @@ impl Carried {
     /// Takes them out of a state that is about to be read as `shape`.
     pub fn take(record: &mut Record, shape: &Shape) -> Result<Self> {
         let (mut carried, mut known) = (Self::default(), Vec::new());
-        let mut from = Reader::new(&record.value, Mode::Load);
+        let mut from = record.reader(Mode::Load, &[]);
         let (true, Head::Map(count)) = (shape.is("struct"), from.head()?) else { return Ok(carried) };
         for _ in 0..count {
             let (start, name) = (from.input, from.name()?);
             let value = from.skip()?;
             // A name with a 0 before it is only a default that an earlier release could not store under that name.
-            if shape.count(name) > 0 || record.version == 0 && name.starts_with(&[0]) {
+            let is_parked = record.version == 0 && name.starts_with(&[0]);
+            let fits_its_rest = shape.has_rest && heads(value).all(|head| handle(head).is_none());
+            if shape.count(name) > 0 || is_parked || fits_its_rest {
                 known.push(from.since(start));
                 continue;
             }
             carried.count += 1;
-            Head::Text(name).write(&mut carried.entries);
-            if record.is_compact {
-                Head::Map(1).write(&mut carried.entries);
-                Head::Extension(COMPACT, &[]).write(&mut carried.entries);
-            }
-            carried.entries.extend(value);
+            carried.entries.extend(from.carry(name, value));
         }
         if carried.count > 0 {
             let mut rest = Vec::new();
@@ -47,15 +43,10 @@ impl Carried {
 
     /// Refuses if a migration's result has no room for them.
     pub fn check_fit(&self, shape: &Shape) -> Result<()> {
-        let mut from = Reader::new(&self.entries, Mode::Load);
-        for _ in 0..self.count {
-            let name = from.name()?;
-            if !shape.is("struct") || shape.count(name) > 0 {
-                return Err(Fault::unknown("field", name));
-            }
-            from.skip()?;
+        match names(&self.entries).find(|name| !shape.is("struct") || shape.count(name) > 0) {
+            Some(name) => Err(Fault::unknown("field", name)),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     pub fn heads(&self) -> impl Iterator<Item = Head<'_>> {
@@ -66,9 +57,22 @@ impl Carried {
         if self.count > 0 {
             let (mut from, mut whole) = (Reader::new(state, Mode::Load), Vec::new());
             Head::Map(from.map()? + self.count).write(&mut whole);
+            // A `Rest` that was in a row can bring a newer table's rows, as a map.
+            if let Some(name) = names(from.input).find(|name| names(&self.entries).any(|it| it == *name)) {
+                let name = String::from_utf8_lossy(name);
+                return Err(Fault::new(format_args!("the newer field `{name}` would have two values")));
+            }
             whole.extend([from.input, &self.entries].into_iter().flatten());
             *state = whole;
         }
         Ok(())
     }
+}
+
+/// Those of entries that are known to be whole.
+fn names(entries: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut from = Reader::new(entries, Mode::Load);
+    std::iter::from_fn(move || {
+        (!from.input.is_empty()).then(|| from.name().ok().filter(|_| from.skip().is_ok()))?
+    })
 }

@@ -69,3 +69,14 @@ impl Underived {}
 fn register_underived() {
     Node::builder().saved::<Underived>(); //~ it needs `#[derive(grano::Data)]`
 }
+
+#[derive(grano::Data)]
+struct Open {
+    rest: grano::Rest,
+}
+
+#[derive(grano::Data)]
+struct Around {
+    #[serde(flatten)]
+    open: Open, //~ move the `Rest` to the outer struct
+}
