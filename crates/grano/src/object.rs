@@ -1,8 +1,12 @@
 //! The trait that `#[grano::object]` implements, and the adaptor that lets the core host an object.
 
-use grano_vat::{Call, Cap, Method, Servant, turn};
+use std::any::Any;
+
+use futures_util::future::BoxFuture;
+use grano_vat::{Call, Cap, Error, Method, Result, Servant, turn};
 
 use crate::glue::{Dispatch, Incoming, Outgoing, Request, Target, Turn};
+use crate::this::{State, Step};
 use crate::{Description, Interface, Ref, Reply, This, Tracer, describe};
 
 /// A type whose values a peer can host. [`object`](macro@crate::object) implements it.
@@ -90,7 +94,7 @@ impl<O: Object> Servant for Hosted<O> {
     }
 
     fn call_detached(&self, call: Call) -> Turn<'static> {
-        let this = This::<O>::in_memory();
+        let this = This::<O>::new(InMemory(turn::this().expect("a method is running")));
         Box::pin(async move { O::Interface::call_detached(&this, Incoming(call)).await })
     }
 
@@ -111,5 +115,17 @@ impl<O: Object> Servant for Hosted<O> {
 
     fn type_name(&self) -> &'static str {
         O::NAME
+    }
+}
+
+/// The state of an object that is not saved, for [`This`].
+struct InMemory(Cap);
+
+impl<O: Object> State<O> for InMemory {
+    fn take<'a>(&'a self, step: Step<'a, O>) -> BoxFuture<'a, Result<()>> {
+        Box::pin(std::future::ready(self.0.between_turns(|servant| {
+            let hosted = servant.and_then(|it| (it as &mut dyn Any).downcast_mut::<Hosted<O>>());
+            hosted.map(|it| step.run(&mut it.0)).ok_or_else(|| Error::failed("the object was unloaded"))
+        })))
     }
 }

@@ -1,11 +1,7 @@
 //! How an async method that holds no turn reaches its object's state.
 
-use std::any::Any;
-
 use futures_util::future::BoxFuture;
-use grano_vat::{Cap, Error, Result, turn};
-
-use crate::{Hosted, Object};
+use grano_vat::Result;
 
 /// An object's state, for an async method that takes `this: &This<Self>` in place of `self`.
 ///
@@ -65,14 +61,6 @@ impl<O> This<O> {
     pub(crate) fn new(state: impl State<O> + 'static) -> Self {
         Self(Box::new(state))
     }
-
-    /// For the running method of an object that is not saved.
-    pub(crate) fn in_memory() -> Self
-    where
-        O: Object,
-    {
-        Self::new(InMemory(turn::this().expect("a method is running")))
-    }
 }
 
 impl<O> Step<'_, O> {
@@ -81,16 +69,5 @@ impl<O> Step<'_, O> {
             Self::Read(look) => look(state),
             Self::Update(change) => change(state),
         }
-    }
-}
-
-struct InMemory(Cap);
-
-impl<O: Object> State<O> for InMemory {
-    fn take<'a>(&'a self, step: Step<'a, O>) -> BoxFuture<'a, Result<()>> {
-        Box::pin(std::future::ready(self.0.between_turns(|servant| {
-            let hosted = servant.and_then(|it| (it as &mut dyn Any).downcast_mut::<Hosted<O>>());
-            hosted.map(|it| step.run(&mut it.0)).ok_or_else(|| Error::failed("the object was unloaded"))
-        })))
     }
 }
