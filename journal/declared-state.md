@@ -74,4 +74,4 @@ The old load finished a large save that had been cut short. Now it reads the sea
 
 ## Result
 
-`durable/state` and `durable/table` went from 4,600 lines in 31 files to about 1,700 in 12, with versions and migrations. A reader no longer hashes anything, and a save makes no copy. Speed was not measured.
+`durable/state` and `durable/table` went from 4,450 lines in 31 files to about 1,860 in 12, with versions and migrations. A reader no longer hashes anything, and a save makes no copy. Speed was not measured.

@@ -45,4 +45,4 @@ A crash between the debit and the deposit still leaves the money nowhere. That n
 
 ## Result
 
-`overlap.rs`, `deferral.rs`, the vat's lanes and half of `turns.rs` went: about 800 lines, for about 330. Tests that used `async fn(&mut self)` only to make a queue form now hold a pause.
+`overlap.rs`, `deferral.rs`, the vat's lanes and half of `turns.rs` went: 924 lines of the library and the vat, for 545. Tests that used `async fn(&mut self)` only to make a queue form now hold a pause.
