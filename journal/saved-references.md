@@ -16,6 +16,8 @@ It also makes depth free. A hundred folders that hold each other add no gate, wh
 
 `grano::grant()` must not change when a reference is saved, and any node that knows a gate's name can put it on a reference. So the record notes which grant the reference was fetched through, and the others come back as mere claims.
 
+A guard that the reference inherited from an earlier holder is saved too. Its host has that gate as well, but the host may be the revoked party, and could leave it off at the next open.
+
 ## Who chooses the secret
 
 The holder must record the ticket before the host writes, or each crash leaks a grant. The plan had the holder choose the secret. That lets her release a grant and make the same id again under other parents,

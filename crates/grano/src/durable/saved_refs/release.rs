@@ -152,3 +152,117 @@ async fn release(tenant: &Tenant, row: Row, silent: &Mutex<HashSet<PublicKey>>) 
     }
     is_released
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::testing::Network;
+    use crate::{Node, Peer, Ref, SavedRef, Table, This, Ticket};
+
+    struct Doc;
+
+    #[crate::object]
+    impl Doc {
+        pub fn ping(&self) {}
+    }
+
+    /// How entries pass between trays: in memory, where only a handle has them.
+    static HAND: Mutex<Vec<SavedRef<Doc>>> = Mutex::new(Vec::new());
+
+    #[derive(Default, crate::Data)]
+    struct Tray(Table<u8, SavedRef<Doc>>);
+
+    #[crate::object]
+    impl Tray {
+        pub async fn put(this: &This<Self>, place: u8, doc: Ticket) -> Result<()> {
+            let doc = Ref::save(&Peer::current().unwrap().open(&doc)).await?;
+            this.update(|tray| _ = tray.0.insert(place, doc)).await
+        }
+
+        pub fn lift(&mut self, place: u8) {
+            HAND.lock().extend(self.0.remove(&place));
+        }
+
+        pub fn lay(&mut self, place: u8) {
+            let lifted = HAND.lock().pop();
+            lifted.into_iter().for_each(|doc| _ = self.0.insert(place, doc));
+        }
+
+        pub fn docs(&self) -> Vec<Ref<Doc>> {
+            self.0.values().map(|doc| doc.get().into_ref()).collect()
+        }
+    }
+
+    async fn count(peer: &Peer, prefix: fn(&Space) -> Vec<u8>) -> Result<usize> {
+        let tenant = Tenant::of(peer)?;
+        Ok(tenant.serving().await?.scan(prefix(&tenant.space)).count())
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn entries_that_move_through_crashes_lose_no_grant_and_leak_none() -> Result<()> {
+        let (network, folders) = (Network::new(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        let start = async |index: usize| {
+            let builder = Node::builder().data_dir(folders[index].path()).saved::<Tray>();
+            let node = network.node(builder.restore(|_| Ok(Doc)).allow_saved_refs::<Doc>()).await?;
+            Result::<_>::Ok((node.peer("owner").await?, node))
+        };
+        let (mut carol, mut dave) = (start(0).await?, start(1).await?);
+        let doc = dave.0.mint::<Doc>("plan").outright().await?.into_ticket();
+        let keys = ["one", "two", "three"];
+        for key in keys {
+            carol.0.create(key, Tray::default()).await?;
+        }
+
+        for round in 0..3 {
+            let holder = carol.0.clone();
+            let shuffle = async |_| {
+                loop {
+                    let (key, place) = (keys[rand::random_range(..3usize)], rand::random_range(..16u8));
+                    let Ok(tray) = holder.load::<Tray>(key).await else { return };
+                    _ = match rand::random_range(..3u8) {
+                        0 => tray.put(place, &doc).await,
+                        1 => tray.lift(place).await,
+                        _ => tray.lay(place).await,
+                    };
+                    sleep(Duration::from_millis(2)).await;
+                }
+            };
+            let crash = async {
+                // Just as a round of releases is under way.
+                sleep(EVERY + Duration::from_millis(rand::random_range(..60))).await;
+                if round == 1 { dave.1.close().await } else { carol.1.close().await }
+            };
+            let load = join_all((0..8).map(shuffle)).then(|_| std::future::pending::<()>());
+            tokio::select! {
+            _ = crash => {}
+            () = load => {}
+            }
+            HAND.lock().clear();
+            if round == 1 { dave = start(1).await? } else { carol = start(0).await? }
+        }
+
+        let mut entries = 0;
+        for key in keys {
+            for doc in carol.0.load::<Tray>(key).await?.docs().await? {
+                doc.ping().await?;
+                entries += 1;
+            }
+        }
+        assert!(entries > 0);
+        let is_tidy = async || {
+            let counts = (count(&carol.0, Space::saved_refs).await, count(&dave.0, Space::grants).await);
+            counts == (Ok(entries), Ok(entries + 1))
+        };
+        let tidying = async {
+            while !is_tidy().await {
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        timeout(Duration::from_secs(90), tidying).await.expect("a row or a grant has leaked");
+        Ok(())
+    }
+}
