@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Change, Charge, Tab};
-use grano_wire::{Error, GateName, Identity, MAX_NOTED_BYTES, Note, ObjectId, Result, encode};
+use grano_wire::{Error, GateName, Identity, KeptNote, MAX_NOTED_BYTES, Note, ObjectId, Result, encode};
 
 use crate::gate::{Gate, Gates};
 use crate::model::{Awaits, Caller, Cap, Kind, Membrane, Object, Past, Place, Promise, Record};
@@ -64,7 +64,7 @@ impl Cap {
     fn record(&self, place: Place, tab: Option<&Tab>) -> Past {
         let (gates, past) = (self.gates().clone(), self.past().clone());
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((&gates, past.hash(), &place));
-        let noted = if let Place::Elsewhere { note, .. } = &place { note.inherited.len() } else { 0 };
+        let noted = if let Place::Elsewhere { note, .. } = &place { note.extra_bytes() } else { 0 };
         let charge = tab.map(|tab| tab.charge(size_of::<Record>() + 2 * size_of::<usize>() + noted));
         Past::Recorded(Arc::new(Record { hash, gates, past, place, charge }))
     }
@@ -81,7 +81,9 @@ impl Cap {
     }
 
     pub(crate) fn as_let_out_elsewhere(&self, giver: Caller, note: Option<Note>, tab: &Tab) -> Past {
-        note.map_or(Past::Unknown, |note| self.record(Place::Elsewhere { giver, note }, Some(tab)))
+        note.map_or(Past::Unknown, |note| {
+            self.record(Place::Elsewhere { giver, note: KeptNote::new(note) }, Some(tab))
+        })
     }
 }
 
@@ -90,7 +92,7 @@ impl Cap {
     #[inline]
     pub(crate) fn note(&self) -> Option<Note> {
         match self.past() {
-            Past::Recorded(record) if let Place::Elsewhere { note, .. } = &record.place => Some(note.clone()),
+            Past::Recorded(record) if let Place::Elsewhere { note, .. } = &record.place => Some(note.note()),
             _ => None,
         }
     }
@@ -201,7 +203,7 @@ impl Membrane {
             Kind::Remote(remote) => {
                 // Most membranes let nothing of another node's out, and those take no lock here.
                 name_of(self.gates.iter().next()?)?;
-                let note = &remote.session.vat.lock().note_of(remote.import())?.clone();
+                let note = &remote.session.vat.lock().note_of(remote.import())?;
                 let seal = self.own_seal(cap.identity()?, note)?;
                 let former =
                     self.formerly.and_then(|id| self.clone().at(Some(id)).own_seal(cap.identity()?, note));

@@ -50,6 +50,37 @@ impl Note {
     }
 }
 
+/// A [`Note`] as it is kept for each of many references. Most name no guard, and so take a quarter of the room.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub enum KeptNote {
+    Seal([u8; 16]),
+    Whole(Box<Note>),
+}
+
+impl KeptNote {
+    pub fn new(note: Note) -> Self {
+        match note.guard.is_none() && note.inherited.is_empty() {
+            true => Self::Seal(note.seal),
+            false => Self::Whole(Box::new(note)),
+        }
+    }
+
+    pub fn note(&self) -> Note {
+        match self {
+            Self::Seal(seal) => Note { seal: *seal, ..Note::default() },
+            Self::Whole(note) => Note::clone(note),
+        }
+    }
+
+    /// The bytes that it takes besides its own size.
+    pub fn extra_bytes(&self) -> usize {
+        match self {
+            Self::Seal(_) => 0,
+            Self::Whole(note) => size_of::<Note>() + note.inherited.len(),
+        }
+    }
+}
+
 /// What a giver tells a recipient about a reference that has been through a membrane.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks<'a> {

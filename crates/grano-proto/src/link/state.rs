@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use grano_wire::{After, Error, ExportId, Note, ObjectId, PublicKey, Signature, Time};
+use grano_wire::{After, Error, ExportId, KeptNote, ObjectId, PublicKey, Signature, Time};
 
 use crate::config::heartbeat;
 use crate::effort::{Deque, Sorted, SortedSet};
@@ -151,7 +151,7 @@ pub struct Link<H: Host> {
     pub exports: Exports<H::Packed>,
     pub imports: Imports,
     /// What came with those imports that have gone out through a membrane on another node than their host's.
-    pub notes: Sorted<ExportId, (Note, Option<Charge>)>,
+    pub notes: Sorted<ExportId, (KeptNote, Option<Charge>)>,
     pub questions: Rows<u64, Question<H>>,
     pub answers: Rows<u64, Answer<H>>,
     pub promises: Rows<ExportId, ImportedPromise<H>>,

@@ -1,8 +1,8 @@
 //! References as they cross a link, in each direction. This is where exports and imports are counted.
 
 use grano_wire::{
-    Barrier, Content, Descriptor, Error, ExportId, Frame, MAX_BATCH, MAX_NOTED_BYTES, MAX_REFERENCES,
-    Malformed, Marks, Note, ObjectId, Payload, Result, Time, Tree, buffer, each, encode, put,
+    Barrier, Content, Descriptor, Error, ExportId, Frame, KeptNote, MAX_BATCH, MAX_NOTED_BYTES,
+    MAX_REFERENCES, Malformed, Marks, Note, ObjectId, Payload, Result, Time, Tree, buffer, each, encode, put,
 };
 
 use crate::accounts::Resource;
@@ -215,19 +215,19 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// The note that an import came with.
-    pub fn note_of(&self, import: Import) -> Option<&Note> {
+    pub fn note_of(&self, import: Import) -> Option<Note> {
         let notes = &self.links[self.sessions[self.sessions.find(import.session.0)?].link].notes;
-        if notes.is_empty() { None } else { notes.get(&import.export).map(|(note, _)| note) }
+        if notes.is_empty() { None } else { notes.get(&import.export).map(|(note, _)| note.note()) }
     }
 
     /// The note that its recipient should expect.
     pub(crate) fn note_after(&self, import: Import, change: Option<&Change<H::Gate>>) -> Option<Note> {
         match change {
             None => self.note_of(import),
-            Some(Change::Out(outward)) => outward.note.as_ref(),
+            Some(Change::Out(outward)) => outward.note.clone(),
             Some(Change::Back) => None,
         }
-        .map(Note::advice)
+        .map(|note| note.advice())
     }
 
     /// The lane of an import that can be passed on.
@@ -368,7 +368,7 @@ impl<H: Host> Endpoint<H> {
         let link = &mut self.links[session.link];
         let host = *link.names.key(session.parties.remote);
         let charge = (bytes > 0).then(|| link.gates.tabs.of(host).charge(bytes));
-        link.notes.insert(export, (note, charge));
+        link.notes.insert(export, (KeptNote::new(note), charge));
         Ok(())
     }
 
