@@ -37,7 +37,11 @@ A `read` of an object with no save under way returns at once.
   waits until no message is cleared. In the method's first poll the `BUSY` flag is its own, and it does neither.
 - **Order within a poll.** A method's output is collected until it waits, and an update's is queued at once. So `send(a); update(|_| send(b))` put `b` first. A step now queues what the method has sent so far.
 - **Channels.** I first thought that an async method could not see another call's undone change, since `read` shows only what is saved. It can, through a channel in an unsaved field.
-  Stopping it, as a late answer is stopped, would lose the refund. So it runs on, and only its answer is withheld. The price is a needless `OutcomeUnknown` beside a panic that changed the state. What it sends is not taken back.
+  Stopping it, as a late answer is stopped, would lose the refund. So it runs on, and only its answer is withheld. The price is a needless failure beside a panic that changed the state. What it sends is not taken back.
+- **That failure first had the kind `OutcomeUnknown`,** so that nobody would take a finished transfer for an undone one. But the kind also says that the reference is broken, and it was not.
+  The audit met this once in 116 panics, and counted 113 deliveries after the break. Breaking the reference would have made the kind true, and let one caller's panic cut off the others.
+  So it is `Failed`, which already means that the method ran, and the text says that its changes stand. The audit met it only by a race in its own `linger`, whose pause ended just before its answer was judged.
+  Its tills overlap with panics all the time, but nothing read their errors. Now a till that answers after a break is a breach.
 
 ## What it does not do
 

@@ -229,6 +229,8 @@ pub enum TillEvent {
     Undone {
         entry: Id,
     },
+    /// A call was answered on a reference after another had failed on it like this.
+    AnsweredAfter(Failure),
     Read {
         asked: Time,
         entries: Vec<Id>,

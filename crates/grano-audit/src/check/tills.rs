@@ -33,6 +33,10 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                     verdict
                         .breach(Rule::Truth, format!("till {till}: {entry} was called undone, and is there"));
                 }
+                TillEvent::AnsweredAfter(ref failure) if failure.is_break() => {
+                    verdict
+                        .breach(Rule::BrokenStaysBroken, format!("till {till} answered after {failure:?}"));
+                }
                 TillEvent::Stopped { began, saved, heard }
                     if !history.was_disturbed_between(&[by.node], began, at) =>
                 {

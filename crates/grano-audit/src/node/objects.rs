@@ -105,7 +105,7 @@ impl Cell {
 
     /// Holds the object for a while, so that queues form behind it.
     pub async fn linger(this: &This<Self>, stamp: Stamp) -> Result<Seen> {
-        let _busy = grano_vat::turn::this().and_then(|this| this.pause());
+        let busy = grano_vat::turn::this().and_then(|this| this.pause());
         let seen = this
             .read(|cell| {
                 cell.witness(stamp);
@@ -113,6 +113,8 @@ impl Cell {
             })
             .await?;
         tokio::time::sleep(Duration::from_millis(20)).await;
+        // The pause ends as the answer leaves. A panic before that would have the answer withheld.
+        grano_vat::Responder::callback(move |_| drop(busy)).reply(Ok(grano_vat::Payload::default()));
         Ok(seen)
     }
 

@@ -131,7 +131,7 @@ pub async fn install(host: &Peer, till: Id) -> Result<Ticket> {
     Ok(host.mint::<Till>(&till.to_string()).first_contact().outright().await?.into_ticket())
 }
 
-/// Any call here may fail. Only what is shown is judged.
+/// Any call here may fail. Only what is shown is judged, and that a break lasts.
 pub async fn run(spec: &Spec) {
     spec.folder.reached(Phase::Load).await;
     let mut known: Vec<(Id, Ticket)> = Vec::new();
@@ -165,19 +165,25 @@ async fn use_till(id: Id, till: &Ref<Till>) {
             _ => (Outlet::Reply, till.ring(entry, &witness)),
         };
         answers.push(tokio::spawn(async move {
-            match reply.await {
-                Ok(tape) => log(Event::Till(id, TillEvent::Shown { tape, outlet })),
+            let outcome = reply.await;
+            match &outcome {
+                &Ok(tape) => log(Event::Till(id, TillEvent::Shown { tape, outlet })),
                 Err(error) if error.message().contains("undone") => {
                     log(Event::Till(id, TillEvent::Undone { entry }))
                 }
                 Err(_) => {}
             }
+            // A receipt is another reference.
+            outcome.err().filter(|_| !matches!(outlet, Outlet::Resolution))
         }));
         sleep(millis_below(10)).await;
     }
     // It settles the last promises.
     let _ = till.ring(new_id(), &witness).await;
-    join_all(answers).await;
+    let errors = join_all(answers).await.into_iter().flatten().flatten();
+    if till.tape().await.is_ok() {
+        errors.for_each(|error| log(Event::Till(id, TillEvent::AnsweredAfter(error.into()))));
+    }
 }
 
 async fn read(me: &Peer, till: Id, ticket: &Ticket) {

@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 
 use crate::Peer;
 
+const WITHHELD: &str = "the answer was withheld: it may show another call's change, which is not saved";
+
 /// One call of a saved object. Its caller can be told an error through this, whatever its method is doing.
 #[derive(Default)]
 pub(super) struct Stake {
@@ -89,18 +91,20 @@ impl Parcel {
 
     /// For a late answer, which may have heard of a change that a panic has undone.
     pub fn undone_by_a_panic(self) -> Self {
-        Self { refusal: Some(Refusal::new(withheld(ErrorKind::Failed), withheld(ErrorKind::Failed))), ..self }
+        Self { refusal: Some(Refusal::new(Error::failed(WITHHELD), Error::failed(WITHHELD))), ..self }
     }
 
     /// The same for an async method, whose own updates and messages stand.
     pub fn without_its_answer(self) -> Self {
-        let refusal = Refusal { for_caller: withheld(ErrorKind::OutcomeUnknown), for_others: None };
+        let why = format!("the method ran and its changes stand, but {WITHHELD}");
+        let refusal = Refusal { for_caller: Error::failed(why), for_others: None };
         Self { refusal: Some(refusal), ..self }
     }
 
     /// Only those who made a lost change are told that it was undone. Any other call's own change may be saved.
     fn refusal_for(&self, loss: Error) -> Option<Refusal> {
-        let withheld = withheld(ErrorKind::OutcomeUnknown);
+        // This kind says that the reference is broken. A failed save has closed the object's gate, and a panic has not.
+        let withheld = Error::new(ErrorKind::OutcomeUnknown, WITHHELD);
         match self.role {
             Role::Maker => Some(Refusal::new(loss, withheld)),
             Role::Witness => Some(Refusal::new(withheld.clone(), withheld)),
@@ -120,10 +124,6 @@ impl Parcel {
             None => self.output.release(peer.raw()),
         }
     }
-}
-
-fn withheld(kind: ErrorKind) -> Error {
-    Error::new(kind, "the answer was withheld: it may show another call's change, which is not saved")
 }
 
 #[cfg(test)]

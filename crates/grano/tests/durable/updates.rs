@@ -267,9 +267,27 @@ async fn a_writers_panic_stops_no_refund_and_no_answer_shows_its_change() -> Res
     eventually("it listens", async || !log.0.lock().is_empty()).await;
     assert!(account.deposit(-1000i64).await.is_err());
     drop(door);
-    assert_eq!(poll.await.unwrap_err().kind(), ErrorKind::OutcomeUnknown);
-    assert_eq!(paying.await.unwrap_err().kind(), ErrorKind::OutcomeUnknown);
+    assert_eq!(poll.await.unwrap_err().kind(), ErrorKind::Failed);
+    assert_eq!(paying.await.unwrap_err().kind(), ErrorKind::Failed);
     assert_eq!(history_after_a_crash(node, &site).await?, [-30, 30]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_withheld_answer_says_that_its_method_ran_and_is_no_break() -> Result<()> {
+    let site = Site::new();
+    let (node, carol) = start(&site).await?;
+    let account = carol.create("cash", Account::with(100)).await?;
+    let grant = carol.mint::<Account>("cash").outright().await?;
+    let alices = node.transient_peer().open::<Account>(grant.ticket()).await?;
+    let (paying, door) = at_door(&carol, |door| alices.pay(door, 30i64)).await;
+    assert!(account.deposit(-1000i64).await.is_err());
+    door.send(true).await.unwrap();
+
+    let error = paying.await.unwrap_err();
+    assert_eq!(alices.balance().await?, 70, "her reference works, and the payment stands");
+    assert_eq!(error.kind(), ErrorKind::Failed, "{error}");
+    assert!(error.message().contains("its changes stand"), "{error}");
     Ok(())
 }
 

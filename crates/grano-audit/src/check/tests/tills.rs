@@ -1,4 +1,6 @@
-use super::{CLIENT, OBJECT, Rule, Story, saved};
+use grano::ErrorKind;
+
+use super::{CLIENT, OBJECT, Rule, Story, failure, saved};
 use crate::record::{Event, Fault, Id, Outlet, Tape, TillEvent};
 
 impl Story {
@@ -30,6 +32,18 @@ fn what_a_till_has_shown_stays() {
 #[test]
 fn what_was_called_undone_is_gone() {
     saved(Rule::Truth, |it| it.undo(8).read(&[7]), |it| it.undo(8).read(&[7, 8]));
+}
+
+#[test]
+fn a_till_answers_nothing_after_a_break() {
+    fn after(story: &mut Story, kind: ErrorKind) -> &mut Story {
+        story.add(Event::Till(OBJECT, TillEvent::AnsweredAfter(failure(kind))))
+    }
+    saved(
+        Rule::BrokenStaysBroken,
+        |it| after(it, ErrorKind::Failed),
+        |it| after(it, ErrorKind::OutcomeUnknown),
+    );
 }
 
 #[test]
