@@ -109,12 +109,15 @@ impl WorkerPool {
                 return;
             }
             state.watchdog_at = None;
+            // Taken first, since the watchdog is not set while a call waits.
+            let was_called = std::mem::take(&mut state.wants_thread);
             match state.owner_deadline {
                 Some(deadline) if deadline <= now => self.replace_owner(&mut state),
                 Some(deadline) => self.set_watchdog(&mut state, deadline),
                 None => {}
             }
-            if std::mem::take(&mut state.wants_thread) && state.threads <= self.max_running() {
+            if (std::mem::take(&mut state.wants_thread) || was_called) && state.threads <= self.max_running()
+            {
                 drop(state);
                 if let Err(error) = self.add_thread(&spawn) {
                     tracing::warn!(%error, "cannot start a worker");
@@ -249,5 +252,30 @@ impl WorkerPool {
         state.stopped = true;
         state.parked.drain(..).for_each(|worker| worker.unparker.unpark());
         self.watchdog.set(Duration::ZERO);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_owner_is_replaced_though_its_job_began_while_a_thread_was_being_called() {
+        let (pool, me) = (WorkerPool::new(2, Arc::default()).unwrap(), thread::current().id());
+        pool.run_as_owner(me, PATIENCE, || {});
+        pool.call_helper();
+        // The supervisor wakes for that call only once the job has begun, and before its deadline.
+        pool.run_as_owner(me, Duration::from_millis(500), || {
+            let was_replaced = thread::scope(|scope| {
+                scope.spawn(|| pool.supervise(|| Ok(())));
+                let end = Instant::now() + Duration::from_secs(20);
+                while pool.is_owner() && Instant::now() < end {
+                    thread::sleep(PATIENCE);
+                }
+                pool.stop();
+                !pool.is_owner()
+            });
+            assert!(was_replaced, "nobody would read the sockets until the job ends");
+        });
     }
 }
