@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use grano::Revoker;
+use grano_vat::turn::Scope;
 use grano_vat::{Cap, Control, Error, ErrorKind, Payload, Responder, Result, Task};
 use parking_lot::Mutex;
 
-use crate::hosting::Late;
 use crate::seam::{Body, Event, Id, Outcome};
 
 /// No row is dropped under a lock here, since that can free an object, which is an event.
@@ -25,6 +25,12 @@ pub enum Row {
     Asked { controls: Vec<Arc<Control>>, _timer: Option<Task<()>> },
     Waiting { _task: Task<()> },
     Serving(Responder, Option<Late>),
+}
+
+/// A call whose method has returned without an answer.
+pub struct Late {
+    pub scope: Arc<Scope>,
+    pub _kept: Box<dyn Send>,
 }
 
 impl Tables {
