@@ -51,7 +51,7 @@ fn it_is_refused_behind_any_number_of_wide_numbers_that_fit() {
 
 #[test]
 fn it_is_refused_in_an_untagged_or_a_flattened_type() {
-    #[derive(Debug, PartialEq, Data)]
+    #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Width {
         Named(String),
@@ -68,7 +68,8 @@ fn it_is_refused_in_an_untagged_or_a_flattened_type() {
         pen: Option<Pen>,
     }
     assert_eq!(read(json!(0.5)), Ok(Width::Points(0.5)));
-    assert!(read::<Width>(json!(1e300)).is_err());
+    assert_eq!(read(json!(0.5)), Ok(Serde(Width::Points(0.5))));
+    assert!(read::<Width>(json!(1e300)).is_err() && read::<Serde<Width>>(json!(1e300)).is_err());
     assert_eq!(read(json!({ "width": 0.5, "unknown": 1e300 })), Ok(Line { pen: Some(Pen { width: 0.5 }) }));
     assert!(read::<Line>(json!({ "width": 1e300 })).is_err());
 }
@@ -122,4 +123,16 @@ fn it_arrives_in_a_later_variant_that_reads_numbers_by_hand() {
     let sent = || Sample::Raw { value: 1e300 };
     assert_eq!(Value::of(&sent()).and_then(|it| it.to()), Ok(sent()));
     assert_eq!(Value::of(&Serde(sent())).and_then(|it| it.to()), Ok(Serde(sent())));
+}
+
+#[test]
+fn it_arrives_in_a_later_variant_as_a_json_number() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Sample {
+        Point { value: f32, unit: String },
+        Raw { value: serde_json::Number },
+    }
+    let value = serde_json::Number::from_f64(1e300).unwrap();
+    assert_eq!(read(json!({ "value": 1e300 })), Ok(Serde(Sample::Raw { value })));
 }

@@ -43,10 +43,13 @@ fn no_damage_makes_a_reader_panic() -> Result<()> {
     for sample in samples(200) {
         let whole = bytes(&sample)?;
         assert!(read::<Sample>(&whole[..random.random_range(..whole.len())]).is_err());
+        // Serde's buffer can recur for ever on one, which is a known issue.
+        let has_chain = format!("{sample:?}").contains("Chain");
         for _ in 0..50 {
             let mut damaged = whole.clone();
             damaged[random.random_range(..whole.len())] = random.random();
             let _ = (read::<Sample>(&damaged), read::<Serde<serde_json::Value>>(&damaged));
+            let _ = (!has_chain).then(|| read::<Serde<Sample>>(&damaged));
         }
     }
     Ok(())

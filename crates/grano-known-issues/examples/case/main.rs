@@ -7,6 +7,7 @@ mod cases {
     pub mod burst_of_saves_refused;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
+    pub mod endless_wrapper;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
@@ -25,6 +26,7 @@ fn main() -> Fallible<()> {
         "burst_of_saves_refused" => finish(real_time()?, burst_of_saves_refused::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
+        "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
