@@ -232,6 +232,64 @@ async fn a_saved_reference_works_at_a_keeper_on_either_side_and_repeats_no_call(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_is_taken_out_during_its_hosts_takeover_is_not_released_before_it_has_opened() -> Result<()> {
+    let mut cluster = Cluster::in_memory(true).await;
+    let (carol, mut holders) = (cluster.carol().await, Vec::new());
+    carol.create("plan", Paper(0)).await?;
+    let plan = carol.mint::<Paper>("plan").outright().await?;
+    for _ in 0..5 {
+        let home = Home::new(cluster.network()).await?;
+        let drawer = home.peer.create("drawer", Drawer::default()).await?;
+        for name in 0..6 {
+            drawer.put(name.to_string(), home.peer.open::<Any>(plan.ticket())).await?;
+        }
+        holders.push((home, drawer));
+    }
+
+    cluster.close(0).await;
+    let mut taken = Vec::new();
+    for name in 0..6 {
+        taken.extend(holders.iter().map(|(_, drawer)| paper(drawer.take(name.to_string()))));
+        // So that their searches ask the keeper at every point between two tries of a release.
+        sleep(Duration::from_millis(50)).await;
+    }
+    for paper in taken {
+        paper.edit().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_opens_again_after_a_break_that_ends_no_link() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let (carol, dave) = (cluster.carol().await, Home::new(cluster.network()).await?);
+    carol.create("plan", Paper(0)).await?;
+    let plan = carol.mint::<Paper>("plan").outright().await?;
+    let saved = Ref::save(&dave.peer.open::<Paper>(plan.ticket()).await?).await?;
+    assert_eq!(saved.get().edit().await?, 1);
+
+    cluster.node(0).drain().await?;
+    eventually("it reopens", async || saved.get().read().await == Ok(1)).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_opens_again_with_its_ticket_once_the_hosts_clock_has_been_put_right() -> Result<()> {
+    let (network, carol, dave, _) = two_homes().await?;
+    let (hour, date) = (Duration::from_secs(3600), network.date(&dave.node));
+    dave.peer.create("plan", Paper(0)).await?;
+    let plan = dave.peer.mint::<Paper>("plan").outright().expires_in(hour).await?;
+    let saved = Ref::save(&carol.peer.open::<Paper>(plan.ticket()).await?).await?;
+    saved.get().read().await?;
+
+    network.set_date(&dave.node, date + 2 * hour);
+    eventually("it expires", async || saved.get().read().await.is_err()).await;
+    network.set_date(&dave.node, date);
+    eventually("it reopens", async || saved.get().read().await.is_ok()).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_came_out_of_another_tenants_share_is_saved_with_that_gate() -> Result<()> {
     let (network, carol, mut dave, alice) = two_homes().await?;
     let mut erin = Home::new(&network).await?;

@@ -3,10 +3,13 @@
 use std::fmt;
 use std::marker::PhantomData;
 use std::panic::{RefUnwindSafe, UnwindSafe};
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures_util::future;
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Parts, Result};
+use tokio::sync::oneshot;
 
 use super::uses::Pin;
 use super::{Live, Row};
@@ -101,34 +104,45 @@ impl Handle {
         Self { pin: Pin::new(&term.memory(space).saved_refs.handles, id), term: term.clone(), space }
     }
 
-    fn get(&self) -> Cap {
+    fn get(self: &Arc<Self>) -> Cap {
         if self.term.is_ended() {
             return Cap::broken(moved());
         }
         let memory = self.term.memory(self.space);
         let mut live = memory.saved_refs.live.lock();
         let known = live.get_mut(&self.pin.id).filter(|live| live.reference.failure().is_none());
-        if let Some(Live { reference, idle_sweeps }) = known {
+        if let Some(Live { reference, idle_sweeps, .. }) = known {
             *idle_sweeps = 0;
             return reference.clone();
         }
-        let reference = self.open().unwrap_or_else(Cap::broken);
-        let broken = live.insert(self.pin.id, Live { reference: reference.clone(), idle_sweeps: 0 });
+        let (_watching, forgotten) = oneshot::channel();
+        let reference = self.open(forgotten).unwrap_or_else(Cap::broken);
+        let broken =
+            live.insert(self.pin.id, Live { reference: reference.clone(), idle_sweeps: 0, _watching });
         // An object's `Drop` may ask for one.
         drop((live, broken));
         reference
     }
 
-    fn open(&self) -> Result<Cap> {
+    fn open(self: &Arc<Self>, forgotten: oneshot::Receiver<()>) -> Result<Cap> {
         let released = || Error::new(ErrorKind::Revoked, "this saved reference has been released");
         let row: Row = self.term.read(&self.space.saved_ref(&self.pin.id))?.ok_or_else(released)?;
         let peer = Peer::from_raw(self.term.core.peer(&row.holder).ok_or_else(moved)?);
         let (tenant, (promise, resolver)) = (Tenant::of(&peer)?, Cap::promise());
         resolver.belong_to(peer.raw());
+        let handle = self.clone();
         // Later calls share it, so it must be no part of the one that is running.
-        peer.spawn_own(
-            async move { resolver.resolve(reopen(tenant, row).await.unwrap_or_else(Cap::broken)) },
-        );
+        peer.spawn_own(async move {
+            let reference = reopen(tenant, row).await.unwrap_or_else(Cap::broken);
+            resolver.resolve(reference.clone());
+            let _ = reference.settled().await;
+            // Only now, or the row's release could reach the host first.
+            drop(handle);
+            // A host tells of an end only if it is asked to, and the next `get` must know.
+            let ended = reference.when_broken();
+            drop(reference);
+            future::select(pin!(ended), forgotten).await;
+        });
         Ok(promise)
     }
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use grano_vat::{Cap, PublicKey, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 pub use self::handle::SavedRef;
 pub(super) use self::handle::loading;
@@ -53,6 +54,8 @@ pub(super) struct SavedRefs {
 struct Live {
     reference: Cap,
     idle_sweeps: u8,
+    /// Its host is watched until this is dropped.
+    _watching: oneshot::Sender<()>,
 }
 
 impl SavedRefs {
