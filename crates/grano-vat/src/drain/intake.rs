@@ -13,7 +13,7 @@ use grano_wire::{Error, Result};
 
 use crate::hollow::WITNESS;
 use crate::model::{Cap, Delivery, Kind, Message, Peer, Pending, State, Tables, Vat};
-use crate::owed::{Extent, LONGEST_CHAIN, PATIENCE, Reach, Scope, Step, Token};
+use crate::owed::{Cause, Extent, LONGEST_CHAIN, PATIENCE, Reach, Scope, Step, Token};
 use crate::tenure::Tenure;
 use crate::turn;
 use crate::wait::until;
@@ -136,6 +136,20 @@ impl Tables {
             }
         }
         Ok(counts)
+    }
+
+    /// For a message from this node that owed work has sent. To refuse it would lose what that work stands for, so
+    /// its sender stays behind with its host instead.
+    #[inline]
+    pub(crate) fn note_supplier(&mut self, sender: Option<PeerId>, host: PeerId, cause: Option<Cause>) {
+        for scope in &mut self.drains {
+            if cause.is_some_and(|cause| cause.round >= scope.id)
+                && scope.laggards.contains(&Some(host))
+                && scope.extent.has(sender)
+            {
+                scope.suppliers.extend(sender.map(|sender| (sender, host)));
+            }
+        }
     }
 
     /// For a message from another node. A call is owed if it passes a one-way message on, unless it meets a hold.

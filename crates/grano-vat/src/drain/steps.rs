@@ -101,6 +101,7 @@ impl Drain {
             grace: vat.config.grace,
             laggards: BTreeSet::new(),
             feeders: BTreeSet::new(),
+            suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
         });
         let mut drain = Drain {
@@ -248,12 +249,22 @@ impl Drain {
         last.is_some_and(|last| now - last < TICK) && state.host.drains.iter().any(listens)
     }
 
-    /// These have stayed behind, and so have the sessions that it waits for.
+    /// These have stayed behind, and so have the sessions that it waits for, and the tenants that add to either.
     fn slow_down(&mut self, state: &mut State, behind: &[Behind]) {
-        let scope = self.scope(state);
-        for tenant in behind.iter().map(Behind::id) {
-            scope.laggards.insert(tenant);
-            scope.warned.extend(tenant.filter(|_| self.extent.has(tenant)));
+        let senders = self
+            .sends
+            .sessions()
+            .filter_map(|it| state.owner_of(it))
+            .map(Some)
+            .filter(|&it| self.extent.has(it));
+        let mut tenants: Vec<_> = behind.iter().map(Behind::id).chain(senders).collect();
+        let (scope, mut seen) = (self.scope(state), BTreeSet::new());
+        while let Some(tenant) = tenants.pop() {
+            if seen.insert(tenant) {
+                scope.laggards.insert(tenant);
+                scope.warned.extend(tenant.filter(|_| self.extent.has(tenant)));
+                tenants.extend(scope.suppliers.iter().filter(|it| Some(it.1) == tenant).map(|it| Some(it.0)));
+            }
         }
         self.slow_sessions.extend(self.sends.sessions());
     }

@@ -83,6 +83,8 @@ pub(crate) struct Scope {
     pub laggards: BTreeSet<Option<PeerId>>,
     /// Those whose calls give a laggard more work all the same. They take no calls from other nodes.
     pub feeders: BTreeSet<PeerId>,
+    /// Each tenant whose newer one-way messages have given a laggard more work, with that laggard.
+    pub suppliers: BTreeSet<(PeerId, PeerId)>,
     /// The tenants whose senders on other nodes are told to hold off.
     pub warned: BTreeSet<PeerId>,
 }

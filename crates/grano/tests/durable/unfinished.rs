@@ -160,3 +160,25 @@ async fn a_steady_sender_is_refused_before_the_cut_and_loses_nothing() -> Result
     assert_eq!((unfinished, jobs.done()), (vec![], accepted));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_that_passes_messages_on_to_a_slow_neighbour_is_refused_with_it() -> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let (carol, dave) = (node.transient_peer(), node.transient_peer());
+    let relay = give(&carol, &carol.host(Worker::default()), &alice).await?;
+    let (worker, mut accepted) = (give(&dave, &dave.host(jobs.clone()), &alice).await?, 0);
+    let sending = async {
+        loop {
+            accepted += 2 * u32::from(relay.oneway().notify(&worker, 100).is_ok());
+            sleep(SECOND / 10).await;
+        }
+    };
+    let stopping = async {
+        sleep(3 * SECOND).await;
+        node.shutdown().await
+    };
+    let unfinished = tokio::select! { biased; () = sending => unreachable!(), it = stopping => it };
+    assert_eq!((unfinished, jobs.done()), (vec![], accepted));
+    Ok(())
+}
