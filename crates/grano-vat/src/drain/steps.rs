@@ -30,6 +30,8 @@ pub struct Drain {
     has_all_sends: bool,
     /// The sessions that have stayed behind take no new one-way messages.
     slow_sessions: BTreeSet<SessionId>,
+    /// The last two rounds that a long stop has begun to see who else stays behind, and when it began the later.
+    probes: (u32, u32, Duration),
     /// After a hold has failed, the node serves until then.
     next_hold: Duration,
     /// The tenants that a stop no longer waits for, once its grace is over.
@@ -113,6 +115,7 @@ impl Drain {
             sends: GatedSends::default(),
             has_all_sends: false,
             slow_sessions: BTreeSet::new(),
+            probes: (id, id, now),
             next_hold: now,
             abandoned: None,
             outcome: None,
@@ -288,6 +291,13 @@ impl Drain {
                 (scope.laggards, scope.warned, self.slow_sessions) = Default::default();
             }
             self.slow_down(state, &behind);
+            // A stop would drop the backlog that they built up meanwhile.
+            if self.extent.is_stop() && now >= self.scope(state).patience_ends() {
+                if now - self.probes.2 >= PATIENCE {
+                    self.probes = (self.probes.1, self.vat.rounds.current.fetch_add(1, SeqCst) + 1, now);
+                }
+                self.slow_down(state, &self.owed(state, self.probes.0));
+            }
         }
         if now - began < grace {
             false

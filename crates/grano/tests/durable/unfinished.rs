@@ -182,3 +182,23 @@ async fn a_tenant_that_passes_messages_on_to_a_slow_neighbour_is_refused_with_it
     assert_eq!((unfinished, jobs.done()), (vec![], accepted));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_that_waits_for_a_stuck_tenant_lets_no_other_fall_behind() -> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let (mallory, carol) = (node.transient_peer(), node.transient_peer());
+    mallory.host(Worker::default()).oneway().work(1_000_000, Bytes::new())?;
+    let (worker, mut accepted) = (give(&carol, &carol.host(jobs.clone()), &alice).await?, 0);
+    let sending = async {
+        loop {
+            sleep(SECOND / 10).await;
+            accepted += u32::from(worker.oneway().work(150, Bytes::new()).is_ok());
+        }
+    };
+    let unfinished = tokio::select! { biased; () = sending => unreachable!(), it = node.shutdown() => it };
+    let counts: Vec<_> = unfinished.iter().map(|it| (it.peer, it.messages)).collect();
+    assert_eq!((counts, jobs.done()), (vec![(Some(mallory.key()), 1)], accepted));
+    assert!(accepted > 200, "she is refused only while she is behind: {accepted}");
+    Ok(())
+}
