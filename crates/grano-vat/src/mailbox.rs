@@ -433,6 +433,7 @@ impl Deliver for State {
     }
 
     fn refuse(&mut self, peer: PeerId, delivery: Delivery, error: Option<Error>) {
+        delivery.note_refused();
         let (mut responder, ..) = self.open(peer, delivery.source, delivery.payload.cost());
         match (std::mem::take(&mut responder.0), error) {
             (Recipient::Nobody, _) | (_, None) => {}

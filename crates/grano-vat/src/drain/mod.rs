@@ -14,10 +14,12 @@
 mod counting;
 mod intake;
 mod leaving;
+mod losses;
 mod order;
 mod steps;
 
 pub use self::counting::FOR_ARGUMENTS;
 pub use self::intake::host_leaving;
 pub(crate) use self::intake::{Intake, tick};
+pub use self::losses::is_owed_work;
 pub use self::steps::{Behind, Drain, Progress};

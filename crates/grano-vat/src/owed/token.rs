@@ -3,10 +3,12 @@
 //! Each holds a [`Token`] while it is queued, running, held for a save or waiting on a promise. Calls that somebody
 //! waits for hold none, and so cost nothing here.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
+use grano_wire::PublicKey;
 use parking_lot::Mutex;
 
 use crate::tenure::Tenure;
@@ -58,6 +60,8 @@ pub(crate) struct Rounds {
     pub current: AtomicU32,
     /// How many drains are under way.
     pub drains: AtomicUsize,
+    /// How much of each tenant's work has been lost with a ledger's lease or with a save, during a stop.
+    pub lost: Mutex<BTreeMap<PublicKey, usize>>,
     /// Each [`Promised`] has a copy.
     promised: Arc<()>,
 }

@@ -42,6 +42,8 @@ pub(super) struct Parcel {
     /// The call that fails if this cannot leave.
     pub stake: Option<Arc<Stake>>,
     role: Role,
+    /// It shares the fate of a change that a one-way message has made.
+    is_owed: bool,
     refusal: Option<Refusal>,
 }
 
@@ -68,12 +70,13 @@ impl Refusal {
 
 impl Parcel {
     pub fn new(output: Output, stake: Option<Arc<Stake>>) -> Self {
-        Self { output, stake, role: Role::Witness, refusal: None }
+        Self { output, stake, role: Role::Witness, is_owed: false, refusal: None }
     }
 
     /// For a turn that may have changed the state, and so shares the fate of that change.
     pub fn of_a_turn(self, has_changed: bool) -> Self {
-        Self { role: if has_changed { Role::Maker } else { Role::Witness }, ..self }
+        let role = if has_changed { Role::Maker } else { Role::Witness };
+        Self { role, is_owed: has_changed && grano_vat::is_owed_work(), ..self }
     }
 
     pub fn blind(self) -> Self {
@@ -114,6 +117,9 @@ impl Parcel {
 
     /// `failure` is that of an earlier save.
     pub fn let_out(mut self, peer: &Peer, failure: Option<Error>) {
+        if self.is_owed && failure.is_some() {
+            peer.raw().note_lost();
+        }
         let own = self.refusal.take().filter(|it| it.for_others.is_some() || failure.is_none());
         let Some(Refusal { for_caller, for_others }) = own.or_else(|| self.refusal_for(failure?)) else {
             return self.output.release(peer.raw());

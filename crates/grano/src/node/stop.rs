@@ -1,12 +1,23 @@
 //! Stopping a node in good order, and saying what that left undone.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 
-use grano_vat::{Behind, Progress};
+use grano_vat::{Behind, Progress, PublicKey};
 
 use super::{Node, Transport};
 use crate::Unfinished;
 use crate::wait::until;
+
+type Counts = BTreeMap<Option<PublicKey>, Unfinished>;
+
+fn count_of(tenants: &mut Counts, key: PublicKey) -> &mut Unfinished {
+    tenants.entry(Some(key)).or_insert(Unfinished {
+        peer: Some(key),
+        name: None,
+        messages: 0,
+        unconfirmed: 0,
+    })
+}
 
 impl Node {
     /// Stops the node, and tells the nodes that it has links with.
@@ -30,17 +41,16 @@ impl Node {
     }
 
     /// Returns the count of every tenant, whose name may be gone by the end.
-    async fn finish_work(&self) -> Vec<Unfinished> {
-        let mut drain = self.raw().begin_stop();
+    async fn finish_work(&self) -> Counts {
+        let idle = || self.raw().peers().into_iter().map(|peer| Behind { peer: Some(peer), messages: 0 });
+        let count = |behind: Behind| (behind.peer.as_ref().map(|peer| peer.key()), Unfinished::from(behind));
+        let (mut tenants, mut drain) = (Counts::from_iter(idle().map(count)), self.raw().begin_stop());
         until(|| drain.poll() != Progress::Working).await;
-        let mut all = drain.behind();
-        let behind: HashSet<_> = all.iter().filter_map(|it| Some(it.peer.as_ref()?.key())).collect();
-        let others = self.raw().peers().into_iter().filter(|peer| !behind.contains(&peer.key()));
-        all.extend(others.map(|peer| Behind { peer: Some(peer), messages: 0 }));
-        all.into_iter().map(Unfinished::from).collect()
+        tenants.extend(idle().chain(drain.behind()).map(count));
+        tenants
     }
 
-    async fn stop(&self, mut tenants: Vec<Unfinished>) -> Vec<Unfinished> {
+    async fn stop(&self, mut tenants: Counts) -> Vec<Unfinished> {
         #[cfg(feature = "ledger")]
         {
             // As blocking work, so that a test's paused clock does not use up the time for the steps after it.
@@ -67,12 +77,12 @@ impl Node {
         }
         let unconfirmed = self.raw().links().take_unconfirmed();
         for (key, unconfirmed) in unconfirmed {
-            match tenants.iter_mut().find(|tenant| tenant.peer == Some(key)) {
-                Some(tenant) => tenant.unconfirmed = unconfirmed,
-                None => tenants.push(Unfinished { peer: Some(key), name: None, messages: 0, unconfirmed }),
-            }
+            count_of(&mut tenants, key).unconfirmed = unconfirmed;
         }
-        tenants.retain(|tenant| tenant.messages + tenant.unconfirmed > 0);
+        for (key, lost) in self.raw().take_lost() {
+            count_of(&mut tenants, key).messages += lost;
+        }
+        let tenants: Vec<_> = tenants.into_values().filter(|it| it.messages + it.unconfirmed > 0).collect();
         for tenant in &tenants {
             tracing::warn!("the node has stopped before some one-way messages were done: {tenant}");
         }

@@ -267,3 +267,23 @@ async fn a_drain_ends_though_another_node_goes_on_sending_on_promises() -> Resul
     };
     tokio::select! { () = sending => unreachable!(), drained = draining => drained }
 }
+
+#[tokio::test]
+async fn a_stop_counts_what_it_drops_for_want_of_keepers() -> Result<()> {
+    let (bank, jobs) = (Bank::new().await?, Worker::default());
+    let (carol, dave) = (bank.nodes[0].peer("carol").await?, bank.nodes[0].peer("dave").await?);
+    let (own, alice) = (dave.host(jobs.clone()), bank.network.peer().await);
+    let worker = alice.open::<Worker>(dave.mint_for(&own, "jobs").outright().await?.ticket()).await?;
+    let account = alice.open::<Account>(&bank.ticket).await?;
+    (0..50).try_for_each(|_| worker.oneway().work(200, Bytes::new()))?;
+    account.paid().await?;
+    bank.nodes[1..].iter().for_each(|keeper| bank.network.isolate(keeper));
+    // These run, and are never saved.
+    (0..3).try_for_each(|_| account.oneway().count())?;
+    Ref::flush(&account).await?;
+    let unfinished = bank.nodes[0].close().await;
+    let of =
+        |peer: &Peer| unfinished.iter().find(|it| it.name.as_deref() == peer.name()).map(|it| it.messages);
+    assert_eq!((of(&carol), of(&dave)), (Some(3), Some(50 - jobs.done() as usize)));
+    Ok(())
+}
