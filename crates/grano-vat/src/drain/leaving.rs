@@ -24,6 +24,14 @@ impl Vat {
         self.lock().host.owed.tokens.token(Reach::Nobody, None)
     }
 
+    /// Whether the node is stopping, unless it has no work that needs its ledgers.
+    pub fn outlook(&self) -> Option<bool> {
+        let is_stopping = self.stopping.began.get().is_some();
+        let is_behind = |peer: &Arc<Peer>| peer.owed.tokens.count(|_| true) > 0;
+        let has_work = is_stopping || self.has_errands() || self.peers().iter().any(is_behind);
+        (has_work && !self.stopping.has_committed.load(SeqCst)).then_some(is_stopping)
+    }
+
     /// Whether any one-way message waits on a promise.
     pub fn has_parked_sends(&self) -> bool {
         self.rounds.has_promised()

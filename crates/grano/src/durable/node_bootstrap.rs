@@ -12,6 +12,7 @@ use grano_vat::{
 
 use super::group::Group;
 use super::hand_over::{PUT_OFF, hear_put_off};
+use super::quorum::OUTLOOK;
 use super::{contact, grants, peers, removal, stays};
 use crate::data;
 use crate::tickets::requests::{IS_CHANGING_HANDS, IS_REMOVED, SERVED_BY, request};
@@ -23,7 +24,7 @@ const FORGET: &str = "forget";
 const RENEW: &str = "renew";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 11] = [
+const METHODS: [&str; 12] = [
     LEDGER,
     IS_CHANGING_HANDS,
     IS_REMOVED,
@@ -35,6 +36,7 @@ const METHODS: [&str; 11] = [
     REMOVE,
     VOUCH,
     PUT_OFF,
+    OUTLOOK,
 ];
 
 /// A longer message of the ledger goes to a second object. Messages to one object keep their order,
@@ -131,6 +133,11 @@ impl NodeBootstrap {
         data::encode(&hear_put_off(own.expect("a node has a ledger"), from, why)?)
     }
 
+    fn outlook(&self, from: Option<PublicKey>) -> Result<Payload> {
+        let shared = from.and_then(|from| self.groups.values().find(|group| stays::is_member(group, from)));
+        data::encode(&shared.and_then(|group| group.services.core.outlook()))
+    }
+
     fn is_removed(&self, call: &Payload) -> Result<Payload> {
         let [home, peer] = arguments(call)?;
         let (home, peer) = (PublicKey(fixed(home)?), PublicKey(fixed(peer)?));
@@ -191,6 +198,7 @@ impl Servant for NodeBootstrap {
                 VOUCH => Self::vouch(call.payload).await,
                 RENEW => self.renew(from, &call.payload),
                 PUT_OFF => self.put_off(from, &call.payload),
+                OUTLOOK => self.outlook(from),
                 IS_CHANGING_HANDS => self.is_changing_hands(&call.payload),
                 ADDRESSES => self.addresses(&call.payload),
                 BULK => self.bulk.clone().map(Payload::of_cap).ok_or_else(malformed),

@@ -29,15 +29,25 @@ impl Node {
     ///
     /// It logs and returns what it had to give up on, which is usually nothing.
     pub async fn shutdown(&self) -> Vec<Unfinished> {
+        #[cfg(feature = "ledger")]
+        let began = tokio::time::Instant::now();
         let tenants = self.finish_work().await;
         #[cfg(feature = "ledger")]
-        self.durable().hand_over().await;
+        {
+            self.durable().hand_over().await;
+            self.durable().stay_for_others(began).await;
+        }
         self.stop(tenants).await
     }
 
     /// Like [`shutdown`](Self::shutdown) with no hand-over, for when the keepers are stopping too.
     pub async fn close(&self) -> Vec<Unfinished> {
-        self.stop(self.finish_work().await).await
+        #[cfg(feature = "ledger")]
+        let began = tokio::time::Instant::now();
+        let tenants = self.finish_work().await;
+        #[cfg(feature = "ledger")]
+        self.durable().stay_for_others(began).await;
+        self.stop(tenants).await
     }
 
     /// Returns the count of every tenant, whose name may be gone by the end.

@@ -287,3 +287,19 @@ async fn a_stop_counts_what_it_drops_for_want_of_keepers() -> Result<()> {
     assert_eq!((of(&carol), of(&dave)), (Some(3), Some(50 - jobs.done() as usize)));
     Ok(())
 }
+
+#[tokio::test]
+async fn keepers_that_stop_with_the_home_stay_until_it_has_caught_up() -> Result<()> {
+    let bank = Bank::new().await?;
+    let carol = bank.nodes[0].peer("carol").await?;
+    let facet = carol.host(Facet(carol.load("savings").await?));
+    (0..150).try_for_each(|_| facet.oneway().count())?;
+    let home = async {
+        // No two signals come at the same moment.
+        sleep(SECOND / 5).await;
+        bank.nodes[0].close().await
+    };
+    assert_eq!(tokio::join!(home, bank.nodes[1].close(), bank.nodes[2].close()), (vec![], vec![], vec![]));
+    assert_eq!(bank.restart().await?.paid().await?, 150);
+    Ok(())
+}

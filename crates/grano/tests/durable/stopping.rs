@@ -166,7 +166,7 @@ fn builder(site: &Site) -> NodeBuilder {
 pub struct Bank {
     pub network: Network,
     pub nodes: Vec<Node>,
-    _sites: [Site; 3],
+    sites: [Site; 3],
     pub ticket: Ticket,
 }
 
@@ -176,7 +176,18 @@ impl Bank {
     }
 
     pub async fn with_grace(grace: Duration) -> Result<Self> {
-        let (network, sites, mut nodes) = (Network::new(), [(); 3].map(|()| Site::new()), Vec::new());
+        let (network, sites) = (Network::new(), [(); 3].map(|()| Site::new()));
+        let nodes = Self::start(&network, &sites, grace).await?;
+        let carol = nodes[0].peer("carol").await?;
+        carol.create("savings", Account::default()).await?;
+        let ticket = carol.mint::<Account>("savings").first_contact().outright().await?.into_ticket();
+        let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step);
+        eventually("the members are in step", async || nodes.iter().all(is_in_step)).await;
+        Ok(Self { network, nodes, sites, ticket })
+    }
+
+    async fn start(network: &Network, sites: &[Site; 3], grace: Duration) -> Result<Vec<Node>> {
+        let mut nodes = Vec::new();
         for (index, site) in sites.iter().enumerate() {
             let builder = match index {
                 0 => builder(site).keepers(sites[1..].iter().map(Site::contact)),
@@ -184,12 +195,12 @@ impl Bank {
             };
             nodes.push(network.node(builder.grace(grace)).await?);
         }
-        let carol = nodes[0].peer("carol").await?;
-        carol.create("savings", Account::default()).await?;
-        let ticket = carol.mint::<Account>("savings").first_contact().outright().await?.into_ticket();
-        let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step);
-        eventually("the members are in step", async || nodes.iter().all(is_in_step)).await;
-        Ok(Self { network, nodes, _sites: sites, ticket })
+        Ok(nodes)
+    }
+
+    /// Starts nodes that have all stopped.
+    pub async fn restart(self) -> Result<Self> {
+        Ok(Self { nodes: Self::start(&self.network, &self.sites, Config::default().grace).await?, ..self })
     }
 
     pub async fn paid(&self) -> Result<u32> {
