@@ -48,6 +48,18 @@ Those marked *run* were built and tested. The rest were set against the existing
   The mark now goes only when the link has dropped each loan, which is when its holder can start nothing.
 - **Less code was a wrong guess.** The vat's seven files for this had 1,013 lines, besides about 150 in others. The new ones have 1,328. They have 6 durations where they had 9, and one machine where there were two. Most of what stayed is not counting, but keeping the work finite and in order.
 
+## What a second tester found
+
+A model that had not written this ran three node processes and a client, with one-way messages through nine kinds of facet, and compared what was accepted with what ended.
+
+| Fault | Measured | Cure |
+|---|---|---|
+| The cut waited for silence, but a node sends what it has accepted on a promise whatever the host says. | 40 such messages a second made every drain give up, and it named nobody. `d110e4e` took 0.1 s. | The wait for silence ends 1 s into the hold. The drain takes 1.1 s. A backlog that is still at its sender, for a host that is idle between its parts, is then lost with its reference, as in `d110e4e`. |
+| A tenant that passed messages on to a slow neighbour was never behind itself. | A stop dropped 472 of 962. | It is refused with that neighbour. To refuse its method's send instead would lose a message that had been accepted. |
+| While a stop waited for a stuck tenant, only older work made anybody a laggard. | A tenant at 1.5 times its capacity lost 39 of 365. | A long stop begins a round each second. A move does not, since it drops nothing. |
+| When a whole cluster stopped, idle keepers left at once and the home's lease lapsed. | 1,505 of 3,493 were lost, and the stop reported none. `d110e4e` lost them too. | A member stays while another is finishing: 0 lost. One that has work and is not stopping is watched for 0.5 s, since signals are never simultaneous. To wait for all its work would let a stuck tenant hold up another node's stop. |
+| Work that failed with its ledger gave up its tokens, and so looked done. | The same run. | It is counted where it fails. A token for each unsaved change was rejected on paper: a steady stream would never be at zero. |
+
 ## What remains
 
 - A guest's send on a promise that never settles keeps its ledger at the keeper, until the guest is removed or the keeper stops. Nothing tells it from one that settles after 100 s on the guest's own object.
