@@ -210,12 +210,6 @@ impl Control {
     pub fn is_sent(&self) -> bool {
         matches!(self.state.lock().stage, Stage::Sent(..))
     }
-
-    /// Tells a method on this node that its caller's session has ended. Whether it starts is up to its [`Party`].
-    pub fn orphan(&self) {
-        self.state.lock().is_orphan = true;
-        crate::wait::notify_all(&self.changed);
-    }
 }
 
 impl Party {

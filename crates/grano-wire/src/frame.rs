@@ -99,6 +99,8 @@ pub enum Frame<'a> {
     Cut { party: PartyId, is_last: bool },
     /// One of the receiver's parties has kept others waiting too long, by not hearing of a refusal. Ordered.
     Deaf { party: PartyId },
+    /// Whoever the call was made for has been cut off. Its method is told, but it still starts. Ordered.
+    Orphan { question: u64 },
 }
 
 impl Frame<'_> {

@@ -79,21 +79,12 @@ impl Calls {
         }
     }
 
-    /// Tells each method that its caller has gone. Another node hears of that only as a cancellation, which must
-    /// leave no gap: so the last call goes first, and one with a one-way message behind it goes once it has started.
-    async fn abandon(self) {
-        let followed = FuturesUnordered::new();
-        for (number, (call, target)) in self.running.into_iter().rev() {
-            match call.is_sent().then_some(target) {
-                None => call.orphan(),
-                Some(target) if self.party.is_followed(number) => followed.push(async move {
-                    after_earlier_starts(&target).await;
-                    call.cancel();
-                }),
-                Some(_) => call.cancel(),
-            }
+    /// Tells each method that its caller has gone. Another node does not know that a call with no one-way message
+    /// behind it is not to start, so that is cancelled. To leave no gap, the last goes first.
+    fn abandon(self) {
+        for (number, (call, _)) in self.running.into_iter().rev() {
+            if call.is_sent() && !self.party.is_followed(number) { call.cancel() } else { call.orphan() }
         }
-        followed.collect().await
     }
 }
 
@@ -156,7 +147,7 @@ impl Session {
                 command.refuse();
             }
             drop(waits);
-            calls.abandon().await;
+            calls.abandon();
         });
     }
 }

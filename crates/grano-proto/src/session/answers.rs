@@ -15,6 +15,8 @@ pub struct Answer<H: Host> {
     pub progress: Progress<H>,
     /// Something that was piped on it went unread, so all of that is declined.
     pub declines: bool,
+    /// Whoever it was made for has been cut off.
+    pub is_orphan: bool,
 }
 
 /// A call that has no row is over, and whatever is piped on it is declined.

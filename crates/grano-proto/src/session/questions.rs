@@ -18,6 +18,8 @@ pub struct Question<H: Host> {
     pub object: ObjectId,
     /// It was cancelled while it was going out in chunks.
     pub is_cancelled: bool,
+    /// Whoever it was made for has been cut off.
+    pub is_orphan: bool,
     /// The question that it was piped on.
     pub parent: Option<u64>,
     /// Present if messages may be piped on the answer.

@@ -29,6 +29,10 @@ fn every_lane(session: u32) -> Lane {
     Lane { session, object: ObjectId::ROOT }
 }
 
+fn caller_cut_off() -> Error {
+    Error::not_delivered("the caller's session has broken")
+}
+
 impl<H: Host> Endpoint<H> {
     /// Answers a call. Nothing happens if it is over.
     #[inline]
@@ -163,13 +167,18 @@ impl<H: Host> Endpoint<H> {
     /// empty payload once the call has been answered.
     pub fn watch_caller(&mut self, session: SessionId, question: u64, watcher: H::Caller) {
         let answers = self.live_session(session).map(|s| &mut self.links[self.sessions[s].link].answers);
-        let (watcher, result) =
-            match answers.map(|answers| answers.get_mut(question).map(|it| &mut it.progress)) {
-                None => (Some(watcher), Err(Error::not_delivered("the caller's session has broken"))),
-                Some(Some(Progress::Cancelled | Progress::GivenUp)) => (Some(watcher), Err(withdrawn())),
-                Some(Some(Progress::Running(slot))) => (slot.replace(watcher), Ok(Payload::default())),
-                Some(_) => (Some(watcher), Ok(Payload::default())),
-            };
+        let (watcher, result) = match answers.map(|answers| answers.get_mut(question)) {
+            Some(Some(Answer { progress: Progress::Cancelled | Progress::GivenUp, .. })) => {
+                (Some(watcher), Err(withdrawn()))
+            }
+            None | Some(Some(Answer { progress: Progress::Running(_), is_orphan: true, .. })) => {
+                (Some(watcher), Err(caller_cut_off()))
+            }
+            Some(Some(Answer { progress: Progress::Running(slot), .. })) => {
+                (slot.replace(watcher), Ok(Payload::default()))
+            }
+            Some(_) => (Some(watcher), Ok(Payload::default())),
+        };
         if let Some(watcher) = watcher {
             self.host.complete(watcher, result, None);
         }
@@ -188,6 +197,16 @@ impl<H: Host> Endpoint<H> {
                 watcher.into_iter().for_each(|watcher| self.host.complete(watcher, Err(withdrawn()), None));
             }
             Progress::Cancelled | Progress::GivenUp | Progress::Adopted(..) => {}
+        }
+    }
+
+    pub(crate) fn on_orphan(&mut self, l: u32, question: u64) {
+        let Some(answer) = self.links[l].answers.get_mut(question) else { return };
+        answer.is_orphan = true;
+        if let Progress::Running(watcher) = &mut answer.progress
+            && let Some(watcher) = watcher.take()
+        {
+            self.host.complete(watcher, Err(caller_cut_off()), None);
         }
     }
 

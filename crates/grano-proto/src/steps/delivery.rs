@@ -305,6 +305,7 @@ impl<H: Host> Endpoint<H> {
             object,
             progress: Progress::Queued,
             declines: false,
+            is_orphan: false,
         };
         let session = &mut self.sessions[s];
         let answers = &mut self.links[session.link].answers;

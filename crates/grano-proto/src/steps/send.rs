@@ -178,8 +178,17 @@ impl<H: Host> Endpoint<H> {
         object: ObjectId,
         pipe: Option<Box<Pipe<H>>>,
     ) {
-        let question =
-            Question { session: s, caller, stake, batch: 0, object, is_cancelled: false, parent: None, pipe };
+        let question = Question {
+            session: s,
+            caller,
+            stake,
+            batch: 0,
+            object,
+            is_cancelled: false,
+            is_orphan: false,
+            parent: None,
+            pipe,
+        };
         let session = &mut self.sessions[s];
         self.links[session.link].questions.insert(&mut session.lists.questions, number, question);
         self.add_row(s, Resource::Questions);
@@ -238,9 +247,9 @@ impl<H: Host> Endpoint<H> {
         let is_ordered = follows_break || follows_ordered || described.is_ordered || upload.is_some();
         link.last_message = link.log.open_number();
 
-        let (mut asked, mut is_cancelled) = (None, false);
+        let (mut asked, mut is_cancelled, mut is_orphan) = (None, false, false);
         if is_call && let Some(question) = link.questions.get_mut(number) {
-            (question.batch, is_cancelled) = (batch, question.is_cancelled);
+            (question.batch, is_cancelled, is_orphan) = (batch, question.is_cancelled, question.is_orphan);
             asked = Some(Asked { pipelined: question.pipe.is_some() });
             if let Some(pipe) = &mut question.pipe {
                 pipe.last = if is_ordered { After::Through(batch) } else { After::Batch(batch) };
@@ -253,8 +262,21 @@ impl<H: Host> Endpoint<H> {
         let place = self.write_in(l, early, &call, is_ordered, Some(urgency));
         if is_cancelled {
             self.tell(l, &Frame::Cancel { question: number });
+        } else if is_orphan {
+            self.tell(l, &Frame::Orphan { question: number });
         }
         place
+    }
+
+    /// Has a call's method told that its caller has gone. A cancellation would keep it from starting, and leave a gap.
+    pub fn orphan(&mut self, session: SessionId, number: u64) {
+        let Some(s) = self.live_session(session) else { return };
+        let l = self.sessions[s].link;
+        let Some(question) = self.links[l].questions.get_mut(number) else { return };
+        if !std::mem::replace(&mut question.is_orphan, true) && question.batch > 0 {
+            self.tell(l, &Frame::Orphan { question: number });
+        }
+        self.settle();
     }
 
     /// Asks that a call not run. Its answer says whether that was in time.

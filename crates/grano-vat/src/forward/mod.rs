@@ -17,7 +17,7 @@ use grano_wire::{Error, ErrorKind, Result};
 use self::room::{Lane, Unanswered};
 use crate::gate::Gates;
 use crate::held::spawn_late;
-use crate::model::{Cap, Charge, Command, Control, Hold, Kind, Passing, Payload, Peer, Responder, Stage};
+use crate::model::{Cap, Charge, Command, Control, Hold, Kind, Passing, Payload, Peer, Responder};
 use crate::reply::Reply;
 use crate::turn::{self, Options, Origin, Turn};
 use crate::wait::either;
@@ -37,9 +37,10 @@ struct Forward {
     is_for_other_share: bool,
 }
 
-/// A forward that has been sent on `route`.
+/// A forward that has been sent.
 struct Sent {
-    route: Cap,
+    /// An import that is let go takes its gates with it.
+    _route: Cap,
     reply: Reply,
     control: Option<Arc<Control>>,
     _unanswered: Unanswered,
@@ -161,7 +162,7 @@ impl Forward {
             })
         };
         let control = turn::with_options(self.options, post).1.pop();
-        Sent { route, reply, control, _unanswered }
+        Sent { _route: route, reply, control, _unanswered }
     }
 
     /// What the caller is told. Only a refusal keeps its kind: any other would say that her own reference has ended.
@@ -182,33 +183,16 @@ impl Forward {
 impl Sent {
     /// Tells the target's method if the caller goes before that has answered.
     async fn result(self, gone: impl Future<Output = Error>) -> Result<Payload> {
-        let Sent { route, reply, control, _unanswered } = self;
+        let Sent { _route, reply, control, _unanswered } = self;
         let tell = async {
             match (gone.await.kind(), control) {
                 (_, None) => {}
                 (ErrorKind::Cancelled, Some(control)) => control.cancel(),
-                (_, Some(control)) => Box::pin(abandon(route, control)).await,
+                // It still starts, since her later messages may have been passed on too.
+                (_, Some(control)) => control.orphan(),
             }
             pending().await
         };
         either(reply, tell).await
-    }
-}
-
-/// For a call whose caller has been cut off. It still starts, since her later messages may have been passed on too.
-async fn abandon(route: Cap, control: Arc<Control>) {
-    control.orphan();
-    let vat = turn::peer().expect("it is part of a call").vat.clone();
-    while route.object().is_none() {
-        // A cancellation would keep it from starting, so a call that names no method goes behind it first.
-        let is_sent = matches!(control.state.lock().stage, Stage::Sent(..));
-        if is_sent {
-            match route.call_behind(Payload::default()).await.map_err(|error| error.kind()) {
-                Err(ErrorKind::Invalid) if !turn::is_peer_removed() => return control.cancel(),
-                Err(ErrorKind::Overloaded) => {}
-                _ => return,
-            }
-        }
-        vat.ticked.listen().await;
     }
 }

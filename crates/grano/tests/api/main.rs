@@ -4,6 +4,7 @@ mod calls;
 mod collector;
 mod deadlines;
 mod errors;
+mod facet_chains;
 mod facets;
 mod forwarded;
 mod hand_offs;

@@ -1,0 +1,85 @@
+//! Facets that forward to facets, and forwards that outlive their caller's session.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{Bytes, Forward, Peer, Ref, Reply, Trace};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default, Trace)]
+struct Hop {
+    next: Option<Ref<Hop>>,
+    #[trace(skip)]
+    arrived: Arc<Mutex<Vec<usize>>>,
+    /// Each waiting poll holds a copy.
+    #[trace(skip)]
+    polls: Arc<Mutex<Arc<()>>>,
+}
+
+#[grano::object]
+impl Hop {
+    pub fn point_at(&mut self, next: Ref<Hop>) {
+        self.next = Some(next);
+    }
+
+    pub fn pass(&self, number: usize, hops: usize, body: Bytes) -> Forward<()> {
+        match &self.next {
+            Some(next) if hops > 0 => next.forward().pass(number, hops - 1, body),
+            _ => {
+                self.arrived.lock().push(number);
+                Forward::now(())
+            }
+        }
+    }
+
+    pub fn poll(&self) -> Forward<()> {
+        let here = || grano::this::<Self>().forward().wait();
+        self.next.as_ref().map_or_else(here, |next| next.forward().poll())
+    }
+
+    pub fn wait(&self) -> Reply<()> {
+        let waiting = self.polls.lock().clone();
+        Reply::later(async move {
+            let _waiting = waiting;
+            std::future::pending().await
+        })
+    }
+
+    pub async fn stay_busy(&mut self, seconds: u32) {
+        sleep(seconds * SECOND).await;
+    }
+}
+
+/// One object at each of these peers, which points at the one before.
+async fn chain(peers: &[Peer], hop: &Hop) -> Vec<Ref<Hop>> {
+    let hops: Vec<_> = peers.iter().map(|peer| peer.host(hop.clone())).collect();
+    for at in 1..peers.len() {
+        hops[at].point_at(give(&peers[at - 1], &hops[at - 1], &peers[at]).await.unwrap()).await.unwrap();
+    }
+    hops
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_break_leaves_no_gap_behind_two_facets_and_ends_the_polls_there() {
+    let (network, hop) = (Network::new(), Hop::default());
+    let peers = [network.peer().await, network.peer().await, network.peer().await];
+    let (hops, alice) = (chain(&peers, &hop).await, network.peer().await);
+    let front = give(&peers[2], &hops[2], &alice).await.unwrap();
+    let polls = || Arc::strong_count(&hop.polls.lock()) - 1;
+    let _started = front.poll();
+    sleep(SECOND).await;
+    assert_eq!(polls(), 1);
+
+    let (_busy, _queued) = (hops[0].stay_busy(30u32), front.poll());
+    let call = front.pass(0usize, 2usize, Bytes::default());
+    front.oneway().pass(1usize, 2usize, Bytes::default()).unwrap();
+    sleep(SECOND).await;
+    network.isolate(&alice);
+    assert!(call.await.unwrap_err().is_broken());
+    sleep(60 * SECOND).await;
+    assert_eq!((hop.arrived.lock().clone(), polls()), (vec![0, 1], 0));
+}
