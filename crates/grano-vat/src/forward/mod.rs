@@ -17,10 +17,10 @@ use grano_wire::{Error, ErrorKind, Result};
 use self::room::{Lane, Unanswered};
 use crate::gate::Gates;
 use crate::held::spawn_late;
-use crate::model::{Cap, Charge, Command, Control, Hold, Kind, Passing, Payload, Peer, Responder};
+use crate::model::{Cap, Charge, Command, Control, Hold, Kind, Passing, Payload, Peer, Responder, Session};
 use crate::reply::Reply;
 use crate::turn::{self, Options, Origin, Turn};
-use crate::wait::either;
+use crate::wait::{either, until};
 
 /// What waiting for the answer takes, beyond what any running method does.
 const FORWARD_BYTES: usize = 2304;
@@ -35,6 +35,8 @@ struct Forward {
     stake: Stake,
     /// Its caller worked for a share that is not among `gates`. Those go along, so its target can mint under them.
     is_for_other_share: bool,
+    /// The caller's, if she is on another node.
+    session: Option<Arc<Session>>,
 }
 
 /// A forward that has been sent.
@@ -104,6 +106,10 @@ impl Forward {
             stake: if turn.tally.stake.is_for_one_way() { Stake::PassedOn } else { Stake::Forwarded },
             is_for_other_share: turn.tally.is_for_share,
             lane: Lane(peer.clone(), turn.lane()),
+            session: match &turn.origin {
+                Origin::Remote(session, ..) => Some(session.clone()),
+                Origin::Local(..) => None,
+            },
             peer,
         }
     }
@@ -144,10 +150,16 @@ impl Forward {
                 self.target.settled().await?;
                 self.gated()?.settled().await?
             };
-            self.lane.room(&route).await;
+            // Her next session will have a window of its own, and must not pass this.
+            either(self.session_ended(), self.lane.room(&route)).await;
             Ok(route)
         };
         either(async { Err(self.peer.when_closed(self.gates.clone()).await) }, route).await
+    }
+
+    async fn session_ended(&self) {
+        let Some(session) = &self.session else { return pending().await };
+        until(&session.room, || session.failure.get().is_some()).await;
     }
 
     fn send(&self, route: Cap, payload: Payload) -> Sent {

@@ -83,3 +83,31 @@ async fn a_break_leaves_no_gap_behind_two_facets_and_ends_the_polls_there() {
     sleep(60 * SECOND).await;
     assert_eq!((hop.arrived.lock().clone(), polls()), (vec![0, 1], 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_she_sends_after_a_break_does_not_pass_a_forward_that_waited_for_room() {
+    for is_one_way in [false, true] {
+        let (network, hop) = (Network::new(), Hop::default());
+        let (carol, alice) = (network.peer().await, network.peer().await);
+        let hops = chain(&[carol.clone(), carol.clone()], &hop).await;
+        let (front, _busy) = (give(&carol, &hops[1], &alice).await.unwrap(), hops[0].stay_busy(30u32));
+        let page = Bytes::from(vec![0; 2 << 20]);
+        for number in 0..2usize {
+            if is_one_way {
+                front.oneway().pass(number, 1usize, page.clone()).unwrap();
+            } else {
+                drop(front.pass(number, 1usize, page.clone()));
+            }
+        }
+        sleep(SECOND).await;
+        network.isolate(&alice);
+        front.broken().await;
+        network.heal();
+        sleep(5 * SECOND).await;
+
+        let front = give(&carol, &hops[1], &alice).await.unwrap();
+        front.pass(2usize, 1usize, Bytes::default()).await.unwrap();
+        sleep(5 * SECOND).await;
+        assert_eq!(*hop.arrived.lock(), [0, 1, 2]);
+    }
+}
