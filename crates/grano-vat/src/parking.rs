@@ -3,10 +3,12 @@
 //! Her messages are set aside, where they use up her credit and nobody else's. So are those of whoever has got the
 //! object from her since. Senders on this node pass references on unseen, so they count as one.
 
+use std::collections::BTreeSet;
+
 use grano_proto::rules::mark;
 use grano_wire::ObjectId;
 
-use crate::model::{Cap, Delivery, Hold, Mailbox, Parked, Sender, Source};
+use crate::model::{Cap, Delivery, Hold, Mailbox, Parked, Sender, Source, Tables};
 use crate::turn::{self, Origin, Turn};
 
 impl Turn {
@@ -27,11 +29,13 @@ impl Hold {
         turn::with_turn(|turn| {
             mark("a method held its sender's later messages");
             let ((_, peer), (sender, object)) = (turn.target.hosted()?, turn.lane());
+            let awaited = target.object().filter(|_| sender == Sender::Here).map(|it| it.id());
             let (handed, from, target) =
                 (turn.tally.handed, turn.tally.from, target.object().map(|it| it.giver()));
             let mut state = peer.vat.lock();
             state.host.posted += 1;
             let key = (object, sender, state.host.posted);
+            state.host.held_here.extend(awaited.map(|awaited| (key, awaited)));
             let mailbox = &mut state.host.tenant(peer.id).mailbox;
             mailbox.parked.insert(key, Parked { handed, from, target });
             mailbox.hold_lane((sender, object), handed);
@@ -46,9 +50,27 @@ impl Drop for Hold {
         self.0.vat.chore(move || {
             let tables = &mut peer.vat.lock().host;
             tables.tenant(peer.id).mailbox.parked.remove(&key);
+            tables.held_here.remove(&key);
             tables.wake_tenant(peer.id);
             tables.offer_room(peer.id);
         });
+    }
+}
+
+impl Tables {
+    /// Whether `object` is `facet`, or takes nothing from this node until `facet` has room, directly or through others.
+    pub(crate) fn waits_for(&self, object: ObjectId, facet: ObjectId) -> bool {
+        let (mut next, mut seen) = (vec![object], BTreeSet::new());
+        while let Some(object) = next.pop() {
+            if object == facet {
+                return true;
+            } else if seen.insert(object) {
+                let holds =
+                    self.held_here.range((object, Sender::Here, 0)..=(object, Sender::Here, u64::MAX));
+                next.extend(holds.map(|(_, &awaited)| awaited));
+            }
+        }
+        false
     }
 }
 

@@ -1,7 +1,8 @@
 //! Whether there is room for a forward.
 //!
 //! Its caller has a window of forwards that are unanswered, as she would have of messages that she sent herself. So
-//! other senders cannot keep her out. Beyond that a forward goes only if its target has little waiting.
+//! other senders cannot keep her out. Beyond that a forward goes only if its target has little waiting, or if that
+//! is waiting for the facet.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -36,7 +37,17 @@ impl Lane {
         // parts. It has been admitted, and takes little more memory at its target.
         let of_backlog = || self.0.vat.lock().host.tenant(self.0.id).mailbox.backlog_bytes(self.1.1) / 2;
         let unanswered = self.unanswered();
-        (unanswered < WINDOW || unanswered < of_backlog()) && route.has_memory() || route.is_clear(WINDOW)
+        (unanswered < WINDOW || unanswered < of_backlog()) && route.has_memory()
+            || route.is_clear(WINDOW)
+            || self.would_close_ring(route)
+    }
+
+    /// Whether holding this lane would keep the target from ever having room. What the lane brings is on this node
+    /// already, and senders on other nodes are still held.
+    fn would_close_ring(&self, route: &Cap) -> bool {
+        let Lane(peer, (sender, facet)) = self;
+        let target = route.object().filter(|_| *sender == Sender::Here);
+        target.is_some_and(|target| peer.vat.lock().host.waits_for(target.id(), *facet))
     }
 
     /// For one that is parked. Waking has every held message looked at again, so it waits until many can go.
@@ -44,7 +55,10 @@ impl Lane {
         let has_window = async {
             loop {
                 let tick = self.0.vat.ticked.listen();
-                if self.unanswered() < WINDOW / 2 && route.has_memory() || route.failure().is_some() {
+                if self.unanswered() < WINDOW / 2 && route.has_memory()
+                    || route.failure().is_some()
+                    || self.would_close_ring(route)
+                {
                     return;
                 }
                 tick.await;

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use grano::testing::{Network, give};
-use grano::{Bytes, Forward, Peer, Ref, Reply, Trace};
+use grano::{Bytes, Forward, Node, Peer, Ref, Reply, Trace};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -109,5 +110,28 @@ async fn what_she_sends_after_a_break_does_not_pass_a_forward_that_waited_for_ro
         front.pass(2usize, 1usize, Bytes::default()).await.unwrap();
         sleep(5 * SECOND).await;
         assert_eq!(*hop.arrived.lock(), [0, 1, 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn facets_of_one_node_that_forward_to_each_other_do_not_wait_for_ever() {
+    const BURST: usize = 100;
+    for (size, length, is_far) in [(1, 2, false), (1, 3, true), (2, 2, true), (3, 1, false), (3, 4, true)] {
+        let (network, hop) = (Network::new(), Hop::default());
+        let node = network.node(Node::builder()).await.unwrap();
+        let peers: Vec<_> = (0..size).map(|_| node.transient_peer()).collect();
+        let hops = chain(&peers, &hop).await;
+        hops[0].point_at(give(&peers[size - 1], &hops[size - 1], &peers[0]).await.unwrap()).await.unwrap();
+        let alice = if is_far { network.peer().await } else { node.transient_peer() };
+        let held = peers.iter().zip(&hops).map(|(peer, hop)| give(peer, hop, &alice));
+        let (held, page) = (try_join_all(held).await.unwrap(), Bytes::from(vec![0; 100 << 10]));
+
+        let pass = |number: usize| held[number / BURST].pass(number, length as usize, page.clone());
+        let calls = try_join_all((0..size * BURST).map(|number| pass(number).into_future()));
+        timeout(60 * SECOND, calls).await.expect("they wait for each other").unwrap();
+        for first in 0..size {
+            let arrived = hop.arrived.lock().clone().into_iter().filter(|number| number / BURST == first);
+            assert!(arrived.eq(first * BURST..(first + 1) * BURST));
+        }
     }
 }
