@@ -126,8 +126,8 @@ async fn after_a_goodbye_only_one_way_messages_and_the_calls_ahead_of_them_start
         scene.ask(note(3)).await;
         scene.end(goodbye()).await;
         if is_far {
-            // Two calls remain, and a barrier behind each.
-            until(|| scene.owner.stats().inbox_messages >= 4 && scene.host.peer.stats().questions == 4).await;
+            // The last call has been withdrawn, and two remain.
+            until(|| scene.owner.stats().inbox_messages >= 2 && scene.host.peer.stats().questions == 2).await;
         }
         assert_eq!(scene.notes().await, [0, 1, 2]);
     }
