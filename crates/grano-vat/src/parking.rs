@@ -3,6 +3,7 @@
 //! Her messages are set aside, where they use up her credit and nobody else's. So are those of whoever has got the
 //! object from her since. Senders on this node pass references on unseen, so they count as one.
 
+use std::cmp::max_by_key;
 use std::collections::BTreeSet;
 
 use grano_proto::rules::mark;
@@ -76,8 +77,11 @@ impl Tables {
 
 impl Mailbox {
     fn hold_lane(&mut self, lane: (Sender, ObjectId), since: u32) {
+        // An older message of a follower's may have been put back. It will wait too, and so must its own followers.
+        let oldest =
+            self.backlogs.get(&lane.1).and_then(|it| it.messages.front()).map_or(since, |it| it.handed);
         self.aside_lanes.insert(lane);
-        self.hold_followers(lane, since);
+        self.hold_followers(lane, max_by_key(since, oldest, |&it| self.handed.count.wrapping_sub(it)));
     }
 
     /// For when all that was set aside has been put back.

@@ -135,3 +135,30 @@ async fn facets_of_one_node_that_forward_to_each_other_do_not_wait_for_ever() {
         }
     }
 }
+
+/// Bob's message waits for his own forward, and then for Alice's later one, since she has handed him the facet too.
+#[tokio::test(start_paused = true)]
+async fn a_recipient_does_not_pass_his_giver_when_she_comes_to_wait_for_a_later_forward() {
+    let (network, hop) = (Network::new(), Hop::default());
+    let [alice, bob, carol, dave] =
+        [network.peer().await, network.peer().await, network.peer().await, network.peer().await];
+    let (hops, slower) = (chain(&[carol.clone(), carol.clone()], &hop).await, carol.host(Hop::default()));
+    let (alices, bobs) = (give(&carol, &hops[1], &alice).await, give(&carol, &hops[1], &bob).await);
+    let (alices, bobs, page) = (alices.unwrap(), bobs.unwrap(), Bytes::from(vec![0; 2 << 20]));
+    let _busy = (hops[0].stay_busy(10u32), slower.stay_busy(20u32));
+    let send_three = |on: &Ref<Hop>, first: usize| {
+        (first..first + 3).try_for_each(|it| on.oneway().pass(it, 1usize, page.clone()))
+    };
+
+    send_three(&bobs, 0).unwrap();
+    let last = give(&bob, &bobs, &dave).await.unwrap().pass(3usize, 1usize, Bytes::default());
+    sleep(SECOND).await;
+    hops[1].point_at(&slower).await.unwrap();
+    send_three(&alices, 10).unwrap();
+    let _again = give(&alice, &alices, &bob).await.unwrap();
+    sleep(SECOND).await;
+    hops[1].point_at(&hops[0]).await.unwrap();
+
+    last.await.unwrap();
+    assert_eq!(Vec::from_iter(hop.arrived.lock().iter().copied().filter(|&it| it < 10)), [0, 1, 2, 3]);
+}
