@@ -162,6 +162,7 @@ impl Servant for Thing {
             "cancel" => {
                 let (_, new) = turn::with_options(Default::default(), || given.call(request()));
                 let old = kept().calls.pop();
+                old.iter().for_each(|call| call.orphan());
                 return old.into_iter().chain(new).for_each(|call| call.cancel());
             }
             "large" => return responder.reply(Ok(Payload { bytes: vec![0; 100_000], ..request() })),
