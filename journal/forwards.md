@@ -60,7 +60,7 @@ The wrong guess was that room belongs to the target. It belongs to the sender. T
 
 ## Chains, breaks and rings
 
-Random chains of up to three facets, with faults, and rings of them, found three bugs in the first version, whose tests had one facet each. The fourth failed `forwards_under_load` in 1 run of 54, on a busy machine. `facet_chains::` now stages them all.
+Random chains of up to three facets, with faults, and rings of them, found three bugs in the first version, whose tests had one facet each. Two more failed `forwards_under_load` on a busy machine: in 1 run of 54, and in 3 of 489 once the first was fixed. `facet_chains::` now stages them all.
 
 | What happened | Cause | Fix | Not chosen |
 |---|---|---|---|
@@ -68,6 +68,7 @@ Random chains of up to three facets, with faults, and rings of them, found three
 | Lines arrived as 0, 2, 1. | A parked forward went on waiting after her break, and her next session had a window of its own. | It goes as soon as her session ends. That is one message for each session. | Dropping it. A goodbye ends a session too, and she has been told that it started. |
 | Three facets of one node, each forwarding to the next, ran 0 of 900 calls. | Each held this node's messages until the next had room, and a facet that holds them has none. | A forward goes if its target waits for its facet. | Letting it go after a wait, which cannot tell a ring from a stuck target, and so gives up the bound on memory. |
 | A recipient passed his giver. It looked like a race between threads, and was none. | A hold covered the hand-offs since its own message came. But it could also catch an older message, whose earlier hand-offs it did not cover. | It covers those since the oldest message that waits. | Finding the followers of each message that is set aside, which takes up to 1,024 steps for each. |
+| A recipient on another node passed a giver on the facet's own. | That hand-off was recorded only if she was held already, or a method was starting. | It is recorded whenever messages wait. | Counting this node's messages at each object, which every local call would pay for. |
 
 A ring across nodes still waits for ever (9.22). There the wait is for a lane's credit, so no node sees the whole ring. It needs either a probe that follows the waits, or separate credit for each hop that a message has made.
 

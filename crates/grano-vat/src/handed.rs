@@ -93,8 +93,10 @@ impl Tables {
             return false;
         }
         let [is_held, was_held] = [giver, recipient].map(|it| mailbox.aside_lanes.contains(&(it, object)));
-        let follows =
-            has_sent || *starting > 0 || is_held || mailbox.handed.recipients.contains_key(&(giver, object));
+        // Nothing counts this node's own messages, and lanes are not held while they are being put back.
+        let may_wait =
+            has_sent || giver == Sender::Here || *starting > 0 || is_held || mailbox.is_putting_back;
+        let follows = may_wait || mailbox.handed.recipients.contains_key(&(giver, object));
         if follows {
             mailbox.handed.push(object, giver, recipient);
         }

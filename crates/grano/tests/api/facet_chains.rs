@@ -162,3 +162,16 @@ async fn a_recipient_does_not_pass_his_giver_when_she_comes_to_wait_for_a_later_
     last.await.unwrap();
     assert_eq!(Vec::from_iter(hop.arrived.lock().iter().copied().filter(|&it| it < 10)), [0, 1, 2, 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_far_recipient_does_not_pass_messages_from_the_facet_s_own_node_that_are_parked_later() {
+    let (network, hop) = (Network::new(), Hop::default());
+    let (carol, dave) = (network.peer().await, network.peer().await);
+    let (hops, page) = (chain(&[carol.clone(), carol.clone()], &hop).await, Bytes::from(vec![0; 2 << 20]));
+    let daves = give(&dave, &dave.host(Hop::default()), &carol).await.unwrap();
+    let _busy = (hops[0].stay_busy(20u32), hops[1].stay_busy(10u32));
+    (0..3usize).try_for_each(|number| hops[1].oneway().pass(number, 1usize, page.clone())).unwrap();
+    daves.point_at(&hops[1]).await.unwrap();
+    daves.pass(3usize, 2usize, Bytes::default()).await.unwrap();
+    assert_eq!(*hop.arrived.lock(), [0, 1, 2, 3]);
+}
