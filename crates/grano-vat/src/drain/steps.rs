@@ -26,8 +26,8 @@ pub struct Drain {
     round: u32,
     /// And for these, which wait at other nodes behind gates that are about to close.
     sends: GatedSends,
-    /// Those are all that the work has sent.
-    has_all_sends: bool,
+    /// When those were listed, if they are all that the work has sent.
+    all_listed: Option<Duration>,
     /// The sessions that have stayed behind take no new one-way messages.
     slow_sessions: BTreeSet<SessionId>,
     /// The last two rounds that a long stop has begun to see who else stays behind, and when it began the later.
@@ -113,7 +113,7 @@ impl Drain {
             first_began: now,
             round: id,
             sends: GatedSends::default(),
-            has_all_sends: false,
+            all_listed: None,
             slow_sessions: BTreeSet::new(),
             probes: (id, id, now),
             next_hold: now,
@@ -212,7 +212,7 @@ impl Drain {
         if std::mem::replace(&mut scope.step, step) == Step::Hold && step == Step::CatchUp {
             state.host.end_cuts();
         }
-        (self.scope(state).since, self.has_all_sends) = (now, false);
+        (self.scope(state).since, self.all_listed) = (now, None);
         self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
         match step {
             Step::CatchUp => self.list_sends(state),
@@ -322,8 +322,9 @@ impl Drain {
         let is_working = !behind.is_empty() || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
         // Each list costs a round trip, so it is made when the work has ended.
         if is_working {
-            self.has_all_sends = false;
-        } else if !std::mem::replace(&mut self.has_all_sends, true) {
+            self.all_listed = None;
+        } else if self.all_listed.is_none() {
+            self.all_listed = Some(now);
             self.list_sends(state);
         }
         if !is_working && state.have_started(&mut self.sends) {
@@ -331,7 +332,8 @@ impl Drain {
         }
         // A list that is made as the time runs out still gets its round trip.
         let is_up = held >= if behind.is_empty() { LONGEST_HOLD + PATIENCE } else { LONGEST_HOLD };
-        if held >= PATIENCE {
+        // A session that has only just been asked is not behind.
+        if self.all_listed.map_or(held, |listed| now - listed) >= PATIENCE {
             self.slow_down(state, &behind);
         }
         self.next_hold = now + LONGEST_HOLD;
@@ -370,16 +372,16 @@ impl Drain {
             None => _ = self.vat.cut(),
         }
         self.enter(state, Step::Cut);
-        self.has_all_sends = true;
+        self.all_listed = Some(state.host.awake);
         true
     }
 
     fn commit(&mut self, state: &mut State) -> bool {
         let is_late = state.host.awake - self.scope(state).since >= LONGEST_COMMIT;
         if self.has_errands() && !is_late {
-            self.has_all_sends = false;
+            self.all_listed = None;
             return false;
-        } else if !std::mem::replace(&mut self.has_all_sends, true) {
+        } else if self.all_listed.replace(state.host.awake).is_none() {
             self.list_sends(state);
         }
         let stopping = &self.vat.stopping;

@@ -223,6 +223,29 @@ async fn a_ledger_whose_holders_have_closed_its_gates_revokes_at_once_after_a_mo
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_hold_refuses_no_neighbours_send_to_a_holder_of_gates_that_keeps_up() -> Result<()> {
+    let it = Scene::new().await?;
+    let (_lent, neighbour) = (it.tally().await?, it.cluster.node(0).transient_peer());
+    let other = give(&it.dave, &it.dave.host(Tally(Arc::default())), &neighbour).await?;
+    let poll = it.desk.news();
+    eventually("the poll has started", async || it.news.receiver_count() > 0).await;
+    let answering = async {
+        sleep(Duration::from_secs(2)).await;
+        it.news.send_replace(1);
+        poll.await
+    };
+    let sending = async {
+        while other.oneway().add().is_ok() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        moved = async { tokio::try_join!(it.cluster.node(0).drain(), answering) } => moved.map(drop),
+        () = sending => panic!("a send was refused"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_deposed_home_answers_no_long_poll_that_a_keeper_has_revoked() -> Result<()> {
     let it = Scene::new().await?;
     let poll = it.desk.news();
