@@ -55,3 +55,16 @@ An open is the same one round trip, with the call pipelined. The holder adds a r
 - Saving by a key alone would wash a gate off: a facet that holds its caller's own reference can bear a key, which restores another with the owner's. The host now checks that the object is its key's instance.
 
 Taking out the guard, that check, or the refusal of borrowed references each fails its test.
+
+## What a random workspace found
+
+Four tenants on three nodes put, lent, fetched, forwarded to and re-shared each other's objects at random, through drains, cuts, crashes and revocations. A model said which grants each entry must end with.
+No gate came off, and no call ran twice. But in each of three runs, some of about 1,000 tickets and entries still failed 50 s after everything had healed.
+
+- **`get()` kept a dead reference.** It asked the import whether it had failed, and an import learns that only from a lost link, a watch or a one-way message. A failed call tells it nothing.
+  So after a drain, a sharer's outage or a clock step, whoever asked every 30 s kept the dead one for ever. The first tests ended a link each time. A directed test passed too, because its entries shared one import with a one-way sender.
+  Each open now watches its reference, for one frame. Three more runs had no failure.
+- **A release could pass an open.** `take` drops the entry and returns `get()`. If the host was being taken over, both searched for it, and the release won 15 times in 20. The open now holds the row until it has its answer.
+- **A save is a wait that the caller controls,** by a promise or by her own slow node. So a holder could send `put`, be revoked, and replace the owner's entry whenever she liked.
+  `caller_gone()` is no cure, since it never fires for a one-way message. Failing every save of a revoked call would break a method that is only finishing its own work.
+  So a save fails only if its reference is an argument: one that is guarded, or that this call made outright.

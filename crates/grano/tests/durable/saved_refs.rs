@@ -340,6 +340,37 @@ async fn a_guard_is_saved_too_and_only_outright_leaves_it_off() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_cannot_hold_a_put_back_until_after_her_revocation() -> Result<()> {
+    let (network, carol, dave, _) = two_homes().await?;
+    let erin = Home::new(&network).await?;
+    let (drawer, plan) = (carol.drawer("drawer").await?, dave.paper("plan").await?);
+    let (hers, memo) =
+        (erin.peer.open::<Drawer>(&drawer).await?, any(&erin.peer.create("memo", Paper(0)).await?));
+    // One waits for a promise, and the others for a host that is slow to answer.
+    let (promised, resolver) = Promise::<Any>::pending();
+    network.mute(&carol.node, &erin.node);
+    hers.oneway().put("promised", promised)?;
+    hers.oneway().put("given", &memo)?;
+    hers.oneway().lend("lent", &memo)?;
+    sleep(Duration::from_secs(1)).await;
+
+    carol.peer.revoke(drawer.grant_id()).await?;
+    let (own, names) = (carol.peer.load::<Drawer>("drawer").await?, ["promised", "given", "lent"]);
+    for name in names {
+        own.put(name, carol.peer.open::<Any>(&plan)).await?;
+    }
+    network.heal();
+    resolver.resolve(Ok(memo));
+    sleep(Duration::from_secs(3)).await;
+    let mut whose = Vec::new();
+    for name in names {
+        whose.push(paper(own.get(name)).whose().await);
+    }
+    assert_eq!(whose, names.map(|_| Ok(Some(plan.grant_id()))));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_move_within_a_drawer_ties_nothing_to_the_mover_and_one_to_another_is_refused() -> Result<()> {
     let (network, mut carol, dave, alice) = two_homes().await?;
     let (drawer, plan) = (carol.drawer("drawer").await?, dave.paper("plan").await?);

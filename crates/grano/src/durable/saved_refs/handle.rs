@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures_util::future;
 use grano_ledger::Batch;
-use grano_vat::{Cap, Error, ErrorKind, Parts, Result};
+use grano_vat::{Cap, Error, ErrorKind, Parts, Result, turn};
 use tokio::sync::oneshot;
 
 use super::uses::Pin;
@@ -52,16 +52,27 @@ impl<T: ?Sized> Ref<T> {
     ///
     /// [`ErrorKind::Invalid`] if the host has not [allowed](crate::NodeBuilder::allow_saved_refs) it for that type, or
     /// if the reference is only borrowed or depends on a [`revocable`](Self::revocable) one.
+    /// [`ErrorKind::Revoked`] if the share that an argument came through ends first, even if it was made outright.
     pub fn save(this: &Self) -> impl Future<Output = Result<SavedRef<T>>> + Send + use<T> {
         let (reference, running) = (this.as_cap().clone(), Peer::current());
-        async move {
+        let giver_revoked = turn::giver_revoked(&reference);
+        let saving = async move {
             let reference = reference.settled().await?;
             let holder = running.or_else(|| reference.holding_peer().map(Peer::from_raw));
             let nobody =
                 || Error::new(ErrorKind::Invalid, "no peer holds this reference, so none can save it");
             let tenant = Tenant::of(&holder.ok_or_else(nobody)?)?;
-            let handle = tenant.apart(save(tenant.clone(), reference)).await?;
-            Ok(SavedRef { handle: Arc::new(handle), interface: PhantomData })
+            let handle = tenant.apart(save(tenant.clone(), reference.clone())).await?;
+            // Its guard may have closed meanwhile.
+            reference.failure().map_or(Ok(SavedRef { handle: Arc::new(handle), interface: PhantomData }), Err)
+        };
+        // Its giver can make this wait, and must not use that to change the holder after her revocation.
+        async move {
+            tokio::select! {
+                biased;
+                why = giver_revoked => Err(why),
+                saved = saving => saved,
+            }
         }
     }
 }
