@@ -33,6 +33,10 @@ impl Shop {
         Reply::later(grano::host_leaving().map(Ok))
     }
 
+    pub fn order_and_forget(&self) {
+        drop(self.0.work(1000, Bytes::new()));
+    }
+
     /// Each of its calls leaves more work than the time between them.
     pub fn order(&self) {
         let ((), saved) = grano_vat::turn::hold_output(|| drop(self.0.work(150, Bytes::new())));
@@ -200,5 +204,22 @@ async fn a_stop_that_waits_for_a_stuck_tenant_lets_no_other_fall_behind() -> Res
     let counts: Vec<_> = unfinished.iter().map(|it| (it.peer, it.messages)).collect();
     assert_eq!((counts, jobs.done()), (vec![(Some(mallory.key()), 1)], accepted));
     assert!(accepted > 200, "she is refused only while she is behind: {accepted}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_counts_the_unconfirmed_calls_that_pass_one_way_messages_on() -> Result<()> {
+    for is_cut_off in [false, true] {
+        let (network, jobs) = (Network::new(), Worker::default());
+        let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+        let alice = node.transient_peer();
+        let shop = alice.host(Shop(give(&carol, &carol.host(jobs.clone()), &alice).await?));
+        if is_cut_off {
+            network.isolate(&carol);
+        }
+        (0..3).try_for_each(|_| shop.oneway().order_and_forget())?;
+        let counts: Vec<_> = node.shutdown().await.iter().map(|it| (it.peer, it.unconfirmed)).collect();
+        assert_eq!(counts, Vec::from_iter(is_cut_off.then_some((Some(alice.key()), 3))));
+    }
     Ok(())
 }
