@@ -78,3 +78,23 @@ fn what_a_folder_lets_out_ends_with_its_ticket_wherever_it_is_linked() {
     assert_eq!(append(&site, "hers.ticket", "copy").unwrap_err().kind(), ErrorKind::Revoked);
     assert_eq!(append(&site, "team.ticket", "plans/renamed").unwrap().lines().count(), 2);
 }
+
+#[test]
+fn a_link_that_waits_for_a_promise_is_not_made_after_its_callers_revocation() {
+    let site = furnished();
+    let ticket = |name: &str| site.read(name).parse::<Ticket>().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = Node::builder().start().await.unwrap();
+        let (alice, (promised, resolver)) = (node.transient_peer(), grano::Promise::<Any>::pending());
+        let plans = alice.open::<Folder>(&ticket("plans.ticket")).await.unwrap();
+        plans.oneway().link("late", promised).unwrap();
+        // The link has started by now.
+        plans.links(None::<String>).await.unwrap();
+        site.run("-c node0 ticket revoke carol plans.ticket").text();
+
+        resolver.resolve(alice.open(&ticket("roof.ticket")).await);
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        node.shutdown().await;
+    });
+    assert_eq!(site.run("call team.ticket links --json").json(), json!([]));
+}
