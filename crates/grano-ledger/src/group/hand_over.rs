@@ -54,10 +54,12 @@ impl Trial {
         if let Some(write) = &self.0 {
             successors.retain(|member| matched(raft, member.id) > Some(write.after));
         }
+        // Any write will do that is made while it asks, which saves a round trip.
+        let after = group.log.last().next_index();
         let ready = group.first_ready(successors).await?;
         group.state.lock().making_way_in = Some(term);
         let Some(leadership) = group.leadership().filter(|_| self.0.is_none()) else { return Some(ready) };
-        self.0 = Some(TrialWrite { term, after: group.log.last().next_index(), time: group.host.now() });
+        self.0 = Some(TrialWrite { term, after, time: group.host.now() });
         let nothing = Command::Write { epoch: leadership.term(), changes: Bytes::new() };
         let _ = raft.client_write_ff(nothing, None).await;
         None

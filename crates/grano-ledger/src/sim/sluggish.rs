@@ -51,7 +51,11 @@ fn a_slow_home_takes_its_group_back_once() {
 
 #[test]
 fn a_far_home_takes_its_group_back_under_steady_writes() {
-    let mut sim = Sim::new(0, true);
+    (0..10).for_each(take_back_from_afar);
+}
+
+fn take_back_from_afar(seed: u64) {
+    let mut sim = Sim::new(seed, true);
     sim.kill(HOME);
     sim.expect_write(8000, &[1, 2]);
     (sim.net.longest_delay, sim.net.home_delay, sim.checker.is_eager) = (0, 300, true);
@@ -64,7 +68,7 @@ fn a_far_home_takes_its_group_back_under_steady_writes() {
     sim.undrain(HOME);
     sim.expect_write(10_000, &[HOME]);
     (sim.net.home_delay, sim.checker.is_eager) = (0, false);
-    assert_eq!(sim.finish(), Ok(()));
+    assert_eq!(sim.finish(), Ok(()), "seed {seed}");
 }
 
 #[test]
