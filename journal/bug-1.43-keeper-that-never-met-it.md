@@ -21,6 +21,18 @@
 
 **Cost.** A request carries up to 64 names until its receiver has answered once. A run that skipped a member, which had met a start that nobody else saw, is refused once and starts again.
 
-**What is left,** by reading. A process can be paused between receiving word of its clean stop and reading it. If the one member that has met it then restarts before its replacement starts, nobody can tell it from a new one.
+**A third rule.** Those two left a hole, which was noted by reading and then staged. A process has word of its clean stop, and is paused before its start ends. The one member that has met it restarts, and a replacement starts and writes.
+The paused process resumes as a starting one, so the lagging keeper takes it for the newest, and its word excuses it from hearing the other. The simulation then had two leaders in one term. The window was guessed to be an instant, but it is the whole sync that ends a start.
 
-**Tests.** In `sim/counterexamples.rs`: `older_process_meets_a_keeper_late`, `older_process_is_forgotten` and `older_process_ends_its_start_late`. All three failed before.
+The root is that a starting run replaced any other, on the understanding that it would hear everybody, and word of a clean stop let it go back on that. So a run now says what it claims.
+At first it only *resumes*, which replaces a run that stopped in exactly the state that it has found. Both members are told that state, though only one vouches. A member that knows any other run says so, and the run then *insists*, and gives up its word.
+
+| Considered | Why not |
+|---|---|
+| Let word expire | The pause can come after the check, and a question can be late in the network. |
+| Have the run show, once started, that it knew whom it replaced | It learns of that run from the very member that checks. It needs a second list, frozen at the start, and a check in each direction. |
+| Ask the member with the word first | The disk does not say which that is, and a silent one would delay every start. |
+
+A start after a crash takes one round trip more. So does one after a clean stop that a member missed, and it then needs that member's second answer.
+
+**Tests.** In `sim/counterexamples.rs`: `older_process_meets_a_keeper_late`, `older_process_is_forgotten`, `older_process_ends_its_start_late` and `older_process_has_word_that_is_forgotten`. All four failed before.

@@ -22,12 +22,22 @@ pub(crate) const MAX_FROM_STRANGER: usize = 4096;
 /// The random name of one start of a member, and of all that it does until the next.
 pub(crate) type Run = u64;
 
+/// On what grounds a run takes the place of the one that the listener knows.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    /// It is starting, and may yet do so without hearing the listener. So it replaces only a run that stopped in this state.
+    Resumes(Option<Farewell>),
+    /// It is starting, and will hear every member. It replaces any run.
+    Insists,
+    /// It needs to hear nobody more, so it may be older than a run that the listener has met since.
+    Started,
+}
+
 /// Which of a member's processes is speaking.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Speaker {
     pub run: Run,
-    /// It has ended its first start, so it may be older than a run that the listener has met since.
-    pub has_started: bool,
+    pub claim: Claim,
     /// The runs that it knows to have been replaced. A request leaves them out once they can be no news.
     pub retired: Vec<Run>,
 }
@@ -55,8 +65,11 @@ pub(crate) enum Request {
     Transfer(TransferLeaderRequest<Types>),
     Snapshot(Box<SnapshotPiece>),
     Part(Part),
-    /// The sender has stopped for good. Its word goes to one member only.
-    Farewell(Option<Farewell>),
+    /// The sender has stopped for good. Only one member may vouch for its next run.
+    Farewell {
+        state: Option<Farewell>,
+        may_vouch: bool,
+    },
 }
 
 /// All that a member had promised when it stopped.
@@ -108,6 +121,8 @@ pub(crate) enum Response {
     OtherHistory,
     /// It has met a later run of the sender.
     Replaced,
+    /// It knows another run of the sender, which the sender's claim does not replace.
+    Rival,
     Farewell,
 }
 

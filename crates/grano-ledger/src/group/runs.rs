@@ -6,6 +6,7 @@
 //!
 //! A member may never have met the earlier one, and names have no order. So a start tells every member of the runs
 //! that the others have retired, and a run that is past its start replaces only one that it knows to be retired.
+//! Even a starting run may be the older, so it replaces just any run only once it has undertaken to hear every member.
 //!
 //! A run that stops cleanly leaves word of all that it has promised with one member, for the next run alone.
 //! Every later start must hear that member, so it cannot be passed over. A run that has had such word has
@@ -23,7 +24,7 @@ use crate::{
     Error, MemberId, Phase,
     rule::Rule,
     time::{BUSY_TICK, Time, ms},
-    wire::{Farewell, Report, Request, Run, Speaker},
+    wire::{Claim, Farewell, Report, Request, Run, Speaker},
 };
 
 const REMEMBERED: usize = 64;
@@ -34,13 +35,14 @@ pub(super) struct Runs {
     pub own: Run,
     /// A member has refused this one.
     pub is_refused: bool,
-    pub has_started: bool,
+    /// `None` until it has insisted or started.
+    pub claim: Option<Claim>,
     /// The members that have accepted this one.
     pub known_to: BTreeSet<MemberId>,
     /// The member whose word showed that this one had forgotten nothing when it started.
     pub voucher: Option<MemberId>,
-    /// When each member's latest run said that it had stopped, if it has.
-    pub stopped: BTreeMap<MemberId, Time>,
+    /// When each member's latest run said that it had stopped, if it has, and in what state.
+    pub stopped: BTreeMap<MemberId, (Time, Option<Farewell>)>,
     latest: BTreeMap<MemberId, Run>,
     retired: VecDeque<Run>,
     /// Each with the run that came next, once one has.
@@ -53,7 +55,7 @@ impl Runs {
         Self {
             own,
             is_refused: false,
-            has_started: false,
+            claim: None,
             known_to,
             stopped,
             voucher: None,
@@ -63,11 +65,8 @@ impl Runs {
         }
     }
 
-    /// How this one speaks in a request to a member, or else in a report.
-    pub(super) fn speaker(&self, to: Option<MemberId>) -> Speaker {
-        let is_known = self.has_started && to.is_some_and(|to| self.known_to.contains(&to));
-        let retired = if is_known { Vec::new() } else { self.retired.iter().rev().copied().collect() };
-        Speaker { run: self.own, has_started: self.has_started, retired }
+    fn has_started(&self) -> bool {
+        self.claim == Some(Claim::Started)
     }
 
     pub(super) fn latest(&self, member: MemberId) -> Option<Run> {
@@ -78,7 +77,15 @@ impl Runs {
     pub(super) fn doubts(&self, member: MemberId, speaker: &Speaker) -> bool {
         let is_retired = |run| self.retired.contains(&run) || speaker.retired.contains(&run);
         let has_rival = self.latest(member).is_some_and(|it| it != speaker.run && !is_retired(it));
-        has_rival && speaker.has_started && !is_retired(speaker.run) && Rule::ShowSuccession.holds()
+        let may_be_older = match speaker.claim {
+            Claim::Resumes(state) => {
+                let left = self.stopped.get(&member).and_then(|&(_, left)| left);
+                (state.is_none() || state != left) && Rule::InsistOrResume.holds()
+            }
+            Claim::Insists => false,
+            Claim::Started => Rule::ShowSuccession.holds(),
+        };
+        has_rival && may_be_older && !is_retired(speaker.run)
     }
 
     /// Takes a run that it has not met before for the member's latest. Returns false for one that was replaced.
@@ -87,7 +94,7 @@ impl Runs {
         if self.retired.contains(&run) {
             return !Rule::RefuseOldRuns.holds();
         }
-        if !self.has_started || Rule::TellOfOldRuns.holds() {
+        if !self.has_started() || Rule::TellOfOldRuns.holds() {
             speaker.retired.iter().for_each(|&run| self.retire(run));
         }
         if let Some(earlier) = self.latest.insert(member, run).filter(|&earlier| earlier != run) {
@@ -133,6 +140,23 @@ impl Group {
         self.state.lock().runs.own
     }
 
+    /// How this one speaks in a request to a member, or else in a report.
+    pub(super) fn speaker(&self, to: Option<MemberId>) -> Speaker {
+        let claim = self.state.lock().runs.claim;
+        let claim = claim.unwrap_or_else(|| Claim::Resumes(self.farewell()));
+        let runs = &self.state.lock().runs;
+        let is_known = claim == Claim::Started && to.is_some_and(|to| runs.known_to.contains(&to));
+        let retired = if is_known { Vec::new() } else { runs.retired.iter().rev().copied().collect() };
+        Speaker { run: runs.own, claim, retired }
+    }
+
+    pub(super) fn note_rival(&self, run: Run) {
+        let runs = &mut self.state.lock().runs;
+        if run == runs.own && runs.claim.is_none() {
+            runs.claim = Some(Claim::Insists);
+        }
+    }
+
     /// A report promises nothing, so one from a doubted run is read, though that does not become the latest.
     pub(super) fn may_read(&self, member: MemberId, report: &Report) -> bool {
         let runs = &mut self.state.lock().runs;
@@ -158,7 +182,7 @@ impl Group {
     pub(super) fn renew_run(&self) -> bool {
         let runs = &mut self.state.lock().runs;
         if runs.is_refused {
-            (runs.own, runs.voucher, runs.has_started) = (self.host.random(), None, false);
+            (runs.own, runs.voucher, runs.claim) = (self.host.random(), None, None);
             runs.known_to.clear();
         }
         std::mem::take(&mut runs.is_refused)
@@ -177,9 +201,15 @@ impl Group {
         self.state.lock().runs.voucher
     }
 
-    /// Whether the report shows that this member's disk is as its last run left it.
-    pub(super) fn is_vouched_for_by(&self, report: &Report) -> bool {
-        self.farewell().is_some_and(|farewell| report.bequests.contains(&(self.own_run(), farewell)))
+    /// Returns whether the report shows that this member's disk is as its last run left it, and it may go by that.
+    pub(super) fn take_word(&self, member: MemberId, report: &Report) -> bool {
+        let is_intact = self.farewell().is_some_and(|it| report.bequests.contains(&(self.own_run(), it)));
+        let runs = &mut self.state.lock().runs;
+        let is_vouched = is_intact && runs.claim != Some(Claim::Insists);
+        if is_vouched {
+            (runs.voucher, runs.claim) = (Some(member), Some(Claim::Started));
+        }
+        is_vouched
     }
 
     /// Returns once a member that is starting should stop, and has word to leave.
@@ -194,10 +224,13 @@ impl Group {
     pub(super) async fn leave<T>(&self) -> T {
         let contact = self.latest_contact().or(self.voucher());
         self.halt(Error::shut_down(), Phase::CutOff).await;
-        let (members, farewell) = (self.members(), self.farewell());
+        let (members, state) = (self.members(), self.farewell());
         let telling = members.iter().filter(|member| member.id != self.me()).map(|member| {
-            let word = farewell.filter(|_| Some(member.id) == contact);
-            self.call(member, Request::Farewell(word), FAREWELL_TIMEOUT)
+            self.call(
+                member,
+                Request::Farewell { state, may_vouch: Some(member.id) == contact },
+                FAREWELL_TIMEOUT,
+            )
         });
         join_all(telling).await;
         let _ = self.left.set(());
@@ -207,7 +240,7 @@ impl Group {
     pub(super) fn deserted_for(&self) -> Option<Duration> {
         let (members, state) = (self.members(), self.state.lock());
         let stops = members.iter().filter(|it| it.id != self.me()).map(|it| state.runs.stopped.get(&it.id));
-        Some(self.host.now() - *stops.min()??)
+        Some(self.host.now() - stops.map(|stop| stop.map(|&(time, _)| time)).min()??)
     }
 
     pub(super) fn unmet(&self) -> Vec<MemberId> {

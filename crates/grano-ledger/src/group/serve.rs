@@ -13,18 +13,20 @@ use crate::{
     raft::{Raft, Types},
     rule::Rule,
     time::LEASE,
-    wire::{Appended, Envelope, Goal, Reply, Request, Response, Stance},
+    wire::{Appended, Claim, Envelope, Goal, Reply, Request, Response, Stance},
 };
 
 impl Group {
     pub(crate) async fn serve(self: Arc<Self>, from: MemberId, envelope: Envelope) -> Reply {
         let is_known = self.has_member(from) || self.state.lock().runs.latest(from).is_some();
         let speaker = envelope.speaker.clone();
-        // One of another history can do nothing here, and may have been forced on without hearing anybody.
-        if envelope.history == self.history_id() {
-            let runs = &mut self.state.lock().runs;
-            if runs.doubts(from, &speaker) {
-                runs.retire(speaker.run);
+        if self.state.lock().runs.doubts(from, &speaker) {
+            if speaker.claim != Claim::Started {
+                return Ok(Response::Rival);
+            }
+            // One of another history can do nothing here, and may have been forced on without hearing anybody.
+            if envelope.history == self.history_id() {
+                self.state.lock().runs.retire(speaker.run);
             }
         }
         let is_replaced = || is_known && !self.state.lock().runs.meet(from, &speaker);
@@ -64,10 +66,10 @@ impl Group {
             Request::Report => Err("it is starting".into()),
             _ if is_foreign && self.history_id().is_some() => Ok(Response::OtherHistory),
             _ if is_astray => Err("the request was meant for another of its processes".into()),
-            Request::Farewell(farewell) => {
+            Request::Farewell { state, may_vouch } => {
                 let runs = &mut self.state.lock().runs;
-                runs.stopped.extend(is_known.then(|| (from, self.host.now())));
-                if let Some(farewell) = farewell {
+                runs.stopped.extend(is_known.then(|| (from, (self.host.now(), state))));
+                if let Some(farewell) = state.filter(|_| may_vouch) {
                     raft?;
                     runs.keep(from, farewell);
                 }

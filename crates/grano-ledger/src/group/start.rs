@@ -24,7 +24,7 @@ use crate::{
     raft::Vote,
     rule::Rule,
     time::{ELECTION, LEASE, Time, ms},
-    wire::{Report, Request, Response},
+    wire::{Claim, Report, Request, Response},
 };
 
 const ANSWER_TIMEOUT: Duration = ms(2000);
@@ -82,7 +82,7 @@ impl Group {
         let mut state = self.state.lock();
         (state.is_forced, state.heard, state.standing) = (false, None, Default::default());
         state.acks.clear();
-        state.runs.has_started = true;
+        state.runs.claim = Some(Claim::Started);
         Ok(())
     }
 
@@ -160,9 +160,7 @@ impl Group {
                 biased;
                 Some(((id, report), met_before)) = answers.next() => {
                     asking.remove(&id);
-                    if self.is_vouched_for_by(&report) {
-                        (start.has_run, self.state.lock().runs.voucher) = (true, Some(id));
-                    }
+                    start.has_run |= self.take_word(id, &report);
                     // A member counts as heard only once it has been told what the others first said.
                     let is_told = met_before == met.len();
                     let runs = &self.state.lock().runs;
@@ -322,6 +320,7 @@ impl Group {
             };
             match reply {
                 Ok(Response::Report(report) | Response::LastReport(report)) => return (member.id, *report),
+                Ok(Response::Rival) => continue,
                 Err(why) if !warned && self.host.now() > since + ms(10_000) => {
                     warned = true;
                     let (home, member) = (self.home, member.id);

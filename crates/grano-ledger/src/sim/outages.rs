@@ -7,7 +7,7 @@ use crate::{
     Error, Lease, Phase, codec,
     raft::{Entry, LogId, Vote},
     time::{Clock, ms},
-    wire::{Envelope, Reply, Request, Response, Speaker},
+    wire::{Claim, Envelope, Reply, Request, Response, Speaker},
 };
 
 /// Each seed also starts its fault at a different point between two heartbeats.
@@ -435,7 +435,8 @@ fn an_older_process_gets_no_acknowledgement_that_its_successor_has_not_heard_of(
     let (history, older, term) = (home.history_id(), home.own_run(), home.leading_term().unwrap());
     let race = sim.command(1, |keeper| async move {
         let send = async |run, request| {
-            let speaker = Speaker { run, has_started: run == older, retired: Vec::new() };
+            let claim = if run == older { Claim::Started } else { Claim::Insists };
+            let speaker = Speaker { run, claim, retired: Vec::new() };
             let envelope =
                 Envelope { home: id(HOME), history, speaker, meant_for: None, is_running: true, request };
             codec::decode::<Reply>(&keeper.handle(id(HOME), codec::encode(&envelope)).await).unwrap().unwrap()
