@@ -25,3 +25,6 @@ It could fall silent, but would be handed the group back as soon as it was in st
 The fear of being handed straight back was a wrong guess: a successor must have answered within 1 s, so the home needs no state of being unwilling. The limit is not 2 s because the simulation still writes at 2.04 s.
 In `a_keeper_takes_over_from_a_home_that_is_too_far_to_serve_and_keeps_it_until_that_is_near`, a keeper writes within 35 s at five round trips from 2.2 to 5 s. It failed before.
 `far_from_keepers.py`, at 3 s on real processes, passed before it was deleted. Real processes were not tried between 1.7 and 3 s.
+
+**A keeper's restart undid that.** On three processes, with the home 3 s away, one keeper was killed and started. No write succeeded in the next 120 s: a start must hear the home, and gave each question 2 s.
+A longer wait would also delay every start whose first question is lost. So a start asks as often as before, and takes an answer that is up to 8 s late. The test is `a_keeper_restarts_beside_a_home_that_is_too_far_to_serve`, which failed before.

@@ -11,6 +11,7 @@ use std::{
 
 use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::storage::RaftLogStorage;
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     Group, Stage,
@@ -23,7 +24,7 @@ use crate::{
     history::{Doubt, History},
     raft::Vote,
     rule::Rule,
-    time::{ELECTION, LEASE, Time, ms},
+    time::{ELECTION, GIVE_UP, LEASE, Time, ms},
     wire::{Claim, Report, Request, Response},
 };
 
@@ -309,18 +310,27 @@ impl Group {
         (self.is_home() && !keepers.iter().any(is_configured)).then_some(keepers)
     }
 
+    /// A question may be lost, so it is repeated. Its member may also be far away, so a late answer still counts.
     async fn ask_until_answered(&self, member: Member, delay: Duration) -> (MemberId, Report) {
-        tokio::time::sleep(delay).await;
-        let (since, mut warned) = (self.host.now(), false);
+        let (since, mut warned) = (self.host.now() + delay, false);
+        let (mut next, mut asked) = (Instant::now() + delay, FuturesUnordered::new());
         loop {
-            let reply = self.call(&member, Request::Report, ANSWER_TIMEOUT).await;
+            let reply = tokio::select! {
+                biased;
+                Some(reply) = asked.next() => reply,
+                () = sleep_until(next) => {
+                    asked.push(self.call(&member, Request::Report, GIVE_UP));
+                    next = Instant::now() + ANSWER_TIMEOUT + ASK_AGAIN;
+                    continue;
+                }
+            };
             match &reply {
                 Ok(_) => self.state.lock().obstacles.remove(&member.id),
                 Err(why) => self.state.lock().obstacles.insert(member.id, why.clone()),
             };
+            let pause = if matches!(reply, Ok(Response::Rival)) { Duration::ZERO } else { ASK_AGAIN };
             match reply {
                 Ok(Response::Report(report) | Response::LastReport(report)) => return (member.id, *report),
-                Ok(Response::Rival) => continue,
                 Err(why) if !warned && self.host.now() > since + ms(10_000) => {
                     warned = true;
                     let (home, member) = (self.home, member.id);
@@ -328,7 +338,7 @@ impl Group {
                 }
                 _ => {}
             }
-            tokio::time::sleep(ASK_AGAIN).await;
+            next = next.min(Instant::now() + pause);
         }
     }
 

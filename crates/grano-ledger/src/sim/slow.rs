@@ -109,6 +109,22 @@ fn a_keeper_takes_over_from_a_home_that_is_too_far_to_serve_and_keeps_it_until_t
 }
 
 #[test]
+fn a_keeper_restarts_beside_a_home_that_is_too_far_to_serve() {
+    for (delay, before) in [(1100, 3000), (1500, 3000), (2500, 3000), (1500, 40_000)] {
+        for keeper in [1, 2] {
+            let mut sim = answered_late(delay);
+            (sim.net.home_delay, sim.checker.writing) = (delay, true);
+            sim.run(before);
+            sim.restart(keeper);
+            sim.run(100);
+            sim.expect_write(60_000, &[1, 2]);
+            sim.net.home_delay = 0;
+            assert_eq!(sim.finish(), Ok(()), "at {delay} ms, after {before} ms");
+        }
+    }
+}
+
+#[test]
 fn a_home_does_not_fall_silent_for_keepers_that_are_near_and_slow_to_sync() {
     let mut sim = Sim::new(0, true);
     let term = sim.status(HOME).unwrap().term;
