@@ -5,7 +5,7 @@ use std::time::Duration;
 use grano_ledger::{MemberId, Phase};
 use grano_vat::{Contact, Error, PublicKey, Result};
 
-use super::{Durable, contact, ledger_error, member};
+use super::{Durable, contact, ledger_error, member, stays};
 use crate::Peer;
 
 /// How long a drain waits for a keeper to serve, which takes several syncs, and perhaps the wait for a lease.
@@ -129,10 +129,11 @@ impl Durable {
     }
 
     pub async fn replace_keeper(&self, old: PublicKey, new: Contact) -> Result<()> {
-        let ledger = self.services.ledger.clone();
-        self.spawn(
-            async move { ledger.replace_keeper(MemberId(old.0), member(new)).await.map_err(ledger_error) },
-        )
+        let group = self.own.clone();
+        self.spawn(async move {
+            stays::outlast_word(&group, old).await;
+            group.services.ledger.replace_keeper(MemberId(old.0), member(new)).await.map_err(ledger_error)
+        })
         .await
     }
 

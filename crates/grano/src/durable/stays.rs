@@ -46,11 +46,31 @@ pub(super) fn unmet(group: &Group) -> Vec<PublicKey> {
     status(group).unmet.into_iter().map(|member| PublicKey(member.0)).collect()
 }
 
-/// As a term begins: notes the last renewal that each of those can have had. The word took at most a link's lease.
+/// The last renewal that such a word can give. It took at most a link's lease to arrive.
+fn word_ends(group: &Group, term: Option<&LeaderTerm>) -> Instant {
+    let core = &group.services.core;
+    group.started + term.map_or(core.config().lease, |term| term.longest_lease(core)) + DESERTED
+}
+
+/// As a term begins: notes the last renewal that each unmet keeper can have had.
 pub(super) fn allow_for_unmet(group: &Group, term: &LeaderTerm) {
-    let last = group.started + term.longest_lease(&group.services.core) + DESERTED;
+    let last = word_ends(group, Some(term));
     let keepers = unmet(group).into_iter().filter(|member| term.was_kept && *member != group.home);
     term.stays.lock().extend(keepers.map(|keeper| (keeper, last)));
+}
+
+/// At a home that is about to replace this keeper. Later terms will not know it, and so cannot allow for the word.
+pub(super) async fn outlast_word(group: &Group, keeper: PublicKey) {
+    let may_go_by_word = || {
+        let (term, leads) = (group.leased(), status(group).leader.is_some_and(|it| it.0 == group.home.0));
+        let may_have_guests = term.as_ref().map_or(leads, |term| term.was_kept);
+        may_have_guests
+            && unmet(group).contains(&keeper)
+            && Instant::now() < word_ends(group, term.as_deref())
+    };
+    while may_go_by_word() {
+        sleep(RENEW_EVERY).await;
+    }
 }
 
 /// At a keeper whose leadership has just ended: keeps the lease for as long as anything of these peers' may start.
@@ -154,8 +174,7 @@ pub(super) async fn end_all(group: &Group, term: &LeaderTerm, removed: PublicKey
         // If it never answers, its lease runs out.
         let _ = timeout_at(term.stays_end(|key| *key == keeper.key), telling).await;
     };
+    // This term need not have heard of one that an earlier leader replaced.
     let is_replaced = |key: &PublicKey| *key != group.services.key && keepers.iter().all(|it| it.key != *key);
-    let has_replaced = term.stays.lock().keys().any(is_replaced);
-    let replaced_end = if has_replaced { term.stays_end(is_replaced) } else { Instant::now() };
-    tokio::join!(join_all(keepers.iter().map(tell)), sleep_until(replaced_end));
+    tokio::join!(join_all(keepers.iter().map(tell)), sleep_until(term.stays_end(is_replaced)));
 }

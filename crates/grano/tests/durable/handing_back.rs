@@ -1,14 +1,16 @@
 //! A keeper goes on delivering what a peer had sent, after the peer has left it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use grano::testing::Network;
-use grano::{Node, Peer, Ref, Result, Ticket, Trace};
+use grano::{Node, Peer, Ref, Result, Ticket, Trace, Unfinished};
 use grano_vat::Pause;
 use grano_vat::untyped::{AsCap, Raw};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::objects::eventually;
@@ -247,10 +249,8 @@ async fn a_keeper_delivers_for_a_guest_while_the_whole_cluster_stops() -> Result
     tokio::try_join!(deliver(false), deliver(true)).map(drop)
 }
 
-/// Each of the others has told the keeper that it has stopped, and it does not hear that they are back.
-#[tokio::test]
-async fn a_removal_outlasts_a_keeper_that_takes_the_others_for_stopped() -> Result<()> {
-    let mut town = Town::new().await?;
+/// Each of the others tells a keeper that it has stopped, and it does not hear that they are back. Returns that keeper.
+async fn desert(town: &mut Town) -> Result<(usize, JoinHandle<Vec<Unfinished>>)> {
     town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
     let first = town.keeper();
     town.move_home().await;
@@ -264,6 +264,13 @@ async fn a_removal_outlasts_a_keeper_that_takes_the_others_for_stopped() -> Resu
         eventually("the home serves", async || town.nodes[0].ledger_status()[0].is_serving).await;
         sleep(Duration::from_secs(1)).await;
     }
+    Ok((first, stopping))
+}
+
+#[tokio::test]
+async fn a_removal_outlasts_a_keeper_that_takes_the_others_for_stopped() -> Result<()> {
+    let mut town = Town::new().await?;
+    let (first, stopping) = desert(&mut town).await?;
     let home = town.nodes[0].clone();
     let mut removal = tokio::spawn(async move { home.remove_peer("carol").await });
     assert!(timeout(3 * grano_vat::LONGEST_LAPSE, &mut removal).await.is_err(), "it has returned too soon");
@@ -273,6 +280,26 @@ async fn a_removal_outlasts_a_keeper_that_takes_the_others_for_stopped() -> Resu
     town.network.heal();
     town.nodes[first] = start(&town.network, &town.sites, first).await?;
     assert!(timeout(Duration::from_secs(15), removal).await.expect("the keeper can answer now").unwrap()?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_removal_outlasts_such_a_keeper_though_it_is_replaced_and_another_serves() -> Result<()> {
+    let mut town = Town::new().await?;
+    let (first, stopping) = desert(&mut town).await?;
+    let (site, home, old) = (Site::new(), town.nodes[0].clone(), town.sites[first].contact().key);
+    let builder = Node::builder().key(site.key()).data_dir(site.data()).keeps_for([town.sites[0].contact()]);
+    let (_spare, new) = (town.network.node(builder).await?, site.contact());
+    let mut removal = pin!(async {
+        home.replace_keeper(old, new).await?;
+        eventually("a keeper serves", async || home.drain().await.is_ok()).await;
+        home.remove_peer("carol").await
+    });
+    assert!(timeout(4 * grano_vat::LONGEST_LAPSE, &mut removal).await.is_err(), "it has returned too soon");
+    town.closed = None;
+    eventually("the keeper was still delivering", async || town.takings() == 1).await;
+    stopping.await.unwrap();
+    assert!(removal.await?);
     Ok(())
 }
 
