@@ -30,9 +30,13 @@ At first it only *resumes*, which replaces a run that stopped in exactly the sta
 | Considered | Why not |
 |---|---|
 | Let word expire | The pause can come after the check, and a question can be late in the network. |
-| Have the run show, once started, that it knew whom it replaced | It learns of that run from the very member that checks. It needs a second list, frozen at the start, and a check in each direction. |
+| Only have the run show, once started, that it knew whom it replaced | The lagging keeper has by then taken it for the latest, and can be elected with its vote. |
 | Ask the member with the word first | The disk does not say which that is, and a silent one would delay every start. |
+
+That was not yet enough. If a third process had retired the successor, the lagging keeper saw no rival, and the old process could also learn that name from the keeper itself. Staged, that gave two leaders again.
+So a started run replaces only those that it knew to be retired when it started, and with word of a clean stop only those that its voucher knew.
 
 A start after a crash takes one round trip more. So does one after a clean stop that a member missed, and it then needs that member's second answer.
 
-**Tests.** In `sim/counterexamples.rs`: `older_process_meets_a_keeper_late`, `older_process_is_forgotten`, `older_process_ends_its_start_late` and `older_process_has_word_that_is_forgotten`. All four failed before.
+**Tests.** In `sim/counterexamples.rs`: `older_process_meets_a_keeper_late`, `older_process_is_forgotten`, `older_process_ends_its_start_late`, `older_process_has_word_that_is_forgotten` and `older_process_outlives_its_successor`. All five failed before.
+`older_process_gets_word_late` fails if a resuming run replaces any other.

@@ -32,8 +32,6 @@ pub(crate) enum Rule {
     TellOfOldRuns,
     /// A process that has already taken part replaces only one that it knows to be earlier.
     ShowSuccession,
-    /// A starting process replaces one that has not stopped as it found its disk only if it will hear every member.
-    InsistOrResume,
     /// A home with no keepers begins a history at every start.
     OwnHistory,
     /// Word of a clean stop counts for the next start alone.

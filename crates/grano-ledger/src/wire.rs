@@ -23,14 +23,15 @@ pub(crate) const MAX_FROM_STRANGER: usize = 4096;
 pub(crate) type Run = u64;
 
 /// On what grounds a run takes the place of the one that the listener knows.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Claim {
     /// It is starting, and may yet do so without hearing the listener. So it replaces only a run that stopped in this state.
     Resumes(Option<Farewell>),
     /// It is starting, and will hear every member. It replaces any run.
     Insists,
-    /// It needs to hear nobody more, so it may be older than a run that the listener has met since.
-    Started,
+    /// It needs to hear nobody more, so it may be older than a run that the listener has met since. It replaces
+    /// only these, which it knew to be earlier when it started.
+    Started(Vec<Run>),
 }
 
 /// Which of a member's processes is speaking.

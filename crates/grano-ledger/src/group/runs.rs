@@ -5,7 +5,7 @@
 //! name, and the other members refuse a run once they have met a later one.
 //!
 //! A member may never have met the earlier one, and names have no order. So a start tells every member of the runs
-//! that the others have retired, and a run that is past its start replaces only one that it knows to be retired.
+//! that the others have retired, and a run that is past its start replaces only one that it knew to be retired by then.
 //! Even a starting run may be the older, so it replaces just any run only once it has undertaken to hear every member.
 //!
 //! A run that stops cleanly leaves word of all that it has promised with one member, for the next run alone.
@@ -66,7 +66,14 @@ impl Runs {
     }
 
     fn has_started(&self) -> bool {
-        self.claim == Some(Claim::Started)
+        matches!(self.claim, Some(Claim::Started(_)))
+    }
+
+    /// A run that it hears of after this may be a later one.
+    pub(super) fn end_start(&mut self) {
+        if !self.has_started() {
+            self.claim = Some(Claim::Started(self.retired.iter().copied().collect()));
+        }
     }
 
     pub(super) fn latest(&self, member: MemberId) -> Option<Run> {
@@ -75,17 +82,16 @@ impl Runs {
 
     /// Whether the speaker may be older than the member's latest run.
     pub(super) fn doubts(&self, member: MemberId, speaker: &Speaker) -> bool {
-        let is_retired = |run| self.retired.contains(&run) || speaker.retired.contains(&run);
-        let has_rival = self.latest(member).is_some_and(|it| it != speaker.run && !is_retired(it));
-        let may_be_older = match speaker.claim {
+        let is_replaced = |latest| match &speaker.claim {
             Claim::Resumes(state) => {
                 let left = self.stopped.get(&member).and_then(|&(_, left)| left);
-                (state.is_none() || state != left) && Rule::InsistOrResume.holds()
+                (state.is_some() && *state == left) || !Rule::OneHeir.holds()
             }
-            Claim::Insists => false,
-            Claim::Started => Rule::ShowSuccession.holds(),
+            Claim::Insists => true,
+            Claim::Started(earlier) => earlier.contains(&latest) || !Rule::ShowSuccession.holds(),
         };
-        has_rival && may_be_older && !is_retired(speaker.run)
+        let has_rival = self.latest(member).is_some_and(|it| it != speaker.run && !is_replaced(it));
+        has_rival && !self.retired.contains(&speaker.run)
     }
 
     /// Takes a run that it has not met before for the member's latest. Returns false for one that was replaced.
@@ -142,12 +148,14 @@ impl Group {
 
     /// How this one speaks in a request to a member, or else in a report.
     pub(super) fn speaker(&self, to: Option<MemberId>) -> Speaker {
-        let claim = self.state.lock().runs.claim;
-        let claim = claim.unwrap_or_else(|| Claim::Resumes(self.farewell()));
-        let runs = &self.state.lock().runs;
-        let is_known = claim == Claim::Started && to.is_some_and(|to| runs.known_to.contains(&to));
-        let retired = if is_known { Vec::new() } else { runs.retired.iter().rev().copied().collect() };
-        Speaker { run: runs.own, claim, retired }
+        let state = self.state.lock();
+        let (runs, run) = (&state.runs, state.runs.own);
+        if runs.has_started() && to.is_some_and(|to| runs.known_to.contains(&to)) {
+            return Speaker { run, claim: Claim::Started(Vec::new()), retired: Vec::new() };
+        }
+        let (claim, retired) = (runs.claim.clone(), runs.retired.iter().rev().copied().collect());
+        drop(state);
+        Speaker { run, claim: claim.unwrap_or_else(|| Claim::Resumes(self.farewell())), retired }
     }
 
     pub(super) fn note_rival(&self, run: Run) {
@@ -207,7 +215,7 @@ impl Group {
         let runs = &mut self.state.lock().runs;
         let is_vouched = is_intact && runs.claim != Some(Claim::Insists);
         if is_vouched {
-            (runs.voucher, runs.claim) = (Some(member), Some(Claim::Started));
+            (runs.voucher, runs.claim) = (Some(member), Some(Claim::Started(report.speaker.retired.clone())));
         }
         is_vouched
     }

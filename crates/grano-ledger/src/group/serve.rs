@@ -21,7 +21,7 @@ impl Group {
         let is_known = self.has_member(from) || self.state.lock().runs.latest(from).is_some();
         let speaker = envelope.speaker.clone();
         if self.state.lock().runs.doubts(from, &speaker) {
-            if speaker.claim != Claim::Started {
+            if matches!(speaker.claim, Claim::Resumes(_)) {
                 return Ok(Response::Rival);
             }
             // One of another history can do nothing here, and may have been forced on without hearing anybody.

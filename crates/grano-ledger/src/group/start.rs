@@ -25,7 +25,7 @@ use crate::{
     raft::Vote,
     rule::Rule,
     time::{ELECTION, GIVE_UP, LEASE, Time, ms},
-    wire::{Claim, Report, Request, Response},
+    wire::{Report, Request, Response},
 };
 
 const ANSWER_TIMEOUT: Duration = ms(2000);
@@ -83,7 +83,7 @@ impl Group {
         let mut state = self.state.lock();
         (state.is_forced, state.heard, state.standing) = (false, None, Default::default());
         state.acks.clear();
-        state.runs.claim = Some(Claim::Started);
+        state.runs.end_start();
         Ok(())
     }
 

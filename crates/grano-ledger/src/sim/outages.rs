@@ -435,7 +435,7 @@ fn an_older_process_gets_no_acknowledgement_that_its_successor_has_not_heard_of(
     let (history, older, term) = (home.history_id(), home.own_run(), home.leading_term().unwrap());
     let race = sim.command(1, |keeper| async move {
         let send = async |run, request| {
-            let claim = if run == older { Claim::Started } else { Claim::Insists };
+            let claim = if run == older { Claim::Started(Vec::new()) } else { Claim::Insists };
             let speaker = Speaker { run, claim, retired: Vec::new() };
             let envelope =
                 Envelope { home: id(HOME), history, speaker, meant_for: None, is_running: true, request };
