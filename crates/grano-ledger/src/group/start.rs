@@ -134,8 +134,14 @@ impl Group {
             lost_since = (phase == Phase::Lost).then(|| lost_since.unwrap_or(now));
             let is_unsure = lost_since.is_some_and(|since| now < since + ANSWER_TIMEOUT + REFRESH);
             let phase = if is_unsure { Phase::Starting(Vec::new()) } else { phase };
-            // Anyone may call a node that is no member, and that alone changes nothing.
-            if start.reports.len() > 1 || !matches!(self.state.lock().stage, Stage::Stopped(Phase::Outside)) {
+            // Anyone may call a node that is no member. That alone changes nothing, nor does a report that leaves it out.
+            let is_waiting = matches!(phase, Phase::Starting(_));
+            let is_news = |(id, report): (&MemberId, &Report)| {
+                *id != self.me() && (!is_waiting || report.names(self.me()))
+            };
+            if start.reports.iter().any(is_news)
+                || !matches!(self.state.lock().stage, Stage::Stopped(Phase::Outside))
+            {
                 self.state.lock().stage = Stage::Stopped(phase.clone());
             }
             if phase == Phase::Outside {

@@ -362,6 +362,13 @@ impl Report {
         self.doubt.is_none() && self.history.as_ref() == Some(history)
     }
 
+    /// Whether it has `id` as a member, or as one to be.
+    pub(super) fn names(&self, id: MemberId) -> bool {
+        self.membership.get_node(&id).is_some()
+            || self.invited == Some(id)
+            || self.founders.iter().any(|it| it.id == id)
+    }
+
     pub(super) fn leads(&self, id: MemberId) -> bool {
         self.running.is_some_and(|running| running.leader == Some(id))
     }
