@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use grano_vat::probe;
 use grano_vat::wire::GateName;
+use grano_vat::{LinkId, probe};
 
 use crate::mallory::Mallory;
 use crate::shadow::{GateId, HandleId, MessageId, Tenant};
@@ -51,8 +51,8 @@ pub struct Run {
     pub rng: Rng,
     pub lease: Duration,
     notes: Vec<Note>,
-    /// The identifiers of dropped handles.
-    seen_ids: Vec<(HandleId, u64)>,
+    /// The identifiers of dropped handles, each with its link.
+    seen_ids: Vec<(HandleId, u64, LinkId)>,
     mallory: Option<(usize, Mallory)>,
     /// The real gates that a hostile node has heard of.
     pub gate_names: Vec<GateName>,
@@ -204,7 +204,8 @@ impl Run {
 
     fn release(&mut self) -> Option<()> {
         let handle = self.handle(None)?;
-        self.seen_ids.extend(probe::export_id(&self.world.cap(handle)).map(|id| (handle, id)));
+        let name = |cap| Some((handle, probe::export_id(&cap)?, probe::link_id(&cap)?));
+        self.seen_ids.extend(name(self.world.cap(handle)));
         self.world.release(handle);
         Some(())
     }
@@ -242,7 +243,7 @@ impl Run {
     fn forge(&mut self) -> Option<()> {
         let sibling = self.handle(None)?;
         let (holder, cap) = (self.world.holder(sibling), self.world.cap(sibling));
-        probe::export_id(&cap)?;
+        let link = probe::link_id(&cap)?;
         let is_alike = |run: &Run, other: HandleId| {
             let shadow = run.world.shared.shadow.lock();
             let host = |handle: HandleId| shadow.object_of(handle).map(|object| shadow.objects[object].host);
@@ -256,8 +257,9 @@ impl Run {
             let gone = self
                 .seen_ids
                 .iter()
-                .filter(|(other, _)| is_alike(self, *other) && self.world.is_freed(*other));
-            gone.map(|(_, id)| *id).next_back()
+                .filter(|(other, ..)| is_alike(self, *other) && self.world.is_freed(*other));
+            // A link also ends with no fault, when it is idle.
+            gone.filter(|(.., seen_on)| *seen_on == link).map(|(_, id, _)| *id).next_back()
         } else {
             let others = self.world.handles_on(holder.0).into_iter().filter(|other| is_alike(self, *other));
             let others =

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use grano_proto::{Change, Outward};
+use grano_proto::{Change, LinkId, Outward};
 use grano_wire::{Error, ErrorKind, ExportId, GateName, Note, ObjectId, PublicKey, Result};
 
 use crate::gate::{Gate, GateSpec};
@@ -33,6 +33,11 @@ pub fn as_object<R>(peer: &Arc<Peer>, object: Option<ObjectId>, work: impl FnOnc
 /// The number by which this reference is known on the wire.
 pub fn export_id(cap: &Cap) -> Option<u64> {
     remote(cap).ok().map(|remote| remote.export.0)
+}
+
+/// The link on which that number holds.
+pub fn link_id(cap: &Cap) -> Option<LinkId> {
+    remote(cap).ok().map(|remote| remote.session.link)
 }
 
 /// Whether two references to another node use one session.
