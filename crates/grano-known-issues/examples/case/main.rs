@@ -6,13 +6,17 @@ mod cases {
     pub mod async_backlog_waits;
     pub mod burst_of_saves_refused;
     pub mod cycle_through_shared_state;
+    pub mod drain_under_promised_sends;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
+    pub mod forward_to_broken_target;
     pub mod forwards_in_a_ring;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
+    pub mod newer_keeper_migrates;
     pub mod revoked_holders;
+    pub mod skipped_migration;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
 }
@@ -26,14 +30,18 @@ fn main() -> Fallible<()> {
         "async_backlog_waits" => finish(real_time()?, async_backlog_waits::run()),
         "burst_of_saves_refused" => finish(real_time()?, burst_of_saves_refused::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
+        "drain_under_promised_sends" => finish(real_time()?, drain_under_promised_sends::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
+        "forward_to_broken_target" => finish(virtual_time()?, forward_to_broken_target::run()),
         "forwards_in_a_ring" => finish(virtual_time()?, forwards_in_a_ring::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
+        "newer_keeper_migrates" => finish(real_time()?, newer_keeper_migrates::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
+        "skipped_migration" => finish(real_time()?, skipped_migration::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         other => Err(format!("no case is called {other}").into()),
     }
