@@ -1,21 +1,18 @@
 //! What the vat asks of the machine: a clock, randomness and threads.
 
-use std::cell::RefCell;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::pin::Pin;
 use std::sync::{Arc, LazyLock};
-use std::task::{Context, Waker};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
 use grano_vat::{Env, Runnable, Time};
 use mio::Registry;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::task::LocalSet;
 
 use crate::pool::WorkerPool;
 use crate::timers::Timers;
+use crate::tokio_context;
 use crate::wakeup::Wakeup;
 
 pub(crate) struct SystemEnv {
@@ -59,16 +56,8 @@ impl Env for SystemEnv {
         self.pool.resign();
     }
 
-    /// As a tokio task of its own, which is the only way to give it tokio's budget. With none, a task that always
-    /// finds a channel ready would never give way. Unlike `block_on`, this still lets it block.
     fn poll(&self, task: Runnable) {
-        thread_local! {
-            static SET: RefCell<LocalSet> = RefCell::default();
-        }
-        SET.with_borrow_mut(|set| {
-            set.spawn_local(async move { task.run() });
-            let _ = Pin::new(set).poll(&mut Context::from_waker(Waker::noop()));
-        });
+        tokio_context::poll(task);
     }
 
     fn discard(&self, task: Box<dyn Send>) {

@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use crate::env::SystemEnv;
 use crate::pool::{PATIENCE, Role, Work};
 use crate::shard::Shard;
+use crate::tokio_context;
 
 /// How long jobs run before their output is sent and the sockets are read again. Sending early lets the
 /// other end work at the same time, so the slice is only as long as keeps the sockets a third of the work.
@@ -56,8 +57,8 @@ impl Runtime {
         let runtime = self.clone();
         let work = move || {
             WORKS_FOR.set(&*runtime);
-            let _context = runtime.tokio.as_ref().map(Handle::enter);
-            runtime.env.pool.work(&mut Worker { runtime: &runtime, backlog: None });
+            let worker = &mut Worker { runtime: &runtime, backlog: None };
+            tokio_context::within(runtime.tokio.as_ref(), || runtime.env.pool.work(worker));
         };
         spawn_vital("grano-worker", work)
     }

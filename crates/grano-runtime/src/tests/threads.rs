@@ -156,12 +156,9 @@ async fn a_backlog_of_jobs_gets_as_long_as_the_rest_of_a_slow_turn() {
 }
 
 #[tokio::test]
-async fn a_task_that_always_has_work_gives_way_and_may_still_block() {
+async fn a_task_that_always_has_work_gives_way() {
     let node = Node::start();
     let task = node.peer.spawn(async {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        sender.send(()).unwrap();
-        receiver.blocking_recv().unwrap();
         let work = async {
             for _ in 0..100_000 {
                 tokio::task::coop::consume_budget().await;
@@ -170,6 +167,22 @@ async fn a_task_that_always_has_work_gives_way_and_may_still_block() {
         tokio::select! { biased; () = work => false, () = async {} => true }
     });
     assert!(task.await);
+}
+
+/// Stands for a library with a blocking interface. Returns how many of 1,000 ready messages its own executor got.
+fn use_blocking_library() -> usize {
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    (0..=1000).for_each(|_| sender.send(()).unwrap());
+    receiver.blocking_recv().unwrap();
+    (0..1000).filter(|_| receiver.poll_recv(&mut Context::from_waker(Waker::noop())).is_ready()).count()
+}
+
+#[tokio::test]
+async fn a_task_may_block_in_place_and_a_synchronous_method_anywhere() {
+    let node = Node::start();
+    assert_eq!(node.peer.spawn(async { tokio::task::block_in_place(use_blocking_library) }).await, 1000);
+    let method = node.peer.host(object(|| assert_eq!(use_blocking_library(), 1000)));
+    method.call(Payload::call("work")).await.unwrap();
 }
 
 #[tokio::test]
