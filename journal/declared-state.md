@@ -42,6 +42,19 @@ A migrated object does wait, and that is now a stated limit: an id that is shown
 
 A rename with `alias` needs a version. Without one it looks like one blank field removed and another added, and older code would carry the new name and set the old.
 
+### Which versions a program reads
+
+At first a type read every earlier version that its `from` did not, as it stood. So the clean-up release, with its `from` deleted, read an old backup's 5 dollars as 5 cents. That ledger had never seen the conversion, so no record in it could help.
+
+| Option | Verdict |
+|---|---|
+| Tell users to rename a field whose meaning changes. | What we had. It is silent when they forget. |
+| An optional `oldest = 2`, with all versions by default. | The same: the mistake is to delete one thing and not add another. |
+| One required `oldest`. | It misses a gap, as when version 3 converts from 1 and has dropped 2. |
+| **A type reads its own version, those `since` one that it names, and what its `from` reads.** | Chosen. Deleting an option can only shrink that set. It costs one more word for a simple migration, and the refusal names it. |
+
+Version 0 has no record, so there the trial refuses, and not the start.
+
 ### Earlier releases' records
 
 They are version 0. Before deleting the old code I had `d110e4e` write what it could store beside plain values: carried fields at each depth, a carried table, a parked default, doubled names, rows that lacked a

@@ -192,3 +192,16 @@ async fn a_table_in_a_type_that_only_serde_can_read_opens() -> Result<()> {
     assert_opens_as::<open_by_serde::Open>(&mut restored()?, whole).await?;
     assert_opens_as::<open_declared::Open>(&mut restored()?, whole).await
 }
+
+runs!(
+    carried_later,
+    #[data(version = 2)]
+    Carried { title: String }
+);
+
+#[tokio::test]
+async fn a_program_that_no_longer_reads_version_1_leaves_it_alone() -> Result<()> {
+    let disk = &mut restored()?;
+    assert_says(refusal::<carried_later::Carried>(disk).await, "first run a release that migrates it");
+    assert_opens_as::<carried_old::Carried>(disk, r#"Carried { title: "Roof" }"#).await
+}

@@ -116,7 +116,7 @@ async fn fields_in_the_old_spelling_are_kept_by_code_that_does_not_know_them() -
         use super::*;
 
         #[derive(Debug, Data)]
-        #[data(version = 2)]
+        #[data(version = 2, since = 1)]
         pub struct Archive(super::Archive);
 
         #[grano::object]

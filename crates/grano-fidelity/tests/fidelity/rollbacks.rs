@@ -157,13 +157,13 @@ async fn a_newer_variant_or_a_deeper_table_is_refused_while_it_is_in_use() -> Re
 
 runs!(allow, Gate { allow: Option<bool> });
 runs!(allowed, Gate { #[serde(alias = "allow")] allowed: Option<bool> });
-runs!(allowed_2, #[data(version = 2)] Gate { #[serde(alias = "allow")] allowed: Option<bool> });
+runs!(allowed_2, #[data(version = 2, since = 1)] Gate { #[serde(alias = "allow")] allowed: Option<bool> });
 
 #[tokio::test]
 async fn no_rollback_can_store_a_renamed_field_under_both_names() -> Result<()> {
     let mut disk = Disk::new();
     disk.create(allow::Gate { allow: Some(true) }).await?;
-    assert_says(disk.refusal::<allowed::Gate>().await, "add `#[data(version = 2)]`");
+    assert_says(disk.refusal::<allowed::Gate>().await, "add `#[data(version = 2, since = 1)]`");
     assert_eq!(disk.with(|it: &mut allowed_2::Gate| it.allowed).await?, Some(true));
     assert_says(disk.refusal::<allow::Gate>().await, "it is stored at version 2, and this program's is 1");
     Ok(())

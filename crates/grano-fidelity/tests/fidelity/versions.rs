@@ -31,7 +31,7 @@ fn time_or_flag<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Er
 
 runs!(flag, Invite { accepted: bool });
 runs!(unraised, Invite { #[serde(deserialize_with = "time_or_flag")] accepted: Option<u64> });
-runs!(raised, #[data(version = 2)] Invite { #[serde(deserialize_with = "time_or_flag")] accepted: Option<u64> });
+runs!(raised, #[data(version = 2, since = 1)] Invite { #[serde(deserialize_with = "time_or_flag")] accepted: Option<u64> });
 
 #[tokio::test]
 async fn a_time_that_a_migration_makes_up_stays() -> Result<()> {
@@ -61,7 +61,7 @@ pub struct NumberedLine {
 }
 
 runs!(first, Book { pages: u32, lines: Table<u8, Line>, notes: BTreeMap<u8, u8>, fax: Option<String>, log: Table<u8, u8> });
-runs!(second, #[data(version = 2)] Book {
+runs!(second, #[data(version = 2, since = 1)] Book {
     pages: u32,
     lines: Table<u8, NumberedLine>,
     notes: Table<u8, u8>,
@@ -69,8 +69,8 @@ runs!(second, #[data(version = 2)] Book {
     log: Removed<Table<u8, u8>>,
 });
 runs!(third, #[data(version = 3, from = second::Book)] Book { pages: u8, lines: Table<u8, NumberedLine>, notes: Table<u8, String> });
-runs!(third_alone, #[data(version = 3)] Book { pages: u8, lines: Table<u8, NumberedLine>, notes: Table<u8, String> });
-runs!(forgetful, #[data(version = 2)] Book { pages: u32, lines: Table<u8, Line>, notes: BTreeMap<u8, u8>, log: Table<u8, u8> });
+runs!(third_alone, #[data(version = 3, since = 1)] Book { pages: u8, lines: Table<u8, NumberedLine>, notes: Table<u8, String> });
+runs!(forgetful, #[data(version = 2, since = 1)] Book { pages: u32, lines: Table<u8, Line>, notes: BTreeMap<u8, u8>, log: Table<u8, u8> });
 
 impl TryFrom<second::Book> for third::Book {
     type Error = &'static str;
@@ -180,7 +180,7 @@ runs!(
 );
 runs!(
     five,
-    #[data(version = 2)]
+    #[data(version = 2, since = 1)]
     Limit {
         #[serde(default = "fresh")]
         most: u64
@@ -188,7 +188,7 @@ runs!(
 );
 runs!(
     renamed,
-    #[data(version = 2)]
+    #[data(version = 2, since = 1)]
     Limit {
         #[serde(default)]
         max: u64
@@ -237,7 +237,7 @@ async fn a_field_that_would_not_come_back_must_say_so() -> Result<()> {
 runs!(titled, Post { title: String, pins: [u8; 4] });
 runs!(
     without_alias,
-    #[data(version = 2)]
+    #[data(version = 2, since = 1)]
     Post {
         #[serde(default)]
         name: String,
@@ -270,17 +270,17 @@ runs!(
 );
 runs!(
     tidied,
-    #[data(version = 2)]
+    #[data(version = 2, since = 1)]
     Account { balance: u64 }
 );
 runs!(
     tidied_3,
-    #[data(version = 3)]
+    #[data(version = 3, since = 1)]
     Account { balance: u64 }
 );
 runs!(
     by_serde,
-    #[data(version = 3)]
+    #[data(version = 3, since = 1)]
     Account {
         #[serde(deserialize_with = "in_cents")]
         balance: u64
@@ -331,6 +331,43 @@ async fn an_unfinished_migration_is_finished_the_same_way_or_not_at_all() -> Res
     for (key, cents) in [("5", 500), ("7", 700)] {
         assert_eq!(run(&carol, key, |it: &mut chained::Account| it.balance).await?, cents);
     }
+    Ok(())
+}
+
+runs!(
+    cents_only,
+    #[data(version = 2)]
+    Account { balance: u64 }
+);
+runs!(
+    since_cents,
+    #[data(version = 3, since = 2)]
+    Account { balance: u64 }
+);
+runs!(
+    mills,
+    #[data(version = 3, from = dollars::Account)]
+    Account { balance: u64 }
+);
+
+impl From<dollars::Account> for mills::Account {
+    fn from(old: dollars::Account) -> Self {
+        Self { balance: old.balance * 1000 }
+    }
+}
+
+#[tokio::test]
+async fn a_program_reads_only_the_versions_that_it_declares() -> Result<()> {
+    let mut disk = Disk::new();
+    disk.create(dollars::Account { balance: 5 }).await?;
+    assert_says(disk.refusal::<cents_only::Account>().await, "it is stored at version 1");
+    assert_says(disk.refusal::<since_cents::Account>().await, "first run a release that migrates it");
+    assert_eq!(disk.with(|it: &mut mills::Account| it.balance).await?, 5000);
+
+    let mut disk = Disk::new();
+    disk.create(cents_only::Account { balance: 500 }).await?;
+    assert_says(disk.refusal::<mills::Account>().await, "it is stored at version 2");
+    assert_eq!(disk.with(|it: &mut since_cents::Account| it.balance).await?, 500);
     Ok(())
 }
 

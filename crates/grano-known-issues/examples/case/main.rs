@@ -16,7 +16,6 @@ mod cases {
     pub mod listener_hears_late;
     pub mod newer_keeper_migrates;
     pub mod revoked_holders;
-    pub mod skipped_migration;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
 }
@@ -41,7 +40,6 @@ fn main() -> Fallible<()> {
         "newer_keeper_migrates" => finish(real_time()?, newer_keeper_migrates::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
-        "skipped_migration" => finish(real_time()?, skipped_migration::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         other => Err(format!("no case is called {other}").into()),
     }

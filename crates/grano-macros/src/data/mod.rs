@@ -17,6 +17,8 @@ mod fields;
 mod references;
 mod variants;
 
+use std::num::NonZeroU32;
+
 use proc_macro2::{Literal, Span, TokenStream};
 use quote::format_ident;
 use serde_derive_internals::ast::{self, Container, Field, Style};
@@ -37,7 +39,8 @@ struct Body {
 #[derive(Default)]
 pub struct Options {
     pub serde: bool,
-    version: Option<syn::LitInt>,
+    version: Option<NonZeroU32>,
+    since: Option<NonZeroU32>,
     from: Option<Type>,
 }
 
@@ -55,15 +58,25 @@ impl Options {
         let mut options = Self::default();
         for attr in attrs.iter().filter(|attr| attr.path().is_ident("data")) {
             attr.parse_nested_meta(|it| {
+                let version = || {
+                    let number = it.value()?.parse::<syn::LitInt>()?.base10_parse()?;
+                    NonZeroU32::new(number).ok_or_else(|| it.error("versions start at 1"))
+                };
                 match it.path.require_ident()?.to_string().as_str() {
                     "serde" => options.serde = true,
-                    "version" if is_type => options.version = Some(it.value()?.parse()?),
+                    "version" if is_type => options.version = Some(version()?),
+                    "since" if is_type => options.since = Some(version()?),
                     "from" if is_type => options.from = Some(it.value()?.parse()?),
-                    _ if is_type => return Err(it.error("the options are `serde`, `version` and `from`")),
+                    _ if is_type => {
+                        return Err(it.error("the options are `serde`, `version`, `since` and `from`"));
+                    }
                     _ => return Err(it.error("the only option here is `#[data(serde)]`")),
                 }
                 Ok(())
             })?;
+        }
+        if options.since > options.version {
+            return Err(Error::new(Span::call_site(), "`since` must be an earlier version: raise `version`"));
         }
         Ok(options)
     }
@@ -200,13 +213,14 @@ fn wraps_itself(it: &Container, fields: &[Field]) -> bool {
     is_own && is_path && (it.attrs.transparent() || matches!(member, syn::Member::Unnamed(_)))
 }
 
-fn versions(Options { version, from, .. }: Options) -> TokenStream {
-    let version = version.map(|number| code!(const VERSION: u32 = #number;));
+fn versions(Options { version, since, from, .. }: Options) -> TokenStream {
+    let version = version.map(NonZeroU32::get).map(|number| code!(const VERSION: u32 = #number;));
+    let since = since.map(NonZeroU32::get).map(|number| code!(const SINCE: u32 = #number;));
     let migrate = from.map(|old| {
         let last = code!(<#old as __g::Read>::VERSION);
         code! {
             fn migrate(from: &mut __g::Reader<'__de>, version: u32) -> __g::Result<Self> {
-                const { assert!(#last < <Self as __g::Read>::VERSION, "`from` must name an earlier version: raise `version`") };
+                const { assert!(#last < <Self as __g::Read>::SINCE, "`from` must name a version before `version` and `since`") };
                 if version > #last {
                     return __g::Read::read(from);
                 }
@@ -215,12 +229,12 @@ fn versions(Options { version, from, .. }: Options) -> TokenStream {
             fn conversions() -> ::std::vec::Vec<u32> {
                 [<#old as __g::Read>::conversions(), ::std::vec![#last]].concat()
             }
-            fn shape_at(version: u32) -> &'static __s::Shape {
-                if version > #last { <Self as __g::Data>::SHAPE } else { <#old as __g::Read>::shape_at(version) }
+            fn shape_at(version: u32) -> Option<&'static __s::Shape> {
+                if version > #last { __g::own_shape_at::<Self>(version) } else { <#old as __g::Read>::shape_at(version) }
             }
         }
     });
-    code!(#version #migrate)
+    code!(#version #since #migrate)
 }
 
 fn unseen<T>(span: Span, what: &str) -> Result<T> {

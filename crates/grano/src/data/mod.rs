@@ -98,6 +98,8 @@ pub trait Data {
 )]
 pub trait Read<'de>: Data + Sized {
     const VERSION: u32 = 1;
+    /// The oldest version whose fields mean what this one's do.
+    const SINCE: u32 = Self::VERSION;
 
     fn read(from: &mut Reader<'de>) -> Result<Self>;
 
@@ -111,9 +113,9 @@ pub trait Read<'de>: Data + Sized {
         Vec::new()
     }
 
-    /// The shape that [`Self::migrate`] reads that version as.
-    fn shape_at(_version: u32) -> &'static Shape {
-        Self::SHAPE
+    /// The shape that [`Self::migrate`] reads that version as, or `None` if it has no declared way to read it.
+    fn shape_at(version: u32) -> Option<&'static Shape> {
+        own_shape_at::<Self>(version)
     }
 
     /// Only an `Option` can be made from nothing.
@@ -136,6 +138,11 @@ pub trait Read<'de>: Data + Sized {
             .map(|&byte| Self::read(&mut Reader::new(&NUMBERS[usize::from(byte)], Mode::Call)))
             .collect()
     }
+}
+
+/// A type's own shape, if it reads that version with no conversion. Earlier releases' version 0 counts as 1.
+pub fn own_shape_at<'de, T: Read<'de>>(version: u32) -> Option<&'static Shape> {
+    (T::SINCE..=T::VERSION).contains(&version.max(1)).then_some(T::SHAPE)
 }
 
 /// [`Data`] that borrows nothing, so that it can be a result or be saved. Use it as a bound in generic code.

@@ -40,7 +40,7 @@ pub(super) struct SavedType {
     pub version: u32,
     schema: Schema,
     conversions: Vec<u32>,
-    shape_at: fn(u32) -> &'static Shape,
+    shape_at: fn(u32) -> Option<&'static Shape>,
     pub load: Load,
     /// Migrates one object in memory, and drops it. It blocks.
     pub try_migrating: fn(Arc<LeaderTerm>, Space, &ObjectName) -> Result<()>,
@@ -57,9 +57,6 @@ pub(super) enum Preparation {
 
 impl SavedType {
     pub fn of<O: Stored>(name: &'static str) -> Result<Self> {
-        if O::VERSION == 0 {
-            return Err(refusal(name, "its version is 0, and versions start at 1".into()));
-        }
         let schema = Schema::of(O::SHAPE).map_err(|field| {
             let cure = "make it `grano::Unsaved<_>` if it may be reset at any load, or `grano::Removed<_>` to drop what is stored";
             refusal(name, format!("serde skips the field `{field}`, so it would not come back: save it, or {cure}"))
@@ -80,19 +77,15 @@ impl SavedType {
     pub fn preparation(&self, stored: &Versions) -> Result<Preparation> {
         let (name, own) = (self.name, self.version);
         let refuse = |why: String| Err(refusal(name, why));
-        if let Some((newer, _)) = stored.last_key_value().filter(|(version, _)| **version > own) {
-            return refuse(format!(
-                "it is stored at version {newer}, and this program's is {own}: run the newer program, or restore a backup from before it"
-            ));
-        }
-        for (&version, Version { schema, route }) in stored.range(..own) {
-            if route.as_ref().is_some_and(|begun| !self.route(version).continues(begun)) {
+        for (&version, Version { schema, route }) in stored.iter().rev().filter(|it| *it.0 != own) {
+            let Some(shape) = (self.shape_at)(version) else { return refuse(unreadable(version, own)) };
+            if route.as_ref().zip(self.route(version)).is_some_and(|(begun, own)| !own.continues(begun)) {
                 return refuse(format!(
                     "its migration from version {version} has not ended, and this program would migrate the rest another way: \
                      run the program that began it until it logs \"migrated every object\", or keep its type and name that in `#[data(from = ..)]`"
                 ));
             }
-            match schema.loss_to((self.shape_at)(version)) {
+            match schema.loss_to(shape) {
                 Some(Loss::Unnamed(path)) => {
                     return refuse(format!(
                         "version {version} stores `{name}{path}`, which this program does not name: \
@@ -113,7 +106,7 @@ impl SavedType {
             Difference::NoWider => Ok(Preparation::Nothing),
             Difference::Wider => Ok(Preparation::Widen),
             Difference::Changed(path) => refuse(format!(
-                "`{name}{path}` is not what version {own} has stored: add `#[data(version = {})]` to the type",
+                "`{name}{path}` is not what version {own} has stored: add `#[data(version = {}, since = {own})]` to the type",
                 own + 1
             )),
         }
@@ -121,13 +114,13 @@ impl SavedType {
 
     /// Adds this program's version, and how it migrates the others.
     pub fn enter(&self, stored: &mut Versions) {
-        stored.iter_mut().for_each(|(&version, it)| it.route = Some(self.route(version)));
+        stored.iter_mut().for_each(|(&version, it)| it.route = self.route(version));
         stored.insert(self.version, Version { schema: self.schema.clone(), route: None });
     }
 
-    fn route(&self, version: u32) -> Route {
+    fn route(&self, version: u32) -> Option<Route> {
         let conversions = self.conversions.iter().copied().filter(|from| *from >= version).collect();
-        Route { reads: Schema::read_by((self.shape_at)(version)), conversions }
+        Some(Route { reads: Schema::read_by((self.shape_at)(version)?), conversions })
     }
 }
 
@@ -136,6 +129,20 @@ impl Route {
         self.conversions.starts_with(&begun.conversions)
             && !matches!(self.reads.compare(&begun.reads), Difference::Changed(_))
     }
+}
+
+/// Why a program at version `own` does not read `stored`.
+pub(super) fn unreadable(stored: u32, own: u32) -> String {
+    let stored = stored.max(1);
+    let cure = if stored > own {
+        "run the newer program, or restore a backup from before it".into()
+    } else {
+        format!(
+            "first run a release that migrates it, or convert it with `#[data(from = ..)]`; \
+             or, only if each stored field still means the same, add `#[data(since = {stored})]`"
+        )
+    };
+    format!("it is stored at version {stored}, which this program's version {own} does not read: {cure}")
 }
 
 fn refusal(name: &str, why: String) -> Error {

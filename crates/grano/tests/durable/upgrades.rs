@@ -129,7 +129,7 @@ mod labelled {
 
 mod serial {
     #[derive(grano::Data)]
-    #[data(version = 2)]
+    #[data(version = 2, since = 1)]
     pub struct Door {
         number: u32,
         label: Option<String>,

@@ -9,7 +9,7 @@ macro_rules! release {
     ($module:ident, $version:tt) => {
         mod $module {
             #[derive(grano::Data)]
-            #[data(version = $version)]
+            #[data(version = $version, since = 1)]
             pub struct Account {
                 pub amount: u64,
             }

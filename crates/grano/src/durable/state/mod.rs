@@ -30,6 +30,7 @@ pub(crate) use self::saving::Saving;
 pub(super) use self::schema::{Difference, Loss, Schema};
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
 use super::term::LeaderTerm;
+use super::versions::unreadable;
 use crate::data::{self, Fault, Mode, OwnedData, Reader};
 
 /// What the ledger holds of one object, once the saves queued so far have committed.
@@ -91,18 +92,14 @@ impl Image {
 
     fn read<T: OwnedData>(&mut self, mut record: Record, tables: &[TableId], rows: Rows) -> data::Result<T> {
         let version = record.version;
-        if version > T::VERSION {
-            return Err(Fault::new(format_args!(
-                "it is at version {version}, and this program's is {}",
-                T::VERSION
-            )));
-        } else if version == 0 {
+        let shape = T::shape_at(version).ok_or_else(|| Fault::new(unreadable(version, T::VERSION)))?;
+        if version == 0 {
             record.mark_tables(tables);
         }
         let is_current = version == T::VERSION;
         self.hash = is_current.then(|| blake3::hash(&record.value));
         self.saved_refs.set(&self.key, saved_ids(&record.value));
-        self.carried = Carried::take(&mut record, T::shape_at(version))?;
+        self.carried = Carried::take(&mut record, shape)?;
         self.carried.check_fit(T::SHAPE)?;
         self.tables = tables.iter().copied().collect();
 
