@@ -3,6 +3,8 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 
+use tungstenite::http::Uri;
+
 use crate::dns;
 
 /// Domains that the internet's DNS does not serve.
@@ -102,7 +104,9 @@ impl Scope {
         resolve: impl Fn(&str) -> Vec<IpAddr>,
         interfaces: impl Fn() -> Vec<IpAddr>,
     ) -> Option<Self> {
-        let host = hint.rsplit_once(':').map_or(hint, |(host, _port)| host).trim_matches(['[', ']']);
+        let url = websocket_url(hint);
+        let host = url.as_ref().and_then(Uri::host).or(hint.rsplit_once(':').map(|(host, _port)| host));
+        let host = host.unwrap_or(hint).trim_matches(['[', ']']);
         // A link-local address may name its interface after a `%`.
         if let Ok(ip) = host.split_once('%').map_or(host, |(ip, _)| ip).parse() {
             return Self::of(ip);
@@ -149,15 +153,23 @@ pub(crate) fn own_hints(advertise: &[String], bound: SocketAddr) -> io::Result<V
     Ok(addresses.into_iter().map(|ip| SocketAddr::new(ip, bound.port()).to_string()).collect())
 }
 
+/// A hint such as `wss://example.com/grano`, which leads clients through a reverse proxy. Nodes pass it over.
+pub(crate) fn websocket_url(hint: &str) -> Option<Uri> {
+    let has_host = |url: &Uri| url.host().is_some_and(|host| !host.is_empty());
+    ["ws://", "wss://"].iter().find(|scheme| hint.starts_with(**scheme))?;
+    hint.parse().ok().filter(has_host)
+}
+
 fn check_hint(hint: &str) -> io::Result<()> {
     let usable = match hint.parse::<SocketAddr>() {
         Ok(address) => address.port() != 0 && Scope::of(address.ip()).is_some(),
-        Err(_) => dns::split(hint).is_some_and(|(_, port)| port != 0),
+        Err(_) => websocket_url(hint).is_some() || dns::split(hint).is_some_and(|(_, port)| port != 0),
     };
     if usable {
         return Ok(());
     }
-    let problem = format!("cannot advertise {hint:?}: expected a host:port that other nodes can dial");
+    let problem =
+        format!("cannot advertise {hint:?}: expected a host:port that other nodes can dial, or a wss:// URL");
     Err(io::Error::new(io::ErrorKind::InvalidInput, problem))
 }
 
@@ -212,6 +224,8 @@ mod tests {
     fn one_public_hint_makes_a_node_public() {
         assert_eq!(Scope::of_node(&["10.0.0.1:1".into(), "203.0.113.7:1".into()]), Scope::Public);
         assert_eq!(Scope::of_node(&["10.0.0.1:1".into(), "127.0.0.1:1".into()]), Scope::Private);
+        assert_eq!(Scope::of_node(&["10.0.0.1:1".into(), "wss://a.example.com/n".into()]), Scope::Public);
+        assert_eq!(Scope::of_node(&["wss://127.0.0.1:1/n".into()]), Scope::Loopback);
     }
 
     /// The scope of a node that advertises `name`, which resolves to `resolved` on a machine at `interface`.
@@ -255,10 +269,21 @@ mod tests {
 
     #[test]
     fn only_dialable_hints_are_advertised() {
-        for good in ["node.example:7000", "10.0.0.1:7000", "[::1]:7000", "[fe80::7%eth0]:7000"] {
+        for good in
+            ["node.example:7000", "10.0.0.1:7000", "[::1]:7000", "[fe80::7%eth0]:7000", "wss://a.example/n"]
+        {
             assert!(check_hint(good).is_ok(), "{good}");
         }
-        for bad in ["node.example", "0.0.0.0:7000", "10.0.0.1:0", "tcp://node:1", ":7000", "node:70000"] {
+        for bad in [
+            "node.example",
+            "0.0.0.0:7000",
+            "10.0.0.1:0",
+            "tcp://node:1",
+            "wss://",
+            "https://a.example/",
+            ":7000",
+            "node:70000",
+        ] {
             assert!(check_hint(bad).is_err(), "{bad}");
         }
     }

@@ -63,6 +63,41 @@ impl Display for Address {
     }
 }
 
+/// Where a node can be dialled.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Hint {
+    Direct(Address),
+    /// A reverse proxy's URL, for clients. The node checks the rest of it when it starts.
+    WebSocket(String),
+}
+
+impl Hint {
+    pub(crate) fn direct(&self) -> Option<&Address> {
+        if let Self::Direct(address) = self { Some(address) } else { None }
+    }
+}
+
+impl FromStr for Hint {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.trim().split_once("://") {
+            Some(("ws" | "wss", rest)) if rest.contains(',') => Err("write a comma in a URL as %2C".into()),
+            Some(("ws" | "wss", _)) => Ok(Self::WebSocket(text.trim().into())),
+            _ => text.parse().map(Self::Direct),
+        }
+    }
+}
+
+impl Display for Hint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Direct(address) => address.fmt(f),
+            Self::WebSocket(url) => url.fmt(f),
+        }
+    }
+}
+
 pub(crate) fn parse_public_key(text: &str) -> Result<PublicKey, String> {
     let mut key = [0; 32];
     // The text is not repeated: it could be a secret key pasted by mistake.
@@ -77,7 +112,7 @@ pub(crate) fn parse_public_key(text: &str) -> Result<PublicKey, String> {
 pub(crate) fn parse_contact(text: &str) -> Result<Contact, String> {
     let (key, addresses) =
         text.split_once('@').ok_or("a node is written KEY@HOST:PORT, as `grano id` prints it")?;
-    let hints = addresses.split(',').map(|address| Ok(address.parse::<Address>()?.to_string()));
+    let hints = addresses.split(',').map(|address| Ok(address.parse::<Hint>()?.to_string()));
     Ok(Contact { key: parse_public_key(key)?, hints: hints.collect::<Result<_, String>>()? })
 }
 

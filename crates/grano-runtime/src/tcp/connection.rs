@@ -12,6 +12,8 @@ use grano_transport::KEY_LIFETIME;
 use grano_vat::{Cursor, LinkId, PublicKey, Transmit, Vat};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 use smallvec::SmallVec;
 
 use super::flight::Flight;
@@ -20,6 +22,7 @@ use super::portion::Portion;
 use super::stream::Stream;
 use crate::socket;
 use crate::stats::Counters;
+use crate::websocket::Upgrade;
 
 /// A fresh socket follows sooner than TCP's own back-off would try a third time.
 const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
@@ -47,6 +50,8 @@ pub(super) struct Connection {
     pub(super) dialled: bool,
     /// Whether it has ever carried a link.
     pub(super) has_opened: bool,
+    /// It was accepted, and its first byte has yet to say whether it speaks TLS or HTTP.
+    is_undecided: bool,
     started: Instant,
     keyed: Instant,
     stream: Stream,
@@ -90,6 +95,7 @@ impl Connection {
             address,
             dialled: dialled_for.is_some(),
             has_opened: false,
+            is_undecided: dialled_for.is_none(),
             started: Instant::now(),
             keyed: Instant::now(),
             stream,
@@ -105,6 +111,20 @@ impl Connection {
             Phase::Dialling(link, _) | Phase::Greeted(link) | Phase::Open(link, _) => Some(link),
             Phase::Answering | Phase::Closing(..) => None,
         }
+    }
+
+    /// Whether it begins as `GET` does, which TLS never does. `None` until its first byte has come.
+    pub(super) fn is_http(&mut self) -> Option<bool> {
+        let mut first = [0];
+        if self.is_undecided && recv(self.stream.socket(), &mut first, RecvFlags::PEEK) == Err(Errno::AGAIN) {
+            return None;
+        }
+        self.is_undecided = false;
+        Some(first == *b"G")
+    }
+
+    pub(super) fn into_upgrade(self) -> Upgrade {
+        Upgrade { token: self.token, socket: self.stream.into_socket(), remote: self.address }
     }
 
     /// Whether it is a dial that has sent its hello, so that the other end may have chosen it.

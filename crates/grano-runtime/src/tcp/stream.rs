@@ -29,6 +29,10 @@ impl Stream {
         &self.socket
     }
 
+    pub(crate) fn into_socket(self) -> Socket {
+        self.socket
+    }
+
     /// The key that the other end has proved, once the TLS handshake is over.
     pub(crate) fn remote(&self) -> Option<PublicKey> {
         self.remote

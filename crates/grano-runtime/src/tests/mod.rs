@@ -6,3 +6,4 @@ mod driver;
 mod relay;
 mod support;
 mod threads;
+mod websockets;

@@ -1,4 +1,4 @@
-//! The UDP sockets under the datagram transport.
+//! The UDP sockets under the datagram transport, and the WebSockets that stand in for them.
 //!
 //! All links share one socket, or three at most. Its two buffers may be as small as a few hundred kilobytes, so
 //! neither is allowed to stay full: see `crowd` for input, and [`UdpSockets::renew`] for output.
@@ -24,6 +24,7 @@ use crate::address::may_reach;
 use crate::port::{FIRST_CROWD_TOKEN, FIRST_UDP_TOKEN, Port, UDP_SOCKETS};
 use crate::socket;
 use crate::stats::Counters;
+use crate::websocket::{self, WebSockets};
 
 /// What one turn reads from each shared socket, and from the crowd. Each read counts for a little besides.
 const TURN_BYTES: usize = 512 << 10;
@@ -37,6 +38,7 @@ pub(crate) struct UdpSockets {
     /// Shared sockets that have been renewed, until they have been read for the last time.
     retired: Vec<(usize, Bound)>,
     crowd: Crowd,
+    pub(crate) web: WebSockets,
     port: Arc<Port>,
     registry: Registry,
     counters: Arc<Counters>,
@@ -46,7 +48,8 @@ impl UdpSockets {
     pub(crate) fn new(port: Arc<Port>, registry: &Registry, counters: Arc<Counters>) -> io::Result<Self> {
         let (socket, registry) = (port.datagrams()?, registry.try_clone()?);
         let (shared, retired) = Default::default();
-        let mut this = Self { shared, retired, crowd: Crowd::new(), port, registry, counters };
+        let web = WebSockets::new(counters.clone());
+        let mut this = Self { shared, retired, crowd: Crowd::new(), web, port, registry, counters };
         this.add(0, socket)?;
         Ok(this)
     }
@@ -71,12 +74,13 @@ impl UdpSockets {
             return true;
         }
         let bound = self.shared.get_mut(token.0 - FIRST_UDP_TOKEN).and_then(Option::as_mut);
-        bound.map(|bound| bound.may_have_input = true).is_some()
+        bound.map(|bound| bound.may_have_input = true).is_some() || self.web.notice(token)
     }
 
     pub(crate) fn has_input(&self) -> bool {
         self.shared.iter().flatten().any(|bound| bound.may_have_input)
             || self.crowd.has_input()
+            || self.web.has_input()
             || !self.retired.is_empty()
     }
 
@@ -88,6 +92,7 @@ impl UdpSockets {
             self.retired.extend(old.may_have_input.then_some((index, old)));
         }
         (0..UDP_SOCKETS).for_each(|index| self.read_shared(now, index, inbox, take));
+        self.read_web(now, take);
         let mut cost = 0;
         while let Some((index, bytes)) = self.crowd.read(now, inbox, cost == 0) {
             self.pass_on(now, index, inbox, take);
@@ -112,6 +117,17 @@ impl UdpSockets {
             }
             self.pass_on(now, index, inbox, take);
             cost += bytes + SHARED_READ_COST;
+        }
+    }
+
+    fn read_web(&mut self, now: Time, take: &mut impl Take) {
+        for token in self.web.take_ready() {
+            let Some((address, datagrams)) = self.web.serve(now, token) else { continue };
+            for mut datagram in datagrams {
+                if take(self, address, &mut datagram) {
+                    self.web.prove(now, token);
+                }
+            }
         }
     }
 
@@ -144,6 +160,7 @@ impl UdpSockets {
     pub(crate) fn tidy(&mut self, now: Time) {
         // Those that outlived the port would take its next owner's datagrams.
         self.crowd.tidy(if self.port.is_free() { Time::NEVER } else { now });
+        self.web.tidy(now);
     }
 
     /// The socket to dial from. The network may pass nothing from the machine's other addresses.
@@ -179,6 +196,9 @@ impl<F: FnMut(&mut UdpSockets, Address, &mut [u8]) -> bool> Take for F {}
 impl grano_transport::Socket for UdpSockets {
     /// Whatever the kernel refuses is lost, and the transport finds that out as it does any loss.
     fn send(&mut self, Address { remote, local }: Address, bytes: &[u8], size: usize) {
+        if local == websocket::LOCAL_END {
+            return self.web.send(remote, bytes, size);
+        }
         let Ok(index) = local.map_or_else(|| self.dialler(remote), |_| Ok(0)) else { return };
         let from = local.filter(|_| self.port.address.ip().is_unspecified());
         let mut result = self.bound(index).send(remote, from, bytes, size);
