@@ -55,7 +55,7 @@ impl Driver {
         let seals = folder.as_ref().map(|folder| Seals::inspect(folder.path(), &config)).transpose()?;
         let seals = seals.map(|seals| Arc::new(Mutex::new(seals)));
         let (sender, leaderships) = mpsc::unbounded_channel();
-        let site = folder.as_ref().map_or(Ok(0), Folder::site)?;
+        let site = folder.as_ref().map_or(0, |folder| folder.lock().site);
         let mut driver = Self { folder, seals, site, config, transport, leaderships: sender };
         let run = driver.start().map_err(|fault| driver.refusal(fault))?;
         let current = RwLock::new((run.node.clone(), run.runtime.handle().clone()));

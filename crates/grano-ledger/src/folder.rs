@@ -2,11 +2,16 @@ use std::{
     ffi::OsStr,
     fs::{self, DirBuilder, File, Permissions, TryLockError},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
 };
 
-use crate::{Error, Result};
+use crate::{
+    Error, Result,
+    time::{BootClock, Clock},
+};
 
 /// The layout of the folder and of every record in it. Backups carry it too.
 ///
@@ -30,7 +35,27 @@ pub(crate) const RESTORING: &str = "ledger.restoring";
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
-    lock: File,
+    lock: Arc<Lock>,
+}
+
+/// Keeps other processes out of a [`Folder`].
+#[derive(Debug)]
+pub struct Lock {
+    file: File,
+    /// Names this lock in this boot of this machine. Whoever holds it knows that every earlier
+    /// holder has stopped, which a copy of the folder elsewhere cannot know.
+    pub site: u128,
+    /// How long after that boot it was taken.
+    pub since: Duration,
+}
+
+impl Lock {
+    fn of(file: File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        let mut identity = fs::read("/proc/sys/kernel/random/boot_id")?;
+        identity.extend([metadata.dev(), metadata.ino()].map(u64::to_be_bytes).as_flattened());
+        Ok(Self { file, site: xxhash_rust::xxh3::xxh3_128(&identity), since: BootClock.now() })
+    }
 }
 
 impl Folder {
@@ -51,7 +76,7 @@ impl Folder {
             TryLockError::WouldBlock => refuse("another node is running in it"),
             TryLockError::Error(error) => failed(error),
         })?;
-        let folder = Self { path: path.clone(), lock };
+        let folder = Self { path: path.clone(), lock: Arc::new(Lock::of(lock).map_err(failed)?) };
         let has_store = path.join(STORE).try_exists().map_err(failed)?;
         match folder.format().map_err(failed)? {
             Some(version) => check_format(version).map_err(|why| refuse(&why))?,
@@ -93,21 +118,16 @@ impl Folder {
         write_atomically(&self.path.join(FORMAT), |file| writeln!(file, "{FORMAT_PREFIX}{FORMAT_VERSION}"))
     }
 
-    /// Names this lock in this boot of this machine. Whoever holds it knows that every earlier
-    /// holder has stopped, which a copy of the folder elsewhere cannot know.
-    pub(crate) fn site(&self) -> io::Result<u128> {
-        use std::os::unix::fs::MetadataExt;
-        let lock = self.lock.metadata()?;
-        let mut identity = fs::read("/proc/sys/kernel/random/boot_id")?;
-        identity.extend([lock.dev(), lock.ino()].map(u64::to_be_bytes).as_flattened());
-        Ok(xxhash_rust::xxh3::xxh3_128(&identity))
+    /// The folder stays locked until this is dropped too.
+    pub fn lock(&self) -> Arc<Lock> {
+        self.lock.clone()
     }
 }
 
-impl Drop for Folder {
+impl Drop for Lock {
     fn drop(&mut self) {
         // A child process that is between fork and exec shares the lock, so closing is not enough.
-        let _ = self.lock.unlock();
+        let _ = self.file.unlock();
     }
 }
 

@@ -30,7 +30,7 @@ pub(crate) struct World {
     pub left: Vec<u64>,
     /// Where records are set aside.
     pub folder: Option<PathBuf>,
-    /// See [`Folder::site`](crate::Folder::site).
+    /// See [`Lock::site`](crate::Lock::site).
     pub site: u128,
     /// How many entries a log grows by between compactions.
     pub compact_entries: u64,

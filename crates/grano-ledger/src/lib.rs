@@ -52,7 +52,7 @@ pub use backup::{Backup, BackupFile, restore};
 pub use batch::{Batch, MAX_BATCH, MAX_KEY};
 pub use config::{BoxFuture, Config, Member, MemberId, Transport};
 pub use error::{Error, Result};
-pub use folder::Folder;
+pub use folder::{Folder, Lock};
 pub use leadership::{Commit, Leadership, Lease, Notice};
 pub use ledger::Ledger;
 pub use seal::Provenance;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano_wire::{Error, ErrorKind, Result};
+use grano_wire::{Error, ErrorKind, Process, Result};
 
 /// How often a driver calls [`Endpoint::tick`](crate::Endpoint::tick).
 pub const TICK: Duration = Duration::from_millis(100);
@@ -33,6 +33,9 @@ pub struct Config {
     pub memory_budget: usize,
     /// Further limits on each peer.
     pub quotas: Quotas,
+    /// What hellos say of this process. A node sets it itself, from the lock on its data folder.
+    #[doc(hidden)]
+    pub process: Option<Process>,
 }
 
 impl Default for Config {
@@ -44,6 +47,7 @@ impl Default for Config {
             grace: Duration::from_secs(45),
             memory_budget: 1 << 31,
             quotas: Quotas::default(),
+            process: None,
         }
     }
 }

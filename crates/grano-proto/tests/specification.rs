@@ -31,7 +31,16 @@ fn table(heading: &str) -> Vec<Vec<&'static str>> {
 #[test]
 fn the_examples_are_what_a_node_writes() {
     let (lease, cert_ttl) = (Duration::from_secs(10), Duration::from_secs(30));
-    let hello = Hello { nonce: 300, knows: 0, received: 0, stamp: Time(1000), lease, cert_ttl, hints: "a:1" };
+    let hello = Hello {
+        nonce: 300,
+        knows: 0,
+        received: 0,
+        stamp: Time(1000),
+        lease,
+        cert_ttl,
+        hints: "a:1",
+        process: None,
+    };
     assert_eq!(example("hello"), hello.to_bytes());
 
     let key = |byte| PublicKey([byte; 32]);

@@ -336,6 +336,8 @@ impl Run {
         let node = self.node();
         if self.world.machines[node].alive && self.rng.bool() {
             self.world.kill(node)
+        } else if node.is_multiple_of(2) {
+            self.world.restart_in_place(node)
         } else {
             self.world.restart(node)
         }

@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use grano_vat::Tenure;
+use grano_vat::wire::Process;
+use grano_vat::{Config, Tenure, Time};
 
 use crate::machine::{Machine, Stage};
 use crate::shadow::{Shadow, Tenant};
@@ -163,9 +164,23 @@ impl World {
 
     /// Starts a node afresh with the same keys. Live state is never stored, so any disk is as good as another.
     pub fn restart(&mut self, node: usize) {
+        self.restart_at(node, self.process(node).site + 1);
+    }
+
+    /// The same in the old process's folder, so that the new one can say Goodbye for it.
+    pub fn restart_in_place(&mut self, node: usize) {
+        self.restart_at(node, self.process(node).site);
+    }
+
+    fn process(&self, node: usize) -> Process {
+        self.machines[node].vat.config().process.expect("every machine has one")
+    }
+
+    fn restart_at(&mut self, node: usize, site: u64) {
         self.kill(node);
-        self.machines[node] =
-            Machine::start(node, self.setup.configs[node].clone(), &self.clock, &mut self.rng);
+        let process = Some(Process { site, since: Time(self.process(node).since.0 + 1) });
+        let config = Config { process, ..self.setup.configs[node].clone() };
+        self.machines[node] = Machine::start(node, config, &self.clock, &mut self.rng);
         self.tenures[node] = Tenure::new();
         self.add_peers(node);
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
+use grano_vat::wire::Process;
 use grano_vat::{Config, Contact, Env, Peer, SecretKey, Time, Vat};
 use parking_lot::Mutex;
 
@@ -98,7 +99,13 @@ impl Machine {
             woken: false.into(),
             is_killed: false.into(),
         });
-        let vat = Vat::new(config, key(node, None), vec![format!("machine:{node}")], env.clone());
+        let process = config.process.or(Some(Process { site: 0, since: Time(0) }));
+        let vat = Vat::new(
+            Config { process, ..config },
+            key(node, None),
+            vec![format!("machine:{node}")],
+            env.clone(),
+        );
         let next_tick = clock.now() + grano_vat::TICK.mul_f64(rng.f64());
         let contact = vat.contact();
         Machine {

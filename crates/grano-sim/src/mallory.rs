@@ -47,7 +47,9 @@ impl Mallory {
     pub fn connect(victim: &Arc<Vat>, rng: &mut Rng) -> Option<Mallory> {
         let Config { lease, cert_ttl, .. } = *victim.config();
         let (nonce, stamp) = (rng.u128(1..), Time(1));
-        let mut hello = Hello { nonce, knows: 0, received: 0, stamp, lease, cert_ttl, hints: "" }.to_bytes();
+        let mut hello =
+            Hello { nonce, knows: 0, received: 0, stamp, lease, cert_ttl, hints: "", process: None }
+                .to_bytes();
         let is_damaged = rng.u8(..10) == 0;
         if is_damaged {
             damage(&mut hello, rng);

@@ -34,6 +34,25 @@ pub struct Hello<'a> {
     pub cert_ttl: Duration,
     /// Where the sender listens, as `host:port` separated by spaces.
     pub hints: &'a str,
+    /// Which of its node's processes the sender is, if it can tell.
+    pub process: Option<Process>,
+}
+
+/// One of the processes that have held a lock, in turn, for as long as they could deliver a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// Names the lock, and the boot of its machine.
+    #[serde(with = "postcard::fixint::le")]
+    pub site: u64,
+    /// When it took the lock, by a clock that every holder shares.
+    pub since: Time,
+}
+
+impl Process {
+    /// Whether this one shows that `other` has ended.
+    pub fn succeeds(self, other: Process) -> bool {
+        self.site == other.site && self.since > other.since
+    }
 }
 
 impl<'a> Hello<'a> {

@@ -12,6 +12,7 @@ mod logs;
 mod memory;
 mod ocapn;
 mod operations;
+mod recovery;
 mod released;
 mod retention;
 mod shares;

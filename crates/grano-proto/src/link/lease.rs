@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano_wire::Time;
+use grano_wire::{Process, Time};
 
 use crate::config::{TICK, drift};
 
@@ -12,6 +12,7 @@ pub struct Terms {
     pub nonce: u128,
     pub lease: Duration,
     pub cert_ttl: Duration,
+    pub process: Option<Process>,
 }
 
 /// A reading of the other side's clock, and when it reached us.

@@ -4,7 +4,7 @@
 
 use grano_wire::{Error, Hello, PublicKey, Result, Time};
 
-use crate::config::check_timing;
+use crate::config::{Config, check_timing};
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::LinkId;
@@ -104,8 +104,8 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn hello_with(&self, nonce: u128, knows: u128, received: u64, stamp: Time) -> Vec<u8> {
-        let (lease, cert_ttl) = (self.config.lease, self.config.cert_ttl);
-        Hello { nonce, knows, received, stamp, lease, cert_ttl, hints: &self.hints }.to_bytes()
+        let Config { lease, cert_ttl, process, .. } = self.config;
+        Hello { nonce, knows, received, stamp, lease, cert_ttl, hints: &self.hints, process }.to_bytes()
     }
 
     /// What to send first on a connection that we dialled.
@@ -211,38 +211,59 @@ impl<H: Host> Endpoint<H> {
             mark("a fresh hello replaced a link");
             self.sever(old, "the other node started afresh");
         }
+        self.bury_predecessors(remote, hello);
         let l = self.find_or_add_link(remote, "", None)?;
         Ok((self.link_id(l), self.bind(l, hello)?))
+    }
+
+    /// A hello says Goodbye for the processes that its sender has succeeded. That stays true, however late it comes.
+    fn bury_predecessors(&mut self, remote: PublicKey, hello: &Hello<'_>) {
+        let Some(successor) = hello.process else { return };
+        let is_dead = |link: &Link<H>| {
+            link.remote == remote
+                && link.terms.and_then(|it| it.process).is_some_and(|it| successor.succeeds(it))
+        };
+        let dead: Vec<_> = self.links.iter().filter(|(_, link)| is_dead(link)).map(|(l, _)| l).collect();
+        for l in dead {
+            mark("a hello said goodbye for an earlier process");
+            self.on_goodbye(l, "it has restarted");
+        }
     }
 
     /// Takes the reply to our hello. After an error, drop the connection.
     pub fn confirm(&mut self, link: LinkId, reply: &[u8]) -> Result<Cursor> {
         let l = self.served(link).ok_or_else(|| Error::not_delivered("the link is over"))?;
         let hello = parse(reply).inspect_err(|error| self.abandon(link, error.message()))?;
-        if hello.nonce == 0 && self.links[l].terms.is_none() {
-            return Err(Error::not_delivered("the other node takes no link just now"));
-        } else if hello.knows != self.links[l].nonce || hello.nonce == 0 {
-            // No proof that the old process is gone, so the fence still applies.
-            mark("a redial found the link forgotten");
-            let why = "the other node has restarted, or given this link up";
-            if !self.carry_over(l) {
-                self.abandon(link, why);
-            }
-            return Err(Error::not_delivered(why));
-        }
-        let cursor = self.bind(l, &hello);
+        let remote = self.links[l].remote;
+        let cursor = self.take_reply(l, &hello);
+        self.bury_predecessors(remote, &hello);
         self.settle();
         cursor
     }
 
+    fn take_reply(&mut self, l: u32, hello: &Hello<'_>) -> Result<Cursor> {
+        if hello.nonce == 0 && self.links[l].terms.is_none() {
+            return Err(Error::not_delivered("the other node takes no link just now"));
+        } else if hello.knows != self.links[l].nonce || hello.nonce == 0 {
+            // That alone is no proof that the old process is gone, so the fence still applies.
+            mark("a redial found the link forgotten");
+            let why = "the other node has restarted, or given this link up";
+            if !self.carry_over(l) {
+                self.sever(l, why);
+            }
+            return Err(Error::not_delivered(why));
+        }
+        self.bind(l, hello)
+    }
+
     fn bind(&mut self, l: u32, hello: &Hello<'_>) -> Result<Cursor> {
-        let (now, Hello { nonce, lease, cert_ttl, stamp, .. }) = (self.host.now(), *hello);
+        let (now, Hello { nonce, lease, cert_ttl, stamp, process, .. }) = (self.host.now(), *hello);
         self.check_lease(l, now);
         let link = &mut self.links[l];
         if link.terms.is_none() && link.is_open() {
             // The first echo gets a whole lease, however long the dialling took.
             link.lease.deliver_until = now + self.config.lease;
-            link.terms = Some(Terms { nonce, lease, cert_ttl });
+            link.terms = Some(Terms { nonce, lease, cert_ttl, process });
             // Later stamps count only in batches, behind all that was sent before them.
             link.lease.count(Heard { stamp, at: now });
             self.end_sponsorship(l);

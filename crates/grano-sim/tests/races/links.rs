@@ -58,6 +58,29 @@ fn a_restarted_host_is_usable_at_once_while_the_old_link_waits_out_its_fence() {
 }
 
 #[test]
+fn a_host_that_restarts_in_place_says_goodbye_for_its_old_process() {
+    stage(|s, object| {
+        s.restart_in_place(2);
+        let call = s.echo(object);
+        s.wait(1.0);
+        assert!(matches!(s.outcome(call), Some(Err(_))), "{:?}", s.outcome(call));
+    });
+}
+
+#[test]
+fn it_says_goodbye_too_if_it_dials_first() {
+    stage(|s, object| {
+        s.pause(2, secs(1.0));
+        let call = s.echo(object);
+        s.wait(0.001);
+        s.restart_in_place(2);
+        let new = s.open(CAROL, ALICE);
+        assert_eq!(s.try_out(new), Ok(()));
+        assert_eq!(s.outcome(call), Some(Err(OutcomeUnknown)));
+    });
+}
+
+#[test]
 fn crossed_dials_make_one_link() {
     stage(|s, _| {
         let handles = [s.open(CAROL, DAVE), s.open(DAVE, CAROL)];

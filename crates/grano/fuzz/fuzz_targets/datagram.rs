@@ -205,7 +205,7 @@ impl Run {
     fn shake_hands(&mut self) -> Option<()> {
         let Config { lease, cert_ttl, .. } = *self.node.vat.config();
         let hello =
-            Hello { nonce: 1, knows: 0, received: 0, stamp: Time(1), lease, cert_ttl, hints: "" }.to_bytes();
+            Hello { nonce: 1, knows: 0, received: 0, stamp: Time(1), lease, cert_ttl, hints: "", process: None }.to_bytes();
         self.greet(&encode(&(key(STRANGER).public(), Bytes::from(&hello[..]))))
     }
 

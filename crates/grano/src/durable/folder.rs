@@ -3,10 +3,12 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Arc;
 
 use data_encoding::HEXLOWER_PERMISSIVE;
-use grano_ledger::Provenance;
-use grano_vat::{Error, Result, SecretKey};
+use grano_ledger::{Lock, Provenance};
+use grano_vat::wire::Process;
+use grano_vat::{Error, Result, SecretKey, Time};
 
 use super::{Settings, ledger_error};
 
@@ -44,6 +46,15 @@ impl Folder {
             Err(_) => Err(io::Error::other("it is missing; put it back, or give the key with `.key(..)`")),
         };
         seed.map(SecretKey::from_seed).map_err(|error| Error::failed(format!("node key {path:?}: {error}")))
+    }
+
+    pub fn lock(&self) -> Option<Arc<Lock>> {
+        self.0.as_ref().map(grano_ledger::Folder::lock)
+    }
+
+    /// It is true only if the node holds the [lock](Self::lock) until its links have ended.
+    pub fn process(&self) -> Option<Process> {
+        self.lock().map(|lock| Process { site: lock.site as u64, since: Time(0) + lock.since })
     }
 
     pub(super) fn into_inner(self) -> Option<grano_ledger::Folder> {

@@ -44,6 +44,9 @@ struct Running {
     /// The peer that speaks for the node itself, under the node's key.
     system: Arc<grano_vat::Peer>,
     transport: Transport,
+    /// The data folder's next holder says Goodbye for this node, so this goes only after the links.
+    #[cfg(feature = "ledger")]
+    lock: parking_lot::Mutex<Option<Arc<grano_ledger::Lock>>>,
 }
 
 #[cfg(feature = "ledger")]
@@ -209,7 +212,11 @@ impl NodeBuilder {
         let key = self.key.map_or_else(|| folder.node_key(), Ok)?;
         #[cfg(not(feature = "ledger"))]
         let key = self.key.unwrap_or_else(random_key);
-        let transport = transport(self.net, self.config, key.clone())?;
+        #[cfg(feature = "ledger")]
+        let (lock, process) = (folder.lock().into(), folder.process());
+        #[cfg(not(feature = "ledger"))]
+        let process = None;
+        let transport = transport(self.net, Config { process, ..self.config }, key.clone())?;
         let system = transport.vat().add_peer(key);
         system.set_the_nodes();
         tickets::install_routes(&system);
@@ -218,6 +225,8 @@ impl NodeBuilder {
             durable: Durable::start(self.durable, folder, system.clone()).await?,
             system,
             transport,
+            #[cfg(feature = "ledger")]
+            lock,
         })))
     }
 }

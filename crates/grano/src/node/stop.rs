@@ -85,6 +85,8 @@ impl Node {
         if let Err(error) = stopped.await {
             tracing::warn!(%error, "the node did not stop cleanly");
         }
+        #[cfg(feature = "ledger")]
+        self.0.lock.lock().take();
         let unconfirmed = self.raw().links().take_unconfirmed();
         for (key, unconfirmed) in unconfirmed {
             count_of(&mut tenants, key).unconfirmed = unconfirmed;

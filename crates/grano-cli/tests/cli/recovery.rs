@@ -1,0 +1,46 @@
+//! How soon holders are served again after a crash. Each bound is well below the wait that it rules out.
+
+use std::time::{Duration, Instant};
+
+use grano::{Node, Reconnecting, Ref, Ticket};
+use grano_cli::stock::Document;
+use rustix::process::Signal;
+use tokio::task::block_in_place;
+
+use crate::site::Site;
+
+async fn holder(site: &Site) -> (Node, Reconnecting<Document>) {
+    site.furnish("node0", "carol", "document", "plan");
+    let ticket: Ticket = site.read("plan.ticket").trim().parse().unwrap();
+    let client = Node::builder().threads(1).start().await.unwrap();
+    let kept = client.transient_peer().keep_open(&ticket);
+    (client, kept)
+}
+
+/// How long a reference takes to break once its host has been killed, and `meanwhile` is run before it restarts.
+async fn stall(meanwhile: &str) -> Duration {
+    let mut site = Site::running(1);
+    let (_client, kept) = holder(&site).await;
+    let old = kept.get().await.unwrap();
+    let killed = Instant::now();
+    site.stop(0, Signal::KILL);
+    let call = Ref::flush(&old);
+    block_in_place(|| site.sh(meanwhile));
+    site.start(0);
+    assert!(call.await.is_err());
+    Ref::flush(&kept.get().await.unwrap()).await.unwrap();
+    killed.elapsed()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_killed_and_started_again_frees_its_holders_at_once() {
+    let stall = stall("sleep 0.3").await;
+    println!("holders stalled for {stall:.2?}");
+    assert!(stall < Duration::from_secs(6), "{stall:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_with_another_lock_says_no_goodbye_for_it() {
+    let stall = stall("mv node0/data/LOCK old-lock").await;
+    assert!(stall > Duration::from_secs(7), "{stall:?}");
+}
