@@ -142,7 +142,7 @@ pub(super) fn unreadable(stored: u32, own: u32) -> String {
              or, only if each stored field still means the same, add `#[data(since = {stored})]`"
         )
     };
-    format!("it is stored at version {stored}, which this program's version {own} does not read: {cure}")
+    format!("it is stored at version {stored}, and this program's is {own}: {cure}")
 }
 
 fn refusal(name: &str, why: String) -> Error {
