@@ -72,7 +72,7 @@ Random chains of up to three facets, with faults, and rings of them, found three
 
 A ring across nodes still waits for ever (9.22). There the wait is for a lane's credit, so no node sees the whole ring. It needs either a probe that follows the waits, or separate credit for each hop that a message has made.
 
-A one-way message that is forwarded on a broken reference is lost in silence. Breaking its sender's session would tell her, but in a chain one dead host would then break every session that leads to it, with their other references.
+A one-way message that was forwarded on a broken reference was lost in silence. [lost-forwards.md](lost-forwards.md) has the cure.
 
 ## What it costs, and what is left
 

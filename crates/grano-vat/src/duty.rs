@@ -52,11 +52,12 @@ impl Message {
         let has_room = cost <= 2 * turn::cost() + WRAPPING || peer.has_inbox_room(cost);
         if !has_room && upstream.is_some() {
             self.duty.stake = Stake::Relayed;
-            return self.pass_on(Passing { upstream, _room: None, _hold: None });
+            return self.pass_on(Passing { upstream, ..Passing::default() });
         }
         let is_elsewhere = target.hosted().is_none_or(|(_, host)| !Arc::ptr_eq(host, &peer));
         let _room = is_elsewhere.then(|| InboxRoom::take(peer, cost));
-        self.pass_on(Passing { upstream, _room, _hold: (!has_room).then(|| Hold::take(target)).flatten() });
+        let _hold = (!has_room).then(|| Hold::take(target)).flatten();
+        self.pass_on(Passing { upstream, trail: None, _room, _hold });
     }
 
     pub fn pass_on(&mut self, passing: Passing) {
@@ -76,14 +77,13 @@ impl Upstream {
     #[inline]
     pub fn of_local(
         responder: &Responder,
-        stake: Stake,
         slip: Option<&Slip>,
         via: Option<&Arc<Gated>>,
     ) -> Option<Upstream> {
+        let of_facet = responder.passing().and_then(|it| it.trail.clone()).map(Upstream::Facet);
         let of_party =
             || slip.map(Slip::party_and_number).map(|(party, number)| Upstream::Party(party, number));
-        let of_neighbour = || via.map(|via| Upstream::Neighbour(Arc::downgrade(via)));
-        stake.is_for_one_way().then(|| responder.upstream().or_else(of_party).or_else(of_neighbour))?
+        of_facet.or_else(of_party).or_else(|| via.map(|via| Upstream::Neighbour(Arc::downgrade(via))))
     }
 
     /// A call that may have been passing its message on has been refused.
@@ -97,6 +97,7 @@ impl Upstream {
             Upstream::Party(party, _) if party.has_left() => {}
             Upstream::Party(party, number) => party.leave_gap(*number, why),
             Upstream::Neighbour(reference) => reference.upgrade().into_iter().for_each(Gated::leave_gap),
+            Upstream::Facet(trail) => trail.lose(why),
         }
     }
 }
@@ -165,11 +166,12 @@ impl Responder {
         }
     }
 
-    fn upstream(&self) -> Option<Upstream> {
+    #[inline]
+    pub(crate) fn passing(&self) -> Option<&Passing> {
         match &self.0 {
-            Recipient::PassedOn(passed) => passed.0.upstream.clone(),
-            Recipient::Peer(peer) => peer.1.upstream(),
-            Recipient::Inside(inside) => inside.1.upstream(),
+            Recipient::PassedOn(passed) => Some(&passed.0),
+            Recipient::Peer(peer) => peer.1.passing(),
+            Recipient::Inside(inside) => inside.1.passing(),
             _ => None,
         }
     }

@@ -70,7 +70,7 @@ impl Peer {
 }
 
 impl Gated {
-    /// Breaks it, since a call for one of its holder's one-way messages has been refused.
+    /// Breaks it, since what passed on one of its holder's one-way messages was refused or lost.
     pub(crate) fn leave_gap(self: Arc<Self>) {
         let holder = self.holder.clone().expect("it is a neighbour's");
         let mut references = holder.gaps.references.lock();
@@ -85,7 +85,7 @@ impl Gated {
     pub(crate) fn gap(&self) -> Option<Error> {
         let gaps =
             self.holder.as_ref().map(|holder| &holder.gaps).filter(|gaps| gaps.has_any.load(SeqCst))?;
-        let why = "a call for a one-way message on this reference was refused as overloaded";
+        let why = "a call for a one-way message on this reference was refused as overloaded, or lost";
         gaps.references
             .lock()
             .contains_key(&std::ptr::from_ref(self).addr())

@@ -8,6 +8,7 @@ use grano_wire::{Error, ObjectId, Time};
 use parking_lot::RwLock;
 
 use crate::cycles::PLAIN;
+use crate::gate::{Gate, GateSpec, Gates};
 use crate::model::{Cap, Gated, Kind, Object, Past, Payload, Peer};
 use crate::object::{FLAGS, HOLLOW};
 use crate::once_arc::OnceArc;
@@ -48,6 +49,14 @@ impl Cap {
         let vat = &gated.object.owner()?.vat;
         let is_new = !gated.object.has(HOLLOW);
         is_new.then(|| gated.tombstone(vat.now(), vat.config.lease + vat.config.cert_ttl))?
+    }
+
+    /// A tombstone for this hosted object, which lives on for others.
+    pub(crate) fn dead_copy(&self, why: Error) -> Cap {
+        let ((object, host), gate) = (self.hosted().expect("it is hosted"), Gate::new(GateSpec::default()));
+        gate.close(why);
+        let gates = Gates::NONE.with(&gate).expect("one gate is not too many");
+        Cap::behind(&Object::hollow(object.id(), host), Past::Unknown, gates)
     }
 
     /// The result is a reference that breaks when this one's gates close, and leads to nothing. It has none if there

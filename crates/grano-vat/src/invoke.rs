@@ -12,7 +12,7 @@ use crate::flat::contain_panic;
 use crate::hollow::WITNESS;
 use crate::mailbox::Cleared;
 use crate::model::{Call, Command, Method, Object, Peer, State};
-use crate::object::{BACKLOGGED, READ};
+use crate::object::{BACKLOGGED, FORWARDS, READ};
 use crate::turn::{Context, Origin, Turn};
 use crate::vat::Links;
 
@@ -100,6 +100,11 @@ impl Cleared {
             contain_panic(|| responder.reply(Err(error)));
             return Some(object);
         }
+        let is_facet = object.has(FORWARDS);
+        if is_facet && let Err(error) = turn.check_trail() {
+            contain_panic(|| responder.reply(Err(error)));
+            return Some(object);
+        }
         // Nothing else holds the lock for long, except async `&self` methods.
         let mut writer = if object.has(READ) { None } else { Some(object.servant.write()) };
         let reader = writer.is_none().then(|| object.servant.read());
@@ -108,7 +113,7 @@ impl Cleared {
         let name = payload.split_call().map(|(name, _)| name);
         if name == Some(WITNESS) {
             drop((writer, reader));
-            contain_panic(|| responder.reply(Ok(turn.target.witness())));
+            contain_panic(|| turn.flush(responder));
             return Some(object);
         }
         let Some(method) = servant.zip(name).and_then(|(servant, name)| servant.method(name)) else {
@@ -118,6 +123,9 @@ impl Cleared {
             contain_panic(|| responder.reply(Err(error)));
             return Some(object);
         };
+        if is_facet && method.exclusive {
+            turn.target.note_change();
+        }
         let answers_later = !method.is_async && servant.is_some_and(|it| it.answers_later(method.index));
         let is_detached = method.is_async && servant.is_some_and(|it| it.is_detached(method.index));
         // Before the exit is put on, where a refusal could wait for a lease while the next message starts.

@@ -15,7 +15,7 @@ use crate::model::{
     Backlog, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State, Tables,
     Upstream,
 };
-use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
+use crate::object::{BACKLOGGED, BUSY, FORWARDS, PAUSED, READ};
 use crate::owed::count_down;
 use crate::party::Slip;
 use crate::relay::Screen;
@@ -357,15 +357,17 @@ impl Deliver for State {
                     }
                 }
                 object.set(BUSY, true);
-                let Delivery { target, payload, mut source, token, handed, .. } = delivery;
-                let mut tally = Tally::new(source.is_for_share(), source.duty().stake, handed);
+                let Delivery { target, payload, mut source, token, handed, number, .. } = delivery;
+                let mut tally = Tally::new(source.is_for_share(), source.duty().stake, handed, number);
                 // Another node's call may be a long poll, and is owed only its start.
                 tally.token = token.filter(|_| !matches!(&source, Source::Remote(_, it) if it.is_call));
                 let (start, on_its_way) = match &mut source {
                     Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), OnItsWay::default()),
                     Source::Local { on_its_way, responder, slip, duty, from, via, .. } => {
-                        tally.upstream =
-                            Upstream::of_local(responder, duty.stake, slip.as_deref(), via.as_ref());
+                        if duty.stake.is_for_one_way() || object.has(FORWARDS) {
+                            tally.upstream = responder.passing().and_then(|it| it.upstream.clone());
+                            tally.came_by = Upstream::of_local(responder, slip.as_deref(), via.as_ref());
+                        }
                         tally.from = *from;
                         (None, std::mem::take(on_its_way))
                     }

@@ -26,7 +26,9 @@ pub(crate) const BACKLOGGED: u64 = 8;
 const KEEPSAKES: u64 = 16;
 /// It has never had a servant. See `hollow`.
 pub(crate) const HOLLOW: u64 = 32;
-pub(crate) const FLAGS: u64 = 63;
+/// It has forwarded a one-way message. See `forward::trail`.
+pub(crate) const FORWARDS: u64 = 64;
+pub(crate) const FLAGS: u64 = 127;
 
 impl Object {
     pub fn new(servant: Box<dyn Servant>, owner: Option<&Arc<Peer>>) -> Arc<Object> {

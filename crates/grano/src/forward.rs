@@ -39,6 +39,7 @@ use crate::{Data, Result};
 ///   should change nothing that depends on it.
 /// - If it has started, [`caller_gone`](crate::caller_gone) tells its method when she goes.
 /// - If there is no room for it, it waits, and so do her later messages to this object.
+/// - If it is one-way and is lost, her reference to this object breaks. Her [flush](crate::Ref::flush) waits for its start.
 /// - She gets its result. If it is refused as `Overloaded`, `Invalid` or `Cancelled`, she gets that error, and `Failed`
 ///   for any other.
 #[must_use = "a forward is sent only if its method returns it"]

@@ -121,6 +121,14 @@ impl<H: Host> Lines<H> {
         self.items.range(spots(line, line)).next().map(|(&spot, &(after, _))| (spot, after))
     }
 
+    /// The targets of a line's messages.
+    pub fn targets(&mut self, line: Line) -> impl Iterator<Item = &mut H::Cap> {
+        self.items.range_mut(spots(line, line)).filter_map(|(_, (_, item))| match item {
+            Item::Message(message) => message.target.as_mut(),
+            Item::Barrier(_) => None,
+        })
+    }
+
     /// The last item of one of a session's lines.
     pub fn last_of(&mut self, session: u32) -> Option<Spot> {
         let ((first, last), answer) =

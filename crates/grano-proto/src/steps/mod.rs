@@ -11,6 +11,7 @@ pub mod checks;
 pub mod chores;
 pub mod credit;
 pub mod crossing;
+pub mod cut_export;
 pub mod delivery;
 pub mod flush;
 pub mod gated_sends;

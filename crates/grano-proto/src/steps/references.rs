@@ -242,7 +242,7 @@ impl<H: Host> Endpoint<H> {
             .map_or(Ok(Lane { session: s, object: import.object }), Err)
     }
 
-    fn find_export(&self, s: u32, path: u64, cap: &H::Cap) -> Option<ExportId> {
+    pub(crate) fn find_export(&self, s: u32, path: u64, cap: &H::Cap) -> Option<ExportId> {
         let (exports, is_same) =
             (&self.links[self.sessions[s].link].exports, |old: &H::Packed| H::is_same(&H::unpack(old), cap));
         let remembered = H::export_slot(cap).flatten().and_then(|slot| exports.find_at(slot, s, is_same));

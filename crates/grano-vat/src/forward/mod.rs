@@ -4,7 +4,9 @@
 //! refused for want of room. It waits instead, and her later messages to the facet wait behind it (`parking`).
 
 mod gated_import;
+mod loss;
 mod room;
+mod trail;
 
 use std::future::pending;
 use std::pin::pin;
@@ -17,7 +19,10 @@ use grano_wire::{Error, ErrorKind, Result};
 use self::room::{Lane, Unanswered};
 use crate::gate::Gates;
 use crate::held::spawn_late;
-use crate::model::{Cap, Charge, Command, Control, Hold, Kind, Passing, Payload, Peer, Responder, Session};
+use crate::model::{
+    Cap, Charge, Command, Control, Hold, Kind, Message, Passing, Payload, Peer, Responder, Session, Trail,
+    Upstream,
+};
 use crate::reply::Reply;
 use crate::turn::{self, Options, Origin, Turn};
 use crate::wait::{either, until};
@@ -37,6 +42,9 @@ struct Forward {
     is_for_other_share: bool,
     /// The caller's, if she is on another node.
     session: Option<Arc<Session>>,
+    /// Present if it is a one-way message, or follows any that may not have started.
+    trail: Option<Arc<Trail>>,
+    is_one_way: bool,
 }
 
 /// A forward that has been sent.
@@ -73,7 +81,10 @@ impl Cap {
                         if is_withdrawn { Err(cancelled()) } else { pending().await }
                     };
                     let route = Box::pin(either(withdrawn, forward.route_later())).await;
-                    route.map(|route| forward.send(route, payload))
+                    match route {
+                        Err(error) if why.is_some() && error == cancelled() => Err(error),
+                        route => Ok(forward.send(route.unwrap_or_else(Cap::broken), payload)),
+                    }
                 }
             };
             let gone = async { if let Some(why) = why { why } else { gone.await } };
@@ -88,6 +99,14 @@ impl Cap {
     }
 }
 
+impl Turn {
+    /// Whether its message is one-way, or a forward of one. Another node does not say which of its calls are those.
+    fn is_one_way(&self) -> bool {
+        let is_forward = || matches!(self.came_by(), Some(Upstream::Remote(_) | Upstream::Facet(_)));
+        self.tally.stake.is_unheard() || self.tally.stake == Stake::PassedOn && is_forward()
+    }
+}
+
 impl Forward {
     fn of(turn: &Turn, target: &Cap) -> Forward {
         let peer = turn.target.local_peer().expect("it is hosted");
@@ -99,7 +118,16 @@ impl Forward {
                 None => (None, false),
             },
         };
+        let is_one_way = turn.is_one_way();
+        let trail = match turn.came_by() {
+            _ if is_one_way => Some(Trail::begin(turn)),
+            // It is not its peer's own, but that of a caller with no trail.
+            None if turn.tally.stake == Stake::Forwarded => None,
+            came_by => turn.target.trail(came_by.as_ref()),
+        };
         Forward {
+            trail,
+            is_one_way,
             target: target.clone(),
             gates: turn.target.gates().clone(),
             options: Options { deadline, is_binding, trace },
@@ -132,7 +160,8 @@ impl Forward {
         let is_unsettled = self.target.is_pending();
         let route = self.gated()?;
         let is_known = self.gates.is_empty() || !is_unsettled && !route.is_pending();
-        Ok((is_known && self.lane.has_room(&route)).then_some(route))
+        let is_next = || self.trail.as_ref().is_none_or(|trail| trail.ahead_of(&route).is_empty());
+        Ok((is_known && is_next() && self.lane.has_room(&route)).then_some(route))
     }
 
     /// Holds the caller's later messages, and charges for this one, until the result is dropped.
@@ -150,6 +179,13 @@ impl Forward {
                 self.target.settled().await?;
                 self.gated()?.settled().await?
             };
+            if let Some(trail) = &self.trail {
+                let ahead = trail.ahead_of(&route);
+                if !ahead.is_empty() {
+                    // A loss is found again when it is sent.
+                    let _ = trail.confirm(ahead).await;
+                }
+            }
             // Her next session will have a window of its own, and must not pass this.
             either(self.session_ended(), self.lane.room(&route)).await;
             Ok(route)
@@ -163,27 +199,39 @@ impl Forward {
     }
 
     fn send(&self, route: Cap, payload: Payload) -> Sent {
+        let loss = |trail: &Arc<Trail>| if self.is_one_way { trail.loss() } else { trail.loss_for_call() };
+        let route = self.trail.as_ref().and_then(loss).map_or(route, Cap::broken);
         let ((responder, reply), _unanswered) = (Responder::pair(), self.lane.count(payload.cost()));
-        let post = || {
-            route.post_as(payload, responder, |message| {
-                message.is_for_share = self.is_for_other_share;
-                message.duty = Duty::accepted(self.stake);
-                if self.stake == Stake::PassedOn {
-                    message.pass_on(Passing { upstream: turn::upstream(), _room: None, _hold: None });
+        let decide = |message: &mut Message| {
+            message.is_for_share = self.is_for_other_share;
+            message.duty = Duty::accepted(self.stake);
+            // A method's own call may be passing a one-way message on too.
+            let upstream = turn::upstream().filter(|_| !self.is_one_way);
+            match &self.trail {
+                Some(trail) if self.is_one_way || self.stake == Stake::Forwarded => {
+                    message.pass_on(trail.passing())
                 }
-            })
+                _ if self.stake == Stake::PassedOn => {
+                    message.pass_on(Passing { upstream, ..Passing::default() })
+                }
+                _ => {}
+            }
         };
-        let control = turn::with_options(self.options, post).1.pop();
+        let post = |responder| {
+            turn::with_options(self.options, || route.post_as(payload, responder, decide)).1.pop()
+        };
+        let control = match self.trail.as_ref().filter(|_| self.is_one_way) {
+            Some(trail) => trail.follow(&route, responder, post),
+            None => post(responder),
+        };
         Sent { _route: route, reply, control, _unanswered }
     }
 
     /// What the caller is told. Only a refusal keeps its kind: any other would say that her own reference has ended.
     fn fail(&self, error: Error) -> Error {
-        let is_lost = error.kind() == ErrorKind::Overloaded
-            // Only the way through the gates has broken, so later messages will find another.
-            || error.is_broken() && self.target.failure().is_none() && self.gates.failure(self.peer.vat.now()).is_none();
-        if let Some(upstream) = turn::upstream().filter(|_| is_lost) {
-            upstream.cut_off(&error);
+        // Hers has ended too.
+        if let Some(loss) = self.trail.as_ref().filter(|_| self.is_one_way).and_then(Trail::loss) {
+            return Error::new(ErrorKind::OutcomeUnknown, loss.message());
         }
         match error.kind() {
             ErrorKind::Overloaded | ErrorKind::Invalid | ErrorKind::Cancelled | ErrorKind::Failed => error,

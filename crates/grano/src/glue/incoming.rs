@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bumpalo::Bump;
-use grano_vat::{Call, Error, ErrorKind, Payload, Responder, turn};
+use grano_vat::{Call, Cap, Error, ErrorKind, Payload, Responder, turn};
 
 use crate::data::head::NIL;
 use crate::data::shape::Shape;
@@ -177,7 +177,8 @@ impl Answer {
         match (forward.target, forward.payload) {
             (Some(target), Ok(payload)) => target.forward(payload, self.responder),
             (None, Ok(answer)) => self.responder.reply(Ok(answer)),
-            (_, Err(error)) => self.refuse(failed(&error)),
+            (Some(_), Err(error)) => Cap::broken(failed(&error)).forward(Payload::default(), self.responder),
+            (None, Err(error)) => self.refuse(failed(&error)),
         }
     }
 

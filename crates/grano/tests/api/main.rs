@@ -13,6 +13,7 @@ mod inspection;
 mod late_starts;
 mod lifetimes;
 mod limits;
+mod lost_forwards;
 mod membranes;
 mod misuse;
 mod neighbours;

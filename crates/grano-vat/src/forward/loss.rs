@@ -1,0 +1,145 @@
+//! A forwarded one-way message has been lost, so the reference that it came on breaks, and no other.
+//!
+//! A peer's own reference to its facet cannot break. That takes no more one-way messages, and fails every flush.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use grano_proto::rules::mark;
+use grano_wire::{Error, Result};
+
+use crate::flat::Section;
+use crate::model::{Cap, Responder, Trail, Upstream};
+use crate::turn::Turn;
+use crate::wait::notify_all;
+
+/// How often to look whether a loss can be forgotten.
+const REVIEW: Duration = Duration::from_secs(5);
+/// About what a flush takes while it waits, and for each route that it waits for.
+const FLUSH_BYTES: (usize, usize) = (768, 32);
+
+impl Trail {
+    pub(super) fn loss(self: &Arc<Self>) -> Option<Error> {
+        self.first().loss.lock().clone()
+    }
+
+    /// The same for a forwarded call. On a peer's own reference those go on once its code has been told.
+    pub(super) fn loss_for_call(self: &Arc<Self>) -> Option<Error> {
+        let first = self.first();
+        let was_told = || std::mem::replace(&mut first.state.lock().is_told, true);
+        self.loss().filter(|_| first.came_by.is_some() || !was_told())
+    }
+
+    fn facet(&self) -> Option<Cap> {
+        let (object, past, gates) = &self.facet;
+        Some(Cap::behind(&object.upgrade()?, past.clone(), gates.clone()))
+    }
+
+    pub(crate) fn lose(self: &Arc<Self>, why: &Error) {
+        let first = self.first();
+        let why =
+            format!("a one-way message that was forwarded for this reference was lost: {}", why.message());
+        let why = Error::not_delivered(why);
+        // Nobody hears of the loss before the reference has broken.
+        let _section = Section::locked();
+        first
+            .loss
+            .lock()
+            .get_or_insert_with(|| first.facet().and_then(|facet| first.cut(&facet, &why)).unwrap_or(why));
+        notify_all(&first.changed);
+    }
+
+    /// Breaks the reference. If that has ended already, it returns why.
+    fn cut(self: &Arc<Self>, facet: &Cap, why: &Error) -> Option<Error> {
+        let vat = facet.hosted()?.1.vat.clone();
+        if let Some(earlier) = facet.gates().failure(vat.now()) {
+            return Some(earlier);
+        }
+        mark("a forwarded one-way message was lost");
+        match &self.came_by {
+            Some(Upstream::Remote(session)) => {
+                let (path, tombstone) = (facet.path_hash(), facet.dead_copy(why.clone()));
+                let mut state = vat.lock();
+                state.cut_export(session.id, facet, path, &tombstone);
+                self.state.lock().last_queued = Some(state.host.posted);
+            }
+            Some(reference) => reference.cut_off(why),
+            None => {}
+        }
+        let (trail, clock) = (self.clone(), vat.clone());
+        let remember = async move {
+            while trail.may_have_messages() && trail.facet.2.failure(clock.now()).is_none() {
+                clock.sleep_until(clock.now() + REVIEW).await;
+            }
+        };
+        vat.spawn(remember).detach();
+        None
+    }
+
+    fn may_have_messages(self: &Arc<Self>) -> bool {
+        let is_listed =
+            self.trails.all.lock().get(&self.key).is_some_and(|it| it.as_ptr() == Arc::as_ptr(self));
+        is_listed
+            && self.facet.0.strong_count() > 0
+            && match &self.came_by {
+                Some(Upstream::Remote(session)) => session.failure.get().is_none(),
+                Some(Upstream::Party(party, _)) => !party.has_left() || party.has_waiting_sends(),
+                Some(Upstream::Neighbour(reference)) => reference.strong_count() > 0,
+                Some(Upstream::Facet(_)) | None => true,
+            }
+    }
+}
+
+impl Cap {
+    /// For a one-way message to a facet from its own peer.
+    #[cold]
+    pub(crate) fn own_loss(&self) -> Option<Error> {
+        let trail = self.trail(None)?;
+        trail.loss_for_call().or_else(|| trail.loss())
+    }
+
+    /// A `&mut self` method of a facet is starting, and may replace a target.
+    #[cold]
+    pub(crate) fn note_change(&self) {
+        self.trails().into_iter().for_each(|trails| _ = trails.changes.fetch_add(1, Relaxed));
+    }
+}
+
+/// For a message to an object that has forwarded one-way messages.
+impl Turn {
+    /// Fails if it was queued on a reference that has broken since.
+    #[cold]
+    pub(crate) fn check_trail(&self) -> Result<()> {
+        let trail = match self.came_by() {
+            Some(Upstream::Facet(first)) => Some(first),
+            came_by => self.target.trail(came_by.as_ref()),
+        };
+        let Some((loss, trail)) = trail.and_then(|it| Some((it.loss()?, it))) else { return Ok(()) };
+        if trail.state.lock().last_queued.is_some_and(|last| self.tally.posted > last) {
+            // It has come on a new export.
+            trail.trails.all.lock().remove(&trail.key);
+        } else if trail.came_by.is_some() || self.is_one_way() {
+            return Err(loss);
+        }
+        Ok(())
+    }
+
+    /// Answers a flush, once what has been forwarded for its reference has started.
+    #[cold]
+    pub(crate) fn flush(&self, responder: Responder) {
+        let witness = self.target.witness();
+        let Some(trail) = self.target.trail(self.came_by().as_ref()) else {
+            return responder.reply(Ok(witness));
+        };
+        let (peer, routes) = (self.target.local_peer().expect("it is hosted"), trail.routes());
+        let counted = peer.count_late_answer(FLUSH_BYTES.0 + FLUSH_BYTES.1 * routes.len());
+        let confirmed = trail.confirm(routes);
+        let answer = async move {
+            let result = confirmed.await.map_err(|why| trail.loss_for_call().unwrap_or(why));
+            drop(counted);
+            responder.reply(result.map(|()| witness));
+        };
+        peer.spawn(answer).detach();
+    }
+}

@@ -1,0 +1,221 @@
+//! The one-way messages of one reference that a facet has forwarded, until they are known to have started.
+//!
+//! Nobody waits for their answers. So a flush waits for them, and if one is lost the reference breaks (`loss`).
+
+use std::collections::btree_map::Entry;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use grano_proto::{Duty, Stake};
+use grano_wire::{Error, ErrorKind, Result};
+
+use crate::held;
+use crate::hollow::WITNESS;
+use crate::model::{
+    Cap, Kind, Passing, Payload, Responder, RouteKey, Trail, TrailKey, Trails, Unconfirmed, Upstream,
+};
+use crate::object::FORWARDS;
+use crate::turn::{self, Turn};
+use crate::wait::{notify_all, until};
+
+impl TrailKey {
+    pub fn of(facet: &Cap, came_by: Option<&Upstream>) -> TrailKey {
+        let holder = match came_by {
+            None => 0,
+            Some(Upstream::Remote(session)) => Arc::as_ptr(session).addr(),
+            Some(Upstream::Party(party, _)) => party.address(),
+            Some(Upstream::Neighbour(reference)) => reference.as_ptr().addr(),
+            Some(Upstream::Facet(first)) => Arc::as_ptr(first).addr(),
+        };
+        TrailKey { holder, path: facet.path_hash() }
+    }
+}
+
+impl Cap {
+    pub(super) fn trails(&self) -> Option<Arc<Trails>> {
+        self.object().filter(|facet| facet.has(FORWARDS))?.keepsake()
+    }
+
+    /// The trail of this reference to a facet, in those hands.
+    pub(super) fn trail(&self, came_by: Option<&Upstream>) -> Option<Arc<Trail>> {
+        self.trails()?.all.lock().get(&TrailKey::of(self, came_by))?.upgrade()
+    }
+
+    fn route_key(&self) -> RouteKey {
+        (self.address().addr(), self.gates().serial(), self.guard_gates().serial())
+    }
+
+    fn may_be_same_object(&self, other: &Cap) -> bool {
+        self.is_pending() || other.is_pending() || self.identity() == other.identity()
+    }
+}
+
+impl Trail {
+    /// That of the reference on which a one-way message has come.
+    pub(super) fn begin(turn: &Turn) -> Arc<Trail> {
+        let (facet, came_by) = (&turn.target, turn.came_by());
+        if let Some(trail) = facet.trail(came_by.as_ref()) {
+            return trail;
+        }
+        let (object, host) = facet.hosted().expect("it is hosted");
+        let trails = facet.trails().unwrap_or_else(|| {
+            let trails = Arc::<Trails>::default();
+            facet.keep_until_dropped(trails.clone());
+            let _state = host.vat.lock();
+            object.set(FORWARDS, true);
+            trails
+        });
+        let trail = Arc::new(Trail {
+            key: TrailKey::of(facet, came_by.as_ref()),
+            facet: (Arc::downgrade(object), facet.past().clone(), facet.gates().clone()),
+            came_by,
+            trails,
+            state: Default::default(),
+            loss: Default::default(),
+            changed: Default::default(),
+        });
+        trail.trails.all.lock().insert(trail.key, Arc::downgrade(&trail));
+        trail
+    }
+
+    /// Where its messages came to this node's first facet.
+    pub(super) fn first(self: &Arc<Self>) -> &Arc<Trail> {
+        if let Some(Upstream::Facet(first)) = &self.came_by { first } else { self }
+    }
+
+    /// What tells a facet on this node whose message it has.
+    pub(super) fn passing(self: &Arc<Self>) -> Passing {
+        Passing { trail: Some(self.first().clone()), ..Passing::default() }
+    }
+
+    /// Counts a one-way message, which `send` sends on `route` as a call. Its answer goes on to `responder`.
+    pub(super) fn follow<R>(
+        self: &Arc<Self>,
+        route: &Cap,
+        responder: Responder,
+        send: impl FnOnce(Responder) -> R,
+    ) -> R {
+        let (key, changes) = (route.route_key(), self.trails.changes.load(Relaxed));
+        let mut state = self.state.lock();
+        state.counted += 1;
+        let number = state.counted;
+        let new = || Unconfirmed { route: route.clone(), numbers: Default::default(), asked: 0, changes };
+        let unconfirmed = state.routes.entry(key).or_insert_with(new);
+        unconfirmed.numbers.insert(number);
+        unconfirmed.changes = changes;
+        drop(state);
+
+        let (trail, route) = (self.clone(), route.clone());
+        let sent = send(Responder::callback(move |result| {
+            let loss = result.as_ref().err().filter(|error| is_loss(&route, error));
+            trail.settle(key, number..=number, loss);
+            responder.pass_on(result);
+        }));
+        if held::is_holding() {
+            // This is held behind it, until a save has committed.
+            let trail = self.clone();
+            Responder::callback(move |_| trail.note_left(number)).pass_on(Ok(Payload::default()));
+        } else {
+            self.note_left(number);
+        }
+        sent
+    }
+
+    fn note_left(&self, number: u64) {
+        let mut state = self.state.lock();
+        state.left = state.left.max(number);
+        drop(state);
+        notify_all(&self.changed);
+    }
+
+    /// These messages have started, unless there is a `loss`.
+    fn settle(self: &Arc<Self>, key: RouteKey, numbers: impl RangeBounds<u64> + Clone, loss: Option<&Error>) {
+        let has_any = |it: &Unconfirmed| it.numbers.range(numbers.clone()).next().is_some();
+        // First, so that no flush finds them gone and nothing lost.
+        if let Some(why) = loss.filter(|_| self.state.lock().routes.get(&key).is_some_and(has_any)) {
+            self.lose(why);
+        }
+        let mut state = self.state.lock();
+        let Entry::Occupied(mut route) = state.routes.entry(key) else { return };
+        route.get_mut().numbers.extract_if(numbers, |_| true).for_each(drop);
+        let _done = route.get().numbers.is_empty().then(|| route.remove());
+        drop(state);
+        notify_all(&self.changed);
+    }
+
+    /// The routes whose messages must have started before one goes on `route`, since it could pass their loss: those
+    /// that have failed, that may lead to the same object, or that the facet may have replaced.
+    pub(super) fn ahead_of(&self, route: &Cap) -> Vec<RouteKey> {
+        let (own, changes) = (route.route_key(), self.trails.changes.load(Relaxed));
+        let state = self.state.lock();
+        if state.routes.get(&own).is_some_and(|it| it.changes == changes) {
+            return Vec::new();
+        }
+        let others =
+            Vec::from_iter(state.routes.iter().map(|(&key, it)| (key, it.route.clone(), it.changes)));
+        drop(state);
+        let is_ahead = |(_, other, changes_then): &(RouteKey, Cap, u64)| {
+            let may_fail_unseen = other.object().is_none_or(|object| object.has(FORWARDS));
+            !other.has_same_path(route)
+                && (may_fail_unseen && *changes_then != changes
+                    || other.may_be_same_object(route)
+                    || other.failure().is_some())
+        };
+        others.into_iter().filter(is_ahead).map(|(key, ..)| key).collect()
+    }
+
+    pub(super) fn routes(&self) -> Vec<RouteKey> {
+        self.state.lock().routes.keys().copied().collect()
+    }
+
+    /// Waits until the messages that have been forwarded so far on these routes have started.
+    pub(super) fn confirm(
+        self: &Arc<Self>,
+        routes: Vec<RouteKey>,
+    ) -> impl Future<Output = Result<()>> + Send + use<> {
+        let (trail, last) = (self.clone(), self.state.lock().counted);
+        async move {
+            until(&trail.changed, || trail.state.lock().left >= last).await;
+            routes.iter().for_each(|&key| trail.ask(key, last));
+            for key in routes {
+                let has_started = |it: &Unconfirmed| it.numbers.first() > Some(&last);
+                let is_known = || trail.state.lock().routes.get(&key).is_none_or(has_started);
+                until(&trail.changed, || is_known() || trail.loss().is_some()).await;
+            }
+            trail.loss().map_or(Ok(()), Err)
+        }
+    }
+
+    /// Flushes a route, since a method may answer long after it has started.
+    fn ask(self: &Arc<Self>, key: RouteKey, last: u64) {
+        let mut state = self.state.lock();
+        let is_unasked = |it: &&mut Unconfirmed| it.numbers.range(..=last).next_back() > Some(&it.asked);
+        let Some(unconfirmed) = state.routes.get_mut(&key).filter(is_unasked) else { return };
+        unconfirmed.asked = last;
+        let (route, trail) = (unconfirmed.route.clone(), self.clone());
+        drop(state);
+        let responder = Responder::callback(move |result| trail.settle(key, ..=last, result.as_ref().err()));
+        let mut message = turn::new_message(Payload::call(WITNESS), responder, true);
+        message.duty = Duty::accepted(Stake::PassedOn);
+        message.pass_on(self.passing());
+        let _ = route.dispatch(message);
+    }
+}
+
+/// Whether a forward that failed so may never have started, though nobody withdrew it.
+fn is_loss(route: &Cap, error: &Error) -> bool {
+    // A promise breaks with the error of its own call.
+    !matches!(error.kind(), ErrorKind::Failed | ErrorKind::Cancelled)
+        || matches!(route.end().0, Kind::Broken(_))
+}
+
+impl Drop for Trail {
+    fn drop(&mut self) {
+        let mut all = self.trails.all.lock();
+        // Another may have taken its place.
+        if all.get(&self.key).is_some_and(|it| std::ptr::eq(it.as_ptr(), self)) {
+            all.remove(&self.key);
+        }
+    }
+}

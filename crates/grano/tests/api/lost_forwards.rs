@@ -1,0 +1,294 @@
+//! A one-way message that a facet forwards starts, or its sender's reference breaks. Her flush says which.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{Bytes, Data, ErrorKind, Forward, Node, Peer, Quotas, Ref, Reply, Trace, Unsaved};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+const SECOND: Duration = Duration::from_secs(1);
+const TOO_LARGE: usize = 65 << 20;
+
+type Arrived = Arc<Mutex<Vec<usize>>>;
+
+#[derive(Default, Trace)]
+struct Hop {
+    next: Option<Ref<Hop>>,
+    #[trace(skip)]
+    arrived: Arrived,
+}
+
+#[grano::object]
+impl Hop {
+    pub fn point_at(&mut self, next: Ref<Hop>) {
+        self.next = Some(next);
+    }
+
+    pub fn pass(&self, number: usize, length: usize, _body: Option<Bytes>) -> Forward<()> {
+        match &self.next {
+            Some(next) => next.forward().pass(number, length, Some(Bytes::from(vec![0; length]))),
+            None => {
+                self.arrived.lock().push(number);
+                Forward::now(())
+            }
+        }
+    }
+
+    pub fn pass_to(&self, next: Ref<Hop>, number: usize) -> Forward<()> {
+        next.forward().pass(number, 0usize, None::<Bytes>)
+    }
+
+    pub fn poll(&self) -> Forward<()> {
+        self.next.as_ref().unwrap().forward().wait()
+    }
+
+    pub fn wait(&self) -> Reply<()> {
+        Reply::later(std::future::pending())
+    }
+
+    pub fn ping(&self) {}
+
+    pub async fn stay_busy(&mut self, seconds: u32) {
+        sleep(seconds * SECOND).await;
+    }
+}
+
+fn send(on: &Ref<Hop>, number: usize) -> grano::Result<()> {
+    on.oneway().pass(number, 0usize, None::<Bytes>)
+}
+
+/// Where a peer is, as seen from the host of the object that it holds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Place {
+    Same,
+    Neighbour,
+    Far,
+}
+
+use Place::{Far, Neighbour, Same};
+
+/// A document, facets that each hold the object before, and Alice, who holds the last.
+struct Chain {
+    network: Network,
+    _nodes: Vec<Node>,
+    peers: Vec<Peer>,
+    hops: Vec<Ref<Hop>>,
+    front: Ref<Hop>,
+    arrived: Arrived,
+}
+
+impl Chain {
+    async fn new(places: &[Place]) -> Chain {
+        Chain::with_quotas(places, Quotas::default()).await
+    }
+
+    async fn with_quotas(places: &[Place], of_document: Quotas) -> Chain {
+        let (network, arrived) = (Network::new(), Arrived::default());
+        let mut nodes = vec![network.node(Node::builder().quotas(of_document)).await.unwrap()];
+        let (mut peers, mut hops, mut next) = (vec![nodes[0].transient_peer()], Vec::new(), None);
+        for (at, &place) in places.iter().enumerate() {
+            hops.push(peers[at].host(Hop { next, arrived: arrived.clone() }));
+            if place == Far {
+                nodes.push(network.node(Node::builder()).await.unwrap());
+            }
+            peers.push(if place == Same {
+                peers[at].clone()
+            } else {
+                nodes.last().unwrap().transient_peer()
+            });
+            next = Some(give(&peers[at], &hops[at], &peers[at + 1]).await.unwrap());
+        }
+        Chain { network, _nodes: nodes, peers, hops, front: next.unwrap(), arrived }
+    }
+
+    /// Has the innermost facet hold this reference to the document.
+    async fn point_at(&self, document: &Ref<Hop>) {
+        let held = give(&self.peers[0], document, &self.peers[1]).await.unwrap();
+        self.hops[1].point_at(held).await.unwrap();
+    }
+
+    async fn give_alice(&self, object: &Ref<Hop>) -> Ref<Hop> {
+        let [.., host, alice] = &self.peers[..] else { unreachable!() };
+        give(host, object, alice).await.unwrap()
+    }
+
+    fn arrived(&self) -> Vec<usize> {
+        self.arrived.lock().clone()
+    }
+}
+
+/// Those with one facet or two, where Alice is not the last one's own peer.
+fn chains(of_first_facet: &[Place]) -> impl Iterator<Item = Vec<Place>> {
+    let second = [None, Some(Same), Some(Neighbour), Some(Far)];
+    let rest = second.into_iter().flat_map(|second| [Neighbour, Far].map(|alice| [second, Some(alice)]));
+    let chain = |first, [second, alice]: [_; 2]| [Some(first), second, alice].into_iter().flatten().collect();
+    of_first_facet.iter().flat_map(move |&first| rest.clone().map(move |rest| chain(first, rest)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forward_on_a_broken_reference_breaks_its_sender_s_and_no_other() {
+    for (places, is_in_flight) in chains(&[Far]).flat_map(|it| [(it.clone(), false), (it, true)]) {
+        let (it, case) = (Chain::new(&places).await, format!("{places:?}, {is_in_flight}"));
+        let other = it.give_alice(&it.peers[places.len() - 1].host(Hop::default())).await;
+        let watcher = tokio::spawn(it.front.broken());
+        send(&it.front, 0).unwrap();
+        Ref::flush(&it.front).await.unwrap();
+        assert_eq!(it.arrived(), [0], "{case}");
+
+        it.network.cut(&it.peers[0], &it.peers[1]);
+        sleep(if is_in_flight { Duration::ZERO } else { 30 * SECOND }).await;
+        send(&it.front, 1).unwrap();
+        assert!(Ref::flush(&it.front).await.expect_err(&case).is_broken(), "{case}");
+        assert!(timeout(SECOND, watcher).await.expect(&case).unwrap().is_broken(), "{case}");
+        assert!(send(&it.front, 2).is_err() && it.front.ping().await.unwrap_err().is_broken(), "{case}");
+        assert_eq!((other.ping().await, it.hops[places.len() - 1].ping().await), (Ok(()), Ok(())), "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forward_that_is_revoked_in_its_target_s_queue_breaks_its_sender_s_reference() {
+    for places in chains(&[Same, Neighbour, Far]) {
+        let it = Chain::new(&places).await;
+        let (share, revoker) = it.hops[0].revocable().unwrap();
+        it.point_at(&share).await;
+        let _busy = it.hops[0].stay_busy(5u32);
+        send(&it.front, 0).unwrap();
+        let flush = Ref::flush(&it.front);
+        sleep(SECOND).await;
+        revoker.revoke().await;
+        assert!(flush.await.is_err_and(|why| why.is_broken()), "{places:?}");
+        timeout(SECOND, it.front.broken()).await.expect("she is not told");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_passes_a_forward_that_is_refused() {
+    for places in [[Same, Far], [Far, Neighbour]] {
+        let it = Chain::new(&places).await;
+        send(&it.front, 0).unwrap();
+        it.front.oneway().pass(1usize, TOO_LARGE, None::<Bytes>).unwrap();
+        send(&it.front, 2).unwrap();
+        assert!(Ref::flush(&it.front).await.is_err_and(|why| why.is_broken()), "{places:?}");
+        sleep(SECOND).await;
+        assert_eq!(it.arrived(), [0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_passes_a_lost_forward_when_the_facet_s_target_is_replaced() {
+    for places in chains(&[Far]) {
+        let it = Chain::new(&places).await;
+        it.network.cut(&it.peers[0], &it.peers[1]);
+        send(&it.front, 0).unwrap();
+        sleep(SECOND).await;
+        it.hops[1].point_at(it.peers[1].host(Hop { next: None, arrived: it.arrived.clone() })).await.unwrap();
+        send(&it.front, 1).unwrap();
+        assert!(it.front.pass(2usize, 0usize, None::<Bytes>).await.is_err(), "{places:?}");
+        sleep(SECOND).await;
+        assert!(it.arrived().is_empty() && Ref::failure(&it.front).is_some(), "{places:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_passes_a_lost_forward_on_another_reference_to_its_object() {
+    for of_facet in [Same, Neighbour, Far] {
+        let it = Chain::new(&[of_facet, Far]).await;
+        let ((share, revoker), alice) = (it.hops[0].revocable().unwrap(), &it.peers[2]);
+        let shared = give(&it.peers[0], &share, alice).await.unwrap();
+        let plain = give(&it.peers[0], &it.hops[0], alice).await.unwrap();
+        let _busy = it.hops[0].stay_busy(5u32);
+        it.front.oneway().pass_to(&shared, 0usize).unwrap();
+        it.front.oneway().pass_to(&plain, 1usize).unwrap();
+        sleep(SECOND).await;
+        revoker.revoke().await;
+        sleep(10 * SECOND).await;
+        assert!(it.arrived().is_empty() && Ref::failure(&it.front).is_some(), "{of_facet:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_reference_to_the_facet_works_and_the_old_one_s_messages_never_start() {
+    for of_alice in [Neighbour, Far] {
+        let it = Chain::new(&[Far, of_alice]).await;
+        it.network.cut(&it.peers[0], &it.peers[1]);
+        send(&it.front, 0).unwrap();
+        sleep(SECOND).await;
+        let _busy = it.hops[1].stay_busy(60u32);
+        let _mended = it.hops[1].point_at(it.peers[1].host(Hop { next: None, arrived: it.arrived.clone() }));
+        send(&it.front, 1).unwrap();
+        timeout(30 * SECOND, it.front.broken()).await.expect("she is not told");
+
+        let again = it.give_alice(&it.hops[1]).await;
+        send(&again, 2).unwrap();
+        Ref::flush(&again).await.unwrap();
+        assert!(it.front.ping().await.unwrap_err().is_broken());
+        assert_eq!(it.arrived(), [2], "{of_alice:?}");
+
+        let Chain { arrived, front: _old, hops, network: _network, peers: _peers, _nodes } = it;
+        drop((hops, again));
+        sleep(60 * SECOND).await;
+        assert!(of_alice == Neighbour || Arc::strong_count(&arrived) == 1, "the facet is kept");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_s_own_reference_takes_no_one_way_message_after_a_loss() {
+    let it = Chain::new(&[Far, Same]).await;
+    it.network.cut(&it.peers[0], &it.peers[1]);
+    send(&it.front, 0).unwrap();
+    sleep(30 * SECOND).await;
+    it.network.heal();
+    it.point_at(&it.hops[0]).await;
+
+    let call = |number: usize| it.front.pass(number, 0usize, None::<Bytes>);
+    assert_eq!(call(1).await.unwrap_err().kind(), ErrorKind::Failed);
+    call(2).await.unwrap();
+    assert!(send(&it.front, 3).is_err() && Ref::flush(&it.front).await.is_err());
+    let (fresh, _revoker) = it.front.revocable().unwrap();
+    send(&fresh, 4).unwrap();
+    Ref::flush(&fresh).await.unwrap();
+    assert_eq!(it.arrived(), [2, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_waits_for_a_forward_s_start_and_not_for_its_end() {
+    for places in chains(&[Same, Neighbour, Far]).chain([vec![Far, Same]]) {
+        let it = Chain::new(&places).await;
+        let _busy = it.hops[0].stay_busy(5u32);
+        send(&it.front, 0).unwrap();
+        it.front.oneway().poll().unwrap();
+        timeout(10 * SECOND, Ref::flush(&it.front)).await.expect("it waits for the poll").unwrap();
+        assert_eq!(it.arrived(), [0], "{places:?}");
+    }
+}
+
+#[derive(Default, Data)]
+struct Saved {
+    count: u32,
+    next: Unsaved<Option<Ref<Hop>>>,
+}
+
+#[grano::object]
+impl Saved {
+    pub fn point_at(&mut self, next: Ref<Hop>) {
+        (self.count, *self.next) = (self.count + 1, Some(next));
+    }
+
+    pub fn pass(&self) -> Forward<()> {
+        self.next.as_ref().unwrap().forward().pass(0usize, 0usize, None::<Bytes>)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_does_not_pass_a_forward_that_waits_for_a_save() {
+    let (network, arrived) = (Network::new(), Arrived::default());
+    let node = network.node(Node::builder().temporary().saved::<Saved>()).await.unwrap();
+    let carol = node.peer("carol").await.unwrap();
+    let facet = carol.create("facet", Saved::default()).await.unwrap();
+    facet.oneway().point_at(carol.host(Hop { next: None, arrived: arrived.clone() })).unwrap();
+    facet.oneway().pass().unwrap();
+    Ref::flush(&facet).await.unwrap();
+    assert_eq!(*arrived.lock(), [0]);
+}
