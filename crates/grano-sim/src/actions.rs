@@ -84,7 +84,7 @@ impl Run {
     }
 
     /// Prefers new handles, which are the ones still in races.
-    fn handle(&mut self, holder: Option<Tenant>) -> Option<HandleId> {
+    pub fn handle(&mut self, holder: Option<Tenant>) -> Option<HandleId> {
         let node = holder.map(|holder| holder.0).or(self.focus);
         let mut handles = node.map_or_else(|| self.world.handles(), |node| self.world.handles_on(node));
         handles.retain(|handle| {
@@ -159,7 +159,7 @@ impl Run {
         self.rng.choice(recent).map(|call| self.world.cancel(call, self.rng.u8(..4) == 0))
     }
 
-    fn promises(&mut self) -> Option<()> {
+    pub fn promises(&mut self) -> Option<()> {
         let open: Vec<_> = self.world.shared.hands.lock().promises.keys().copied().collect();
         if let Some(promise) = self.rng.choice(open).filter(|_| self.rng.u8(..3) > 0) {
             self.world.keep_word(promise);
@@ -210,7 +210,7 @@ impl Run {
         Some(())
     }
 
-    fn answer(&mut self) -> Option<()> {
+    pub fn answer(&mut self) -> Option<()> {
         self.world.wake_methods();
         let unanswered: Vec<(MessageId, Tenant)> =
             self.world.shared.hands.lock().unanswered.iter().map(|(id, (host, _))| (*id, *host)).collect();

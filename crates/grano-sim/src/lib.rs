@@ -8,6 +8,7 @@ mod certificates;
 mod faults;
 mod finish;
 mod heist;
+mod holds;
 mod machine;
 mod mallory;
 mod network;

@@ -48,7 +48,7 @@ pub fn search(
 }
 
 /// Runs one seed to its end. A panic in a vat counts as a failure. Every fourth also has a run of membranes,
-/// another fourth long polls, and another a heist.
+/// another fourth long polls, another a heist, and the last drains that park calls.
 pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     let summary = judge(seed, || {
         let mut run = Run::new(seed, trace);
@@ -59,7 +59,15 @@ pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
         0 => summary + run_sharing_seed(seed, trace)?,
         1 => summary + judge(seed, || polls::play(seed, trace))?,
         2 => summary + run_heist_seed(seed, trace)?,
-        _ => summary,
+        _ => summary + run_holds_seed(seed, trace)?,
+    })
+}
+
+fn run_holds_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
+    judge(seed, || {
+        let mut run = Run::new(seed, trace);
+        run.play_holds();
+        (run.world.finish(), run.world.summary())
     })
 }
 

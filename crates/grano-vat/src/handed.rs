@@ -100,9 +100,10 @@ impl Tables {
         if follows {
             mailbox.handed.push(object, giver, recipient);
         }
+        let may_have_forgotten = mailbox.handed.latest.len() == REMEMBERED;
         if is_held && !was_held {
             self.wake_tenant(host);
         }
-        follows
+        follows || may_have_forgotten
     }
 }

@@ -214,6 +214,8 @@ impl Mailbox {
         (self.awaits_lease, self.has_yielded) = (false, false);
         for _ in 0..SLICE.min(self.aside_lanes.len()) {
             self.aside_lanes.pop_first();
+            // Each of these has a lane.
+            self.first_held.pop_first();
         }
         for _ in 0..SLICE.min(self.aside.len()) {
             touch(1);

@@ -125,6 +125,7 @@ impl Shadow {
                 false
             }
             ErrorKind::Refused if self.late_redemptions => true,
+            ErrorKind::Overloaded if self.has_drains => true,
             ErrorKind::Overloaded if !error.message().contains("shutting down") => self.longest_queue > 64,
             _ => self.is_touched_by_a_fault(handle),
         };

@@ -119,6 +119,8 @@ pub struct Shadow {
     pub faults: Vec<usize>,
     /// Quotas are so tight that any call may be refused.
     pub tight: bool,
+    /// Nodes begin drains, which may refuse messages as overloaded.
+    pub has_drains: bool,
     /// Programs send as their peers, so each handle uses its holder's own sessions.
     pub as_peers: bool,
     /// A program sat on a certificate for so long that it may expire on the way.

@@ -213,3 +213,24 @@ fn a_reference_handed_to_a_neighbour_outlives_its_giver() {
         assert_eq!(s.try_out(copy), Ok(()));
     });
 }
+
+#[test]
+fn a_held_call_is_not_passed_once_its_host_has_forgotten_who_was_handed_the_object() {
+    stage(|s, object| {
+        let (dave, desk) = (s.open(ALICE, DAVE), s.open(CAROL, BOB));
+        let (question, carols) = s.pipeline(desk, Op::Later, &[]);
+        s.wait(0.1);
+        let carol = s.peer(CAROL).unwrap();
+        let mut drain = carol.vat().begin_move(grano_vat::Tenure::new(), std::slice::from_ref(&carol));
+        drain.skip_to_hold();
+        let held = s.echo(object);
+        let copy = s.share();
+        s.wait(0.1);
+        s.world.send(dave, Op::Echo, &[object; 1100], 0);
+        s.wait(0.5);
+        s.answer(question, Some(copy));
+        let follower = s.echo(carols);
+        s.wait(0.1);
+        assert!(s.delivered(follower) && s.delivered(held));
+    });
+}

@@ -14,32 +14,29 @@ use grano_proto::PeerId;
 use grano_wire::ObjectId;
 
 use super::intake::Intake;
-use crate::model::{Cap, Delivery, Mailbox, Sender, Source, Tables};
+use crate::model::{Cap, Delivery, Mailbox, Source, Tables};
 
 impl Mailbox {
-    /// The number of the last message that one from this node must follow.
-    fn last_followed(&self, object: ObjectId) -> u64 {
-        self.cuts.get(&object).copied().unwrap_or(u64::MAX)
+    /// The number of the last held message that this one must follow. With no cut on record, it follows them all.
+    fn last_followed(&self, follower: &Delivery) -> u64 {
+        let cut = self.cuts.get(&follower.object().id());
+        cut.filter(|_| matches!(follower.source, Source::Local { .. })).copied().unwrap_or(u64::MAX)
     }
 
     /// For a message from another node that is being held.
     pub fn hold_for_stop(&mut self, held: &Delivery) {
-        let object = held.object().id();
-        self.aside_lanes.insert((Sender::Stopped, object));
-        if held.number <= self.last_followed(object) {
-            self.aside_lanes.insert((Sender::Followed, object));
-        }
+        self.first_held.entry(held.object().id()).or_insert(held.number);
     }
 
     /// Whether a message that may start has to let held ones go first.
     #[inline]
     pub fn must_follow(&self, follower: &Delivery) -> bool {
-        let held = match follower.source {
-            _ if self.aside.is_empty() || follower.is_followed => return false,
-            Source::Local { .. } => Sender::Followed,
-            Source::Remote(..) => Sender::Stopped,
-        };
-        self.aside_lanes.contains(&(held, follower.object().id()))
+        !self.first_held.is_empty()
+            && !follower.is_followed
+            && self
+                .first_held
+                .get(&follower.object().id())
+                .is_some_and(|&it| it <= self.last_followed(follower))
     }
 
     /// Whether this is a one-way message from another node behind held calls, which would hold up their lane.
@@ -54,9 +51,8 @@ impl Mailbox {
     /// Puts it back, behind all that were set aside for its object.
     #[cold]
     pub fn follow_stopped(&mut self, follower: Delivery) {
-        let object = follower.object().id();
-        let is_local = matches!(follower.source, Source::Local { .. });
-        let last = if is_local { self.last_followed(object) } else { u64::MAX };
+        let (object, last) = (follower.object().id(), self.last_followed(&follower));
+        self.first_held.remove(&object);
         self.aside_lanes.retain(|&(_, it)| it != object);
         self.hold_parked_lanes();
         let (ahead, others): (VecDeque<_>, _) =
@@ -71,12 +67,7 @@ impl Mailbox {
 
     /// This node has got the object, behind the messages up to that number.
     pub fn note_given(&mut self, object: ObjectId, number: u64) {
-        if let Some(last) = self.cuts.get_mut(&object).filter(|last| **last < number) {
-            *last = number;
-            if self.aside_lanes.contains(&(Sender::Stopped, object)) {
-                self.aside_lanes.insert((Sender::Followed, object));
-            }
-        }
+        self.cuts.entry(object).and_modify(|last| *last = number.max(*last));
     }
 }
 

@@ -183,3 +183,27 @@ fn a_stop_or_a_move_lets_in_a_newer_message_only_behind_a_gift_that_has_arrived(
         assert_eq!(node.kept().notes.clone(), [1, 4, 2, 3, 5]);
     }
 }
+
+/// Held calls are looked at again on the next tick. The one that brings the object can start before that.
+#[test]
+fn a_recipient_does_not_pass_what_a_hold_has_left_when_it_is_called_off() {
+    let node = default_node();
+    let (mut alice, inbox) = meet(&node, 0);
+    let document = fetch(&node, &mut alice, inbox, "create");
+    let busy = pass_home(&node, &mut alice, inbox, inbox).pause();
+    let mut drain = node.vat.begin_move(Tenure::new(), &node.peers[..1]);
+    drain.skip_to_hold();
+    alice.call(Target::Export(document.export), After::Nothing, &note(1), &[]);
+    let barrier = Barrier { after: After::Nothing, number: alice.number };
+    let home = Descriptor::ReceiverHosted { export: document.export, barrier, crossing: Crossing::None };
+    alice.call(Target::Export(inbox.export), After::Nothing, &Payload::call("keep").bytes, &[home]);
+    alice.send(&node);
+
+    drop((drain, busy));
+    node.run();
+    let given = node.kept().references.pop().unwrap();
+    given.send(Payload::of_bytes(note(2))).unwrap();
+    node.run();
+    node.wait(grano_vat::TICK);
+    assert_eq!(node.kept().notes.clone(), [1, 2]);
+}
