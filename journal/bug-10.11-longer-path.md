@@ -13,3 +13,5 @@
 **What is left.** A link that was nearly idle when its path grew has nothing to cut, and is slow for the rest of those seconds if it then gets busy.
 
 **Test.** `a_lossy_path_that_gets_longer_is_not_taken_for_a_queue`, in `grano-transport`.
+
+**A second cause.** The first acknowledgement after an outage may be for a datagram from before it. The outage was taken to end when that one was sent, so the whole window after it counted as lost: 6,653 datagrams on a clean path, in `what_went_into_a_firewall_is_not_counted_as_lost`. It now ends when the acknowledgement arrives, and none count.

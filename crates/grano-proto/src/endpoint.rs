@@ -10,7 +10,7 @@ use crate::errors::absent;
 use crate::host::{Host, Origin};
 use crate::ids::{LinkId, PeerId, SessionId, WatchedSet};
 use crate::link::lines::Line;
-use crate::link::log::Urgency;
+use crate::link::log::{Purpose, Urgency};
 use crate::link::state::{Link, usable_hints};
 use crate::list::List;
 use crate::rules::Rule;
@@ -335,6 +335,8 @@ impl<H: Host> Endpoint<H> {
         };
         if urgency == Some(Urgency::Urgent) {
             link.log.mark_hand_off(place.batch());
+        } else if urgency.is_some() && Purpose::of(frame).is_none() {
+            link.log.serve(place.batch(), Purpose::Notice);
         }
         let plenty = (link.log.has_full() || link.log.open_len() >= PLENTY_BYTES).then_some(Urgency::Plenty);
         if let Some(urgency) = urgency.max(plenty) {

@@ -37,7 +37,7 @@ pub use gatekeeper::{Arrival, Change, Gatekeeper, Named, Outward};
 pub use grano_wire::prefetch;
 pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised, Receipt};
 pub use ids::{HoldId, Import, LinkId, PeerId, SessionId, WatchedSet};
-pub use link::log::{Cursor, Transmit, Urgency};
+pub use link::log::{Cursor, Purpose, Transmit, Urgency};
 pub use redeeming::{GiftRefusal, GiftRequest};
 pub use session::exports::{Export, Exports};
 pub use session::imports::Imports;

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use grano_transport::{Census, PacketCause};
+
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
 
@@ -26,19 +28,32 @@ macro_rules! counters {
         #[non_exhaustive]
         pub struct NetStats {
             $($(#[$doc])* pub $name: u64,)*
+            sealed: Census<u64>,
         }
 
         #[derive(Default)]
         pub(crate) struct Counters {
             $(pub(crate) $name: Counter,)*
+            /// The transport's own count.
+            pub(crate) sealed: Census<Counter>,
         }
 
         impl Counters {
             pub(crate) fn snapshot(&self) -> NetStats {
-                NetStats { $($name: self.$name.get(),)* }
+                NetStats { $($name: self.$name.get(),)* sealed: self.sealed.each_ref().map(Counter::get) }
             }
         }
     };
+}
+
+impl NetStats {
+    /// The part of [`packets_sent`](Self::packets_sent) that has this cause.
+    pub fn packets_sent_for(&self, cause: PacketCause) -> u64 {
+        match cause {
+            PacketCause::Connection => self.packets_sent.saturating_sub(self.sealed.iter().sum()),
+            _ => self.sealed[cause as usize],
+        }
+    }
 }
 
 counters! {

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use grano_vat::{Time, Transmit};
+use grano_vat::{Purpose, Time, Transmit};
 
+use crate::census::PacketCause;
 use crate::datagram::{Item, Place};
 use crate::secret::Secret;
 
@@ -18,8 +19,7 @@ pub struct Piece {
     bytes: Bytes,
     /// A hand-off waits for it.
     is_urgent: bool,
-    /// Nobody does.
-    is_upkeep: bool,
+    pub purpose: Purpose,
     /// How often it has been lost, and when it was first sent if so.
     pub losses: (u32, Time),
 }
@@ -51,6 +51,10 @@ impl Piece {
         (self.place.batch.wrapping_sub(1), self.place.offset)
     }
 
+    pub fn cause(&self) -> PacketCause {
+        if self.losses.0 > 0 { PacketCause::Repair } else { self.purpose.into() }
+    }
+
     fn is_whole(&self) -> bool {
         self.place.offset == 0 && self.place.is_last
     }
@@ -76,10 +80,10 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, Transmit { number, bytes, is_hand_off, is_upkeep }: Transmit) {
-        let is_urgent = is_hand_off && bytes.len() <= SMALL_BATCH;
+    pub fn push(&mut self, Transmit { number, bytes, purpose }: Transmit) {
+        let is_urgent = purpose == Purpose::HandOff && bytes.len() <= SMALL_BATCH;
         let place = Place { batch: number, version: 0, offset: 0, is_last: true };
-        self.enqueue(Piece { place, bytes, is_urgent, is_upkeep, losses: (0, Time::NEVER) }, 2);
+        self.enqueue(Piece { place, bytes, is_urgent, purpose, losses: (0, Time::NEVER) }, 2);
     }
 
     pub fn push_lost(&mut self, piece: Piece) {
@@ -107,7 +111,7 @@ impl Outbox {
     }
 
     pub fn has_messages(&self) -> bool {
-        self.queues.iter().flatten().any(|piece| !piece.is_upkeep)
+        self.queues.iter().flatten().any(|piece| !matches!(piece.purpose, Purpose::Upkeep | Purpose::Notice))
     }
 
     /// The queues take turns at starting a datagram. Later batches wait for earlier ones, so none may starve.
@@ -133,7 +137,7 @@ mod tests {
     #[test]
     fn a_batchs_version_is_its_keyed_hash() {
         let (mut outbox, bytes) = (Outbox::default(), Bytes::from(vec![7; 3000]));
-        outbox.push(Transmit { number: 1, bytes: bytes.clone(), is_hand_off: false, is_upkeep: false });
+        outbox.push(Transmit { number: 1, bytes: bytes.clone(), purpose: Purpose::Call });
         let piece = outbox.pop(1000, false, &Secret::new([1; 32])).unwrap();
         assert_eq!(piece.place.version.to_le_bytes(), blake3::keyed_hash(&[1; 32], &bytes).as_bytes()[..8]);
     }

@@ -6,6 +6,7 @@ use grano_vat::wire::put;
 use grano_vat::{Cursor, Time};
 use smallvec::SmallVec;
 
+use crate::census::{Census, PacketCause};
 use crate::congestion::Congestion;
 use crate::datagram::{Ack, BASE_SIZE, Body, Header, Item, PARITY_OVERHEAD, PIECE_OVERHEAD, Seal};
 use crate::flight::{Flight, Kind, Sent};
@@ -49,7 +50,8 @@ pub struct Shared {
     pub pool: Pool,
     pub held: Held,
     pub lost: u64,
-    pub parities: u64,
+    /// Sealed datagrams.
+    pub sent: Census<u64>,
 }
 
 impl Shared {
@@ -57,7 +59,7 @@ impl Shared {
         let (protection, pool, held) = Default::default();
         let secret = Secret::new(random);
         let versions = secret.fork();
-        Self { secret, versions, protection, pool, held, lost: 0, parities: 0 }
+        Self { secret, versions, protection, pool, held, lost: 0, sent: Census::default() }
     }
 }
 
@@ -237,7 +239,8 @@ impl Sender {
             self.requeue(pieces);
         }
         if self.is_in_outage() {
-            self.outage_ended = sent;
+            // What is acknowledged may be from before the outage, with a whole window lost after it.
+            self.outage_ended = now;
             self.congestion.restart();
             self.rtt.restart();
         }
@@ -407,7 +410,7 @@ impl Sender {
             link.pulse().inspect(|pulse| put(&Item::Pulse(*pulse), turn.train.bytes));
         }
 
-        let (mut pieces, full) = (SmallVec::new(), limit - PARITY_OVERHEAD);
+        let (mut pieces, full) = (SmallVec::<[Piece; 1]>::new(), limit - PARITY_OVERHEAD);
         while turn.train.len() + SCRAP <= full
             && let Some(piece) = self.outbox.pop(
                 full - turn.train.len() - PIECE_OVERHEAD,
@@ -422,6 +425,8 @@ impl Sender {
             group.add(number, turn.train.body());
             *due = (turn.now + delay).min(*due);
         }
+        let cause = pieces.iter().map(Piece::cause).min().filter(|_| !is_probe);
+        turn.shared.sent[cause.unwrap_or(PacketCause::Repair) as usize] += 1;
         if kind != Kind::Express {
             self.outbox.rotate();
         }
@@ -462,6 +467,8 @@ impl Sender {
         let is_tracked = matches!(self.notice, Some(Item::Ping));
         let number = self.begin(turn, false, is_tracked);
         let (size, _) = turn.train.finish(&self.key, at_least.max(self.least_size()));
+        let cause = if is_tracked { PacketCause::Repair } else { PacketCause::Acknowledgement };
+        turn.shared.sent[cause as usize] += 1;
         if is_tracked {
             let (pieces, ack_delay, parity_delay) = (SmallVec::new(), PROMPT_ACK_DELAY, Duration::ZERO);
             self.flight.push(Sent {
@@ -493,7 +500,7 @@ impl Sender {
         put(&Body::Parity { group: (self.header.number - first) as u8, members, seals }, turn.train.bytes);
         turn.train.bytes.extend_from_slice(&sum);
         let (size, _) = self.finish(turn, self.mtu.size);
-        turn.shared.parities += 1;
+        turn.shared.sent[PacketCause::Parity as usize] += 1;
         // Nothing acknowledges parity, so it stays in the window for as long as the datagram before it.
         if let Some(last) = self.flight.last_mut() {
             last.charge += size;

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use tracing::debug;
 
 use crate::admission::{Initiation, Rate};
+use crate::census::Census;
 use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, HEADER, Header, TAG, split};
 use crate::handshakes::{Handshakes, Opened};
@@ -48,7 +49,8 @@ pub struct Totals {
     pub handshakes_failed: u64,
     /// Datagrams that were lost, outages apart, whether they were sent again or rebuilt.
     pub lost: u64,
-    pub parities: u64,
+    /// Datagrams, but for those that make connections.
+    pub sent: Census<u64>,
 }
 
 struct Entry {
@@ -121,7 +123,7 @@ impl Transport {
             handshakes: self.opened,
             handshakes_failed: self.handshakes.failed,
             lost: self.shared.lost,
-            parities: self.shared.parities,
+            sent: self.shared.sent,
         }
     }
 

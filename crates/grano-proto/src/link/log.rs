@@ -25,12 +25,42 @@ const PROMPT_BYTES: usize = 256 << 10;
 /// How soon a link's output should leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
+    /// It is only a heartbeat, or what can wait for one.
+    Upkeep,
     /// It may wait a moment for company.
     Normal,
     /// There is enough to fill a packet.
     Plenty,
     /// It holds a step of a hand-off, or the link has ended.
     Urgent,
+}
+
+/// What a batch is for. One that serves several has the last of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// A heartbeat, with any releases and credit. Nobody waits for it.
+    #[default]
+    Upkeep,
+    OneWay,
+    /// Any other step of the protocol, such as a cancellation.
+    Notice,
+    Reply,
+    Call,
+    /// A hand-off waits for it, so it is worth repeating.
+    HandOff,
+}
+
+impl Purpose {
+    /// What a frame says by itself. Any other is a notice if it is written with some urgency.
+    #[inline]
+    pub(crate) fn of(frame: &Frame<'_>) -> Option<Self> {
+        match frame {
+            Frame::Call { asked: Some(_), .. } => Some(Self::Call),
+            Frame::Return { .. } | Frame::Fail { .. } => Some(Self::Reply),
+            Frame::Call { .. } | Frame::Chunk { .. } => Some(Self::OneWay),
+            _ => None,
+        }
+    }
 }
 
 /// How far one connection has got through a link's batches. The default starts at the first that is
@@ -48,10 +78,7 @@ pub struct Transmit {
     /// The batch's number, or zero for a goodbye.
     pub number: u64,
     pub bytes: bytes::Bytes,
-    /// A hand-off waits for it, so it is worth repeating.
-    pub is_hand_off: bool,
-    /// It has no message or reply, so nobody waits for it.
-    pub is_upkeep: bool,
+    pub purpose: Purpose,
 }
 
 /// A batch that has its number and frames, but no header yet.
@@ -62,7 +89,7 @@ pub struct Draft {
     pub certificates: Vec<u8>,
     pub certificate_count: u32,
     pub weight: usize,
-    pub is_hand_off: bool,
+    purpose: Purpose,
     load: Load,
     /// The bytes of calls and replies that were added once it was full.
     passing: usize,
@@ -204,6 +231,7 @@ impl Log {
         let before = draft.len();
         put(frame, if is_ordered { &mut draft.ordered } else { &mut draft.frames });
         draft.weight += 1;
+        draft.purpose = draft.purpose.max(Purpose::of(frame).unwrap_or_default());
         let bytes = draft.len() - before;
         self.pace.add(frame, bytes, &mut draft.load);
         if !is_open {
@@ -216,11 +244,23 @@ impl Log {
         if is_ordered { After::Through(number) } else { After::Batch(number) }
     }
 
+    /// What the next batch to be sealed is for.
+    pub fn next_purpose(&self) -> Purpose {
+        self.full.front().unwrap_or(&self.open).purpose
+    }
+
+    /// Notes one more thing that a batch is for. Returns whether it has yet to be sealed.
+    #[inline]
+    pub fn serve(&mut self, number: u64, purpose: Purpose) -> bool {
+        let Some(index) = number.checked_sub(self.sealed + 1) else { return false };
+        let draft = self.full.get_mut(index as usize).unwrap_or(&mut self.open);
+        draft.purpose = draft.purpose.max(purpose);
+        true
+    }
+
     /// Notes that a hand-off waits for a batch. Returns whether that has yet to be sealed.
     pub fn mark_hand_off(&mut self, number: u64) -> bool {
-        let Some(index) = number.checked_sub(self.sealed + 1) else { return false };
-        self.full.get_mut(index as usize).unwrap_or(&mut self.open).is_hand_off = true;
-        true
+        self.serve(number, Purpose::HandOff)
     }
 
     /// What a frame that is written in batch `number` must say, to follow one that was written at `last`. If it
@@ -235,7 +275,7 @@ impl Log {
     }
 
     /// Seals the next batch. `header` is given its number, and whether it is time to ask for an acknowledgement.
-    pub fn seal(&mut self, last_message: u64, header: impl FnOnce(u64, &Draft, bool) -> Vec<u8>) -> Transmit {
+    pub fn seal(&mut self, header: impl FnOnce(u64, &Draft, bool) -> Vec<u8>) -> Transmit {
         let mut full = self.full.pop_front();
         for export in std::mem::take(&mut full.as_mut().unwrap_or(&mut self.open).uses) {
             if self.uses.get(&export) == Some(&(self.sealed + 1)) {
@@ -253,21 +293,19 @@ impl Log {
         let prompt = self.unprompted >= PROMPT_BYTES;
         let bytes = header(self.sealed, draft, prompt);
         let digest = self.digest_through(self.sealed - 1) ^ hash(&bytes);
-        let (number, is_hand_off) = (self.sealed, draft.is_hand_off);
-        let is_upkeep = last_message < number && !is_hand_off;
-        let batch = Transmit { number, bytes: bytes.into(), is_hand_off, is_upkeep };
+        let batch = Transmit { number: self.sealed, bytes: bytes.into(), purpose: draft.purpose };
         if prompt {
             self.unprompted = 0;
         }
         if full.is_none() {
-            let Draft { frames, ordered, certificates, certificate_count, weight, is_hand_off, load, .. } =
+            let Draft { frames, ordered, certificates, certificate_count, weight, purpose, load, .. } =
                 &mut self.open;
             for buffer in [frames, ordered, certificates] {
                 buffer.clear();
                 // A thousand quiet links must not each keep the room for a full batch.
                 buffer.shrink_to(8 << 10);
             }
-            (*certificate_count, *weight, *is_hand_off, *load) = Default::default();
+            (*certificate_count, *weight, *purpose, *load) = Default::default();
         }
         self.backlog += batch.bytes.len();
         self.unacknowledged.push_back((batch.clone(), digest));

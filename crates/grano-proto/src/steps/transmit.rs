@@ -8,7 +8,7 @@ use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::LinkId;
-use crate::link::log::{Cursor, Transmit, Urgency};
+use crate::link::log::{Cursor, Purpose, Transmit, Urgency};
 use crate::link::uploads::{Large, Upload};
 
 const SMALLEST_CHUNK: usize = 2 << 10;
@@ -53,12 +53,7 @@ impl<H: Host> Endpoint<H> {
             link.urgency = None;
             let goodbye = || encode(&Packet::Goodbye { reason: clip(ending.error.message()) }).into();
             let is_first = !std::mem::replace(&mut cursor.said_goodbye, true);
-            return is_first.then(|| Transmit {
-                number: 0,
-                bytes: goodbye(),
-                is_hand_off: false,
-                is_upkeep: false,
-            });
+            return is_first.then(|| Transmit { number: 0, bytes: goodbye(), purpose: Purpose::Notice });
         }
         let batch = link.log.after(cursor.sent)?;
         cursor.sent = batch.number;
@@ -98,7 +93,10 @@ impl<H: Host> Endpoint<H> {
         link.arrivals.beyond.iter().for_each(|run| put(run, &mut beyond));
         let (through, digest) = (link.arrivals.through, link.arrivals.digest);
         let (history, earlier) = (link.log.digest_through(link.log.sealed), link.log.latest_histories());
-        let batch = link.log.seal(link.last_message, |number, draft, is_time| {
+        if link.urgency > Some(Urgency::Upkeep) && link.log.next_purpose() == Purpose::Upkeep {
+            link.log.serve(link.log.sealed + 1, Purpose::Notice);
+        }
+        let batch = link.log.seal(|number, draft, is_time| {
             let tree = Tree::new(&draft.certificates).expect("a batch's own certificates parse");
             let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
             totals.signatures_made += usize::from(signature.is_some());

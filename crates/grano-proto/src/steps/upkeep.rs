@@ -180,7 +180,7 @@ impl<H: Host> Endpoint<H> {
             link.lazy_ticks.saturating_add((link.log.has_unsealed() || link.imports.ripe() > 0).into());
         let heartbeat = link.lease.next_heartbeat(link.heartbeat(self.config.lease));
         if link.lazy_ticks >= LAZY_TICKS || now >= heartbeat {
-            self.want_flush(l, Urgency::Normal);
+            self.want_flush(l, Urgency::Upkeep);
         }
         self.tick_leaving(l, now);
     }

@@ -6,6 +6,7 @@ use grano_vat::{ErrorKind, Payload};
 
 use super::relay::{Relay, intrude};
 use super::support::{Node, echo, eventually, relayed};
+use crate::PacketCause::{Call, Reply};
 use crate::{DialPolicy, NetConfig};
 
 #[tokio::test]
@@ -40,6 +41,19 @@ async fn a_caller_who_waits_for_each_reply_costs_one_packet_each_way() {
             assert!((calls - 1..calls + 100).contains(&packets), "{packets}");
         }
     }
+}
+
+#[tokio::test]
+async fn packets_are_counted_by_their_cause() {
+    let (alice, carol) = (Node::start(), Node::start());
+    let cap = alice.reach(&carol);
+    for _ in 0..50 {
+        echo(&cap, b"ping").await.unwrap();
+    }
+    let sent = |node: &Node| [Call, Reply].map(|cause| node.driver.stats().packets_sent_for(cause));
+    // The first call opens a session, as a hand-off does.
+    let is_counted = || matches!((sent(&alice), sent(&carol)), ([49..=50, 0], [0, 49..=50]));
+    eventually("each call and reply was counted", is_counted).await;
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Two connections on a modelled path, in virtual time. The simulator runs whole transports under real vats.
 
+mod changes;
 mod copies;
 mod lifetimes;
 mod nodes;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use grano_vat::{MAX_BATCH, Time};
 
 use self::path::{Conditions, Pair};
+use crate::PacketCause::Parity;
 use crate::Protection;
 use crate::datagram::{BASE_SIZE, Place};
 use crate::link::Link;
@@ -72,13 +74,13 @@ fn parity_repairs_a_loss_without_a_round_trip() {
 fn a_path_that_has_proved_clean_gets_no_parity_until_it_loses_again() {
     let mut pair = Pair::new(1, CLEAN);
     let mut parities = |loss| {
-        let before = pair.ends[0].shared.parities;
+        let before = pair.ends[0].shared.sent[Parity as usize];
         pair.conditions.loss = loss;
         for _ in 0..3000 {
             pair.offer(0, 400, true);
             pair.run(ms(1));
         }
-        pair.ends[0].shared.parities - before
+        pair.ends[0].shared.sent[Parity as usize] - before
     };
     assert!(parities(0.0) > 1000);
     assert_eq!(parities(0.0), 0);
@@ -118,12 +120,12 @@ fn a_bottleneck_is_filled_without_parity_and_hand_offs_pass_the_backlog() {
     let mut pair = Pair::new(1, NARROW);
     (0..250).for_each(|_| pair.offer(0, 48_000, false));
     pair.run(ms(2000));
-    let parities = pair.ends[0].shared.parities;
+    let parities = pair.ends[0].shared.sent[Parity as usize];
     for _ in 0..50 {
         pair.offer_ahead(0, 400);
         pair.run(ms(100));
     }
-    assert_eq!(pair.ends[0].shared.parities, parities);
+    assert_eq!(pair.ends[0].shared.sent[Parity as usize], parities);
     let delays = pair.finish();
     // They wait in the path's own queue, which now and then drops one.
     assert!(delays[250..].iter().filter(|delay| **delay <= ms(62)).count() >= 47, "{:?}", &delays[250..]);

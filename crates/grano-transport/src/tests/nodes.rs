@@ -9,6 +9,8 @@ use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use grano_vat::{Cap, Config, Cursor, Env, Payload, Peer, SecretKey, TICK, Time, Vat};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use super::ms;
 use crate::{Address, Transport};
@@ -42,13 +44,16 @@ pub struct Node {
     busy_until: Time,
 }
 
-/// The first node dials the second, over a path of 40 ms.
+/// The first node dials the second.
 pub struct Nodes {
     pub ends: [Node; 2],
     /// Bytes a second each way.
     pub rate: u64,
     /// The longest wait for that.
     pub queue: Duration,
+    /// The time that a datagram takes each way.
+    pub delay: Duration,
+    pub loss: f64,
     /// The path is short, and passes at once what it does not drop.
     pub is_policed: bool,
     /// The largest datagram that passes.
@@ -59,6 +64,7 @@ pub struct Nodes {
     /// By arrival, each with the node that it is for.
     travelling: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
     sent: u64,
+    random: StdRng,
     target: Cap,
 }
 
@@ -88,12 +94,15 @@ impl Nodes {
             ends,
             rate,
             queue: ms(100),
+            delay: ms(20),
+            loss: 0.0,
             is_policed: false,
             mtu: 1472,
             stream: None,
             clock,
             travelling: BTreeMap::new(),
             sent: 0,
+            random: StdRng::seed_from_u64(1),
             target,
         }
     }
@@ -161,11 +170,11 @@ impl Nodes {
         transport.send(socket, now);
         while transport.next_changed().is_some() {}
         for datagram in socket.drain(..).filter(|datagram| datagram.len() <= self.mtu) {
-            if *busy_until <= now + self.queue {
+            if *busy_until <= now + self.queue && !self.random.random_bool(self.loss) {
                 *busy_until = now.max(*busy_until)
                     + Duration::from_nanos(datagram.len() as u64 * 1_000_000_000 / self.rate);
                 self.sent += 1;
-                let arrival = if self.is_policed { now } else { *busy_until + ms(20) };
+                let arrival = if self.is_policed { now } else { *busy_until + self.delay };
                 self.travelling.insert((arrival, self.sent), (1 - end, datagram));
             }
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use grano_vat::wire::Pulse;
-use grano_vat::{Cursor, Time, Transmit};
+use grano_vat::{Cursor, Purpose, Time, Transmit};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -121,13 +121,19 @@ impl Pair {
         let offered = &mut self.ends[end].link.offered;
         offered.push((length, self.now));
         let number = offered.len() as u64;
-        Transmit { number, bytes: content(number, length).into(), is_hand_off, is_upkeep: false }
+        let purpose = if is_hand_off { Purpose::HandOff } else { Purpose::Call };
+        Transmit { number, bytes: content(number, length).into(), purpose }
     }
 
     pub fn offer(&mut self, end: usize, length: usize, is_hand_off: bool) {
         let batch = self.batch(end, length, is_hand_off);
         self.ends[end].link.unsent.push_back(batch);
         self.flush(end, is_hand_off);
+    }
+
+    /// Tells `end` that the other has moved to another host.
+    pub fn change_address(&mut self, end: usize) {
+        self.ends[end].connection.sender.change_address(self.now, true);
     }
 
     pub fn offer_bytes(&mut self, end: usize, bytes: Vec<u8>) {
