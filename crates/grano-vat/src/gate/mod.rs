@@ -1,0 +1,20 @@
+//! Gates, which every message through a reference must find open, and the sets of them that references share.
+//!
+//! A set is a counted row: one gate, added to a smaller set. The row sums up what all its gates say, and closing
+//! a gate is pushed down to every row that has it. So a message looks at one row however many gates there are,
+//! and a revocation visits rows, not references.
+
+mod failure;
+mod model;
+mod places;
+mod row;
+mod set;
+mod single;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use self::failure::Excused;
+pub use self::model::{Gate, GateSpec, Gates};
+pub(crate) use self::model::{Held, expired, moment};
+pub(crate) use self::places::{Entered, Lent, OnItsWay};
+pub use self::set::{MAX_GATES, WeakGates};

@@ -1,0 +1,24 @@
+//! What running code can learn about its turn, and what that adds to the messages it sends.
+
+mod access;
+mod caller;
+mod context;
+mod late;
+mod sending;
+mod tally;
+
+pub use self::access::{close_own_gates, membranes, note_closing, out_of_reach};
+pub(crate) use self::access::{excused, undecided_argument};
+pub use self::caller::{break_session, caller, caller_gone, giver_revoked};
+pub(crate) use self::context::{
+    Context, Late, Origin, Turn, call_number, cost, is_peer_removed, is_starting, is_starting_at,
+    stake_of_call, upstream, with_peer, with_tally, with_turn,
+};
+pub use self::context::{gates, is_for_share, is_in_call, keepsake, peer, this, trace};
+pub use self::late::Scope;
+pub(crate) use self::late::as_late;
+pub use self::sending::{Options, with_options};
+pub(crate) use self::sending::{new_message, prepare};
+pub(crate) use self::tally::Tally;
+pub use crate::held::{LateAnswer, Output, WeakPromise, hold_output, spawn_late, take_output};
+pub use crate::model::Caller;

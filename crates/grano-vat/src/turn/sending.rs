@@ -1,0 +1,102 @@
+//! What the running code adds to the messages that it sends.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use grano_proto::rules::{Rule, mark};
+use grano_proto::{Duty, Stake};
+use grano_wire::TraceContext;
+
+use super::access::known_membranes;
+use super::context::{Context, Serving, call_number, giver, is_for_share, with, with_call};
+use crate::model::{Cap, Control, Message, Payload, Recipient, Responder};
+use crate::owed::Token;
+
+/// For a payload that running code is giving out.
+///
+/// A reference is given outright only by the call that marked it. And an object's references to itself take on
+/// the gates of the message that it is serving, membranes or not, so that they cannot outlive a revocation.
+#[inline]
+pub(crate) fn prepare(payload: &mut Payload) {
+    for cap in &mut payload.caps {
+        cap.break_if_overdue();
+        if cap.outright_in().is_some_and(|call| call == call_number()) {
+            continue;
+        }
+        cap.unmark();
+        let Some(id) = cap.object().map(|object| object.id()) else { continue };
+        with_call(|Serving { object, gates, .. }| {
+            if id == object && !gates.is_empty() && Rule::SelfKeepsGates.holds() {
+                mark("an object passed itself through a gate");
+                *cap = cap.through_all(gates).unwrap_or_else(Cap::broken);
+            }
+        });
+    }
+}
+
+/// The running call may be about to wait for a message to one of these.
+#[inline]
+fn note_callbacks(payload: &Payload) {
+    for object in payload.caps.iter().filter_map(|cap| cap.end().object()) {
+        with(|context| {
+            if let Some((tally, peer)) = context.and_then(|context| context.tally().zip(context.peer())) {
+                tally.rare().lock().callbacks.add(&peer.vat.stopping.callbacks, object.id());
+            }
+        });
+    }
+}
+
+/// What [`with_options`] puts on messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// A call does not start after this. Ending the caller's wait is left to [`Control::give_up`].
+    pub deadline: Option<crate::env::Instant>,
+    /// The caller relies on that deadline, so a relay whose wire cannot carry it refuses the call.
+    pub is_binding: bool,
+    /// By default a message has that of the message being served.
+    pub trace: Option<TraceContext>,
+}
+
+scoped_tls::scoped_thread_local!(static OPTIONS: (Options, RefCell<Vec<Arc<Control>>>));
+
+/// Runs `work`, putting `options` on the messages that it sends. Also returns its calls.
+pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Arc<Control>>) {
+    let scope = (options, RefCell::default());
+    (OPTIONS.set(&scope, work), scope.1.into_inner())
+}
+
+/// A message from whatever is running. `needs_sender` says whether it may end up at an object on this node.
+#[inline]
+pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_sender: bool) -> Message {
+    prepare(&mut payload);
+    note_callbacks(&payload);
+    let (sender, mut trace, cause) = with(|context| {
+        let sender = context.filter(|_| needs_sender).and_then(Context::peer).cloned();
+        let cause = context.and_then(Context::tally).and_then(|tally| tally.token.as_ref()).map(Token::cause);
+        (
+            sender,
+            context.and_then(Context::turn).and_then(|turn| turn.options.as_ref()?.trace.map(Box::new)),
+            cause,
+        )
+    });
+    let (from, is_for_share) = (giver(), is_for_share());
+    if OPTIONS.is_set() {
+        OPTIONS.with(|(options, calls)| {
+            trace = options.trace.map(Box::new).or(trace.take());
+            if responder.wants_reply() {
+                let control = Control::new(std::mem::take(&mut responder), options);
+                calls.borrow_mut().push(control.clone());
+                responder = Responder(Recipient::Controlled(control));
+            }
+        });
+    }
+    if is_for_share
+        && needs_sender
+        && responder.wants_reply()
+        && let Some(gates) = known_membranes()
+    {
+        responder = Responder(Recipient::Serving(Box::new((gates, responder))));
+    }
+    let duty = Duty::new(if responder.wants_reply() { Stake::Call } else { Stake::Send });
+    Message { payload, responder, sender, from, trace, is_for_share, duty, cause, slip: None, party: None }
+}

@@ -1,0 +1,141 @@
+//! How a call came, and what it has done so far.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+
+use grano_proto::Stake;
+use grano_wire::{Error, ObjectId, Result};
+use parking_lot::Mutex;
+
+use crate::borrow::Borrowed;
+use crate::gate::Gates;
+use crate::model::{Borrowing, Cap, Kind, Membrane, Peer, Upstream};
+use crate::once_arc::OnceArc;
+use crate::owed::{Given, Streak, Token};
+
+/// One thread at a time changes it.
+#[derive(Default)]
+pub(crate) struct Tally {
+    /// The membranes of the call that its own peer was serving when it made this one.
+    pub inherited: Option<Result<Gates>>,
+    /// Whoever made it was working [for a share](is_for_share).
+    pub is_for_share: bool,
+    /// That of its message, and how many of its calls have taken that message's place.
+    pub stake: Stake,
+    places: AtomicU8,
+    /// What that message cost.
+    pub cost: u32,
+    /// See [`Parked`](crate::model::Parked).
+    pub handed: u32,
+    pub from: ObjectId,
+    /// [`Delivery::number`](crate::model::Delivery::number).
+    pub posted: u64,
+    /// See [`Turn::came_by`]. Only a message from this node has it, and only if it may be needed.
+    pub came_by: Option<Upstream>,
+    /// Where the one-way message came from that a method on this node passes on with it.
+    pub upstream: Option<Upstream>,
+    pub(super) rare: OnceArc<Mutex<Rare>>,
+    /// Zero until it is needed.
+    pub(super) number: AtomicU64,
+    /// Its result will be judged by its gates.
+    has_exit: bool,
+    pub wants_reply: bool,
+    /// Its synchronous part is over.
+    pub(super) is_late: AtomicBool,
+    /// Present if it is owed work. See `drain`.
+    pub token: Option<Token>,
+    pub streak: Streak,
+}
+
+/// What few calls have.
+#[derive(Default)]
+pub(super) struct Rare {
+    pub(super) undecided: Option<Undecided>,
+    borrowed: Borrowed,
+    /// The errors with which it has closed gates that it came through.
+    pub(super) closings: Vec<Error>,
+    pub(super) callbacks: Given,
+}
+
+/// The arguments that were promises, and might have been coming back.
+pub(super) struct Undecided {
+    pub(super) membrane: Membrane,
+    /// Each as the method got it and as it came, by the address of the first.
+    pub(super) arguments: BTreeMap<usize, (Cap, Cap)>,
+}
+
+impl Tally {
+    #[inline]
+    pub fn new(is_for_share: bool, stake: Stake, handed: u32, posted: u64) -> Tally {
+        Tally { is_for_share, stake, handed, posted, ..Tally::default() }
+    }
+
+    /// Whether another of its calls may be the one that passes its message on. A flood of its own can still be refused.
+    #[inline]
+    pub(super) fn take_place(&self) -> bool {
+        const PLACES: u8 = 16;
+        self.places.fetch_update(Relaxed, Relaxed, |taken| (taken < PLACES).then_some(taken + 1)).is_ok()
+    }
+
+    #[inline]
+    pub(super) fn number(&self) -> u64 {
+        static NEXT: AtomicU64 = AtomicU64::new(1);
+        if self.number.load(Relaxed) == 0 {
+            self.number.store(NEXT.fetch_add(1, Relaxed), Relaxed);
+        }
+        self.number.load(Relaxed)
+    }
+
+    /// Returns the number by which the exit knows this call.
+    #[inline]
+    pub fn await_exit(&mut self) -> u64 {
+        self.has_exit = true;
+        self.number()
+    }
+
+    pub fn note_undecided(&mut self, given: &Cap, membrane: &Membrane, original: Cap) {
+        let Kind::Promise(promise) = &given.0 else { return };
+        let undecided = || Undecided { membrane: membrane.clone(), arguments: BTreeMap::new() };
+        let mut rare = self.rare().lock();
+        let arguments = &mut rare.undecided.get_or_insert_with(undecided).arguments;
+        arguments.insert(Arc::as_ptr(promise).addr(), (given.clone(), original));
+    }
+
+    /// A borrowing that lasts until every part of the call is over.
+    pub fn borrow(&self, peer: &Arc<Peer>) -> Arc<Borrowing> {
+        self.rare().lock().borrowed.add(peer)
+    }
+
+    pub(super) fn rare(&self) -> &Mutex<Rare> {
+        if self.rare.get().is_none() {
+            self.rare.set(&Arc::default());
+        }
+        self.rare.get().expect("just set")
+    }
+
+    pub(super) fn for_later(&self, upstream: Option<Upstream>) -> Tally {
+        let rare = OnceArc::default();
+        self.rare.get().into_iter().for_each(|shared| _ = rare.set(shared));
+        Tally {
+            inherited: self.inherited.clone(),
+            is_for_share: self.is_for_share,
+            stake: self.stake,
+            handed: self.handed,
+            from: self.from,
+            places: self.places.load(Relaxed).into(),
+            cost: self.cost,
+            posted: self.posted,
+            came_by: None,
+            upstream,
+            rare,
+            number: self.number.load(Relaxed).into(),
+            has_exit: self.has_exit,
+            wants_reply: self.wants_reply,
+            is_late: true.into(),
+            token: self.token.clone(),
+            streak: Streak::default(),
+        }
+    }
+}
