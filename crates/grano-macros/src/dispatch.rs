@@ -18,13 +18,25 @@ pub fn expand(interface: &Interface) -> TokenStream {
         let (params, _, bounds) = generics.split_for_impl();
         (quote!(impl #params ::grano::glue::Dispatch<#ty> for #ty #bounds), quote!(#ty), quote!(<#ty>))
     };
-    let lookups = methods.iter().zip(0u32..).map(|(method, index)| {
+    let lookup = |(method, index): (&Method, u32)| {
         let Method { cfg, exclusive, is_async, .. } = method;
         let name = method.name();
         quote! {
             #(#cfg)* #name => ::grano::glue::Method { index: #index, exclusive: #exclusive, is_async: #is_async },
         }
-    });
+    };
+    let finder = |finder: TokenStream, is_private: bool| {
+        let lookups = methods.iter().zip(0..).filter(|(it, _)| it.is_private == is_private).map(lookup);
+        quote! {
+            fn #finder(name: &str) -> ::core::option::Option<::grano::glue::Method> {
+                ::core::option::Option::Some(match name {
+                    #(#lookups)*
+                    _ => return ::core::option::Option::None,
+                })
+            }
+        }
+    };
+    let finders = [finder(quote!(method), false), finder(quote!(private_method), true)];
     let late = methods
         .iter()
         .zip(0u32..)
@@ -61,12 +73,7 @@ pub fn expand(interface: &Interface) -> TokenStream {
         #header {
             type Turns = ::grano::glue::#turns;
 
-            fn method(name: &str) -> ::core::option::Option<::grano::glue::Method> {
-                ::core::option::Option::Some(match name {
-                    #(#lookups)*
-                    _ => return ::core::option::Option::None,
-                })
-            }
+            #(#finders)*
             fn answers_later(method: u32) -> bool {
                 [#(#late),*].contains(&method)
             }

@@ -29,10 +29,14 @@ impl Interface {
         } else {
             quote!(impl #params ::grano::Interface for #ty #bounds)
         };
+        let (poster, posts) =
+            (format_ident!("{name}Poster"), methods.iter().filter(|it| it.ends_in_one_turn()));
+        let posts = posts.map(|method| stub(method, quote!(::grano::Post), quote!(post)));
+        let methods = || methods.iter().filter(|method| !method.is_private);
         let (client, oneway) = (format_ident!("{name}Client"), format_ident!("{name}Oneway"));
-        let (forwarder, forwards) = (format_ident!("{name}Forwarder"), methods.iter().map(forward));
+        let (forwarder, forwards) = (format_ident!("{name}Forwarder"), methods().map(forward));
         // An object's own method of that name comes first.
-        let to_forwarder = methods.iter().all(|method| method.name() != "forward").then(|| {
+        let to_forwarder = methods().all(|method| method.name() != "forward").then(|| {
             quote! {
                 /// The object's methods as forwards, for a facet's method to return.
                 pub fn forward(&self) -> &#forwarder #arguments {
@@ -41,8 +45,8 @@ impl Interface {
             }
         });
         let marker = quote!(::core::marker::PhantomData<fn() -> ::std::boxed::Box<#ty>>);
-        let (calls, sends) = (methods.iter().map(call), methods.iter().map(send));
-        let (name, descriptions) = (name.to_string(), methods.iter().map(description));
+        let (calls, sends) = (methods().map(call), methods().map(send));
+        let (name, descriptions) = (name.to_string(), methods().map(description));
         quote! {
             #[repr(transparent)]
             pub struct #client #params (::grano::glue::Target, #marker) #bounds;
@@ -56,10 +60,14 @@ impl Interface {
             pub struct #forwarder #params (::grano::glue::Target, #marker) #bounds;
             impl #params #forwarder #arguments #bounds { #(#forwards)* }
 
+            pub struct #poster #params (::grano::glue::Addressee, #marker) #bounds;
+            impl #params #poster #arguments #bounds { #(#posts)* }
+
             #header {
                 type Client = #client #arguments;
                 type Oneway = #oneway #arguments;
                 type Forwarder = #forwarder #arguments;
+                type Poster = #poster #arguments;
 
                 const NAME: &'static str = #name;
 
@@ -76,6 +84,10 @@ impl Interface {
                 fn forwarder(target: &::grano::glue::Target) -> &Self::Forwarder {
                     // SAFETY: as above.
                     unsafe { &*::core::ptr::from_ref(target).cast() }
+                }
+
+                fn poster(to: ::grano::glue::Addressee) -> Self::Poster {
+                    #poster(to, ::core::marker::PhantomData)
                 }
 
                 fn description() -> ::grano::Description {
@@ -116,10 +128,11 @@ fn stub(method: &Method, returns: TokenStream, how: TokenStream) -> TokenStream 
     let lifetime =
         params.iter().any(|param| types::has_lifetime(&types::owned(&param.ty))).then(|| quote!(<'__sent>));
     let (declared, written): (Vec<_>, Vec<_>) = params.iter().map(argument).unzip();
+    let visibility = (!method.is_private).then(|| quote!(pub));
     quote! {
         #(#cfg)*
         #[doc = #doc]
-        pub fn #ident #lifetime(&self, #(#declared),*) -> #returns {
+        #visibility fn #ident #lifetime(&self, #(#declared),*) -> #returns {
             ::grano::glue::Outgoing::new(#name, #count) #(#written)* .#how(&self.0)
         }
     }

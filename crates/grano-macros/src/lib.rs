@@ -20,7 +20,7 @@ pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {
     object::expand(options.into(), item.clone())
         .unwrap_or_else(|error| {
             // Keeping the item spares the user a cascade of errors about what it defined.
-            let error = error.into_compile_error();
+            let (error, item) = (error.into_compile_error(), object::without_marks(item));
             quote::quote!(#error #item)
         })
         .into()

@@ -35,6 +35,8 @@ pub struct Method {
     pub is_async: bool,
     /// It takes `this: &This<Self>` in place of `self`, and so holds no turn.
     pub is_detached: bool,
+    /// It is marked `#[post]`, so only its own object can reach it.
+    pub is_private: bool,
     pub params: Vec<Param>,
     pub output: Output,
 }
@@ -72,16 +74,26 @@ impl Method {
         });
         let returned = returned(sig);
         check_sendable(&returned)?;
-        Ok(Self {
+        let method = Self {
             ident: sig.ident.clone(),
             doc: doc(attrs),
             cfg: attrs.iter().filter(|attr| attr.path().is_ident("cfg")).cloned().collect(),
             exclusive: sig.receiver().is_some_and(|receiver| receiver.mutability.is_some()),
             is_async: sig.asyncness.is_some(),
             is_detached: this(sig).is_some(),
+            is_private: attrs.iter().any(is_post_mark),
             params: params.collect::<Result<_>>()?,
             output: Output::of(&types::without_self(&returned, own)),
-        })
+        };
+        if method.is_private && !method.ends_in_one_turn() {
+            let text = "a post takes effect in one turn, so its method cannot be `async`, or return a `Reply` or a `Forward`";
+            return Err(Error::new_spanned(&sig.ident, text));
+        }
+        Ok(method)
+    }
+
+    pub fn ends_in_one_turn(&self) -> bool {
+        !(self.is_async || self.output.later || self.output.forwards)
     }
 
     /// Whether it keeps its object while it waits.
@@ -143,6 +155,10 @@ pub fn arguments(sig: &Signature) -> impl Iterator<Item = &syn::PatType> {
 /// For a function of a type's own `impl` block.
 pub fn is_callable(function: &syn::ImplItemFn) -> bool {
     matches!(function.vis, syn::Visibility::Public(_)) && is_method(&function.sig)
+}
+
+pub fn is_post_mark(attr: &Attribute) -> bool {
+    attr.meta.require_path_only().is_ok_and(|path| path.is_ident("post"))
 }
 
 pub fn returned(sig: &Signature) -> Type {

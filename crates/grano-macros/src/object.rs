@@ -29,8 +29,7 @@ pub fn expand(options: TokenStream, item: TokenStream) -> Result<TokenStream> {
             return Err(Error::new(proc_macro2::Span::call_site(), text));
         }
     };
-    let mut item: Item = syn::parse2(item)?;
-    DropMarks.visit_item_mut(&mut item);
+    let item = without_marks(item);
     Ok(quote! {
         #item
         #returned_calls
@@ -39,10 +38,25 @@ pub fn expand(options: TokenStream, item: TokenStream) -> Result<TokenStream> {
     })
 }
 
-/// Takes `#[data(serde)]` off parameters, since the compiler knows no such attribute.
+/// Takes `#[data(serde)]` off parameters and `#[post]` off methods, since the compiler knows no such attributes.
+pub fn without_marks(item: TokenStream) -> TokenStream {
+    let Ok(mut item) = syn::parse2::<Item>(item.clone()) else { return item };
+    DropMarks.visit_item_mut(&mut item);
+    quote!(#item)
+}
+
 struct DropMarks;
 
 impl VisitMut for DropMarks {
+    fn visit_item_impl_mut(&mut self, item: &mut ItemImpl) {
+        for member in item.items.iter_mut().filter(|_| item.trait_.is_none()) {
+            if let ImplItem::Fn(function) = member {
+                function.attrs.retain(|attr| !method::is_post_mark(attr));
+            }
+        }
+        syn::visit_mut::visit_item_impl_mut(self, item);
+    }
+
     fn visit_pat_type_mut(&mut self, param: &mut syn::PatType) {
         param.attrs.retain(|attr| !attr.path().is_ident("data"));
     }
@@ -58,8 +72,15 @@ fn on_impl(item: &ItemImpl) -> Result<TokenStream> {
         return Ok(object(item, name, &parse_quote!(dyn #implemented)));
     }
     let methods = item.items.iter().filter_map(|member| match member {
-        ImplItem::Fn(function) if method::is_callable(function) => {
-            Some(Method::parse(&function.attrs, &function.sig, ty))
+        ImplItem::Fn(function) if method::is_method(&function.sig) => {
+            match (method::is_callable(function), function.attrs.iter().find(|it| method::is_post_mark(it))) {
+                (true, Some(mark)) => Some(Err(Error::new_spanned(
+                    mark,
+                    "`#[post]` is for a private method: a `pub` one takes posts without it",
+                ))),
+                (false, None) => None,
+                _ => Some(Method::parse(&function.attrs, &function.sig, ty)),
+            }
         }
         _ => None,
     });

@@ -101,6 +101,11 @@ impl Peer {
         self.spawn_in(context(self.clone()), future)
     }
 
+    /// Runs `work` as such a task would.
+    pub fn enter_for_share<R>(self: &Arc<Self>, work: impl FnOnce() -> R) -> R {
+        Context::TaskForShare(self.clone()).enter(work)
+    }
+
     pub(crate) fn spawn_in<T: Send + 'static>(
         self: &Arc<Self>,
         context: Context,

@@ -4,6 +4,7 @@ use grano_vat::Cap;
 use ref_cast::{RefCastCustom, ref_cast_custom};
 
 use crate::Description;
+use crate::post::Addressee;
 
 /// A set of methods: the `T` in [`Ref<T>`](crate::Ref). [`object`](macro@crate::object) implements it.
 #[diagnostic::on_unimplemented(
@@ -16,6 +17,8 @@ pub trait Interface {
     type Oneway;
     /// The same methods as forwards. See [`Ref::forward`](crate::Ref::forward).
     type Forwarder;
+    /// Those that end in one turn, as [posts](crate::Post).
+    type Poster;
 
     /// The type's or trait's name, without its module. Tickets and saved state are filed under it.
     const NAME: &'static str;
@@ -28,6 +31,9 @@ pub trait Interface {
 
     #[doc(hidden)]
     fn forwarder(target: &Target) -> &Self::Forwarder;
+
+    #[doc(hidden)]
+    fn poster(to: Addressee) -> Self::Poster;
 
     /// The methods as they were compiled into this program.
     fn description() -> Description;

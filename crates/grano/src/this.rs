@@ -43,7 +43,8 @@ pub(crate) trait State<O>: Send + Sync {
 impl<O> This<O> {
     /// Changes the state, all at once. For a saved object, it returns when the change is saved.
     ///
-    /// Messages that `change` sends leave after that save. If it panics, a saved object is as it was before.
+    /// Messages that `change` sends leave after that save, and only a [`Post`](crate::Post) outlasts a crash then.
+    /// If it panics, a saved object is as it was before.
     /// This fails only if a saved object's change could not be saved, or the object was unloaded or has moved.
     pub async fn update<R: Send>(&self, change: impl FnOnce(&mut O) -> R + Send) -> Result<R> {
         let mut result = None;

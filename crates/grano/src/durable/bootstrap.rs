@@ -10,10 +10,12 @@ use super::group::Tenant;
 use super::node_bootstrap::{arguments, fixed};
 use super::term::moved;
 use crate::data;
-use crate::tickets::requests::{OPEN, OPEN_HERE, PARENT, RELEASE, REOPEN, REVOKE, SAVER, is_unserved};
+use crate::tickets::requests::{
+    OPEN, OPEN_HERE, PARENT, RELEASE, REOPEN, REVOKE, SAVER, WITHDRAW, is_unserved,
+};
 use crate::tickets::{GrantId, Secret};
 
-const METHODS: [&str; 7] = [OPEN, OPEN_HERE, PARENT, REOPEN, RELEASE, SAVER, REVOKE];
+const METHODS: [&str; 8] = [OPEN, OPEN_HERE, PARENT, REOPEN, RELEASE, WITHDRAW, SAVER, REVOKE];
 
 pub(super) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
     peer.set_root(peer.host(Box::new(Bootstrap(tenant))));
@@ -31,6 +33,7 @@ impl Bootstrap {
             PARENT => self.0.lender(&term, &secret).await,
             REOPEN => self.0.reopen_saved(&term, &secret).await.map_err(ended_as_revoked),
             RELEASE => self.0.release_saved(&term, &secret).await,
+            WITHDRAW => self.0.withdrawer(&term, &secret).await,
             _ => self.0.open(&term, &secret).await,
         };
         // Without the lease, even a refusal may be out of date.
@@ -71,7 +74,7 @@ impl Servant for Bootstrap {
             call.responder.reply(match METHODS[call.method as usize] {
                 OPEN_HERE if is_from_here => self.open_here(call.payload).await.map(Payload::of_cap),
                 SAVER => self.0.saver().map(Payload::of_cap),
-                method @ (OPEN | OPEN_HERE | PARENT | REOPEN | RELEASE) => {
+                method @ (OPEN | OPEN_HERE | PARENT | REOPEN | RELEASE | WITHDRAW) => {
                     self.open(method, call.payload).await.map(Payload::of_cap)
                 }
                 _ => self.revoke(is_from_home, call.payload).await.and_then(|found| data::encode(&found)),

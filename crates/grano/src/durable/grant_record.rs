@@ -6,7 +6,7 @@ use grano_ledger::Batch;
 use grano_vat::PublicKey;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::grants::{Parents, RemoteParent, Root};
+use super::grants::{Parents, RemoteParent, Root, SavedAccess};
 use super::records::{self, ObjectName, Space};
 use crate::tickets::GrantId;
 
@@ -115,8 +115,10 @@ impl GrantRecord {
         self.generation != generation && !follows
     }
 
-    pub fn all_parents(&self, host: PublicKey) -> Parents {
-        Parents { local: self.parents(host).collect(), remote: self.remote_parents.clone() }
+    /// What a hidden grant of `host` opens through.
+    pub fn access(&self, host: PublicKey) -> SavedAccess {
+        let parents = Parents { local: self.parents(host).collect(), remote: self.remote_parents.clone() };
+        SavedAccess { parents, through: self.hidden.as_ref().and_then(|hidden| hidden.through) }
     }
 
     pub fn expiry(&self) -> Option<SystemTime> {
@@ -149,6 +151,9 @@ impl GrantRecord {
     /// Deletes the record and its entries.
     pub fn delete(&self, key: GrantKey, batch: &mut Batch) {
         batch.delete(&key.record());
+        if self.hidden.is_some() {
+            batch.put(&records::trash_key(&key.space().receipts(key.id)), &[]);
+        }
         self.entries(key, |entry, _| batch.delete(entry));
     }
 

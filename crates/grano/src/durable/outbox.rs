@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::Shared;
+use futures_util::future::{BoxFuture, Shared};
 use grano_ledger::Batch;
 use grano_vat::turn::{self, WeakPromise};
 use grano_vat::{
@@ -21,6 +21,7 @@ use tokio::sync::{Notify, oneshot};
 use super::admission::{Admission, Place};
 use super::group::Tenant;
 use super::parcel::{Parcel, Stake};
+use super::posts::Mail;
 use super::records::ObjectName;
 use super::saved_refs::{self, Pin, Save};
 use super::state::Image;
@@ -50,8 +51,10 @@ struct State {
     /// Present while there are steps to take, for a shutdown and for a move.
     errand: Option<[Errand; 2]>,
     /// Writes that wait for room in the ledger, and where each one's commit is awaited.
-    waiting: VecDeque<(Write, oneshot::Sender<Commit>)>,
+    waiting: VecDeque<(Waiting, oneshot::Sender<Commit>)>,
     admitting: bool,
+    /// Present while writes wait and the object goes on. It hands the pause to the task that admits them.
+    unpaused: Option<oneshot::Sender<Pause>>,
     promises: Vec<WeakPromise>,
     object: WeakCap,
     /// Present once it has made a promise. See [`Outbox::drop_state_at_the_end`].
@@ -62,10 +65,20 @@ struct State {
     failure: Option<Error>,
 }
 
+/// How many writes may wait behind [`Waiting::Vouchers`] before the object is paused.
+const BEHIND_VOUCHERS: usize = 64;
+
+enum Waiting {
+    Room(Write),
+    /// Other nodes have yet to say what it holds. A caller can choose those, so this alone pauses nothing.
+    Vouchers(BoxFuture<'static, Batch>),
+}
+
 struct Write {
     batch: Batch,
     /// Once the first write of a save is queued, the save may take effect.
     is_first: bool,
+    has_posts: bool,
     pins: Option<Arc<Vec<Pin>>>,
 }
 
@@ -73,6 +86,8 @@ enum Step {
     Admit(oneshot::Receiver<Commit>),
     Wait(Commit),
     Release(Parcel),
+    /// Tells of the posts that have been saved.
+    Announce(Box<dyn FnOnce() + Send>),
 }
 
 impl Outbox {
@@ -180,8 +195,13 @@ impl Outbox {
     }
 
     /// What would bring the ledger up to the object's `state`.
-    pub fn changes(&self, image: &mut Image, state: &impl OwnedData) -> Result<Save> {
-        saved_refs::save(image, state, &self.term, self.tenant.space, &self.name)
+    pub fn changes(
+        &self,
+        image: &mut Image,
+        state: &impl OwnedData,
+        post: impl FnOnce(&mut Batch) -> Result<Mail>,
+    ) -> Result<Save> {
+        saved_refs::save(image, state, &self.term, self.tenant.space, &self.name, post)
     }
 
     /// Queues a turn's changes. Whatever is queued later waits for them to commit.
@@ -197,11 +217,19 @@ impl Outbox {
         } else {
             changes
         } {
-            Ok(Save { batches, pins }) => {
+            Ok(Save { batches, pins, mail }) => {
+                let has_posts = mail.announce.is_some();
+                if let Some(vouchers) = mail.vouchers {
+                    self.put_off(&mut state, Waiting::Vouchers(vouchers));
+                }
                 let pins = (!pins.is_empty()).then(|| Arc::new(pins));
                 for (index, batch) in batches.into_iter().enumerate() {
-                    self.admit(&mut state, Write { batch, is_first: index == 0, pins: pins.clone() });
+                    self.admit(
+                        &mut state,
+                        Write { batch, is_first: index == 0, has_posts, pins: pins.clone() },
+                    );
                 }
+                state.steps.extend(mail.announce.map(Step::Announce));
             }
             Err(error) => state.steps.push_back(Step::Wait(self.refuse(undone(&error)))),
         }
@@ -227,31 +255,55 @@ impl Outbox {
             let commit = self.write(state, place, write);
             return state.steps.push_back(Step::Wait(commit));
         }
+        self.put_off(state, Waiting::Room(write));
+    }
+
+    fn put_off(self: &Arc<Self>, state: &mut State, write: Waiting) {
+        let lacks_room = !state.admitting && matches!(write, Waiting::Room(_));
         let (written, commit) = oneshot::channel();
         state.waiting.push_back((write, written));
         state.steps.push_back(Step::Admit(commit));
         if !std::mem::replace(&mut state.admitting, true) {
-            self.peer.spawn(self.clone().admit_waiting(pause_this()));
+            let (unpaused, pause) = oneshot::channel();
+            state.unpaused = Some(unpaused);
+            self.peer.spawn(self.clone().admit_waiting(pause));
+        }
+        let must_pause = lacks_room || state.waiting.len() > BEHIND_VOUCHERS;
+        if let Some(unpaused) = state.unpaused.take_if(|_| must_pause) {
+            let _ = unpaused.send(pause_this());
         }
     }
 
-    async fn admit_waiting(self: Arc<Self>, _pause: Pause) {
+    async fn admit_waiting(self: Arc<Self>, _pause: oneshot::Receiver<Pause>) {
         let next = || {
             let mut state = self.state.lock();
             state.admitting = !state.waiting.is_empty();
             state.waiting.pop_front()
         };
         while let Some((write, written)) = next() {
+            let write = match write {
+                Waiting::Room(write) => write,
+                Waiting::Vouchers(batch) => {
+                    Write { batch: batch.await, is_first: true, has_posts: true, pins: None }
+                }
+            };
             let place = self.admission.admit(&write.batch).await;
             let _ = written.send(self.write(&self.state.lock(), place, write));
         }
     }
 
     /// The state is locked, so that the object cannot be closed meanwhile.
-    fn write(&self, state: &State, place: Place, Write { batch, is_first, pins: _pins }: Write) -> Commit {
+    fn write(
+        &self,
+        state: &State,
+        place: Place,
+        Write { batch, is_first, has_posts, pins: _pins }: Write,
+    ) -> Commit {
         let unsaved = move |error: Error| if is_first { undone(&error) } else { cut_short(&error) };
         let closed = || Error::failed("the object was unloaded");
         let writing = match &state.deletion {
+            // Its state needs no save, but its posts and receipts would be lost.
+            Some(_) if has_posts => Err(Error::failed("the object is being deleted")),
             Some(deletion) => {
                 return deletion.clone().map(move |it| it.map_err(|_| unsaved(closed()))).boxed();
             }
@@ -303,7 +355,8 @@ impl Outbox {
         while let Some((step, failure)) = self.next_step() {
             match (step, failure) {
                 (Step::Release(parcel), failure) => parcel.let_out(&self.peer, failure),
-                (Step::Admit(_) | Step::Wait(_), Some(_)) => {}
+                (_, Some(_)) => {}
+                (Step::Announce(announce), None) => announce(),
                 (Step::Wait(commit), None) => self.wait_for(commit).await,
                 // No time limit: the writes ahead of this one each have theirs.
                 (Step::Admit(written), None) => {

@@ -28,7 +28,7 @@ impl Stake {
         stake
     }
 
-    fn answer(&self, result: Result<Payload>) {
+    pub fn answer(&self, result: Result<Payload>) {
         let caller = self.caller.lock().take();
         if let Some((responder, _owed)) = caller {
             responder.pass_on(result);

@@ -12,6 +12,7 @@
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
 //! | `d` peer `s` type `\0` key `\xff` type `\0` key | nothing: the second object was restored on the first, and is not named after it |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
+//! | `d` peer, and one of `a b f m n t v w y` | its [posts](super::posts) |
 //! | `v` type | its [`Versions`](super::versions::Versions) |
 //! | `t` peer's public key | nothing: that peer was removed |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
@@ -143,6 +144,11 @@ impl Space {
         [&self.uses_of(id), user.type_name.as_bytes(), b"\0", user.key.as_bytes()].concat()
     }
 
+    /// The prefix of what the posts on a hidden grant have left.
+    pub fn receipts(&self, id: GrantId) -> Vec<u8> {
+        [self.all(), b"m", &id.0].concat()
+    }
+
     pub fn objects(&self) -> Vec<u8> {
         [self.all(), b"o"].concat()
     }
@@ -182,6 +188,10 @@ impl ObjectName {
     pub(super) fn new(type_name: &str, key: &str) -> Result<Self> {
         check_name("the key", key)?;
         Ok(Self { type_name: type_name.to_owned(), key: key.to_owned() })
+    }
+
+    pub(super) fn digest(&self) -> [u8; 16] {
+        *blake3::hash(&to_bytes(self)).as_bytes().first_chunk().expect("a hash is longer")
     }
 
     /// Whether its key is the other's, or starts with that and a `/`.

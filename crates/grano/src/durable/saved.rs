@@ -12,7 +12,7 @@ use super::kinds::Kind;
 use super::objects::{Loaded, discard};
 use super::outbox::Outbox;
 use super::records::{self, ObjectName, ObjectRecord};
-use super::saved_refs;
+use super::saved_refs::{self, no_posts};
 use super::state::{self, Image};
 use super::term::moved;
 use super::turns::host;
@@ -49,7 +49,8 @@ impl Peer {
                 None => {}
             }
             let mut image = Image::empty(tenant.space, &name);
-            for batch in saved_refs::save(&mut image, &object, &term, tenant.space, &name)?.batches {
+            for batch in saved_refs::save(&mut image, &object, &term, tenant.space, &name, no_posts)?.batches
+            {
                 term.write_in_turn(tenant.space, batch).await?;
             }
             let resident = host(Outbox::new(tenant.clone(), term, name.clone())?, object, image);
@@ -116,7 +117,9 @@ impl Peer {
             batch.put(&key, &records::to_bytes(&ObjectRecord::Deleted));
             batch.put(&unfinished, &[]);
             state::erase(tenant.space, &name, tables, &mut batch);
+            let cancel_alarms = term.posts.note_deletion(&tenant, &name, &mut batch);
             term.write(batch)?.await?;
+            cancel_alarms();
             let _ = deletion.map(|committed| committed.send(()));
             term.note_load(&tenant, &name, None);
             drop(slot);

@@ -10,7 +10,7 @@ use super::grants::Stored;
 use super::group::{Group, Tenant};
 use super::objects::Loaded;
 use super::term::{LeaderTerm, PAGE};
-use super::{grants, load_check, records, saved_refs};
+use super::{grants, load_check, posts, records, saved_refs};
 
 const MEMORY_EVERY: Duration = Duration::from_secs(5);
 
@@ -67,6 +67,7 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
         grants,
         loans,
         deletions,
+        posts::run(group, term),
         saved_refs::run(group, term),
         load_check::run(tenants(group), term)
     );
@@ -79,7 +80,7 @@ async fn every<F: Future<Output = Result<()>>>(period: Duration, work: impl Fn()
     }
 }
 
-async fn tidy(work: impl Future<Output = Result<()>>) {
+pub(super) async fn tidy(work: impl Future<Output = Result<()>>) {
     if let Err(error) = work.await {
         tracing::warn!(%error, "could not tidy the ledger");
     }
@@ -106,6 +107,9 @@ async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()>
     let delete = |dead: Vec<Stored>| async move {
         let mut batch = Batch::new();
         for (key, record) in dead {
+            if record.hidden.is_some() && posts::has_recent_receipts(term, key)? {
+                continue;
+            }
             record.delete(key, &mut batch);
             // With its record gone, no revocation could close these.
             term.gates.all(key.id).into_iter().for_each(|gate| gate.close(ended()));
@@ -119,7 +123,7 @@ async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()>
 }
 
 /// Deletes a page at a time, so that other writes pass in between.
-async fn delete(term: &LeaderTerm, mut keys: impl Iterator<Item = Result<Vec<u8>>>) -> Result<()> {
+pub(super) async fn delete(term: &LeaderTerm, mut keys: impl Iterator<Item = Result<Vec<u8>>>) -> Result<()> {
     loop {
         let mut batch = Batch::new();
         for key in keys.by_ref().take(PAGE) {

@@ -21,6 +21,7 @@ use super::ledger_error;
 use super::load_check::Findings;
 use super::migration::Verdicts;
 use super::objects::Loaded;
+use super::posts::{Office, Ringers};
 use super::records::{self, Closing, Space};
 use super::saved_refs::SavedRefs;
 use super::slots::Slots;
@@ -52,6 +53,7 @@ pub(super) struct LeaderTerm {
     pub gates: GrantGates,
     pub findings: Findings,
     pub verdicts: Verdicts,
+    pub posts: Office,
     /// Told when a listing has had to skip many grants that have ended.
     pub cluttered: Notify,
     budget: Budget,
@@ -81,13 +83,14 @@ pub(super) struct Memory {
     pub facets: Facets,
     pub shares: Shares,
     pub saved_refs: SavedRefs,
+    pub ringers: Ringers,
     budget: Budget,
 }
 
 impl Default for Memory {
     fn default() -> Self {
-        let (grants, objects, facets, shares, saved_refs) = Default::default();
-        Self { grants, objects, facets, shares, saved_refs, budget: Budget::of_a_tenant() }
+        let (grants, objects, facets, shares, saved_refs, ringers) = Default::default();
+        Self { grants, objects, facets, shares, saved_refs, ringers, budget: Budget::of_a_tenant() }
     }
 }
 
@@ -114,6 +117,7 @@ impl LeaderTerm {
             gates: GrantGates::default(),
             findings: Findings::default(),
             verdicts: Verdicts::default(),
+            posts: Office::default(),
             cluttered: Notify::new(),
             budget: Budget::of_a_ledger(),
             removed: RwLock::default(),
@@ -157,6 +161,7 @@ impl LeaderTerm {
             gates: GrantGates::default(),
             findings: Findings::default(),
             verdicts: Verdicts::default(),
+            posts: Office::default(),
             cluttered: Notify::new(),
             budget: self.budget.clone(),
             removed: RwLock::default(),

@@ -1,5 +1,7 @@
 //! Runs a saved object's methods: each is saved if it returns, and undone if it panics.
 
+use std::cell::RefCell;
+use std::mem::take;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -11,7 +13,9 @@ use super::objects::not_saved;
 use super::order::{Order, Turn};
 use super::outbox::{Outbox, pause_this};
 use super::parcel::{Parcel, Stake};
+use super::posts::{self, Books, Desk};
 use super::records::{ObjectName, Space};
+use super::saved_refs::no_posts;
 use super::state::{Image, References};
 use super::term::LeaderTerm;
 use super::updates;
@@ -47,7 +51,7 @@ pub(super) fn load<O: Stored>(outbox: Arc<Outbox>, name: ObjectName) -> Result<R
     let (object, mut image) = read::<O>(&outbox, &name, References::default())?;
     if image.is_migrated() {
         let write = |batch| outbox.term.write_in_turn(outbox.tenant.space, batch);
-        let save = contain("saved", || outbox.changes(&mut image, &object))?;
+        let save = contain("saved", || outbox.changes(&mut image, &object, no_posts))?;
         save.batches
             .into_iter()
             .try_for_each(|batch| tokio::runtime::Handle::current().block_on(write(batch)))?;
@@ -86,6 +90,7 @@ fn contain<T>(what: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
 pub(super) struct Saved<O> {
     pub object: Hosted<O>,
     image: Image,
+    books: Books,
     home: Home,
 }
 
@@ -107,7 +112,7 @@ pub(super) fn attempt(code: impl FnOnce()) -> (Outcome, Output) {
 
 impl<O: Stored> Saved<O> {
     fn boxed(object: O, image: Image, home: Home) -> Box<dyn Servant> {
-        Box::new(Self { object: Hosted(object), image, home })
+        Box::new(Self { object: Hosted(object), image, books: Books::default(), home })
     }
 
     fn receive(&self, call: &mut Call) -> Arc<Stake> {
@@ -115,12 +120,25 @@ impl<O: Stored> Saved<O> {
         self.home.order.outbox.stake_in(call)
     }
 
+    /// For a turn that could change the state, and so may post.
+    pub fn desk(&mut self) -> RefCell<Desk> {
+        Desk::new(self.home.order.outbox.clone(), take(&mut self.books))
+    }
+
     /// Ends a turn that could change the state: saves that, or undoes it after a panic. Says whether it has changed.
-    pub fn settle(&mut self, turn: &mut Turn<'_>, has_panicked: bool) -> bool {
-        let Self { object, image, home } = self;
+    pub fn settle(
+        &mut self,
+        turn: &mut Turn<'_>,
+        desk: RefCell<Desk>,
+        stake: &Arc<Stake>,
+        has_panicked: bool,
+    ) -> bool {
+        let Self { object, image, books, home } = self;
+        let mut desk = scopeguard::guard(desk.into_inner(), |desk| *books = desk.into_books());
         home.warmer.warm_this();
         if !has_panicked {
-            let changes = contain("saved", || home.order.outbox.changes(image, &object.0));
+            let post = |batch: &mut _| desk.write(batch, stake);
+            let changes = contain("saved", || home.order.outbox.changes(image, &object.0, post));
             let has_changed = !changes.as_ref().is_ok_and(|save| save.batches.is_empty());
             home.order.outbox.save(changes);
             return has_changed;
@@ -184,7 +202,7 @@ async fn roll_back<O: Stored>(home: Home, references: References, loses_referenc
 
 impl<O: Stored> Servant for Saved<O> {
     fn method(&self, name: &str) -> Option<Method> {
-        self.object.method(name)
+        self.object.method(name).or_else(|| posts::method(name))
     }
 
     fn answers_later(&self, method: u32) -> bool {
@@ -202,9 +220,11 @@ impl<O: Stored> Servant for Saved<O> {
     fn call_mut(&mut self, mut call: Call) {
         let order = self.home.order.clone();
         let (stake, mut turn) = (self.receive(&mut call), order.enter());
-        let (outcome, mut output) = attempt(|| self.object.call_mut(call));
+        let desk = self.desk();
+        let (outcome, mut output) =
+            attempt(|| Desk::attend(&desk, || posts::open(&desk, &mut self.object.0, call)));
         turn.take_over(&stake, &mut output);
-        let has_changed = self.settle(&mut turn, outcome.is_err());
+        let has_changed = self.settle(&mut turn, desk, &stake, outcome.is_err());
         end(turn, stake, &outcome, output, has_changed);
     }
 

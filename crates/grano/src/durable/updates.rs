@@ -13,6 +13,7 @@ use grano_vat::{Call, Cap, Error, Payload, Reply, Responder, Result, Servant, tu
 
 use super::order::Order;
 use super::parcel::{Parcel, Stake};
+use super::posts::Desk;
 use super::turns::{Outcome, Saved, Stored, attempt};
 use crate::This;
 use crate::glue::{Dispatch, Incoming};
@@ -21,7 +22,8 @@ use crate::this::{State, Step};
 /// What the method sends joins the object's other output each time that it waits.
 pub(super) async fn run<O: Stored>(order: Arc<Order>, stake: Arc<Stake>, call: Call) {
     let object = turn::this().expect("a method is running");
-    let (this, epoch) = (This::<O>::new(Steps { order: order.clone(), object }), order.enter().epoch());
+    let (this, epoch) =
+        (This::<O>::new(Steps { order: order.clone(), object, stake: stake.clone() }), order.enter().epoch());
     let mut method =
         pin!(AssertUnwindSafe(O::Interface::call_detached(&this, Incoming(call))).catch_unwind());
     poll_fn(|cx| {
@@ -44,6 +46,7 @@ pub(super) async fn run<O: Stored>(order: Arc<Order>, stake: Arc<Stake>, call: C
 struct Steps {
     order: Arc<Order>,
     object: Cap,
+    stake: Arc<Stake>,
 }
 
 enum Progress<'a, O> {
@@ -91,10 +94,14 @@ impl Steps {
         // What the method has sent so far must not be passed by what the step sends.
         turn.send(Parcel::new(turn::take_output(), None));
 
-        let is_update = matches!(step, Step::Update(_));
-        let (outcome, mut output) = attempt(|| step.run(&mut saved.object.0));
+        let desk = matches!(step, Step::Update(_)).then(|| saved.desk());
+        let (outcome, mut output) = attempt(|| match &desk {
+            Some(desk) => Desk::attend(desk, || step.run(&mut saved.object.0)),
+            None => step.run(&mut saved.object.0),
+        });
         saved.keep_warm();
-        let has_changed = is_update && saved.settle(&mut turn, outcome.is_err());
+        let has_changed =
+            desk.is_some_and(|desk| saved.settle(&mut turn, desk, &self.stake, outcome.is_err()));
         let is_saved = (outcome.is_ok() && !(output.is_empty() && outbox.is_idle())).then(|| {
             let (responder, reply) = Responder::pair();
             output.append(turn::hold_output(|| responder.reply(Ok(Payload::default()))).1);

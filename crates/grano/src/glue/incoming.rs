@@ -189,6 +189,8 @@ impl Answer {
     pub fn refuse(self, error: Error) {
         if !self.responder.wants_reply() {
             tracing::debug!(method = self.label, error = ?error.message(), "a one-way send failed");
+            #[cfg(feature = "ledger")]
+            crate::durable::note_failure(&error);
         }
         self.responder.reply(Err(error));
     }

@@ -5,6 +5,7 @@ use ref_cast::RefCast;
 
 use crate::data::{Data, Head, Writer};
 use crate::interface::Target;
+use crate::post::{Addressee, Post};
 use crate::{Arg, Forward, Promise, Reply, Result, Serde};
 
 /// A call under construction, or the reason why it cannot be made.
@@ -51,6 +52,10 @@ impl Outgoing {
 
     pub fn forward<R>(self, Target(target): &Target) -> Forward<R> {
         Forward::new(Some(target.clone()), self.0)
+    }
+
+    pub fn post(self, to: &Addressee) -> Post {
+        Post { to: to.clone(), call: self.0, when: None, is_outright: false, fallback: None }
     }
 
     #[inline]

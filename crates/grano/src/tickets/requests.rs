@@ -18,6 +18,9 @@ pub const SAVER: &str = "saver";
 pub const REOPEN: &str = "reopen";
 #[cfg(feature = "ledger")]
 pub const RELEASE: &str = "release";
+/// Gives an object that says what became of the posts on one, and keeps the rest from running.
+#[cfg(feature = "ledger")]
+pub const WITHDRAW: &str = "withdraw";
 #[cfg(feature = "ledger")]
 pub const REVOKE: &str = "revoke";
 pub const IS_REMOVED: &str = "is_removed";

@@ -10,6 +10,7 @@ use num_bigint::BigInt;
 use ref_cast::RefCast;
 
 use crate::glue::{Outgoing, Target};
+use crate::post::{Addressee, Post};
 use crate::{Data, Description, Forward, Interface, OwnedData, Promise, Ref, Reply, Result, Trace, data};
 
 /// The interface of an object whose type is unknown. A `Ref<Any>` has the methods of [`AnyClient`].
@@ -82,6 +83,16 @@ pub struct AnyOneway(Target);
 #[repr(transparent)]
 pub struct AnyForwarder(Target);
 
+/// Posts to methods by name.
+pub struct AnyPoster(Addressee);
+
+impl AnyPoster {
+    /// A post to a method.
+    pub fn call(&self, method: &str, arguments: &[Value]) -> Post {
+        outgoing(method, arguments).post(&self.0)
+    }
+}
+
 impl AnyClient {
     /// The methods as forwards, for a facet's method to return.
     pub fn forward(&self) -> &AnyForwarder {
@@ -121,6 +132,7 @@ impl Interface for Any {
     type Client = AnyClient;
     type Oneway = AnyOneway;
     type Forwarder = AnyForwarder;
+    type Poster = AnyPoster;
 
     const NAME: &'static str = "Any";
 
@@ -130,6 +142,10 @@ impl Interface for Any {
 
     fn forwarder(target: &Target) -> &AnyForwarder {
         AnyForwarder::ref_cast(target)
+    }
+
+    fn poster(to: Addressee) -> AnyPoster {
+        AnyPoster(to)
     }
 
     fn oneway_client(target: &Target) -> &AnyOneway {

@@ -21,6 +21,7 @@ mod parents;
 mod paused;
 mod payments;
 mod peers;
+mod posts;
 mod resolutions;
 mod saved;
 mod saved_refs;

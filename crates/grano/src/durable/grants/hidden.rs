@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use grano_ledger::Batch;
-use grano_vat::{
-    BoxFuture, Call, Cap, Contact, Error, ErrorKind, Gates, Method, NO_ROOT, Payload, Result, Servant,
-};
+use grano_vat::{BoxFuture, Call, Cap, Contact, Error, ErrorKind, Method, NO_ROOT, Payload, Result, Servant};
 use parking_lot::Mutex;
 
 use super::open::unknown;
 use super::remote::{Probe, has_ended};
+use super::{SavedAccess, Stored};
 use crate::durable::grant_record::{GrantRecord, Hidden};
 use crate::durable::group::Tenant;
 use crate::durable::serving;
@@ -58,9 +57,7 @@ fn not_savable() -> Error {
 /// A ticket that has ended is refused, but the reference that a saved one stands for was revoked.
 pub(in crate::durable) fn ended_as_revoked(error: Error) -> Error {
     match has_ended(&error) {
-        true => {
-            Error::new(ErrorKind::Revoked, "the saved reference has ended, with a share or with its object")
-        }
+        true => Error::new(ErrorKind::Revoked, "the saved access has ended, with a share or with its object"),
         false => error,
     }
 }
@@ -73,26 +70,26 @@ impl Tenant {
         Ok(self.peer()?.raw().host(Box::new(OneMethod(OFFER, offer))))
     }
 
+    /// The hidden grant that has this secret, whether or not its parents stand.
+    pub fn check_hidden(&self, term: &LeaderTerm, secret: &Secret) -> Result<Stored> {
+        Some(self.check(term, secret)?).filter(|(_, record)| record.hidden.is_some()).ok_or_else(unknown)
+    }
+
     /// The reference that a hidden grant's secret stands for.
     pub async fn reopen_saved(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
-        let (key, record) = self.check(term, secret)?;
-        let hidden = record.hidden.as_ref().ok_or_else(unknown)?;
+        let (key, record) = self.check_hidden(term, secret)?;
         if record.is_closed(term.generation) {
             return Err(Error::refused(CLOSED));
         }
-        let gates = self.gates_of(term, &record.all_parents(key.host)).await?;
-        // It counts as fetched through the same grant as before, and through none that another node put on it.
-        let through = gates.iter().find(|gate| Some(gate.spec().tag) == hidden.through);
-        let fetched = through.map_or(Ok(Gates::default()), |gate| Gates::default().with(gate))?;
-        let gates = if fetched.len() == gates.len() { fetched } else { fetched.union(&gates.claimed())? };
+        let gates = self.gates_as_saved(term, &record.access(key.host)).await?;
         self.object_of(term, &record).await?.through_all(&gates)
     }
 
     /// Forgets a hidden grant, if it is there. The result is only for the search that found this host.
     pub async fn release_saved(&self, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
         let _no_offer = term.memory(self.space).shares.offers.lock(secret.digest().0).await;
-        match self.check(term, secret) {
-            Ok((key, record)) if record.hidden.is_some() => {
+        match self.check_hidden(term, secret) {
+            Ok((key, record)) => {
                 let mut batch = Batch::new();
                 record.delete(key, &mut batch);
                 self.services().patiently(term.write(batch)?).await?;
@@ -126,12 +123,11 @@ async fn offer(tenant: Arc<Tenant>, reference: Option<Cap>) -> Result<Payload> {
     if tenant.object(&term, &object).await?.identity() != live.identity() {
         return Err(unnamed());
     }
-    let parents = tenant.parents_among(&term, live.gates()).await?;
+    let SavedAccess { parents, through } = tenant.save_access(&term, live.gates()).await?;
     let place = tenant.place(&term, &parents, &object).await?;
 
     let secret = Secret::random();
     let (id, proof) = secret.digest();
-    let through = serving::grant_among(live.gates(), tenant.key).map(|id| id.gate_tag());
     let record = GrantRecord {
         root: Some(place.root),
         hidden: Some(Hidden { through }),
@@ -162,7 +158,7 @@ async fn offer(tenant: Arc<Tenant>, reference: Option<Cap>) -> Result<Payload> {
 }
 
 /// An object with one method, of this name.
-struct OneMethod<F>(&'static str, F);
+pub(in crate::durable) struct OneMethod<F>(pub &'static str, pub F);
 
 impl<F> Servant for OneMethod<F>
 where

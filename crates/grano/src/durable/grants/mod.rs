@@ -20,13 +20,13 @@ mod upgrade;
 
 pub use self::access::{Access, access};
 pub(super) use self::facets::{deleted, resume_deletions};
-pub(super) use self::hidden::{ended_as_revoked, offer_of_host};
+pub(super) use self::hidden::{OneMethod, ended_as_revoked, offer_of_host};
 pub use self::listing::GrantInfo;
 pub(super) use self::listing::Stored;
 pub use self::mint::{Decided, Grant, Mint, Undecided};
-pub(super) use self::parents::Parents;
+pub(super) use self::parents::{Parents, SavedAccess};
 pub(super) use self::quota::Root;
-pub(super) use self::remote::{RemoteParent, answer_holder};
+pub(super) use self::remote::{RemoteParent, answer_holder, has_ended};
 pub use self::tree::{GrantTree, GrantTreeEntry};
 pub(super) use self::upgrade::bring_up_to_date;
 use super::slots::Slots;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::remote::{self, RemoteParent};
 use crate::durable::grant_record::GrantKey;
 use crate::durable::group::Tenant;
+use crate::durable::serving;
 use crate::durable::term::LeaderTerm;
 
 /// It leaves room for the gates that an open and the application add.
@@ -15,7 +16,7 @@ const MAX_ANCESTORS: usize = 1000;
 const _: () = assert!(MAX_ANCESTORS + 16 <= MAX_GATES);
 
 /// The grants that some gates stand for, except those that are known to be another's ancestors.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(in crate::durable) struct Parents {
     pub local: Vec<GrantKey>,
     pub remote: Vec<RemoteParent>,
@@ -27,28 +28,74 @@ impl Parents {
     }
 }
 
+/// A set of gates, as a record holds it.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(in crate::durable) struct SavedAccess {
+    pub parents: Parents,
+    /// The tag of the gate that [`grant`](crate::grant) named.
+    pub through: Option<u128>,
+}
+
 impl Tenant {
     pub async fn parents_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
-        if gates.iter().filter(|gate| gate.spec().tag != 0).count() > MAX_ANCESTORS {
-            let why = format!("a grant can depend on {MAX_ANCESTORS} others at most");
-            return Err(Error::new(ErrorKind::Invalid, why));
-        }
-        let mut parents = Parents::default();
-        for gate in gates.innermost().into_iter().map(Gate::original) {
-            if let Some(name) = gate.held_as() {
-                parents.remote.push(self.ask_maker(name).await?);
-                continue;
-            }
-            check(gate)?;
-            match term.gates.grant_of(gate) {
-                Some(key) => parents.local.push(key),
-                // A saved object's own gate, which every open adds again.
-                None if gate.spec().tag == 0 => {}
-                None => parents.remote.push(remote::vouch(&self.services().core, gate).await?),
-            }
+        let (mut parents, others) = local_parents(term, gates)?;
+        for gate in others {
+            parents.remote.push(match gate.held_as() {
+                Some(name) => self.ask_maker(name).await?,
+                None => remote::vouch(&self.services().core, gate).await?,
+            });
         }
         Ok(parents)
     }
+
+    pub async fn save_access(&self, term: &LeaderTerm, gates: &Gates) -> Result<SavedAccess> {
+        Ok(self.access_under(self.parents_among(term, gates).await?, gates))
+    }
+
+    /// The same, if no other ledger has to be asked.
+    pub fn access_if_local(&self, term: &LeaderTerm, gates: &Gates) -> Result<Option<SavedAccess>> {
+        let (parents, others) = local_parents(term, gates)?;
+        Ok(others.is_empty().then(|| self.access_under(parents, gates)))
+    }
+
+    fn access_under(&self, parents: Parents, gates: &Gates) -> SavedAccess {
+        SavedAccess { parents, through: serving::grant_among(gates, self.key).map(|id| id.gate_tag()) }
+    }
+
+    pub async fn gates_as_saved(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+        access: &SavedAccess,
+    ) -> Result<Gates> {
+        let gates = self.gates_of(term, &access.parents).await?;
+        // It counts as fetched through the same grant as before, and through none that another node put on it.
+        let through = gates.iter().find(|gate| Some(gate.spec().tag) == access.through);
+        let fetched = through.map_or(Ok(Gates::default()), |gate| Gates::default().with(gate))?;
+        if fetched.len() == gates.len() { Ok(fetched) } else { fetched.union(&gates.claimed()) }
+    }
+}
+
+/// The parents in this ledger, and the gates of those in others.
+fn local_parents<'a>(term: &LeaderTerm, gates: &'a Gates) -> Result<(Parents, Vec<&'a Arc<Gate>>)> {
+    if gates.iter().filter(|gate| gate.spec().tag != 0).count() > MAX_ANCESTORS {
+        let why = format!("a grant can depend on {MAX_ANCESTORS} others at most");
+        return Err(Error::new(ErrorKind::Invalid, why));
+    }
+    let (mut parents, mut others) = (Parents::default(), Vec::new());
+    for gate in gates.innermost().into_iter().map(Gate::original) {
+        if gate.held_as().is_some() {
+            others.push(gate);
+            continue;
+        }
+        check(gate)?;
+        match term.gates.grant_of(gate) {
+            Some(key) => parents.local.push(key),
+            // A saved object's own gate, which every open adds again.
+            None if gate.spec().tag == 0 => {}
+            None => others.push(gate),
+        }
+    }
+    Ok((parents, others))
 }
 
 /// Whether anything that outlasts a restart can depend on this gate of this node.

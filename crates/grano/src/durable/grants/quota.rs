@@ -10,7 +10,7 @@ use grano_vat::{Error, ErrorKind, Result};
 use super::parents::Parents;
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
-use crate::durable::records::{self, ObjectName};
+use crate::durable::records::ObjectName;
 use crate::durable::slots::Slots;
 use crate::durable::term::LeaderTerm;
 
@@ -88,8 +88,7 @@ impl Tenant {
     fn root(&self, term: &LeaderTerm, parents: &Parents, object: &ObjectName) -> Result<Root> {
         let own = parents.local.iter().find(|parent| parent.host == self.key);
         let Some(parent) = own.or(parents.local.first()) else {
-            let hash = blake3::hash(&records::to_bytes(object));
-            return Ok(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+            return Ok(object.digest());
         };
         Ok(term.read::<GrantRecord>(&parent.record())?.and_then(|it| it.root).unwrap_or(parent.id.0))
     }

@@ -180,7 +180,7 @@ impl Tenant {
     }
 }
 
-pub(super) fn has_ended(error: &Error) -> bool {
+pub(in crate::durable) fn has_ended(error: &Error) -> bool {
     error.kind() == ErrorKind::Refused && !error.message().contains(crate::tickets::requests::CLOSED)
 }
 

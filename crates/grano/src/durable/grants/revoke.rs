@@ -7,6 +7,7 @@ use grano_vat::{Error, ErrorKind, Gate, PublicKey, Result, Vat, turn};
 
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
+use crate::durable::kinds::Kind;
 use crate::durable::records::{self, ObjectName};
 use crate::durable::slots::shrink;
 use crate::durable::term::{LeaderTerm, PAGE};
@@ -70,6 +71,10 @@ impl Tenant {
                 }
                 continue;
             };
+            // It has no gate, and ends with its object. The sweep deletes it once its holder has had time to ask after her posts.
+            if record.hidden.is_some() && matches!(self.kind(&record.object), Some(Kind::Saved(_))) {
+                continue;
+            }
             record.delete(key, &mut batch);
             found.push((key, record.object));
         }

@@ -21,8 +21,9 @@ use crate::durable::group::Tenant;
 use crate::durable::records::{self, Space};
 use crate::durable::state::SavedId;
 use crate::durable::term::{LeaderTerm, moved};
+use crate::post::Addressee;
 use crate::tickets::requests::REOPEN;
-use crate::{Peer, Promise, Ref};
+use crate::{Interface, Peer, Promise, Ref, Ticket};
 
 /// A reference that a saved object can hold, from [`Ref::save`]. It works after any restart or takeover, on either side.
 ///
@@ -36,7 +37,7 @@ pub struct SavedRef<T: ?Sized> {
     interface: PhantomData<fn(&T)>,
 }
 
-struct Handle {
+pub(in crate::durable) struct Handle {
     pin: Pin,
     term: Arc<LeaderTerm>,
     space: Space,
@@ -111,11 +112,20 @@ async fn reopen(tenant: Arc<Tenant>, row: Row) -> Result<Cap> {
 }
 
 impl Handle {
-    fn new(term: &Arc<LeaderTerm>, space: Space, id: SavedId) -> Self {
-        Self { pin: Pin::new(&term.memory(space).saved_refs.handles, id), term: term.clone(), space }
+    pub fn new(term: &Arc<LeaderTerm>, space: Space, id: SavedId) -> Self {
+        Self { pin: Pin::of(term, space, id), term: term.clone(), space }
     }
 
-    fn get(self: &Arc<Self>) -> Cap {
+    fn row(&self) -> Result<Row> {
+        let released = || Error::new(ErrorKind::Revoked, "this saved reference has been released");
+        self.term.read(&self.space.saved_ref(&self.pin.id))?.ok_or_else(released)
+    }
+
+    pub fn ticket(&self) -> Result<Ticket> {
+        self.row()?.ticket()
+    }
+
+    pub fn get(self: &Arc<Self>) -> Cap {
         if self.term.is_ended() {
             return Cap::broken(moved());
         }
@@ -136,8 +146,7 @@ impl Handle {
     }
 
     fn open(self: &Arc<Self>, forgotten: oneshot::Receiver<()>) -> Result<Cap> {
-        let released = || Error::new(ErrorKind::Revoked, "this saved reference has been released");
-        let row: Row = self.term.read(&self.space.saved_ref(&self.pin.id))?.ok_or_else(released)?;
+        let row = self.row()?;
         let peer = Peer::from_raw(self.term.core.peer(&row.holder).ok_or_else(moved)?);
         let (tenant, (promise, resolver)) = (Tenant::of(&peer)?, Cap::promise());
         resolver.belong_to(peer.raw());
@@ -166,6 +175,25 @@ impl<T: ?Sized> SavedRef<T> {
     /// has asked for it for 30 s.
     pub fn get(&self) -> Promise<T> {
         Promise::to_the_end(self.handle.get())
+    }
+
+    /// The object's methods as [posts](crate::Post), each of which takes effect exactly once. It must be a saved object.
+    ///
+    /// One object's posts on one saved reference run in the order in which they were sent.
+    pub fn post(&self) -> T::Poster
+    where
+        T: Interface,
+    {
+        T::poster(Addressee(Some(SavedRef { handle: self.handle.clone(), interface: PhantomData })))
+    }
+
+    /// For an object of the tenant that has `space`.
+    pub(in crate::durable) fn pin_in(&self, term: &LeaderTerm, space: Space) -> Result<Pin> {
+        if self.handle.space != space || !Arc::ptr_eq(&self.handle.term.tenure, &term.tenure) {
+            let why = "this `SavedRef` is another peer's, or is from before the ledger moved";
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
+        Ok(Pin::of(term, space, self.handle.pin.id))
     }
 }
 

@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 pub use self::handle::SavedRef;
-pub(super) use self::handle::loading;
+pub(super) use self::handle::{Handle, loading};
 pub(super) use self::release::run;
-pub(super) use self::uses::{Pin, Save, note_deletion, save};
+pub(super) use self::uses::{Pin, Save, no_posts, note_deletion, save};
 use super::grants::Parents;
 use super::slots::shrink;
 use super::state::SavedId;

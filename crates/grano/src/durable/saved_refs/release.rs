@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 
 use super::Row;
 use crate::durable::group::{Group, Tenant};
+use crate::durable::posts;
 use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
 use crate::durable::state::SavedId;
 use crate::durable::term::{LeaderTerm, PAGE};
@@ -98,6 +99,7 @@ async fn look_at_rows(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>, is_all: bool
                 continue;
             }
             batch.delete(&space.saved_ref(&id));
+            posts::forget_saved_ref(space, &id, &mut batch);
             for entry in term.scan(space.uses_of(&id)) {
                 batch.delete(&[space.uses_of(&id), entry?.0].concat());
             }
@@ -126,7 +128,7 @@ fn unused(term: &LeaderTerm, space: Space, ids: Vec<SavedId>) -> Result<Vec<(Sav
                 return Ok(true);
             }
         }
-        Result::<_>::Ok(false)
+        posts::uses_saved_ref(term, space, id)
     };
     for id in ids {
         // In this order: a row that moves between objects meanwhile has a handle, and leaves a trace of that.

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::OwnedData;
 use crate::durable::group::Tenant;
+use crate::durable::posts::Mail;
 use crate::durable::records::{ObjectName, Space};
 use crate::durable::state::{self, Image, SavedId, Uses};
 use crate::durable::term::LeaderTerm;
@@ -29,11 +30,15 @@ impl Handles {
 
 /// Keeps a row from being released.
 pub(in crate::durable) struct Pin {
-    pub(super) id: SavedId,
+    pub id: SavedId,
     handles: Arc<Mutex<Handles>>,
 }
 
 impl Pin {
+    pub fn of(term: &LeaderTerm, space: Space, id: SavedId) -> Self {
+        Self::new(&term.memory(space).saved_refs.handles, id)
+    }
+
     pub(super) fn new(handles: &Arc<Mutex<Handles>>, id: SavedId) -> Self {
         *handles.lock().counts.entry(id).or_default() += 1;
         Self { id, handles: handles.clone() }
@@ -56,18 +61,25 @@ pub(in crate::durable) struct Save {
     pub batches: Vec<Batch>,
     /// Keep these until the writes have been queued.
     pub pins: Vec<Pin>,
+    pub mail: Mail,
 }
 
-/// Like [`Image::save`], with the index of uses.
+pub(in crate::durable) fn no_posts(_: &mut Batch) -> Result<Mail> {
+    Ok(Mail::default())
+}
+
+/// Like [`Image::save`], with the index of uses and what `post` writes.
 pub(in crate::durable) fn save(
     image: &mut Image,
     state: &impl OwnedData,
     term: &LeaderTerm,
     space: Space,
     name: &ObjectName,
+    post: impl FnOnce(&mut Batch) -> Result<Mail>,
 ) -> Result<Save> {
-    let mut pins = Vec::new();
+    let (mut pins, mut mail) = (Vec::new(), Mail::default());
     let batches = image.save_with(state, |Uses { gained, lost }, batch| {
+        mail = post(batch)?;
         if gained.is_empty() && lost.is_empty() {
             return Ok(());
         }
@@ -88,7 +100,8 @@ pub(in crate::durable) fn save(
         }
         Ok(())
     })?;
-    Ok(Save { batches, pins })
+    pins.append(&mut mail.pins);
+    Ok(Save { batches, pins, mail })
 }
 
 /// For an object that is about to be deleted. Drop the result once that is queued, and its rows are looked at.

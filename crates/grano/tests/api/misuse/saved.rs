@@ -18,12 +18,37 @@ fn register() {
     Node::builder().saved::<Account>(); //~ one of its `async` methods takes `&self` or `&mut self`
 }
 
+fn post(to: grano::SavedRef<Account>, other: Ref<Account>, clock: Ref<Clock>) {
+    Node::builder().saved::<Account>(); //~ saved_ref.post()
+    to.post().transfer(other, 1); //~ no method named `transfer`
+    clock.ring(); //~ no method named `ring`
+}
+
+struct Clock;
+
+#[grano::object]
+impl Clock {
+    #[post]
+    fn ring(&mut self) {}
+}
+
 struct Mixed;
 
 #[grano::object]
 impl Mixed {
     pub async fn leaves_it_free(this: &This<Self>) {}
     pub async fn keeps_it(&self) {} //~ take `this: &This<Self>` here too
+}
+
+struct Marked;
+
+#[grano::object]
+impl Marked {
+    #[post] //~ `#[post]` is for a private method
+    pub fn public(&mut self) {}
+
+    #[post]
+    async fn slow(this: &This<Self>) {} //~ a post takes effect in one turn
 }
 
 struct Misspelled;

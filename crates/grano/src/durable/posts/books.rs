@@ -1,0 +1,212 @@
+//! Numbers a turn's posts, and writes them with its save.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use grano_ledger::Batch;
+use grano_vat::{Error, Gates, Result};
+
+use super::drafts::{Cause, Desk, Draft, Terms};
+use super::office::{News, Queue};
+use super::receipts::Receipts;
+use super::rows::{self, Alarm, AlarmId, Alarms, Keys, Letter, Stream, Under};
+use super::{Millis, failures};
+use crate::durable::outbox::Outbox;
+use crate::durable::parcel::Stake;
+use crate::durable::records;
+use crate::durable::saved_refs::Pin;
+use crate::durable::state::SavedId;
+
+/// How long a save waits for other ledgers to name the grants that its alarms end with.
+const VOUCHING: Duration = Duration::from_secs(5);
+
+/// How many entries the books keep without need.
+const REMEMBERED: usize = 1024;
+
+/// An object's counts, once the saves queued so far have committed. What it lacks is as the ledger has it.
+#[derive(Default)]
+pub(in crate::durable) struct Books(Option<Box<Pages>>);
+
+#[derive(Default)]
+pub(super) struct Pages {
+    streams: HashMap<SavedId, Outgoing>,
+    alarms: Option<Alarms>,
+    /// The alarms that have rung, and may still be read.
+    pub rung: HashSet<AlarmId>,
+    /// By their keys in the ledger.
+    pub receipts: HashMap<Vec<u8>, Receipts>,
+}
+
+struct Outgoing {
+    stream: Stream,
+    /// No letter before this position waits.
+    floor: u64,
+}
+
+/// What a save has to do for its posts, besides writing them.
+#[derive(Default)]
+pub(in crate::durable) struct Mail {
+    /// A write that must come before the save's own.
+    pub vouchers: Option<BoxFuture<'static, Batch>>,
+    /// Run this once the save has committed.
+    pub announce: Option<Box<dyn FnOnce() + Send>>,
+    /// Keep these until it has been queued.
+    pub pins: Vec<Pin>,
+}
+
+impl Books {
+    pub(super) fn pages(&mut self) -> &mut Pages {
+        self.0.get_or_insert_default()
+    }
+
+    fn outgoing(
+        &mut self,
+        Outbox { term, tenant, name, .. }: &Outbox,
+        to: &SavedId,
+    ) -> Result<&mut Outgoing> {
+        Ok(match self.pages().streams.entry(*to) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                let stored: Option<Stream> = term.read(&Keys::of(tenant.space, name).stream(to))?;
+                let (generation, end) = (term.generation, stored.map_or(0, |it| it.end));
+                let new = || Stream { id: rand::random(), generation, start: end, end };
+                let stream = stored.filter(|it| it.generation == generation).unwrap_or_else(new);
+                place.insert(Outgoing { stream, floor: 0 })
+            }
+        })
+    }
+
+    pub(super) fn has_fewer_letters(&mut self, outbox: &Outbox, to: &SavedId, than: u64) -> Result<bool> {
+        let Outgoing { stream, floor } = self.outgoing(outbox, to)?;
+        if stream.end - *floor >= than {
+            let (term, keys) = (&outbox.term, Keys::of(outbox.tenant.space, &outbox.name));
+            let committed = term.read::<Stream>(&keys.stream(to))?.map_or(0, |it| it.end);
+            let after = floor.checked_sub(1).map(u64::to_be_bytes);
+            let first = term.scan_after(keys.letters(to), after.as_ref().map(|it| &it[..]), 1).next();
+            *floor = first.map_or(Ok(committed), |first| rows::leading_number(&first?.0))?;
+        }
+        Ok(stream.end - *floor < than)
+    }
+
+    pub(super) fn alarms(&mut self, Outbox { term, tenant, name, .. }: &Outbox) -> Result<&mut Alarms> {
+        let alarms = &mut self.pages().alarms;
+        if alarms.is_none() {
+            *alarms = term.read(&Keys::of(tenant.space, name).alarm_counts())?;
+        }
+        Ok(alarms.get_or_insert_default())
+    }
+
+    fn forget_what_is_committed(&mut self, outbox: &Outbox) {
+        let Some(pages) = &mut self.0 else { return };
+        if pages.rung.len() > REMEMBERED {
+            let keys = Keys::of(outbox.tenant.space, &outbox.name);
+            pages.rung.retain(|&id| outbox.term.read::<()>(&keys.alarm(id)) != Ok(None));
+        }
+        if pages.streams.len() + pages.receipts.len() > REMEMBERED && outbox.is_idle() {
+            self.0 = None;
+        }
+    }
+}
+
+impl Desk {
+    pub fn into_books(self) -> Books {
+        self.books
+    }
+
+    /// Adds the turn's posts to the batch that makes its save take effect. `caller` is told if an alarm is lost.
+    pub fn write(&mut self, batch: &mut Batch, caller: &Arc<Stake>) -> Result<Mail> {
+        let mut mail = Mail::default();
+        if self.cause.is_none() && self.drafts.is_empty() {
+            return Ok(mail);
+        }
+        let Self { outbox, books, .. } = self;
+        books.forget_what_is_committed(outbox);
+        let (space, sender) = (outbox.tenant.space, &outbox.name);
+        let (keys, mut times) = (Keys::of(space, sender), BTreeSet::<Millis>::new());
+        let (mut streams, mut unvouched, mut has_counted) = (HashMap::new(), None, false);
+        match self.cause.take().map(|cause| *cause) {
+            None => {}
+            Some(Cause::Letter(receipt)) => receipt.write(books.pages(), batch),
+            Some(Cause::Alarm(id, alarm, failure)) => {
+                alarm.delete(keys, id, batch);
+                books.pages().rung.insert(id);
+                has_counted = id.is_counted();
+                books.alarms(outbox)?.rung += u64::from(has_counted);
+                let note = |why| failures::note(&outbox.tenant, sender, alarm.content, &why, batch);
+                times.extend(failure.is_some_and(note).then_some(0));
+            }
+        }
+        for draft in take(&mut self.drafts) {
+            match draft {
+                Draft::Letter { to, is_for_share, content } => {
+                    let Stream { id, start, end, .. } = &mut books.outgoing(outbox, &to.id)?.stream;
+                    let (sender, number) = (sender.clone(), *end - *start);
+                    let letter = Letter { sender, stream: *id, number, is_for_share, content };
+                    batch.put(&keys.letter(&to.id, *end), &records::to_bytes(&letter));
+                    streams.entry(to.id).or_insert(*end);
+                    *end += 1;
+                    mail.pins.push(to);
+                }
+                Draft::Alarm { to, time, under, content } => {
+                    let counts = books.alarms(outbox)?;
+                    let id = AlarmId { time, serial: counts.set.into() };
+                    (counts.set, has_counted) = (counts.set + 1, true);
+                    let under = match under {
+                        Terms::Known(access) => Under::Known(access),
+                        Terms::Unvouched(gates) => {
+                            // One turn has one access.
+                            unvouched.get_or_insert((gates, Vec::new())).1.push(keys.access(id));
+                            Under::Vouched
+                        }
+                    };
+                    Alarm { to: to.as_ref().map(|to| to.id), under, content }.put(space, sender, id, batch);
+                    times.insert(time);
+                    mail.pins.extend(to);
+                }
+            }
+        }
+        if has_counted {
+            batch.put(&keys.alarm_counts(), &records::to_bytes(books.alarms(outbox)?));
+        }
+        let mut news = Vec::from_iter(times.take(&0).map(|_| News::Due(sender.clone())));
+        news.extend(times.first().copied().map(News::Alarm));
+        for (to, first) in streams {
+            batch.put(&keys.stream(&to), &records::to_bytes(&books.outgoing(outbox, &to)?.stream));
+            news.push(News::Letters(Queue { sender: sender.clone(), to: Some(to) }, first));
+        }
+        let (term, tenant) = (outbox.term.clone(), outbox.tenant.clone());
+        mail.announce = Some(Box::new(move || news.into_iter().for_each(|it| term.posts.tell(&tenant, it))));
+        mail.vouchers = unvouched.map(|(gates, keys)| vouchers(outbox, gates, keys, caller.clone()));
+        Ok(mail)
+    }
+}
+
+/// Starts asking other ledgers for their grants. The result puts the access under each of `keys`.
+fn vouchers(
+    outbox: &Outbox,
+    gates: Gates,
+    keys: Vec<Vec<u8>>,
+    caller: Arc<Stake>,
+) -> BoxFuture<'static, Batch> {
+    let (term, tenant) = (outbox.term.clone(), outbox.tenant.clone());
+    let asking = outbox.tenant.services().runtime.spawn(async move {
+        let late = |_| Err(Error::failed(format_args!("a sharer's node did not answer within {VOUCHING:?}")));
+        let tell = |why: &Error| {
+            let what = "the method ran, but an alarm that it set under this access is undelivered";
+            caller.answer(Err(Error::failed(format_args!("{what}: {}", why.message()))));
+        };
+        let access = tokio::time::timeout(VOUCHING, tenant.save_access(&term, &gates)).await;
+        access.unwrap_or_else(late).inspect_err(tell).ok()
+    });
+    let write = asking.map(move |access| {
+        let (access, mut batch) = (records::to_bytes(&access.ok().flatten()), Batch::new());
+        keys.iter().for_each(|key| batch.put(key, &access));
+        batch
+    });
+    write.boxed()
+}

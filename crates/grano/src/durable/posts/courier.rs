@@ -1,0 +1,196 @@
+//! Delivers one object's letters on one saved reference, until it has a verdict on each.
+//!
+//! An error is no verdict, since an earlier copy may have run or may still be on its way. So a letter that cannot be
+//! delivered is *withdrawn*: its receiver says whether it has run, and if not, uses its number up.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use grano_ledger::Batch;
+use grano_vat::{Cap, Error, ErrorKind, Result};
+use tokio::time::{Instant, timeout_at};
+
+use super::failures::{self, Tries, is_final};
+use super::office::{News, Round, Worker, page};
+use super::opening::{LETTER, sealed};
+use super::receipts::{Envelope, Fate, Verdict, verdict_in};
+use super::rows::{self, Letter};
+use crate::durable::records;
+use crate::durable::saved_refs::Handle;
+use crate::durable::state::SavedId;
+use crate::durable::term::PAGE;
+use crate::tickets::requests::WITHDRAW;
+
+/// Letters that have run are deleted at multiples of this, so that all of a ledger's couriers share one sync.
+const TIDY_EVERY: Duration = Duration::from_secs(5);
+
+pub(super) struct Courier<'a> {
+    worker: &'a Worker,
+    to: SavedId,
+    handle: Arc<Handle>,
+    /// The positions that have a verdict, and are not yet deleted.
+    done: Range<u64>,
+    /// It has sent no letter from this position on.
+    unsent: u64,
+    tries: Tries,
+}
+
+/// Letters of one stream, in order, with their positions.
+type Letters = [(u64, Letter)];
+
+/// What became of a letter, and how many before it are missing.
+type Outcome = (Result<()>, u64);
+
+impl<'a> Courier<'a> {
+    pub fn new(worker: &'a Worker, to: SavedId) -> Self {
+        let handle = Arc::new(Handle::new(&worker.term, worker.tenant.space, to));
+        Self { worker, to, handle, done: 0..0, unsent: 0, tries: Tries::default() }
+    }
+
+    pub async fn round(&mut self) -> Result<Round> {
+        let letters = self.read().await?;
+        if letters.is_empty() {
+            return self.rest().await;
+        }
+        let outcomes = self.deliver(&letters).await?;
+        self.settle(letters, outcomes).await.map(|()| Round::More)
+    }
+
+    async fn read(&self) -> Result<Vec<(u64, Letter)>> {
+        let after = self.done.end.checked_sub(1).map(u64::to_be_bytes);
+        let rows = self.worker.scan(self.worker.keys.letters(&self.to), after.as_ref().map(|it| &it[..]));
+        let read =
+            |(key, row): (Vec<u8>, Vec<u8>)| Ok((rows::leading_number(&key)?, records::from_bytes(&row)?));
+        let reading = move || page(rows).map(|row| row.and_then(read)).collect();
+        let mut letters: Vec<(u64, Letter)> = self.worker.tenant.services().blocking(reading).await?;
+        letters.truncate(letters.partition_point(|(_, letter)| letter.stream == letters[0].1.stream));
+        Ok(letters)
+    }
+
+    async fn rest(&mut self) -> Result<Round> {
+        if self.done.is_empty() {
+            return Ok(Round::Idle);
+        }
+        let began = self.worker.term.began;
+        let periods = (Instant::now() - began).div_duration_f64(TIDY_EVERY) as u32 + 1;
+        if timeout_at(began + TIDY_EVERY * periods, self.worker.bell.rung.notified()).await.is_err() {
+            self.delete(self.done.clone(), Batch::new()).await?;
+        }
+        Ok(Round::More)
+    }
+
+    /// The outcomes of the first of these, and of as many more as it can get.
+    async fn deliver(&mut self, letters: &Letters) -> Result<Vec<Outcome>> {
+        let reference = self.handle.get().settled().await;
+        let reference = match reference.and_then(|it| it.failure().map_or(Ok(it), Err)) {
+            Err(error) if is_final(&error) => return self.withdraw(letters, &error).await,
+            reference => reference?,
+        };
+        self.unsent = self.unsent.max(letters[0].0 + letters.len() as u64);
+        let withdrawn = Error::not_delivered("it was withdrawn before a restart");
+        let (outcomes, error) = self.send(&reference, letters, true, &withdrawn).await?;
+        if !outcomes.is_empty() {
+            self.tries = Tries::default();
+        }
+        let Some(error) = error else { return Ok(outcomes) };
+        match self.tries.give_up_at(&error) {
+            _ if !outcomes.is_empty() => Ok(outcomes),
+            Some(why) if error.kind() == ErrorKind::Failed => self.withdraw(&letters[..1], &why).await,
+            Some(why) => self.withdraw(letters, &why).await,
+            None => Err(error),
+        }
+    }
+
+    async fn withdraw(&mut self, letters: &Letters, why: &Error) -> Result<Vec<Outcome>> {
+        let withdrawer = self.worker.tenant.peer()?.ask_host(&self.handle.ticket()?, WITHDRAW);
+        let (outcomes, error) = match withdrawer.settled().await {
+            Ok(withdrawer) => self.send(&withdrawer, letters, false, why).await?,
+            Err(error) => (Vec::new(), Some(error)),
+        };
+        let outcomes = match error.filter(|_| outcomes.is_empty()) {
+            None => outcomes,
+            Some(error) if is_final(&error) => {
+                let never_sent = self.unsent.max(self.worker.bell.first_of_this_term());
+                let outcome = |position| if position < never_sent { forgotten() } else { why.clone() };
+                letters.iter().map(|(position, _)| (Err(outcome(*position)), 0)).collect()
+            }
+            Some(error) => return Err(error),
+        };
+        self.tries = Tries::default();
+        Ok(outcomes)
+    }
+
+    /// Returns the outcomes up to the first error, and that error.
+    async fn send(
+        &self,
+        receiver: &Cap,
+        letters: &Letters,
+        has_calls: bool,
+        if_withdrawn: &Error,
+    ) -> Result<(Vec<Outcome>, Option<Error>)> {
+        let (peer, secret) = (self.worker.tenant.peer()?, self.handle.ticket()?.secret().0);
+        let send = |(_, letter): &(u64, Letter)| {
+            let (first, call) = (letters[0].1.number, has_calls.then(|| letter.content.call.clone()));
+            let envelope = Envelope { secret, stream: letter.stream, first, number: letter.number, call };
+            let call = || receiver.call(sealed(LETTER, &envelope));
+            if letter.is_for_share { peer.raw().enter_for_share(call) } else { peer.raw().enter(call) }
+        };
+        let mut outcomes = Vec::new();
+        for reply in Vec::from_iter(letters.iter().map(send)) {
+            let early = || Error::overloaded("an earlier post has yet to arrive");
+            let Verdict { fate, missing } = match reply.await.and_then(verdict_in) {
+                Ok(Some(verdict)) => verdict,
+                other => return Ok((outcomes, Some(other.err().unwrap_or_else(early)))),
+            };
+            let outcome = match fate {
+                Fate::Ran => Ok(()),
+                Fate::Failed(why) => Err(Error::failed(why)),
+                Fate::Invalid(why) => Err(Error::new(ErrorKind::Invalid, why)),
+                Fate::Withdrawn => Err(if_withdrawn.clone()),
+                Fate::Forgotten => Err(forgotten()),
+            };
+            outcomes.push((outcome, missing));
+        }
+        Ok((outcomes, None))
+    }
+
+    /// Anything but a plain success is saved before the next round, which lets the receiver forget it.
+    async fn settle(&mut self, letters: Vec<(u64, Letter)>, outcomes: Vec<Outcome>) -> Result<()> {
+        let Worker { tenant, term, sender, .. } = self.worker;
+        let first = letters[0].0;
+        let done = if self.done.is_empty() { first } else { self.done.start }..first + outcomes.len() as u64;
+        let (mut batch, mut has_fallbacks) = (Batch::new(), false);
+        for ((_, letter), (outcome, missing)) in letters.into_iter().zip(outcomes) {
+            if missing > 0 {
+                let why = format_args!("a receiver was restored, and has lost the effect of {missing} posts");
+                let why = Error::new(ErrorKind::OutcomeUnknown, why);
+                failures::list(tenant, sender, &Bytes::new(), &why, &mut batch);
+            }
+            if let Err(why) = outcome {
+                has_fallbacks |= failures::note(tenant, sender, letter.content, &why, &mut batch);
+            }
+        }
+        if batch.is_empty() && done.end - done.start < PAGE as u64 {
+            self.done = done;
+            return Ok(());
+        }
+        self.delete(done, batch).await?;
+        if has_fallbacks {
+            term.posts.tell(tenant, News::Due(sender.clone()));
+        }
+        Ok(())
+    }
+
+    async fn delete(&mut self, done: Range<u64>, mut batch: Batch) -> Result<()> {
+        done.clone().for_each(|position| batch.delete(&self.worker.keys.letter(&self.to, position)));
+        self.worker.write(batch).await?;
+        self.done = done.end..done.end;
+        Ok(())
+    }
+}
+
+fn forgotten() -> Error {
+    Error::new(ErrorKind::OutcomeUnknown, "its receiver no longer knows whether it ran")
+}

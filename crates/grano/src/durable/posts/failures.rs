@@ -1,0 +1,135 @@
+//! What becomes of a post that has not plainly run: its fallback is sent, or else it is listed.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use grano_ledger::Batch;
+use grano_vat::{Error, ErrorKind, Payload, Result};
+use serde::{Deserialize, Serialize};
+
+use super::rows::{self, Alarm, AlarmId, Content, Under};
+use super::{DAY, Millis, millis};
+use crate::durable::grants::{SavedAccess, has_ended};
+use crate::durable::group::Tenant;
+use crate::durable::records::{self, ObjectName, Space};
+use crate::durable::term::LeaderTerm;
+use crate::{Peer, Value, data};
+
+const LISTED_FOR: Millis = 90 * DAY;
+
+/// How often a post is tried whose turn is undone. Once may be a stop's doing.
+const TRIES: u8 = 3;
+
+/// A post that did not plainly take effect, from [`Peer::failed_posts`].
+#[derive(Clone, Debug)]
+pub struct FailedPost {
+    /// The object that sent it.
+    pub sender: ObjectName,
+    /// The method that it was for. It is empty for posts that a receiver has lost in a restore.
+    pub method: String,
+    /// That method's arguments.
+    pub arguments: Vec<Value>,
+    /// `Failed` if its method returned that error, and `OutcomeUnknown` if nobody can tell any more whether it ran.
+    /// With any other kind it was undelivered.
+    pub error: Error,
+    /// When it was listed.
+    pub time: SystemTime,
+    key: Vec<u8>,
+}
+
+/// Another node can make an error as long as it likes.
+pub(super) fn brief(error: &Error) -> String {
+    error.message()[..error.message().floor_char_boundary(256)].to_owned()
+}
+
+/// An error as a record holds it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Reason(u8, String);
+
+impl From<&Error> for Reason {
+    fn from(error: &Error) -> Self {
+        Self(error.kind() as u8, brief(error))
+    }
+}
+
+impl From<Reason> for Error {
+    fn from(Reason(kind, message): Reason) -> Self {
+        Error::new(*ErrorKind::ALL.get(usize::from(kind)).unwrap_or(&ErrorKind::OutcomeUnknown), message)
+    }
+}
+
+/// Tells when to give up on the first post of a queue.
+#[derive(Default)]
+pub(super) struct Tries(u8);
+
+impl Tries {
+    /// For an error of the call that brought it. The kind of the result says that it did not run.
+    pub fn give_up_at(&mut self, error: &Error) -> Option<Error> {
+        if error.kind() != ErrorKind::Failed {
+            return (is_final(error) || error.kind() == ErrorKind::Invalid).then(|| error.clone());
+        }
+        self.0 = self.0.saturating_add(1);
+        let why = format_args!("its turn was undone {TRIES} times: {}", error.message());
+        (self.0 >= TRIES).then(|| Error::new(ErrorKind::Cancelled, why))
+    }
+}
+
+/// Whether access has ended for good.
+pub(super) fn is_final(error: &Error) -> bool {
+    error.kind() == ErrorKind::Revoked || has_ended(error)
+}
+
+/// Returns whether it has set an alarm, which is due at once.
+pub(super) fn note(
+    tenant: &Tenant,
+    sender: &ObjectName,
+    post: Content,
+    why: &Error,
+    batch: &mut Batch,
+) -> bool {
+    let Some(call) = post.fallback.filter(|_| why.did_not_run()) else {
+        list(tenant, sender, &post.call, why, batch);
+        return false;
+    };
+    let (under, content) = (Under::Known(SavedAccess::default()), Content { call, fallback: None });
+    Alarm { to: None, under, content }.put(tenant.space, sender, AlarmId::of_fallback(), batch);
+    true
+}
+
+pub(super) fn list(tenant: &Tenant, sender: &ObjectName, call: &Bytes, why: &Error, batch: &mut Batch) {
+    tracing::warn!(peer = tenant.name, object = %sender, error = ?brief(why), "a post has failed");
+    let now = millis(tenant.services().core.date());
+    let key = [&rows::failures(tenant.space)[..], &now.to_be_bytes(), &rand::random::<[u8; 16]>()].concat();
+    batch.put(&key, &records::to_bytes(&(sender, call, Reason::from(why))));
+}
+
+/// The keys of those that have been listed for long enough. It blocks.
+pub(super) fn outdated(term: &LeaderTerm, space: Space) -> impl Iterator<Item = Result<Vec<u8>>> + use<> {
+    let end = millis(term.core.date()).saturating_sub(LISTED_FOR).to_be_bytes();
+    let all = term.scan_after(rows::failures(space), None, 1);
+    all.take_while(move |entry| !entry.as_ref().is_ok_and(|(key, _)| key[..] >= end[..]))
+        .map(move |entry| Ok([rows::failures(space), entry?.0].concat()))
+}
+
+impl Peer {
+    /// Up to `limit` of this peer's posts that have failed in the last 90 days, oldest first, from after `after`.
+    ///
+    /// One that was undelivered and had a [fallback](crate::Post::if_undelivered) is not among them.
+    pub async fn failed_posts(&self, after: Option<&FailedPost>, limit: usize) -> Result<Vec<FailedPost>> {
+        let tenant = Tenant::of(self)?;
+        let after = after.map(|post| &post.key[..]);
+        let entries = tenant.serving().await?.scan_after(rows::failures(tenant.space), after, limit);
+        let posts = entries.take(limit).map(|entry| {
+            let (key, record) = entry?;
+            let (sender, call, why): (_, Bytes, Reason) = records::from_bytes(&record)?;
+            let call = Payload::of_bytes(call.into());
+            let (method, arguments) = match call.split_call() {
+                Some((method, rest)) => (method.to_owned(), data::decode(Payload::of_bytes(rest.to_vec()))?),
+                None => Default::default(),
+            };
+            let time = UNIX_EPOCH + Duration::from_millis(rows::leading_number(&key)?);
+            Ok(FailedPost { sender, method, arguments, error: why.into(), time, key })
+        });
+        tenant.services().blocking(move || posts.collect()).await
+    }
+}

@@ -1,0 +1,300 @@
+//! Starts a worker for each queue of posts that has something to deliver. All of them end with the term.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use grano_ledger::Batch;
+use grano_vat::Result;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::alarms::Ringer;
+use super::courier::Courier;
+use super::drafts::MAX_POST;
+use super::receipts::WINDOW;
+use super::rows::{self, Keys, Letter};
+use super::{Millis, failures, millis};
+use crate::durable::group::{Group, Tenant};
+use crate::durable::records::{self, ObjectName, Space};
+use crate::durable::state::SavedId;
+use crate::durable::sweep::{delete, tenants, tidy};
+use crate::durable::term::{LeaderTerm, moved};
+
+/// How late an alarm can be on an idle node, also after the wall clock has been set.
+const TICK: Duration = Duration::from_millis(100);
+
+/// How often the ledger is searched for posts whose save committed after their object had given up on it.
+const SEARCH_EVERY: Duration = Duration::from_secs(60);
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
+/// Where a term hears of new posts.
+#[derive(Default)]
+pub(in crate::durable) struct Office {
+    news: Mutex<Vec<(Arc<Tenant>, News)>>,
+    has_news: Notify,
+}
+
+pub(super) enum News {
+    /// With the position of one that this term has written, or else `u64::MAX`.
+    Letters(Queue, u64),
+    /// That object has an alarm to ring now.
+    Due(ObjectName),
+    /// The timetable has an alarm for then.
+    Alarm(Millis),
+    Deleted(ObjectName),
+}
+
+/// An object's letters on one saved reference, or else its alarms.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Queue {
+    pub sender: ObjectName,
+    pub to: Option<SavedId>,
+}
+
+/// What the workers for one tenant's alarms share.
+pub(in crate::durable) struct Ringers {
+    /// It never leaves the node, so no holder of a reference can ring an alarm.
+    pub(super) password: u128,
+    /// Many alarms may be due at once, and each loads its object.
+    pub(super) loading: Semaphore,
+}
+
+impl Default for Ringers {
+    fn default() -> Self {
+        Self { password: rand::random(), loading: Semaphore::new(16) }
+    }
+}
+
+impl Office {
+    pub(super) fn tell(&self, tenant: &Arc<Tenant>, news: News) {
+        self.news.lock().push((tenant.clone(), news));
+        self.has_news.notify_one();
+    }
+
+    /// Adds to an object's deletion. Run the result once that has committed: it cancels the object's alarms.
+    pub fn note_deletion<'a>(
+        &'a self,
+        tenant: &'a Arc<Tenant>,
+        name: &'a ObjectName,
+        batch: &mut Batch,
+    ) -> impl FnOnce() + use<'a> {
+        batch.delete(&Keys::of(tenant.space, name).alarm_counts());
+        move || self.tell(tenant, News::Deleted(name.clone()))
+    }
+}
+
+/// What a worker is told while it runs.
+pub(super) struct Bell {
+    pub rung: Notify,
+    first_of_this_term: AtomicU64,
+    is_for_deletion: AtomicBool,
+}
+
+impl Bell {
+    /// No earlier term can have sent the letters from this position on.
+    pub fn first_of_this_term(&self) -> u64 {
+        self.first_of_this_term.load(Relaxed)
+    }
+
+    pub fn is_for_deletion(&self) -> bool {
+        self.is_for_deletion.load(Relaxed)
+    }
+}
+
+pub(super) struct Worker {
+    pub tenant: Arc<Tenant>,
+    pub term: Arc<LeaderTerm>,
+    pub sender: ObjectName,
+    pub keys: Keys,
+    pub bell: Arc<Bell>,
+    to: Option<SavedId>,
+}
+
+pub(super) enum Round {
+    More,
+    Idle,
+}
+
+impl Worker {
+    async fn run(self) -> Self {
+        let mut pause = FIRST_PAUSE;
+        let (mut courier, mut ringer) = (self.to.map(|to| Courier::new(&self, to)), Ringer::new(&self));
+        while self.tenant.peer().is_ok() {
+            let round = match &mut courier {
+                _ if !self.tenant.group.is_leased(&self.term) => Err(moved()),
+                Some(courier) => courier.round().boxed().await,
+                None => ringer.round().boxed().await,
+            };
+            match round {
+                Ok(Round::Idle) => break,
+                Ok(Round::More) => pause = FIRST_PAUSE,
+                Err(error) => {
+                    let (peer, object, next) =
+                        (&self.tenant.name, &self.sender, LONGEST_PAUSE.min(2 * pause));
+                    if pause < next && next == LONGEST_PAUSE {
+                        tracing::warn!(peer, %object, %error, "posts are waiting, and will be tried again");
+                    }
+                    sleep(FIRST_PAUSE).await;
+                    tokio::select! {
+                        () = sleep(std::mem::replace(&mut pause, next) - FIRST_PAUSE) => {}
+                        // It may be under another access than those that wait.
+                        () = self.bell.rung.notified(), if courier.is_none() => {}
+                    }
+                }
+            }
+        }
+        drop(courier);
+        self
+    }
+
+    pub fn scan(&self, prefix: Vec<u8>, after: Option<&[u8]>) -> impl Iterator<Item = Result<Row>> + use<> {
+        self.term.scan_after(prefix, after, 8)
+    }
+
+    /// With no time limit, since what it reads next must show whether this has committed.
+    pub async fn write(&self, batch: Batch) -> Result<()> {
+        self.term.write_in_turn(self.tenant.space, batch).await
+    }
+}
+
+type Row = (Vec<u8>, Vec<u8>);
+
+/// As many rows as one round takes.
+pub(super) fn page(rows: impl Iterator<Item = Result<Row>>) -> impl Iterator<Item = Result<Row>> {
+    rows.take(WINDOW).scan(0, |bytes, row| {
+        let before = *bytes;
+        *bytes += row.as_ref().map_or(0, |(_, value)| value.len());
+        (before < MAX_POST).then_some(row)
+    })
+}
+
+/// Never returns.
+pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
+    let searching = async {
+        loop {
+            for tenant in tenants(group) {
+                let (space, reader) = (tenant.space, term.clone());
+                tidy(group.services.blocking(move || search(&tenant, &reader))).await;
+                tidy(delete(term, failures::outdated(term, space))).await;
+            }
+            sleep(SEARCH_EVERY).await;
+        }
+    };
+    let (bells, workers, timetables, readers) = Default::default();
+    tokio::join!(searching, Dispatcher { term, bells, workers, timetables, readers }.run());
+}
+
+/// Finds a tenant's queues of letters, and its first alarms. It blocks.
+fn search(tenant: &Arc<Tenant>, term: &LeaderTerm) -> Result<()> {
+    let mut after = None::<Vec<u8>>;
+    while let Some(row) = term.scan_after(rows::letters(tenant.space), after.as_deref(), 1).next() {
+        let (key, letter) = row?;
+        let (queue, _) = key.split_last_chunk::<8>().ok_or_else(|| records::unreadable("a post's key"))?;
+        let (Letter { sender, .. }, to) = (records::from_bytes(&letter)?, queue.first_chunk().copied());
+        term.posts.tell(tenant, News::Letters(Queue { sender, to }, u64::MAX));
+        after = Some([queue, &[0xff; 8]].concat());
+    }
+    read_timetable(tenant, term, 0)
+}
+
+/// Tells of the alarms from `from` on, up to the first that is not due. It blocks.
+fn read_timetable(tenant: &Arc<Tenant>, term: &LeaderTerm, from: Millis) -> Result<()> {
+    let now = millis(term.core.date());
+    for row in term.scan_after(rows::timetable(tenant.space), Some(&from.to_be_bytes()), 2) {
+        let (key, sender) = row?;
+        let time = rows::leading_number(&key)?;
+        if time > now {
+            term.posts.tell(tenant, News::Alarm(time));
+            break;
+        }
+        term.posts.tell(tenant, News::Due(records::from_bytes(&sender)?));
+    }
+    Ok(())
+}
+
+struct Dispatcher<'a> {
+    term: &'a Arc<LeaderTerm>,
+    bells: HashMap<(Space, Queue), Arc<Bell>>,
+    workers: JoinSet<Worker>,
+    /// When each tenant's timetable is to be read, and from where.
+    timetables: HashMap<Space, (Arc<Tenant>, Millis)>,
+    readers: JoinSet<()>,
+}
+
+impl Dispatcher<'_> {
+    async fn run(mut self) {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                () = self.term.posts.has_news.notified() => {
+                    let news = std::mem::take(&mut *self.term.posts.news.lock());
+                    news.into_iter().for_each(|(tenant, news)| self.hear(tenant, news));
+                }
+                Some(Ok(worker)) = self.workers.join_next() => self.dismiss(worker),
+                Some(_) = self.readers.join_next() => {}
+                _ = ticks.tick(), if !self.timetables.is_empty() => self.read_timetables(),
+            }
+        }
+    }
+
+    fn hear(&mut self, tenant: Arc<Tenant>, news: News) {
+        let alarms = |sender| Queue { sender, to: None };
+        match news {
+            News::Letters(queue, position) => {
+                self.wake(tenant, queue, |bell| _ = bell.first_of_this_term.fetch_min(position, Relaxed));
+            }
+            News::Deleted(sender) => {
+                self.wake(tenant, alarms(sender), |bell| bell.is_for_deletion.store(true, Relaxed));
+            }
+            News::Due(sender) => self.wake(tenant, alarms(sender), |_| {}),
+            News::Alarm(time) => {
+                let (_, first) = self.timetables.entry(tenant.space).or_insert((tenant, time));
+                *first = time.min(*first);
+            }
+        }
+    }
+
+    fn wake(&mut self, tenant: Arc<Tenant>, queue: Queue, tell: impl FnOnce(&Bell)) {
+        match self.bells.entry((tenant.space, queue)) {
+            Entry::Occupied(bell) => {
+                tell(bell.get());
+                bell.get().rung.notify_one();
+            }
+            Entry::Vacant(place) => {
+                let (rung, is_for_deletion) = Default::default();
+                let bell = Arc::new(Bell { rung, first_of_this_term: u64::MAX.into(), is_for_deletion });
+                tell(&bell);
+                let (Queue { sender, to }, term) = (place.key().1.clone(), self.term.clone());
+                let (keys, bell) = (Keys::of(tenant.space, &sender), place.insert(bell).clone());
+                self.workers.spawn(Worker { tenant, term, sender, keys, bell, to }.run());
+            }
+        }
+    }
+
+    fn dismiss(&mut self, worker: Worker) {
+        if tokio::task::unconstrained(worker.bell.rung.notified()).now_or_never().is_some() {
+            self.workers.spawn(worker.run());
+        } else {
+            self.bells.remove(&(worker.tenant.space, Queue { sender: worker.sender, to: worker.to }));
+        }
+    }
+
+    fn read_timetables(&mut self) {
+        let now = millis(self.term.core.date());
+        for (_, (tenant, from)) in self.timetables.extract_if(|_, (_, first)| *first <= now) {
+            let (term, services) = (self.term.clone(), tenant.group.services.clone());
+            let reading = move || read_timetable(&tenant, &term, from);
+            self.readers.spawn(async move { tidy(services.blocking(reading)).await });
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The turn in which a post takes effect. It comes as a call, so it passes the same gates and queues as any other.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use grano_vat::{Call, Error, Method, Payload, Responder, Result, turn};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::alarms::Ring;
+use super::drafts::{Cause, Desk, Draft};
+use super::invalid;
+use super::receipts::{Arrival, Envelope, Fate, answer};
+use super::rows::{Alarm, Keys};
+use crate::Object;
+use crate::durable::node_bootstrap::arguments;
+use crate::durable::records;
+use crate::durable::saved_refs::Pin;
+use crate::glue::{Dispatch, Incoming};
+use crate::tickets::requests::request;
+
+pub(super) const LETTER: &str = "$post";
+pub(super) const ALARM: &str = "$alarm";
+
+const LETTER_INDEX: u32 = u32::MAX - 1;
+const ALARM_INDEX: u32 = u32::MAX - 2;
+
+/// The methods that every saved object has for posts.
+pub(in crate::durable) fn method(name: &str) -> Option<Method> {
+    let index = match name {
+        LETTER => LETTER_INDEX,
+        ALARM => ALARM_INDEX,
+        _ => return None,
+    };
+    Some(Method { index, exclusive: true, is_async: false })
+}
+
+pub(super) fn sealed(method: &str, argument: &impl Serialize) -> Payload {
+    request(method, &[&records::to_bytes(argument)])
+}
+
+pub(super) fn unsealed<T: DeserializeOwned>(call: &Payload) -> Result<T> {
+    let [argument] = arguments(call)?;
+    records::from_bytes(argument).map_err(|_| invalid("this is no post"))
+}
+
+/// Runs a call that has the object to itself, or the post that it brings.
+pub(in crate::durable) fn open<O: Object>(desk: &RefCell<Desk>, object: &mut O, call: Call) {
+    let mut run = |call: &Bytes, find: fn(&str) -> Option<Method>| run(desk, object, call, find);
+    match call.method {
+        LETTER_INDEX => {
+            call.responder.reply(take_letter(desk, &call.payload, |it| run(it, O::Interface::method)));
+        }
+        ALARM_INDEX => {
+            let find = |name: &str| O::Interface::method(name).or_else(|| O::Interface::private_method(name));
+            call.responder.reply(take_alarm(desk, &call.payload, |it| run(it, find)));
+        }
+        _ => O::Interface::call_mut(object, Incoming(call)),
+    }
+}
+
+fn run<O: Object>(
+    desk: &RefCell<Desk>,
+    object: &mut O,
+    call: &Bytes,
+    find: fn(&str) -> Option<Method>,
+) -> Result<()> {
+    let payload = Payload::of_bytes(call.to_vec());
+    let name = payload.split_call().unwrap_or_default().0;
+    let method = find(name).filter(|it| !it.is_async && !O::Interface::answers_later(it.index));
+    let method = method
+        .ok_or_else(|| invalid(format_args!("{} has no method {name:?} that ends in one turn", O::NAME)))?;
+    let call = Incoming(Call { method: method.index, payload, responder: Responder::none() });
+    match method.exclusive {
+        true => O::Interface::call_mut(object, call),
+        false => O::Interface::call(object, call),
+    }
+    desk.borrow_mut().failure.take().map_or(Ok(()), Err)
+}
+
+fn take_letter(
+    desk: &RefCell<Desk>,
+    call: &Payload,
+    run: impl FnOnce(&Bytes) -> Result<()>,
+) -> Result<Payload> {
+    let (envelope, outbox): (Envelope, _) = (unsealed(call)?, desk.borrow().outbox.clone());
+    let (mut receipt, access) = match envelope.arrive(&outbox, desk.borrow_mut().books.pages())? {
+        Arrival::Next(receipt, access) => (receipt, access),
+        Arrival::Repeat(verdict) => return answer(Some(&verdict)),
+        Arrival::Early => return answer(None),
+    };
+    desk.borrow_mut().access = Some(access);
+    let verdict = receipt.give(envelope.call.map_or(Ok(Fate::Withdrawn), |call| Fate::of(run(&call)))?);
+    desk.borrow_mut().cause = Some(Box::new(Cause::Letter(receipt)));
+    answer(Some(&verdict))
+}
+
+fn take_alarm(
+    desk: &RefCell<Desk>,
+    call: &Payload,
+    run: impl FnOnce(&Bytes) -> Result<()>,
+) -> Result<Payload> {
+    let (Ring { password, id, after, refusal }, outbox) = (unsealed(call)?, desk.borrow().outbox.clone());
+    let (term, space) = (&outbox.term, outbox.tenant.space);
+    if password != term.memory(space).ringers.password {
+        return Err(invalid("only its own host rings an object's alarms"));
+    }
+    let waiting = |id| match desk.borrow_mut().books.pages().rung.contains(&id) {
+        true => Ok(None),
+        false => term.read::<Alarm>(&Keys::of(space, &outbox.name).alarm(id)),
+    };
+    let Some(alarm) = waiting(id)? else { return Ok(Payload::default()) };
+    if after.map_or(Ok(None), waiting)?.is_some() {
+        return Err(Error::overloaded("an earlier alarm has yet to ring"));
+    }
+    let failure = match (refusal, alarm.to) {
+        (Some(why), _) => Some(why.into()),
+        (None, Some(to)) => {
+            let (to, content) = (Pin::of(term, space, to), alarm.content.clone());
+            desk.borrow_mut().drafts.push(Draft::Letter { to, is_for_share: turn::is_for_share(), content });
+            None
+        }
+        (None, None) => {
+            desk.borrow_mut().access = alarm.access(term, Keys::of(space, &outbox.name), id)?;
+            let outcome = run(&alarm.content.call);
+            Fate::of(outcome.clone())?;
+            outcome.err()
+        }
+    };
+    desk.borrow_mut().cause = Some(Box::new(Cause::Alarm(id, alarm, failure)));
+    Ok(Payload::default())
+}

@@ -1,0 +1,208 @@
+//! A sender's records. All of them lie under its tenant's prefix, and none names a node or a term.
+//!
+//! | Key, after `d` peer | Value |
+//! |---|---|
+//! | `n` saved reference, sender | [`Stream`] |
+//! | `w` saved reference, sender, position | [`Letter`] |
+//! | `b` sender | [`Alarms`] |
+//! | `a` sender, time, serial | [`Alarm`] |
+//! | `v` sender, serial | that alarm's [`SavedAccess`], if it is [`Under::Vouched`] |
+//! | `t` time, sender, serial | the sender's name |
+//! | `y` saved reference, sender, serial | nothing: that alarm will write a letter on it |
+//! | `f` time, a random number | a [failed post](super::failures) |
+//!
+//! A sender is the hash of an object's name.
+
+use bytes::Bytes;
+use grano_ledger::Batch;
+use grano_vat::Result;
+use serde::{Deserialize, Serialize};
+
+use super::Millis;
+use crate::durable::grants::SavedAccess;
+use crate::durable::records::{self, ObjectName, Space};
+use crate::durable::state::SavedId;
+use crate::durable::term::LeaderTerm;
+
+pub(super) type StreamId = [u8; 16];
+
+/// What the program has posted.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Content {
+    /// The method's name and its arguments.
+    pub call: Bytes,
+    /// The same, for its sender if this is undelivered.
+    pub fallback: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Stream {
+    pub id: StreamId,
+    /// A restored ledger may have used more numbers than it knows of, so a new generation takes a new id.
+    pub generation: u64,
+    /// The position of that id's number 0.
+    pub start: u64,
+    /// The position of the next letter.
+    pub end: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Letter {
+    pub sender: ObjectName,
+    pub stream: StreamId,
+    pub number: u64,
+    /// Its method cannot mint for a caller, whose share it does not know.
+    pub is_for_share: bool,
+    pub content: Content,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Alarms {
+    pub set: u64,
+    pub rung: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Alarm {
+    pub to: Option<SavedId>,
+    pub under: Under,
+    pub content: Content,
+}
+
+/// The access with which an alarm ends.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Under {
+    Known(SavedAccess),
+    /// Other ledgers had to name their grants. It has a record of its own, which is `None` if they did not.
+    Vouched,
+}
+
+/// One of an object's alarms. They ring in this order.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct AlarmId {
+    /// Zero for at once.
+    pub time: Millis,
+    /// The count of [`Alarms::set`] before it, unless it is a fallback.
+    pub serial: u128,
+}
+
+impl AlarmId {
+    const FALLBACK: u128 = 1 << 127;
+
+    /// A fallback is set outside its object's turns, and must not be refused, so it is not counted.
+    pub fn of_fallback() -> Self {
+        Self { time: 0, serial: Self::FALLBACK | rand::random::<u128>() }
+    }
+
+    pub fn is_counted(&self) -> bool {
+        self.serial < Self::FALLBACK
+    }
+
+    /// Reads back what follows [`Keys::alarms`].
+    pub fn from_key(suffix: &[u8]) -> Result<Self> {
+        let serial = suffix.last_chunk().ok_or_else(|| records::unreadable("an alarm's key"))?;
+        Ok(Self { time: leading_number(suffix)?, serial: u128::from_be_bytes(*serial) })
+    }
+}
+
+pub(super) fn leading_number(key: &[u8]) -> Result<u64> {
+    key.first_chunk().map(|it| u64::from_be_bytes(*it)).ok_or_else(|| records::unreadable("a post's key"))
+}
+
+/// Where one object's posts are.
+#[derive(Clone, Copy)]
+pub(super) struct Keys {
+    space: Space,
+    sender: [u8; 16],
+}
+
+impl Keys {
+    pub fn of(space: Space, sender: &ObjectName) -> Self {
+        Self { space, sender: sender.digest() }
+    }
+
+    pub fn stream(&self, to: &SavedId) -> Vec<u8> {
+        [&streams_on(self.space, to)[..], &self.sender].concat()
+    }
+
+    pub fn letters(&self, to: &SavedId) -> Vec<u8> {
+        [&letters(self.space)[..], to, &self.sender].concat()
+    }
+
+    pub fn letter(&self, to: &SavedId, position: u64) -> Vec<u8> {
+        [&self.letters(to)[..], &position.to_be_bytes()].concat()
+    }
+
+    pub fn alarm_counts(&self) -> Vec<u8> {
+        [self.space.all(), b"b", &self.sender].concat()
+    }
+
+    pub fn alarms(&self) -> Vec<u8> {
+        [self.space.all(), b"a", &self.sender].concat()
+    }
+
+    pub fn alarm(&self, id: AlarmId) -> Vec<u8> {
+        [&self.alarms()[..], &id.time.to_be_bytes(), &id.serial.to_be_bytes()].concat()
+    }
+
+    pub fn access(&self, id: AlarmId) -> Vec<u8> {
+        [self.space.all(), b"v", &self.sender, &id.serial.to_be_bytes()].concat()
+    }
+
+    fn in_timetable(&self, id: AlarmId) -> Vec<u8> {
+        [&timetable(self.space)[..], &id.time.to_be_bytes(), &self.sender, &id.serial.to_be_bytes()].concat()
+    }
+
+    fn use_of(&self, to: &SavedId, id: AlarmId) -> Vec<u8> {
+        [&alarms_on(self.space, to)[..], &self.sender, &id.serial.to_be_bytes()].concat()
+    }
+}
+
+pub(super) fn letters(space: Space) -> Vec<u8> {
+    [space.all(), b"w"].concat()
+}
+
+pub(super) fn timetable(space: Space) -> Vec<u8> {
+    [space.all(), b"t"].concat()
+}
+
+pub(super) fn failures(space: Space) -> Vec<u8> {
+    [space.all(), b"f"].concat()
+}
+
+fn streams_on(space: Space, to: &SavedId) -> Vec<u8> {
+    [space.all(), b"n", to].concat()
+}
+
+fn alarms_on(space: Space, to: &SavedId) -> Vec<u8> {
+    [space.all(), b"y", to].concat()
+}
+
+impl Alarm {
+    pub fn put(&self, space: Space, sender: &ObjectName, id: AlarmId, batch: &mut Batch) {
+        let keys = Keys::of(space, sender);
+        batch.put(&keys.alarm(id), &records::to_bytes(self));
+        batch.put(&keys.in_timetable(id), &records::to_bytes(sender));
+        self.to.inspect(|to| batch.put(&keys.use_of(to, id), &[]));
+    }
+
+    pub fn delete(&self, keys: Keys, id: AlarmId, batch: &mut Batch) {
+        batch.delete(&keys.alarm(id));
+        batch.delete(&keys.in_timetable(id));
+        self.to.inspect(|to| batch.delete(&keys.use_of(to, id)));
+        if let Under::Vouched = self.under {
+            batch.delete(&keys.access(id));
+        }
+    }
+}
+
+/// Whether a post has yet to go on this saved reference.
+pub(in crate::durable) fn uses_saved_ref(term: &LeaderTerm, space: Space, id: &SavedId) -> Result<bool> {
+    // In this order, since an alarm becomes a letter.
+    Ok(term.has_any(alarms_on(space, id))? || term.has_any([&letters(space)[..], id].concat())?)
+}
+
+/// For a saved reference that has been released.
+pub(in crate::durable) fn forget_saved_ref(space: Space, id: &SavedId, batch: &mut Batch) {
+    batch.put(&records::trash_key(&streams_on(space, id)), &[]);
+}

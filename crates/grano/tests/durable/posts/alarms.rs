@@ -1,0 +1,165 @@
+//! Posts that have a time.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use grano::{ErrorKind, Result};
+use tokio::time::sleep;
+
+use super::{A_WHILE, Bureau, DAY, assert_says, linked};
+use crate::objects::eventually;
+use crate::sites::Cluster;
+
+#[tokio::test(start_paused = true)]
+async fn alarms_ring_in_order_of_time_though_nobody_opens_their_object() -> Result<()> {
+    let (_network, mut carol, dave, _) = linked().await?;
+    let (bureau, now) = (carol.bureau().await, carol.time_in(Duration::ZERO));
+    for (days, text) in [(9, "fourth"), (2, "second"), (2, "third"), (1, "first")] {
+        bureau.tell_at(now + days * DAY, text).await?;
+    }
+    bureau.unlink().await?;
+    carol.restart(|_| {}).await?;
+    dave.assert_notes(&[]).await;
+    carol.skip(3 * DAY);
+    dave.assert_notes(&["first", "second", "third"]).await;
+    carol.skip(7 * DAY);
+    dave.assert_notes(&["first", "second", "third", "fourth"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alarm_is_never_early_and_hardly_late() -> Result<()> {
+    let (_network, carol, ..) = linked().await?;
+    let bureau = carol.bureau().await;
+    bureau.remind(carol.time_in(DAY), "later", false).await?;
+    bureau.remind(carol.time_in(Duration::from_secs(10)), "now", false).await?;
+    sleep(Duration::from_secs(9)).await;
+    assert!(bureau.notes().await?.is_empty());
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(bureau.notes().await?, ["now"]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alarm_ends_with_its_callers_access_in_any_ledger_unless_it_is_outright() -> Result<()> {
+    for is_through_a_folder in [false, true] {
+        let (network, mut carol, mut dave, _) = linked().await?;
+        let (alice, share) =
+            (network.peer().await, if is_through_a_folder { &carol } else { &dave }.share().await?);
+        let bureau = alice.open::<Bureau>(&share);
+        let bureau = if is_through_a_folder { bureau.other() } else { bureau };
+        bureau.tick().await?;
+        bureau.remind(dave.time_in(5 * DAY), "hers", false).await?;
+        bureau.remind(dave.time_in(6 * DAY), "outright", true).await?;
+        carol.restart(|_| {}).await?;
+        dave.restart(|_| {}).await?;
+        dave.skip(DAY + A_WHILE);
+        dave.assert_notes(&["tick", "tick"]).await;
+
+        if is_through_a_folder { &carol } else { &dave }.peer.revoke(share.grant_id()).await?;
+        dave.skip(2 * DAY);
+        dave.assert_notes(&["tick", "tick", "returned tick"]).await;
+        dave.skip(2 * DAY);
+        dave.assert_notes(&["tick", "tick", "returned tick", "returned hers"]).await;
+        dave.skip(2 * DAY);
+        dave.assert_notes(&["tick", "tick", "returned tick", "returned hers", "outright"]).await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_timed_post_to_another_object() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    let share = carol.share().await?;
+    network.peer().await.open::<Bureau>(&share).tell_at(carol.time_in(DAY), "rent").await?;
+    carol.peer.revoke(share.grant_id()).await?;
+    carol.skip(2 * DAY);
+    carol.assert_notes(&["returned rent"]).await;
+    dave.assert_notes(&[]).await;
+
+    let (in_memory, _revoker) = carol.bureau().await.revocable()?;
+    assert_says(in_memory.tell_at(carol.time_in(DAY), "rent").await, "only in memory");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_whose_sharer_is_away_waits_and_holds_up_no_other() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    let bureau = network.peer().await.open::<Bureau>(&carol.share().await?).other();
+    bureau.remind(dave.time_in(DAY), "shared", false).await?;
+    bureau.remind(dave.time_in(2 * DAY), "outright", true).await?;
+    network.cut(&carol.node, &dave.node);
+    sleep(A_WHILE).await;
+    dave.skip(3 * DAY);
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(dave.bureau().await.notes().await?, ["outright"]);
+    sleep(3 * A_WHILE).await;
+    network.heal();
+    dave.assert_notes(&["outright", "shared"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_is_told_if_her_access_could_not_be_saved() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    let bureau = network.peer().await.open::<Bureau>(&carol.share().await?).other();
+    bureau.notes().await?;
+    network.cut(&carol.node, &dave.node);
+    assert_says(bureau.remind(dave.time_in(DAY), "shared", false).await, "is undelivered");
+    network.heal();
+    dave.skip(2 * DAY);
+    dave.assert_notes(&["returned shared"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_fails_panics_or_fits_no_method_blocks_no_other() -> Result<()> {
+    let (_network, carol, ..) = linked().await?;
+    let (bureau, time) = (carol.bureau().await, carol.time_in(DAY));
+    try_join_all(["one", "fail", "panic", "two"].map(|text| bureau.remind(time, text, false))).await?;
+    bureau.post_by_name("renamed", vec![]).await?;
+    carol.skip(2 * DAY);
+    sleep(A_WHILE).await;
+    let (returned, rung): (Vec<_>, Vec<_>) =
+        bureau.notes().await?.into_iter().partition(|it| it.contains(' '));
+    assert_eq!((returned.join(", "), rung.join(", ")), ("returned panic".into(), "one, fail, two".into()));
+    assert_eq!(
+        carol.failures().await,
+        [("renamed".into(), ErrorKind::Invalid), ("note".into(), ErrorKind::Failed)]
+    );
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleting_a_sender_cancels_its_alarms_and_not_what_it_has_sent() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    network.cut(&carol.node, &dave.node);
+    carol.bureau().await.tell("sent").await?;
+    carol.bureau().await.tell_at(carol.time_in(DAY), "cancelled").await?;
+    carol.peer.delete::<Bureau>("bureau").await?;
+    carol.skip(2 * DAY);
+    network.heal();
+    dave.assert_notes(&["sent"]).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn alarms_ring_once_while_their_ledger_moves_away_and_back() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let carol = cluster.carol().await;
+    let (bureau, now) = (carol.create("bureau", Bureau::default()).await?, cluster.network().date(&carol));
+    let ticket = carol.mint::<Bureau>("bureau").outright().await?.into_ticket();
+    let remind =
+        |number: u32| bureau.remind(now + number * Duration::from_millis(30), number.to_string(), false);
+    try_join_all((0..300).map(remind)).await?;
+    let notes = async || cluster.alice.open::<Bureau>(&ticket).notes().await.unwrap_or_default();
+
+    eventually("some ring at home", async || notes().await.len() >= 30).await;
+    cluster.node(0).drain().await?;
+    eventually("some ring at the keeper", async || notes().await.len() >= 150).await;
+    cluster.node(0).undrain();
+    cluster.await_home().await;
+    eventually("all have rung", async || notes().await.last().is_some_and(|it| it == "299")).await;
+    assert_eq!(notes().await, Vec::from_iter((0..300).map(|number| number.to_string())));
+    Ok(())
+}

@@ -1,0 +1,233 @@
+//! Posts to other objects.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use grano::{Any, ErrorKind, Result, Value};
+use tokio::time::sleep;
+
+use super::{A_WHILE, Bureau, DAY, Home, Slate, assert_says, linked};
+use crate::objects::eventually;
+use crate::sites::Site;
+
+#[tokio::test(start_paused = true)]
+async fn posts_wait_through_restarts_of_both_sides_and_run_once_in_order() -> Result<()> {
+    let (_network, mut carol, mut dave, _) = linked().await?;
+    let texts: Vec<_> = (0..600).map(|number| number.to_string()).collect();
+    dave.node.close().await;
+    let bureau = carol.bureau().await;
+    try_join_all(texts.iter().map(|text| bureau.tell(text))).await?;
+    // Only the posts use the saved reference now, and nobody loads their sender again.
+    bureau.unlink().await?;
+    carol.restart(|_| {}).await?;
+    sleep(A_WHILE).await;
+    dave.start().await?;
+    eventually("some arrive", async || dave.bureau().await.notes().await.unwrap().len() > 1).await;
+    // She has deleted none of them yet.
+    carol.restart(|_| {}).await?;
+    dave.assert_notes(&Vec::from_iter(texts.iter().map(|it| &**it))).await;
+    assert_eq!(carol.failures().await, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_turn_that_is_undone_posts_nothing_and_uses_no_number() -> Result<()> {
+    let (_network, carol, dave, _) = linked().await?;
+    let bureau = carol.bureau().await;
+    bureau.tell("one").await?;
+    bureau.tell_and_panic("never").await.unwrap_err();
+    bureau.tell_in_an_update("two").await?;
+    assert_says(bureau.tell_once_deleted("lost").await, "not saved");
+    dave.assert_notes(&["one", "two"]).await;
+    assert_eq!(carol.failures().await, []);
+    Ok(())
+}
+
+/// Has a post run whose receipt never reaches its sender.
+async fn lose_a_receipt(carol: &Home, dave: &Home) -> Result<()> {
+    carol.bureau().await.tell("first").await?;
+    sleep(Duration::from_secs(1)).await;
+    carol.network.mute(&dave.node, &carol.node);
+    carol.bureau().await.tell("ran").await?;
+    dave.assert_notes(&["first", "ran"]).await;
+    carol.bureau().await.tell("late").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_revocation_just_the_posts_that_never_ran_come_back() -> Result<()> {
+    let (network, mut carol, dave, ticket) = linked().await?;
+    lose_a_receipt(&carol, &dave).await?;
+    carol.node.close().await;
+    dave.peer.revoke(ticket.grant_id()).await?;
+    // The records of ended grants are swept meanwhile.
+    sleep(Duration::from_secs(3700)).await;
+    network.heal();
+    carol.start().await?;
+    carol.assert_notes(&["returned late"]).await;
+    dave.assert_notes(&["first", "ran"]).await;
+    assert_eq!(carol.failures().await, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_they_do_after_the_receiver_is_deleted() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    lose_a_receipt(&carol, &dave).await?;
+    dave.peer.delete::<Bureau>("bureau").await?;
+    network.heal();
+    carol.assert_notes(&["returned late"]).await;
+    assert_eq!(carol.failures().await, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_whose_receipt_has_gone_is_listed_as_unknown_and_not_refunded() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    lose_a_receipt(&carol, &dave).await?;
+    dave.node.remove_peer("owner").await?;
+    network.heal();
+    carol.assert_notes(&["returned late"]).await;
+    let failed = carol.peer.failed_posts(None, 10).await?;
+    assert_eq!((failed.len(), failed[0].error.kind()), (1, ErrorKind::OutcomeUnknown));
+    assert_eq!((&*failed[0].sender.key, failed[0].arguments[0].to::<String>()?), ("bureau", "ran".into()));
+    assert!(carol.peer.failed_posts(failed.last(), 10).await?.is_empty());
+
+    carol.skip(91 * DAY);
+    eventually("it is forgotten", async || carol.failures().await.is_empty()).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_fails_or_panics_blocks_no_other() -> Result<()> {
+    let (_network, carol, dave, _) = linked().await?;
+    let bureau = carol.bureau().await;
+    try_join_all(["one", "fail", "panic", "two"].map(|text| bureau.tell(text))).await?;
+    dave.assert_notes(&["one", "fail", "two"]).await;
+    carol.assert_notes(&["returned panic"]).await;
+    assert_eq!(carol.failures().await, [("note".into(), ErrorKind::Failed)]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_to_an_object_that_is_not_saved_comes_back() -> Result<()> {
+    let (_network, carol, dave, _) = linked().await?;
+    let slate = dave.peer.mint::<Slate>("slate").outright().await?;
+    carol.bureau().await.link(carol.peer.open::<Bureau>(slate.ticket())).await?;
+    carol.bureau().await.tell("one").await?;
+    carol.assert_notes(&["returned one"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_sender_repeats_nothing_and_its_new_posts_pass_for_no_repeats() -> Result<()> {
+    let (network, mut carol, dave, _) = linked().await?;
+    network.cut(&carol.node, &dave.node);
+    carol.bureau().await.tell("in the backup").await?;
+    carol.restart(Site::copy_aside).await?;
+    network.heal();
+    carol.bureau().await.tell("after it").await?;
+    dave.assert_notes(&["in the backup", "after it"]).await;
+
+    carol.restart(Site::put_copy_back).await?;
+    carol.bureau().await.tell("restored").await?;
+    dave.assert_notes(&["in the backup", "after it", "restored"]).await;
+    assert_eq!(carol.failures().await, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_receiver_takes_posts_once_it_is_reopened_and_its_gap_is_listed() -> Result<()> {
+    let (_network, carol, mut dave, _) = linked().await?;
+    carol.bureau().await.tell("kept").await?;
+    dave.assert_notes(&["kept"]).await;
+    dave.restart(Site::copy_aside).await?;
+    carol.bureau().await.tell("lost").await?;
+    dave.assert_notes(&["kept", "lost"]).await;
+
+    dave.restart(Site::put_copy_back).await?;
+    carol.bureau().await.tell("next").await?;
+    dave.assert_notes(&["kept"]).await;
+    dave.node.reopen_grants().await?;
+    dave.assert_notes(&["kept", "next"]).await;
+    assert_eq!(carol.failures().await, [(String::new(), ErrorKind::OutcomeUnknown)]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_post_keeps_the_guard_of_its_reference_and_a_third_nodes_gate() -> Result<()> {
+    for is_guard in [true, false] {
+        let (network, folder, dave, ticket) = linked().await?;
+        let (mut carol, alice) = (Home::new(&network).await?, network.peer().await);
+        let share = if is_guard { &carol } else { &folder }.share().await?;
+        match is_guard {
+            true => alice.open::<Bureau>(&share).lend(alice.open::<Bureau>(&ticket)).await?,
+            false => carol.bureau().await.link(carol.peer.open::<Bureau>(&share).other()).await?,
+        }
+        carol.bureau().await.tell("shared").await?;
+        dave.assert_notes(&["shared"]).await;
+        network.cut(&carol.node, &dave.node);
+        carol.bureau().await.tell("revoked").await?;
+        carol.restart(|_| {}).await?;
+        if is_guard { &carol } else { &folder }.peer.revoke(share.grant_id()).await?;
+        network.heal();
+        carol.assert_notes(&["returned revoked"]).await;
+        dave.assert_notes(&["shared"]).await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_posts_method_sees_its_grant_and_cannot_mint_for_a_share_that_it_does_not_know() -> Result<()> {
+    let (network, carol, dave, ticket) = linked().await?;
+    carol.bureau().await.tell("whose").await?;
+    carol.bureau().await.tell("may mint").await?;
+    network.peer().await.open::<Bureau>(&carol.share().await?).tell("may mint").await?;
+    dave.assert_notes(&[&format!("{:?}", Some(ticket.grant_id())), "true", "false"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_cannot_be_posted_is_refused_at_once() -> Result<()> {
+    let (_network, carol, _dave, _) = linked().await?;
+    let bureau = carol.bureau().await;
+    assert_says(bureau.tell_as_a_reader().await, "`&mut self`");
+    assert_says(bureau.tell("x".repeat(1 << 20)).await, "the most is");
+    assert_says(bureau.post_by_name("note", vec![Value::from(bureau.clone())]).await, "only data");
+    for method in ["returned", "$post", "$alarm"] {
+        let call = bureau.clone().cast::<Any>().call(method, &[grano::Bytes::from(vec![0; 60]).into()]);
+        assert!(call.await.unwrap_err().did_not_run());
+    }
+    assert!(grano::Ref::describe(&bureau).await?.methods.iter().all(|method| method.name != "returned"));
+    assert_eq!(bureau.flood(500_000, false).await?, 4);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_so_many_wait() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    network.cut(&carol.node, &dave.node);
+    for is_timed in [false, true] {
+        let mut waiting = 0;
+        while let taken @ 1.. = carol.bureau().await.flood(0, is_timed).await? {
+            waiting += taken;
+        }
+        assert_eq!(waiting, 100_000);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_post_takes_no_write_but_its_two_turns() -> Result<()> {
+    let (_network, carol, dave, _) = linked().await?;
+    let writes = || [&carol, &dave].map(|home| home.node.ledger_status()[0].applied);
+    let (before, began) = (writes(), tokio::time::Instant::now());
+    for count in 1..=100 {
+        carol.bureau().await.tell("one").await?;
+        while dave.bureau().await.notes().await?.len() < count {}
+    }
+    let housekeeping = 2 + began.elapsed().as_secs() / 5;
+    for (before, after) in before.into_iter().zip(writes()) {
+        assert!(after - before <= 100 + housekeeping, "{} writes", after - before);
+    }
+    Ok(())
+}

@@ -1,0 +1,63 @@
+# Posts and alarms
+
+**The problem.** A saved method's message leaves after its save, and a crash between the two loses it: the payer is debited, and nobody is paid. Promise 2 forbids delivering it after the break.
+The way round was a table of pending work, ids that the receiver remembers, and a task to start after each restart and takeover. A workspace that was written that way fired its timers twice after a drain,
+and never for an object that nobody opened. Stops now also cut after their grace, so the manual needed something to point to.
+
+## Where the receiver counts
+
+| Option | Verdict |
+|---|---|
+| An id for each message, kept for a time | Needs a clock to be right, gives no order, and takes a record for each message. Not built. |
+| The host's root takes a batch, and calls the object for the sender | One frame for many posts. But `caller()` would say "this node", which programs trust, and the sender's credit, guard and inherited guard would all need a second form. Not built. |
+| A numbered call on the live reference, with a counter that is saved by the object's own turn | Chosen. Gates, guards, fairness and stops treat it as any call, and no frame changes. |
+
+A stream is one object's posts on one saved reference. One for the whole reference would need two objects' saves to commit in the order of their numbers, and either can fail or wait for room alone.
+
+A facet takes no posts. It could route a repeat to another object than the first copy, and its refusals would leave gaps that no turn records. A small saved object does the job, for one more commit.
+
+## An error is no verdict
+
+The plan was to list a post as undelivered when it is revoked. That makes money: the post runs, its receipt is lost, the grant is revoked, and the repeat gets `Revoked`, which says that nothing ran.
+Calling all such posts unknown is safe, but after any crash of the sender that is every waiting post, and no refund would ever be made. Only asking is not enough either, since a deposed keeper may still be delivering a copy.
+
+So giving up is a write at the receiver. A *withdrawal* passes no gate and runs no method. It takes the object's turn, answers with the verdict if there is one, and otherwise uses the number up.
+A revoked holder learns only what became of her own posts. For that, a hidden grant now outlasts its revocation or its object by a week after its last post. Panics use the same step, after three tries, since "undone" is also what a stop says.
+
+## Alarms
+
+An alarm is deleted by the turn that it causes, so it needs no numbers. A timed post to another object is an alarm whose turn writes the post. Numbering it when it is set would let next month's rent block today's payment.
+
+An alarm keeps its caller's gates, which means naming their grants inside a synchronous turn. For a gate of another node that takes a round trip.
+
+| Option | Verdict |
+|---|---|
+| Refuse | Reminders would fail for everybody who came through a folder. |
+| Save now, and name the grants afterwards | A crash between the two loses an alarm that was confirmed. |
+| Undo the turn if there is no answer | Any holder could put her own silent node's gate on a reference, and break everybody's. |
+| Pause the object meanwhile | She could stop it for 5 s with each call. |
+| The save waits and later turns go on, up to 64 saves | Chosen. She can still delay others' replies by 5 s. With no answer the alarm is undelivered, and she is told. |
+
+An alarm that sets the next one reuses its saved access, so a recurring one does not depend on that round trip.
+
+## What it costs
+
+Counted in ledger entries, with one post at a time: 100 posts take 100 at the sender and 100 at the receiver, which are their two turns. Deleting each after its receipt would have been a third, so a ledger's couriers all delete at the same moment, every 5 s.
+A sender that restarts in between sends those again, and is told that they ran. A stream has one round of up to 256 posts or 1 MiB under way, so it carries that much for each round trip and commit. A turn that posts nothing allocates nothing for it.
+
+All records lie under the tenant's prefix, and name no node or term. A stream has its ledger's generation, so a tenant's move may translate that or not: another value only starts a new stream. Once a minute the server looks for queues that it has not heard of.
+
+## The test with kills
+
+Three processes keep each other's ledgers, and six accounts pay each other, a quarter of the time by an alarm, through four kills, two pauses of 9 s, a kill of all three and a revocation every 3 s.
+The first run had 22,020 payments, of which 3,694 came back. The balances summed to zero, and for each pair those sent equalled those received and refunded, in order.
+
+## Wrong guesses
+
+- A method that runs while its object is deleted needs no save, so its write is dropped and its reply goes. That would have confirmed a post and lost it. Such a turn is now undone.
+- The worker that cancels a deleted object's alarms first tried to load it, which evicted the instance that was deleting itself.
+- Deleting an object deleted its hidden grants at once, and the receipts with them, so a post that had not run became unknown.
+
+## What is left
+
+A snapshot that passes for the original (13.1) keeps its generation, so its new posts pass for repeats. The list of failed posts has no command yet, and no limit but its 90 days.
