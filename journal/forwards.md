@@ -70,7 +70,16 @@ Random chains of up to three facets, with faults, and rings of them, found three
 | A recipient passed his giver. It looked like a race between threads, and was none. | A hold covered the hand-offs since its own message came. But it could also catch an older message, whose earlier hand-offs it did not cover. | It covers those since the oldest message that waits. | Finding the followers of each message that is set aside, which takes up to 1,024 steps for each. |
 | A recipient on another node passed a giver on the facet's own. | That hand-off was recorded only if she was held already, or a method was starting. | It is recorded whenever messages wait. | Counting this node's messages at each object, which every local call would pay for. |
 
-A ring across nodes still waits for ever (9.22). There the wait is for a lane's credit, so no node sees the whole ring. It needs either a probe that follows the waits, or separate credit for each hop that a message has made.
+A ring across nodes also waited for ever (9.22). There the wait is for a lane's credit, so no node sees the whole ring.
+
+| Option | Verdict |
+|---|---|
+| Separate credit for each hop that a message has made | One reference's messages keep their order, so a later hop still waits behind an earlier one. |
+| A forward names the facets that it has passed | Three facets deadlock though each message passes only two. |
+| Never park a forward of a forward | A second facet that enlarges messages would have no bound. |
+| A probe follows the waits, and one that comes back lets 8 MiB go | Chosen. It costs nothing until a forward has waited a tick. A caller outside the ring never gets her probe back, and so stays held. |
+
+Bursts of 60 to 90 MB through rings of two and three facets now end in 0.3 to 1 s of virtual time, with at most 19 MB waiting at a peer. A host can echo a probe falsely, so the extra room stops at half of that session's quota.
 
 A one-way message that was forwarded on a broken reference was lost in silence. [lost-forwards.md](lost-forwards.md) has the cure.
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use grano_wire::{
-    CallOptions, Error, ExportId, Identity, Note, ObjectId, PartyId, Payload, PublicKey, Result, Signature,
-    Time,
+    CallOptions, Error, ExportId, Identity, Note, ObjectId, PartyId, Payload, Probe, PublicKey, Result,
+    Signature, Time,
 };
 
 use crate::duty::{Duty, Stake};
@@ -139,6 +139,8 @@ pub trait Host: Gatekeeper + Sized {
     fn handed(&mut self, host: PeerId, object: ObjectId, hands: [Hand; 2], has_sent: bool);
     /// Messages for this peer that got [`Verdict::Wait`](crate::Verdict) may now get another.
     fn resume(&mut self, peer: PeerId);
+    /// A forward at the other end of the session waits for room at this object.
+    fn stuck(&mut self, session: &Self::Session, object: ObjectId, probe: Probe);
     /// Ends a party that has kept others waiting at another node. Returns false if it has said goodbye.
     fn cut_off_party(&mut self, party: PartyId) -> bool;
     /// Whether anything on this node could still send a message of that party.

@@ -10,14 +10,14 @@ use grano_proto::{
     Arrival, Declined, Described, Hand, Host, Import, Incoming, LinkId, Named, Origin, PeerId, Promised,
     Receipt, SessionId, Tab, WatchedSet, absent, prefetch,
 };
-use grano_wire::{Error, ExportId, ObjectId, PartyId, Result, Signature, Time};
+use grano_wire::{Error, ExportId, ObjectId, PartyId, Probe, Result, Signature, Time};
 use ptr_union::Union4;
 
 use crate::follow::Follower;
 use crate::gate::{Gate, WeakGates};
 use crate::model::{
     Awaits, Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Recipient, Remote, Responder,
-    Route, Session, Source, Tables, Tenant,
+    Route, Sender, Session, Source, Tables, Tenant,
 };
 use crate::object::HOLLOW;
 use crate::send::foreign;
@@ -409,6 +409,11 @@ impl Host for Tables {
 
     fn has_party(&self, party: PartyId) -> bool {
         self.parties.has(party)
+    }
+
+    fn stuck(&mut self, session: &Arc<Session>, object: ObjectId, probe: Probe) {
+        let session = session.clone();
+        crate::flat::run(move || session.local.take_probe((Sender::Remote(session.id), object), probe));
     }
 
     fn resume(&mut self, peer: PeerId) {

@@ -101,6 +101,17 @@ pub enum Frame<'a> {
     Deaf { party: PartyId },
     /// Whoever the call was made for has been cut off. Its method is told, but it still starts. Ordered.
     Orphan { question: u64 },
+    /// A forward waits for room at this object. Ordered.
+    Stuck { session: Pair, object: ObjectId, probe: Probe },
+}
+
+/// What is passed from one waiting forward to the next, to find a ring of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// The random name of the first.
+    pub label: u64,
+    /// How many others have passed it on.
+    pub hops: u8,
 }
 
 impl Frame<'_> {

@@ -9,7 +9,6 @@ mod cases {
     pub mod drain_under_promised_sends;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
-    pub mod forwards_in_a_ring;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
@@ -31,7 +30,6 @@ fn main() -> Fallible<()> {
         "drain_under_promised_sends" => finish(real_time()?, drain_under_promised_sends::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
-        "forwards_in_a_ring" => finish(virtual_time()?, forwards_in_a_ring::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),

@@ -30,6 +30,7 @@ mod rejoin;
 pub mod relayed;
 pub mod send;
 pub mod severance;
+pub mod stuck;
 pub mod transmit;
 pub mod upkeep;
 pub mod watch;

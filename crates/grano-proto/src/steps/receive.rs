@@ -346,6 +346,7 @@ impl<H: Host> Endpoint<H> {
             Frame::Fail { question, fault } => self.on_fail(l, question, fault),
             Frame::Cancel { question } => self.on_cancel(l, question),
             Frame::Orphan { question } => self.on_orphan(l, question),
+            Frame::Stuck { session, object, probe } => self.on_stuck(l, parties(session)?, object, probe),
             Frame::Finish { question } => self.on_finish(l, question),
             Frame::Resolve { promise, reference } => self.on_resolve(context, promise, reference)?,
             Frame::Relabel { promise, label } => self.on_relabel(l, promise, label),

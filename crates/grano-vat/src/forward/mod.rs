@@ -5,6 +5,7 @@
 
 mod gated_import;
 mod loss;
+mod ring;
 mod room;
 mod trail;
 
@@ -187,7 +188,11 @@ impl Forward {
                 }
             }
             // Her next session will have a window of its own, and must not pass this.
-            either(self.session_ended(), self.lane.room(&route)).await;
+            let ended = async {
+                self.session_ended().await;
+                Ok(())
+            };
+            either(ended, self.lane.room(&route)).await?;
             Ok(route)
         };
         either(async { Err(self.peer.when_closed(self.gates.clone()).await) }, route).await

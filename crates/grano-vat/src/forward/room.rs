@@ -9,10 +9,13 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use grano_proto::{Resource, WINDOW};
-use grano_wire::ObjectId;
+use grano_wire::{Error, ObjectId, Result};
 
-use crate::model::{Cap, Peer, Sender};
+use crate::model::{Cap, Peer, Sender, Window};
 use crate::wait::either;
+
+/// What a lane may forward each time that it is found in a ring. That makes room for as much at the facet before.
+const FOR_RING: usize = 8 * WINDOW;
 
 /// One sender's messages to one facet of this peer's.
 #[derive(Clone)]
@@ -23,11 +26,13 @@ pub(super) struct Unanswered(Lane, usize);
 
 impl Lane {
     pub fn count(&self, bytes: usize) -> Unanswered {
-        *self.0.forwarded.lock().entry(self.1).or_default() += bytes;
+        let mut all = self.0.forwarded.lock();
+        let window = all.entry(self.1).or_default();
+        (window.unanswered, window.extra) = (window.unanswered + bytes, window.extra.saturating_sub(bytes));
         Unanswered(self.clone(), bytes)
     }
 
-    fn unanswered(&self) -> usize {
+    fn window(&self) -> Window {
         self.0.forwarded.lock().get(&self.1).copied().unwrap_or_default()
     }
 
@@ -36,8 +41,8 @@ impl Lane {
         // Each parking has all that waits at the facet set aside and put back, so a long backlog goes on in large
         // parts. It has been admitted, and takes little more memory at its target.
         let of_backlog = || self.0.vat.lock().host.tenant(self.0.id).mailbox.backlog_bytes(self.1.1) / 2;
-        let unanswered = self.unanswered();
-        (unanswered < WINDOW || unanswered < of_backlog()) && route.has_memory()
+        let Window { unanswered, extra } = self.window();
+        (unanswered < WINDOW || extra > 0 || unanswered < of_backlog()) && route.has_memory()
             || route.is_clear(WINDOW)
             || self.would_close_ring(route)
     }
@@ -51,11 +56,29 @@ impl Lane {
     }
 
     /// For one that is parked. Waking has every held message looked at again, so it waits until many can go.
-    pub async fn room(&self, route: &Cap) {
+    pub async fn room(&self, route: &Cap) -> Result<()> {
+        let has_room = async {
+            self.usual_room(route).await;
+            Ok(())
+        };
+        let is_in_ring = async {
+            self.0.find_ring(self.1, route).await;
+            if !route.has_memory() {
+                return Err(Error::overloaded(
+                    "facets forward to each other in a ring, which has no more room",
+                ));
+            }
+            self.0.forwarded.lock().entry(self.1).or_default().extra = FOR_RING;
+            Ok(())
+        };
+        either(has_room, is_in_ring).await
+    }
+
+    async fn usual_room(&self, route: &Cap) {
         let has_window = async {
             loop {
                 let tick = self.0.vat.ticked.listen();
-                if self.unanswered() < WINDOW / 2 && route.has_memory()
+                if self.window().unanswered < WINDOW / 2 && route.has_memory()
                     || route.failure().is_some()
                     || self.would_close_ring(route)
                 {
@@ -82,8 +105,9 @@ impl Drop for Unanswered {
     fn drop(&mut self) {
         let Lane(peer, lane) = &self.0;
         let mut forwarded = peer.forwarded.lock();
-        let left = forwarded.remove(lane).unwrap_or_default() - self.1;
-        forwarded.extend((left > 0).then_some((*lane, left)));
+        let mut window = forwarded.remove(lane).unwrap_or_default();
+        window.unanswered -= self.1;
+        forwarded.extend((window.unanswered > 0).then_some((*lane, window)));
     }
 }
 

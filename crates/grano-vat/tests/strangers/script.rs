@@ -197,6 +197,7 @@ pub enum Step<'a> {
     Cut(u8, bool),
     Deaf(u8),
     Orphan(Recent),
+    Stuck(Session, Own, u8),
     /// Makes the later calls a party's, or nobody's.
     Relay(Option<u8>),
     /// Has a party's call refused, and keeps another waiting behind its next.
@@ -540,6 +541,11 @@ impl Play<'_> {
             Step::Heard(recent) => Frame::Heard { question: recent.below(side.stranger.number) },
             Step::Cut(id, is_last) => Frame::Cut { party: party(id), is_last },
             Step::Orphan(recent) => Frame::Orphan { question: recent.below(side.stranger.number) },
+            Step::Stuck(session, own, hops) => Frame::Stuck {
+                session: session.pair(),
+                object: own.object(),
+                probe: grano_wire::Probe { label: 0, hops },
+            },
             Step::Deaf(id) => Frame::Deaf { party: party(id) },
             Step::Relay(id) => return self.behalf = id.map(party).map(Behalf::Party).unwrap_or_default(),
             Step::Stall(id) => {

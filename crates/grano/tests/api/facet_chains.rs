@@ -175,3 +175,30 @@ async fn a_far_recipient_does_not_pass_messages_from_the_facet_s_own_node_that_a
     daves.pass(3usize, 2usize, Bytes::default()).await.unwrap();
     assert_eq!(*hop.arrived.lock(), [0, 1, 2, 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn facets_of_several_nodes_that_forward_to_each_other_finish_a_burst_in_bounded_memory() {
+    const BURST: usize = 300;
+    for (homes, length) in [(&[0, 1][..], 3usize), (&[0, 1, 2], 3), (&[0, 0, 1], 5)] {
+        let (network, hop, size) = (Network::new(), Hop::default(), homes.len());
+        let nodes = try_join_all(homes.iter().map(|_| network.node(Node::builder()))).await.unwrap();
+        let peers: Vec<_> = homes.iter().map(|&home: &usize| nodes[home].transient_peer()).collect();
+        let (hops, alice) = (chain(&peers, &hop).await, network.peer().await);
+        hops[0].point_at(give(&peers[size - 1], &hops[size - 1], &peers[0]).await.unwrap()).await.unwrap();
+        let held = peers.iter().zip(&hops).map(|(peer, hop)| give(peer, hop, &alice));
+        let (held, page) = (try_join_all(held).await.unwrap(), Bytes::from(vec![0; 100_000]));
+
+        let pass = |number: usize| held[number / BURST].pass(number, length, page.clone());
+        let mut calls = try_join_all((0..size * BURST).map(|number| pass(number).into_future()));
+        let (mut ticks, mut most) = (0, 0);
+        while timeout(SECOND / 10, &mut calls).await.map(Result::unwrap).is_err() {
+            (ticks, most) = (ticks + 1, peers.iter().map(|it| it.stats().waiting_bytes).fold(most, Ord::max));
+            assert!(ticks < 1200, "{homes:?} wait for each other");
+        }
+        assert!(most < 32 << 20, "{homes:?}: {most}");
+        for first in 0..size {
+            let arrived = hop.arrived.lock().clone().into_iter().filter(|number| number / BURST == first);
+            assert!(arrived.eq(first * BURST..(first + 1) * BURST));
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Facets on several nodes that each hold the messages of the one before, until the next has room.
+//!
+//! A forward that waits for another node sends a probe there. If its session's messages are being held, the probe
+//! goes on to where that forward waits, and so on. One that comes back has found a ring.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use grano_proto::TICK;
+use grano_proto::rules::mark;
+use grano_wire::{ObjectId, Probe};
+
+use crate::model::{Cap, Kind, Peer, Sender, Stuck};
+use crate::wait::{either, notify_all, until};
+
+/// The most facets in a ring. A probe from outside one would otherwise go round for ever.
+const LONGEST_RING: u8 = 64;
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+impl Peer {
+    /// Completes if a forward of this lane, which waits for room on `route`, is waiting for itself.
+    pub(super) async fn find_ring(&self, lane: (Sender, ObjectId), route: &Cap) {
+        let label = self.vat.env.random();
+        let stuck =
+            Arc::new(Stuck { route: route.clone(), is_in_ring: false.into(), found: Default::default() });
+        self.stuck.lock().insert((lane, label), stuck.clone());
+        let _listed = scopeguard::guard((), |()| _ = self.stuck.lock().remove(&(lane, label)));
+        let ask = async {
+            let mut pause = TICK;
+            loop {
+                self.vat.sleep_until(self.vat.now() + pause).await;
+                pause = LONGEST_PAUSE.min(2 * pause);
+                if route.object().is_none() {
+                    route.pass_probe(Probe { label, hops: 0 });
+                }
+            }
+        };
+        either(until(&stuck.found, || stuck.is_in_ring.load(SeqCst)), ask).await;
+        mark("a forward found that it was waiting for itself");
+    }
+
+    /// A probe has come from the sender of this lane.
+    pub(crate) fn take_probe(&self, lane: (Sender, ObjectId), Probe { label, hops }: Probe) {
+        let all = self.stuck.lock();
+        let own = all.get(&(lane, label)).cloned();
+        let other = all.range((lane, 0)..=(lane, u64::MAX)).next().map(|(_, it)| it.route.clone());
+        drop(all);
+        if let Some(own) = own {
+            own.is_in_ring.store(true, SeqCst);
+            notify_all(&own.found);
+        } else if let Some(route) = other.filter(|_| hops < LONGEST_RING) {
+            route.pass_probe(Probe { label, hops: hops + 1 });
+        }
+    }
+}
+
+impl Cap {
+    fn pass_probe(&self, probe: Probe) {
+        if let Kind::Remote(remote) = &self.end().0 {
+            remote.session.vat.lock().say_stuck(remote.import(), probe);
+        } else if let Some((object, host)) = self.hosted() {
+            host.take_probe((Sender::Here, object.id()), probe);
+        }
+    }
+}
