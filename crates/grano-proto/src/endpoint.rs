@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use grano_wire::{After, Error, ExportId, Frame, Pair, Payload, PublicKey, Result, Time};
 
 use crate::accounts::{Accounts, Resource};
+use crate::beacons::Beacons;
 use crate::config::Config;
 use crate::errors::absent;
 use crate::host::{Host, Origin};
@@ -66,6 +67,7 @@ pub struct Endpoint<H: Host> {
     pub(crate) current: Map<PublicKey, u32>,
     /// The nonce that the next link to a node will have, because its dial was answered so, and until when.
     pub(crate) offers: Map<PublicKey, (u128, Time)>,
+    pub(crate) beacons: Beacons,
     pub(crate) by_nonce: Map<u128, u32>,
     pub(crate) sessions: Slab<Session<H::Session>>,
     /// Each peer's live sessions, by its number.
@@ -111,6 +113,7 @@ impl<H: Host> Endpoint<H> {
             links: Slab::default(),
             current: Map::with_hasher(hasher.clone()),
             offers: Map::with_hasher(hasher.clone()),
+            beacons: Beacons::new(&hasher),
             by_nonce: Map::with_hasher(hasher.clone()),
             sessions: Slab::default(),
             sessions_of: Vec::new(),

@@ -8,6 +8,7 @@
 //! protocol, written as methods of the endpoint.
 
 mod accounts;
+mod beacons;
 mod config;
 mod duty;
 pub mod effort;

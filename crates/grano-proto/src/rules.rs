@@ -24,6 +24,24 @@ rules! {
     LeaseAtDelivery,
     /// A link's break is reported only after its fence.
     Fence,
+    /// A first flight holds only redemptions, and what is piped on them.
+    OnlyRedemptionsInFlight,
+    /// It holds no call whose deadline comes before its fence.
+    NoDeadlineInFlight,
+    /// A link that it makes has its lease from the beacon's birth.
+    LeaseFromBeacon,
+    /// It is taken only while half of that lease is left.
+    FreshBeacon,
+    /// It is not taken while there is a link with its node.
+    FlightFindsNoLink,
+    /// Nor once a hello of its link has been answered.
+    FlightOnce,
+    /// Its failures say nothing until their certificate has been spent on this link.
+    DoubtFlightFailures,
+    /// No failure or break is reported while another process may deliver it.
+    FlightFence,
+    /// Its address gets three times what came from there at most, until it is proved.
+    FlightAllowance,
     /// A session's break is reported only once the other side confirms it.
     ConfirmSessionBreak,
     /// Frames of a broken session are dropped.

@@ -74,6 +74,10 @@ pub struct Stats {
     pub signatures_made: usize,
     /// Links that ended.
     pub links_broken: usize,
+    /// Links that were dialled for a hand-off, which then went with the first packet.
+    pub meetings_fast: usize,
+    /// Those on which it waited a round trip for the handshake.
+    pub meetings_slow: usize,
     /// Sessions that broke on a healthy link.
     pub sessions_broken: usize,
     /// Certificates for this node's objects that were redeemed.

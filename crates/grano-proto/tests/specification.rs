@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use grano_wire::{
-    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, Certificate, Content, Crossing, Descriptor,
-    ErrorKind, ExportId, Frame, GateId, GateName, Hello, NamedGate, ObjectId, Packet, Pair, Payload,
-    PublicKey, Run, Target, Time, decode, encode,
+    Acknowledgement, After, Asked, Barrier, Batch, Beacon, Body, Bytes, Certificate, Content, Crossing,
+    Descriptor, ErrorKind, ExportId, Features, Frame, GateId, GateName, Hello, NamedGate, ObjectId, Packet,
+    Pair, Payload, PublicKey, Run, Target, Time, decode, encode,
 };
 
 const PAGE: &str = include_str!("../../../docs/protocol.md");
@@ -40,6 +40,8 @@ fn the_examples_are_what_a_node_writes() {
         cert_ttl,
         hints: "a:1",
         process: None,
+        took_flight: false,
+        features: Features::KNOWN,
     };
     assert_eq!(example("hello"), hello.to_bytes());
 
@@ -61,6 +63,7 @@ fn the_examples_are_what_a_node_writes() {
         node: key(0x33),
         hints: "c:1",
         host: key(0x44),
+        beacon: Some(Beacon([0x55; 32])),
         marks: None,
     });
     let body = [Payload::<()>::call("give").bytes, vec![0x91], Payload::of_cap(()).bytes].concat();
@@ -96,7 +99,7 @@ fn the_examples_are_what_a_node_writes() {
 /// A value of the type for each tag that it has, with every field zero but the lengths of keys.
 fn one_of_each<T>(read: impl Fn(&[u8]) -> Option<T>) -> Vec<T> {
     let key = [&[32][..], &[0; 32]].concat();
-    let fields = [vec![0; 24], [&[0][..], &key, &[0], &key, &[0]].concat()];
+    let fields = [vec![0; 32], [&[0][..], &key, &[0], &key, &[0, 0]].concat()];
     let of_tag = |tag: u8| {
         let mut prefixes =
             fields.iter().flat_map(|fields| (0..=fields.len()).map(|length| &fields[..length]));
@@ -122,4 +125,14 @@ fn the_tables_give_every_tag() {
     );
     let always: Vec<_> = table("| Tag | Frame |").iter().map(|row| row[3] == "always").collect();
     assert_eq!(always, one_of_each(|bytes| Some(decode::<Frame<'_>>(bytes).ok()?.is_ordered())));
+}
+
+#[test]
+fn a_hello_with_later_additions_is_read() {
+    let known = example("hello");
+    let later = [&known[..known.len() - 1], &[0x85, 0x01], b"their fields"].concat();
+    assert_eq!(
+        Hello::parse(&later).unwrap(),
+        Hello { features: Features(0x85), ..Hello::parse(&known).unwrap() }
+    );
 }

@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use fastrand::Rng;
 use grano_vat::wire::{
-    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, CallOptions, Certificate, Content, Crossing,
-    Descriptor, ExportId, Fault, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, Marks, NamedGate, Note,
-    ObjectId, Packet, Pair, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
+    Acknowledgement, After, Asked, Barrier, Batch, Beacon, Body, Bytes, CallOptions, Certificate, Content,
+    Crossing, Descriptor, ExportId, Fault, Features, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, Marks,
+    NamedGate, Note, ObjectId, Packet, Pair, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
 };
 use grano_vat::{Config, Cursor, ErrorKind, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
@@ -47,9 +47,19 @@ impl Mallory {
     pub fn connect(victim: &Arc<Vat>, rng: &mut Rng) -> Option<Mallory> {
         let Config { lease, cert_ttl, .. } = *victim.config();
         let (nonce, stamp) = (rng.u128(1..), Time(1));
-        let mut hello =
-            Hello { nonce, knows: 0, received: 0, stamp, lease, cert_ttl, hints: "", process: None }
-                .to_bytes();
+        let mut hello = Hello {
+            nonce,
+            knows: 0,
+            received: 0,
+            stamp,
+            lease,
+            cert_ttl,
+            hints: "",
+            process: None,
+            took_flight: false,
+            features: Features::KNOWN,
+        }
+        .to_bytes();
         let is_damaged = rng.u8(..10) == 0;
         if is_damaged {
             damage(&mut hello, rng);
@@ -226,6 +236,7 @@ impl Mallory {
                 node,
                 hints: "",
                 host: PublicKey([1; 32]),
+                beacon: Some(Beacon([self.sent as u8; 32])),
                 marks: {
                     gates = self.some_gates(rng);
                     Marks::new(self.note(rng), &gates)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 
-use crate::codec::{Bytes, decode, put};
+use crate::codec::{Bytes, UNREADABLE, put};
 use crate::error::{Error, Result};
 use crate::time::Time;
 
@@ -36,6 +36,20 @@ pub struct Hello<'a> {
     pub hints: &'a str,
     /// Which of its node's processes the sender is, if it can tell.
     pub process: Option<Process>,
+    /// The receiver's first flight made this link.
+    pub took_flight: bool,
+    /// What the sender understands. Fields of those additions may follow.
+    pub features: Features,
+}
+
+/// One bit for each addition to this version of the protocol. A node uses one only on a link whose other side has set
+/// its bit, so nodes can be upgraded one at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Features(pub u64);
+
+impl Features {
+    /// Those of this build. Nothing has been added yet.
+    pub const KNOWN: Features = Features(0);
 }
 
 /// One of the processes that have held a lock, in turn, for as long as they could deliver a message.
@@ -63,10 +77,10 @@ impl<'a> Hello<'a> {
         out
     }
 
-    /// Reads a hello of this version.
+    /// Reads a hello of this version, and leaves out what later additions have put after it.
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
         match bytes.split_first_chunk().map(|(version, rest)| (u16::from_le_bytes(*version), rest)) {
-            Some((VERSION, rest)) => Ok(decode(rest)?),
+            Some((VERSION, rest)) => Ok(postcard::take_from_bytes(rest).map_err(|_| UNREADABLE)?.0),
             Some((version, _)) => Err(Error::refused(format_args!(
                 "the other node speaks protocol version {version}, and this one speaks {VERSION}"
             ))),

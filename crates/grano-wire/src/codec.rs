@@ -19,7 +19,7 @@ impl From<Malformed> for Error {
     }
 }
 
-const UNREADABLE: Malformed = Malformed("a record that does not parse");
+pub(crate) const UNREADABLE: Malformed = Malformed("a record that does not parse");
 
 struct Append<'a>(&'a mut Vec<u8>);
 

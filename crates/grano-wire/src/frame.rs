@@ -9,7 +9,7 @@ use serde_bytes::ByteArray;
 use crate::codec::Bytes;
 use crate::error::{Error, ErrorKind};
 use crate::gate::{Crossing, GateId, Marks, Note};
-use crate::keys::PublicKey;
+use crate::keys::{Beacon, PublicKey};
 use crate::time::Time;
 
 /// The most bytes in an explanation. Longer text is cut.
@@ -103,6 +103,8 @@ pub enum Frame<'a> {
     Orphan { question: u64 },
     /// A forward waits for room at this object. Ordered.
     Stuck { session: Pair, object: ObjectId, probe: Probe },
+    /// The sender's newest beacon, to pass on with certificates for its objects.
+    Beacon { beacon: Beacon },
 }
 
 /// What is passed from one waiting forward to the next, to find a ring of them.
@@ -134,6 +136,7 @@ impl Frame<'_> {
                 | Full { .. }
                 | Stay
                 | Start
+                | Beacon { .. }
         )
     }
 }
@@ -321,6 +324,8 @@ pub enum Descriptor<'a> {
         host: PublicKey,
         #[serde(borrow)]
         marks: Option<Marks<'a>>,
+        /// The latest of that node's that the giver has.
+        beacon: Option<Beacon>,
     },
     /// A promise, counted as an export until its Resolve.
     SenderPromise {

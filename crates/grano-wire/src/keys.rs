@@ -24,6 +24,10 @@ impl fmt::Debug for PublicKey {
     }
 }
 
+/// A short-lived X25519 key of a node's. Whoever has it can send that node a first flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beacon(pub [u8; 32]);
+
 /// A node's key, and where it may be found. The key decides who answered.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Contact {

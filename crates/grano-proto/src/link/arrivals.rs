@@ -66,6 +66,11 @@ impl Arrivals {
         }
     }
 
+    /// Every batch up to this has arrived, though some may have yet to take effect.
+    pub fn accepted(&self) -> u64 {
+        self.beyond.first().filter(|run| run.first == self.through + 1).map_or(self.through, |run| run.last)
+    }
+
     pub fn has_room_for(&self, number: u64) -> bool {
         let adjoins = |run: &Run| run.last + 1 == number || run.first - 1 == number;
         number < u64::MAX && (self.beyond.len() < MAX_RUNS || self.beyond.iter().any(adjoins))

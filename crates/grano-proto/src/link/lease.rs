@@ -116,6 +116,10 @@ impl Lease {
 
     #[inline]
     pub fn renew(&mut self, echo: Time, lease: Duration) {
+        // The batches of a first flight echo nothing.
+        if self.has_echo && echo == Time(0) {
+            return;
+        }
         let floor = if std::mem::replace(&mut self.has_echo, true) { self.deliver_until } else { Time(0) };
         self.deliver_until = floor.max(echo + lease);
     }

@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
-use grano_wire::{Acknowledgement, After, Bytes, ExportId, Frame, Malformed, Run, Target, each, encode, put};
+use grano_wire::{
+    Acknowledgement, After, Batch, Bytes, ExportId, Frame, Malformed, Packet, Run, Target, Time, decode,
+    each, encode, put,
+};
 use smallvec::SmallVec;
 
 use crate::effort::Sorted;
@@ -147,6 +150,16 @@ impl Log {
 
     pub fn has_unsealed(&self) -> bool {
         !self.full.is_empty() || self.open.len() > 0
+    }
+
+    pub fn has_unsealed_hand_off(&self) -> bool {
+        self.full.iter().chain([&self.open]).any(|draft| draft.purpose == Purpose::HandOff)
+    }
+
+    /// All that is unsealed, if that is one batch with nothing but unordered frames.
+    pub fn plain_frames(&self) -> Option<&[u8]> {
+        let Draft { frames, .. } = &self.open;
+        (self.full.is_empty() && !frames.is_empty() && frames.len() == self.open.len()).then_some(frames)
     }
 
     /// Writes a frame that the next one depends on, so that both are in one batch.
@@ -358,6 +371,24 @@ impl Log {
         }
         self.acknowledged = ack.through;
         Ok(())
+    }
+
+    /// Seals the batches of a first flight again, for a link that has none of them. A deadline is counted from the
+    /// echo, so the stamp must be no older than that.
+    pub fn add_echo(&mut self, stamp: Time, echo: Time) {
+        self.sealed = self.acknowledged;
+        for (sent, _) in std::mem::take(&mut self.unacknowledged) {
+            let Ok(Packet::Batch(batch)) = decode(&sent.bytes) else {
+                unreachable!("it was sealed as a batch")
+            };
+            let (history, earlier) = (self.digest_through(self.sealed), self.latest_histories());
+            let again =
+                encode(&Packet::Batch(Batch { history, earlier: earlier[..].into(), stamp, echo, ..batch }));
+            self.backlog = self.backlog - sent.bytes.len() + again.len();
+            self.sealed += 1;
+            let digest = history ^ hash(&again);
+            self.unacknowledged.push_back((Transmit { bytes: again.into(), ..sent }, digest));
+        }
     }
 
     /// Makes the unsealed batches the first of a new link. They keep their numbers, which other tables name.

@@ -3,6 +3,7 @@
 
 pub mod arrivals;
 pub mod burials;
+pub mod flight;
 pub mod gates;
 pub mod gifts;
 pub mod lanes;

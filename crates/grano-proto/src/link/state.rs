@@ -11,6 +11,7 @@ use crate::host::Host;
 use crate::ids::{Lane, PeerId};
 use crate::link::arrivals::Arrivals;
 use crate::link::burials::Burials;
+use crate::link::flight::Meeting;
 use crate::link::gates::Gates;
 use crate::link::gifts::{Spent, Verified};
 use crate::link::lanes::{Backlog, Lap, Queue};
@@ -110,6 +111,9 @@ pub struct Link<H: Host> {
     pub sponsor: Option<Id>,
     /// Such links that this one has caused.
     pub dials: usize,
+    pub meeting: Meeting,
+    /// Making it again would take several round trips, so it stays longer when it is idle.
+    pub is_slow_to_make: bool,
 
     pub log: Log,
     pub arrivals: Arrivals,
@@ -228,6 +232,8 @@ impl<H: Host> Link<H> {
             output_room: usize::MAX,
             sponsor: None,
             dials: 0,
+            meeting: Meeting::default(),
+            is_slow_to_make: false,
             log: Log::default(),
             arrivals: Arrivals::default(),
             urgency: None,

@@ -1,8 +1,8 @@
 //! Hand-offs in all three roles: the giver certifies, the recipient redeems, and the host honours.
 
 use grano_wire::{
-    After, Barrier, CERTIFICATE_DOMAIN, Certificate, Crossing, Digest, Error, ExportId, Identity, Malformed,
-    Marks, ObjectId, Payload, PublicKey, Redemption, Result, Target, Time, Tree, decode, encode,
+    After, Barrier, Beacon, CERTIFICATE_DOMAIN, Certificate, Crossing, Digest, Error, ExportId, Identity,
+    Malformed, Marks, ObjectId, Payload, PublicKey, Redemption, Result, Target, Time, Tree, decode, encode,
 };
 
 use crate::accounts::Resource;
@@ -181,6 +181,7 @@ impl<H: Host> Endpoint<H> {
         s: u32,
         index: usize,
         place: Place<'_>,
+        beacon: Option<Beacon>,
         marks: Option<Marks<'_>>,
     ) -> Result<H::Cap, Malformed> {
         let certificate = context.certificates.certificate(index).ok_or(Malformed("no such certificate"))?;
@@ -193,7 +194,7 @@ impl<H: Host> Endpoint<H> {
         let gift = Promised::Gift(note.map(|note| (identity, note.advice())));
         let received = self.admit_promise(s).and_then(|()| {
             let guards = self.read_guards(s, guards)?;
-            self.present(self.sessions[s].peer, place, Some(s), redemption, gift, guards)
+            self.present(self.sessions[s].peer, (place, beacon), Some(s), redemption, gift, guards)
         });
         Ok(received.inspect_err(|_| self.totals.shares_failed += 1).unwrap_or_else(H::broken))
     }
@@ -234,13 +235,13 @@ impl<H: Host> Endpoint<H> {
             // No refusal, since nobody has judged it. A real hand-off to the host's node needs no certificate.
             return Err(Error::failed("the certificate's host is on this node"));
         }
-        self.present(holder, place, None, redemption, Promised::Gift(None), Named::new())
+        self.present(holder, (place, None), None, redemption, Promised::Gift(None), Named::new())
     }
 
     fn present(
         &mut self,
         holder: PeerId,
-        (node, hints, host): Place<'_>,
+        ((node, hints, host), beacon): (Place<'_>, Option<Beacon>),
         giver: Option<u32>,
         redemption: Vec<u8>,
         gift: Promised,
@@ -248,6 +249,7 @@ impl<H: Host> Endpoint<H> {
     ) -> Result<H::Cap> {
         let l = self.link_to(node, hints, giver.map(|giver| self.sessions[giver].link))?;
         let s = self.session_with(l, holder, host)?;
+        self.prepare_flight(l, beacon);
         let (giver, may_pipe) = (giver.unwrap_or(s), guards.is_empty());
         let (cap, resolver) = self.promise_gift(s, giver, gift, guards);
         let question = self.redeem(s, giver, redemption, resolver);

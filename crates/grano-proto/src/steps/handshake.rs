@@ -2,7 +2,7 @@
 //!
 //! A link is a pair of nonces. Two dials that cross carry the same pair, so they serve the same link.
 
-use grano_wire::{Error, Hello, PublicKey, Result, Time};
+use grano_wire::{Error, Features, Hello, PublicKey, Result, Time};
 
 use crate::config::{Config, check_timing};
 use crate::endpoint::Endpoint;
@@ -29,7 +29,7 @@ pub struct Accepted {
     pub link: Option<(LinkId, Cursor)>,
 }
 
-fn parse(bytes: &[u8]) -> Result<Hello<'_>> {
+pub(crate) fn parse(bytes: &[u8]) -> Result<Hello<'_>> {
     let hello = Hello::parse(bytes)?;
     check_timing(hello.lease, hello.cert_ttl)?;
     Ok(hello)
@@ -103,9 +103,29 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    fn hello_with(&self, nonce: u128, knows: u128, received: u64, stamp: Time) -> Vec<u8> {
+    /// A hello for a link that has nothing yet.
+    fn fresh_hello(&self, nonce: u128, knows: u128, stamp: Time) -> Hello<'_> {
         let Config { lease, cert_ttl, process, .. } = self.config;
-        Hello { nonce, knows, received, stamp, lease, cert_ttl, hints: &self.hints, process }.to_bytes()
+        let (hints, features) = (&self.hints, Features::KNOWN);
+        Hello {
+            nonce,
+            knows,
+            received: 0,
+            stamp,
+            lease,
+            cert_ttl,
+            hints,
+            process,
+            took_flight: false,
+            features,
+        }
+    }
+
+    fn hello_of(&self, l: u32, knows: u128) -> Vec<u8> {
+        let link = &self.links[l];
+        let hello = self.fresh_hello(link.nonce, knows, link.lease.last_stamp);
+        Hello { received: link.arrivals.accepted(), took_flight: link.meeting.taken.is_some(), ..hello }
+            .to_bytes()
     }
 
     /// What to send first on a connection that we dialled.
@@ -114,9 +134,7 @@ impl<H: Host> Endpoint<H> {
         if self.links[l].is_open() {
             self.links[l].lease.last_stamp = self.host.now();
         }
-        let link = &self.links[l];
-        let knows = link.terms.map_or(0, |terms| terms.nonce);
-        Some(self.hello_with(link.nonce, knows, link.arrivals.through, link.lease.last_stamp))
+        Some(self.hello_of(l, self.links[l].terms.map_or(0, |terms| terms.nonce)))
     }
 
     /// Answers the hello of node `remote`, whose key the connection has proved.
@@ -133,7 +151,7 @@ impl<H: Host> Endpoint<H> {
 
     fn refusal(&self, remote: PublicKey, error: &Error) -> Vec<u8> {
         tracing::debug!(node = ?remote, %error, "refused a hello");
-        self.hello_with(0, 0, 0, Time(0))
+        self.fresh_hello(0, 0, Time(0)).to_bytes()
     }
 
     /// Answers a hello that may be a replay, and so changes no link. Once the dialler has shown that it has
@@ -141,26 +159,24 @@ impl<H: Host> Endpoint<H> {
     pub fn offer(&mut self, remote: PublicKey, hello: &[u8]) -> Vec<u8> {
         let now = self.host.now();
         let reply = parse(hello).and_then(|hello| {
-            let (nonce, received) = match self.link_meant(remote, &hello)? {
-                Some(l) if self.has_other_partner(l, &hello) => {
-                    return Err(Error::refused("that link is over"));
-                }
+            self.beacons.note_answer(hello.nonce, now);
+            match self.link_meant(remote, &hello)? {
+                Some(l) if self.has_other_partner(l, &hello) => Err(Error::refused("that link is over")),
                 Some(l) => {
                     // After crossed dials, the echo of this stamp can come by the other connection.
                     self.links[l].lease.last_stamp = now;
-                    (self.links[l].nonce, self.links[l].arrivals.through)
+                    Ok(self.hello_of(l, hello.nonce))
                 }
                 None if self.is_closing || self.offers.len() >= MAX_OFFERS => {
-                    return Err(Error::overloaded("this node takes no link just now"));
+                    Err(Error::overloaded("this node takes no link just now"))
                 }
                 None => {
                     let nonce = self.offers.get(&remote).copied();
                     let nonce = nonce.map_or_else(|| self.new_nonce(), |(nonce, _)| nonce);
                     self.offers.insert(remote, (nonce, now + self.config.lease));
-                    (nonce, 0)
+                    Ok(self.fresh_hello(nonce, hello.nonce, now).to_bytes())
                 }
-            };
-            Ok(self.hello_with(nonce, hello.nonce, received, now))
+            }
         });
         reply.unwrap_or_else(|error| self.refusal(remote, &error))
     }
@@ -204,7 +220,7 @@ impl<H: Host> Endpoint<H> {
         self.links[l].terms.is_some_and(|terms| terms.nonce != hello.nonce)
     }
 
-    fn attach(&mut self, remote: PublicKey, hello: &Hello<'_>) -> Result<(LinkId, Cursor)> {
+    pub(crate) fn attach(&mut self, remote: PublicKey, hello: &Hello<'_>) -> Result<(LinkId, Cursor)> {
         if let (None, Some(&old)) = (self.link_meant(remote, hello)?, self.current.get(&remote))
             && !self.carry_over(old)
         {
@@ -266,6 +282,8 @@ impl<H: Host> Endpoint<H> {
             link.terms = Some(Terms { nonce, lease, cert_ttl, process });
             // Later stamps count only in batches, behind all that was sent before them.
             link.lease.count(Heard { stamp, at: now });
+            self.beacons.note_answer(nonce, now);
+            self.land_flight(l, hello.took_flight, now);
             self.end_sponsorship(l);
             self.renew_holds(l, now);
         } else if self.has_other_partner(l, hello) {

@@ -13,6 +13,7 @@ pub mod credit;
 pub mod crossing;
 pub mod cut_export;
 pub mod delivery;
+mod first_flight;
 pub mod flush;
 pub mod gated_sends;
 mod gates;

@@ -11,6 +11,8 @@ use grano_wire::{Frame, Time};
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
 use crate::host::Host;
+use crate::ids::LinkId;
+use crate::link::flight::Meeting;
 use crate::link::lease::Lease;
 use crate::link::log::Urgency;
 use crate::rules::mark;
@@ -21,11 +23,24 @@ const CROWD: usize = MAX_LINKS / 8 * 7;
 const IDLE_IN_CROWD: Duration = Duration::from_secs(1);
 /// The node with the higher key waits this much longer, since proposals that cross void each other.
 const PRECEDENCE: Duration = Duration::from_millis(500);
+/// A link that is slow to make stays idle this many times as long.
+const SLOW_TO_MAKE: u32 = 30;
 
 impl<H: Host> Endpoint<H> {
+    /// Says that making this link again would take several round trips, as over TCP.
+    pub fn keep_longer(&mut self, link: LinkId) {
+        if let Some(l) = self.served(link) {
+            self.links[l].is_slow_to_make = true;
+        }
+    }
+
     /// Proposes to end a link that has been idle for long enough.
     pub(crate) fn part_if_idle(&mut self, l: u32, now: Time) {
-        let usual = self.config.idle_link;
+        let usual = self.config.idle_link.saturating_mul(if self.links[l].is_slow_to_make {
+            SLOW_TO_MAKE
+        } else {
+            1
+        });
         let patience = if self.links.len() >= CROWD { usual.min(IDLE_IN_CROWD) } else { usual };
         let link = &mut self.links[l];
         let grace = if self.key > link.remote { PRECEDENCE } else { Duration::ZERO };
@@ -79,6 +94,7 @@ impl<H: Host> Endpoint<H> {
         self.accounts.sub(link.account, Resource::LinkBytes, std::mem::take(&mut link.arrivals).cost());
         (link.life, link.is_parting, link.terms, link.prompted) = (link.life + 1, false, None, None);
         link.lease = Lease::new(self.host.now(), self.config.lease);
+        link.meeting = Meeting::default();
         link.names.unlearn_all(&self.hasher, self.last_tick);
         link.log.begin_again();
         self.totals.links_broken += 1;

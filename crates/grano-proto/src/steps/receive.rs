@@ -279,7 +279,7 @@ impl<H: Host> Endpoint<H> {
             link: l,
             batch: batch.number,
             stamp: batch.stamp,
-            echo: batch.echo,
+            echo: batch.echo.max(self.links[l].meeting.taken.unwrap_or_default()),
             certificates: &certificates,
             signature: &signature,
             recipient: Hand::ThisNode,
@@ -343,7 +343,7 @@ impl<H: Host> Endpoint<H> {
             Frame::Return { question, adopted, content } => {
                 self.on_return(context, question, adopted, content)?
             }
-            Frame::Fail { question, fault } => self.on_fail(l, question, fault),
+            Frame::Fail { question, fault } => self.on_fail(context, question, &fault.into()),
             Frame::Cancel { question } => self.on_cancel(l, question),
             Frame::Orphan { question } => self.on_orphan(l, question),
             Frame::Stuck { session, object, probe } => self.on_stuck(l, parties(session)?, object, probe),
@@ -383,6 +383,7 @@ impl<H: Host> Endpoint<H> {
             Frame::Heard { question } => self.on_heard(l, question),
             Frame::Cut { party, is_last } => self.on_cut(l, party, is_last),
             Frame::Deaf { party } => self.on_deaf(l, party),
+            Frame::Beacon { beacon } => self.on_beacon(l, context.batch, beacon),
             Frame::Stay => {}
             Frame::Start if context.batch == self.links[l].arrivals.start => {}
             Frame::Start => return Err(Malformed("a Start in another batch than the first")),

@@ -207,7 +207,14 @@ impl<H: Host> Endpoint<H> {
             let (link, marks) = (&self.links[host_link], Marks::new(note, &named));
             let (node, host) = (link.remote, *link.names.key(self.sessions[lane.session].parties.remote));
             put(
-                &Descriptor::ThirdPartyHosted { certificate, node, hints: &link.hints, host, marks },
+                &Descriptor::ThirdPartyHosted {
+                    certificate,
+                    node,
+                    hints: &link.hints,
+                    host,
+                    marks,
+                    beacon: self.beacon_of(host_link),
+                },
                 &mut out.bytes,
             );
         }
@@ -352,8 +359,8 @@ impl<H: Host> Endpoint<H> {
             Descriptor::ReceiverHosted { export, barrier, crossing } => {
                 self.come_home(s, export, barrier, crossing, context.recipient).unwrap_or_else(H::broken)
             }
-            Descriptor::ThirdPartyHosted { certificate, node, hints, host, marks } => {
-                self.receive_gift(context, s, certificate as usize, (node, hints, host), marks)?
+            Descriptor::ThirdPartyHosted { certificate, node, hints, host, marks, beacon } => {
+                self.receive_gift(context, s, certificate as usize, (node, hints, host), beacon, marks)?
             }
             Descriptor::SenderPromise { promise } => self.import_promise(s, promise)?,
             Descriptor::Broken(fault) => H::broken(fault.into()),

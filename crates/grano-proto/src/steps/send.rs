@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use grano_wire::{
-    After, Asked, Behalf, Body, Contact, Content, Descriptor, Error, ErrorKind, ExportId, Fault, Frame,
-    Malformed, ObjectId, Payload, PublicKey, Result, Target, each,
+    After, Asked, Behalf, Body, Contact, Content, Descriptor, Error, ErrorKind, ExportId, Frame, Malformed,
+    ObjectId, Payload, PublicKey, Result, Target, each,
 };
 
 use crate::accounts::Resource;
@@ -333,22 +333,28 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// The question that an answer is for, unless its session has broken or it was taken back.
-    fn answered(&mut self, l: u32, number: u64) -> Option<Question<H>> {
+    pub(crate) fn answered(&mut self, l: u32, number: u64) -> Option<Question<H>> {
         let question = self.links[l].questions.get(number)?;
         (question.batch > 0 && self.sessions[question.session].is_live()).then_some(())?;
         self.remove_question(l, number)
     }
 
-    pub(crate) fn on_fail(&mut self, l: u32, number: u64, fault: Fault<'_>) {
+    pub(crate) fn on_fail(&mut self, context: &Context<'_>, number: u64, error: &Error) {
+        if !self.doubt_failure(context.link, context.batch, number, error) {
+            self.take_failure(context.link, number, error);
+        }
+    }
+
+    pub(crate) fn take_failure(&mut self, l: u32, number: u64, error: &Error) {
         if let Some(question) = self.answered(l, number) {
-            let (s, error) = (question.session, Error::from(fault));
+            let s = question.session;
             let is_gap = error.kind() == ErrorKind::Overloaded && question.stake.is_for_one_way();
             self.complete(l, number, question, Err(error.clone()), false);
             // The host starts nothing later until it knows that this has been heard.
             if is_gap {
-                self.leave_no_gap(s, &error);
+                self.leave_no_gap(s, error);
             }
-        } else if Error::from(fault).is_refusal() {
+        } else if error.is_refusal() {
             // It may have been a party's, and taken back from a pipe since.
             self.say_heard(self.link_id(l), number);
         }
@@ -363,6 +369,7 @@ impl<H: Host> Endpoint<H> {
     ) -> Result<(), Malformed> {
         let l = context.link;
         let body = self.take_body(l, content.body)?;
+        self.end_doubt(l, number);
         let question = self.links[l].questions.get(number).filter(|question| question.batch > 0);
         let Some(s) = question.map(|question| question.session).filter(|&s| self.sessions[s].is_live())
         else {
@@ -432,7 +439,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Messages that were piped on a call whose result was no export of its session, and all piped behind them.
-    fn take_back(&mut self, l: u32, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
+    pub(crate) fn take_back(&mut self, l: u32, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
         let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));
         while let Some((parent, messages)) = pipes.pop_front() {
             for Piped { payload, options, stake, from, question } in messages {

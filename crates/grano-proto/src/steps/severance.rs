@@ -158,9 +158,18 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Tells the holders of an ended session. The other side can deliver nothing more in it.
-    fn report(&mut self, s: u32) {
+    pub(crate) fn report(&mut self, s: u32) {
         let Some(session) = self.sessions.get(s) else { return };
         let (State::Breaking(error), l) = (&session.state, session.link) else { return };
+        if self.awaits_flight(l) {
+            return self.links[l]
+                .meeting
+                .flight
+                .as_mut()
+                .expect("just seen")
+                .unreported
+                .push(self.sessions.id(s));
+        }
         let linger_until = if Rule::Linger.holds() { self.latest_expiry(l) } else { Time(0) };
         let (error, session) = (error.clone(), &mut self.sessions[s]);
         let earlier = session.earlier.take().map(|earlier| earlier.shared).unwrap_or_default();
@@ -314,6 +323,9 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn report_link(&mut self, l: u32) {
+        if self.awaits_flight(l) {
+            return;
+        }
         let link = &mut self.links[l];
         if let Some(Ending { reported: reported @ None, unreported, .. }) = &mut link.ending {
             (*reported, *unreported) = (Some(self.host.now()), Some(0));
@@ -380,7 +392,10 @@ impl<H: Host> Endpoint<H> {
     /// Fails whatever still waits, fenced or not, and frees every link.
     pub fn halt(&mut self) {
         self.close();
-        self.links.slots().into_iter().for_each(|l| self.report_link(l));
+        for l in self.links.slots() {
+            self.links[l].meeting.flight = None;
+            self.report_link(l);
+        }
         while self.has_chores() {
             self.do_chores();
         }

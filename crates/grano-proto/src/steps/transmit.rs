@@ -85,6 +85,8 @@ impl<H: Host> Endpoint<H> {
         }
         let released = self.write_releases(l);
         let renews_after = self.write_closes(l, now);
+        self.write_beacon(l, now);
+        self.break_before_acknowledging_doubts(l);
 
         let (link, totals) = (&mut self.links[l], &mut self.totals);
         let echo = link.lease.echo(now);

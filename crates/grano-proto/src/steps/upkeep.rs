@@ -26,11 +26,13 @@ impl<H: Host> Endpoint<H> {
         let is_new_second = now.0 >> 30 != last.0 >> 30;
         if is_new_second {
             self.offers.retain(|_, (_, until)| now < *until);
+            self.beacons.forget_older(now, self.config.lease / 2);
         }
         self.expire_flushes(now);
         for l in self.links.slots() {
             self.check_lease(l, now);
             self.expire(l, now);
+            self.tick_flight(l);
             match &self.links[l].ending {
                 None => {
                     self.review_link(l, now, is_new_second);

@@ -120,9 +120,10 @@ fn any_frames_leave_a_node_whole() {
         play(&limits, steps.map(|(_, step)| step), &mut reach);
         assert!(!HAS_PANICKED.load(SeqCst), "a job panicked");
     }
-    // A node says that it is behind or full only under a long queue.
+    // A node says that it is behind or full only under a long queue, and its beacons come from a transport.
     let missed = |kind: &&&str| {
-        !reach.taken.contains(*kind) || !reach.heard.contains(*kind) && !["Behind", "Full"].contains(kind)
+        !reach.taken.contains(*kind)
+            || !reach.heard.contains(*kind) && !["Behind", "Full", "Beacon"].contains(kind)
     };
     // Start is a violation in any batch but the first.
     assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&"Start"]);

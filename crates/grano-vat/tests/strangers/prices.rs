@@ -28,6 +28,7 @@ pub fn gift(stranger: &mut Stranger, node: u8, object: u64) -> Descriptor<'stati
         node: key(node).public(),
         hints: "",
         host: key(31).public(),
+        beacon: None,
         marks: None,
     }
 }

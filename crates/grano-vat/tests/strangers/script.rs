@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use grano_vat::wire::{
-    After, Asked, Barrier, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor, ExportId,
-    Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Target, encode,
+    After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
+    ExportId, Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Target, encode,
 };
 use grano_vat::{Config, ErrorKind, Party, Payload, Quotas, Responder, Time, turn};
 
@@ -198,6 +198,7 @@ pub enum Step<'a> {
     Deaf(u8),
     Orphan(Recent),
     Stuck(Session, Own, u8),
+    Beacon(u8),
     /// Makes the later calls a party's, or nobody's.
     Relay(Option<u8>),
     /// Has a party's call refused, and keeps another waiting behind its next.
@@ -403,7 +404,14 @@ impl Play<'_> {
                 let [node, host] = [0, 1].map(|peer| key(seed(node) + peer).public());
                 gates = named(&Vec::from_iter(guard.map(|guard| self.gate(guard))));
                 let marks = Marks::new(self.note(note), &gates);
-                Descriptor::ThirdPartyHosted { certificate, node, hints: "third:1", host, marks }
+                Descriptor::ThirdPartyHosted {
+                    certificate,
+                    node,
+                    hints: "third:1",
+                    host,
+                    beacon: None,
+                    marks,
+                }
             }
             Reference::Promise(own) => Descriptor::SenderPromise { promise: own.promise() },
             Reference::Broken => Descriptor::Broken(FAULT),
@@ -540,6 +548,7 @@ impl Play<'_> {
             }
             Step::Heard(recent) => Frame::Heard { question: recent.below(side.stranger.number) },
             Step::Cut(id, is_last) => Frame::Cut { party: party(id), is_last },
+            Step::Beacon(byte) => Frame::Beacon { beacon: Beacon([byte; 32]) },
             Step::Orphan(recent) => Frame::Orphan { question: recent.below(side.stranger.number) },
             Step::Stuck(session, own, hops) => Frame::Stuck {
                 session: session.pair(),

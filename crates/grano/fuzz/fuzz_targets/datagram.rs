@@ -13,7 +13,7 @@ use aws_lc_rs::digest::{SHA512, digest};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use grano_fuzz::node::{Node, key};
 use grano_transport::{Address, Socket, Transport};
-use grano_vat::wire::{Bytes, Hello, encode};
+use grano_vat::wire::{Bytes, Features, Hello, encode};
 use grano_vat::{Config, Contact, Payload, Time};
 
 const NODE: u8 = 10;
@@ -205,7 +205,7 @@ impl Run {
     fn shake_hands(&mut self) -> Option<()> {
         let Config { lease, cert_ttl, .. } = *self.node.vat.config();
         let hello =
-            Hello { nonce: 1, knows: 0, received: 0, stamp: Time(1), lease, cert_ttl, hints: "", process: None }.to_bytes();
+            Hello { nonce: 1, knows: 0, received: 0, stamp: Time(1), lease, cert_ttl, hints: "", process: None, took_flight: false, features: Features::KNOWN }.to_bytes();
         self.greet(&encode(&(key(STRANGER).public(), Bytes::from(&hello[..]))))
     }
 

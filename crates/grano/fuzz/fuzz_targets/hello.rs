@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use grano_fuzz::node::{Node, key};
-use grano_vat::wire::Hello;
+use grano_vat::wire::{Features, Hello};
 use grano_vat::{Config, Contact, Cursor, Payload, Time};
 
 #[derive(arbitrary::Arbitrary, Debug)]
@@ -34,7 +34,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
                 let knows = ours.map_or(0, |ours| Hello::parse(&ours).unwrap().nonce);
                 let [lease, cert_ttl] = millis.map(|millis| Duration::from_millis(millis.into()));
                 let (nonce, stamp) = (nonce.into(), Time(stamp));
-                Hello { nonce, knows, received, stamp, lease, cert_ttl, hints, process: None }.to_bytes()
+                Hello { nonce, knows, received, stamp, lease, cert_ttl, hints, process: None, took_flight: false, features: Features::KNOWN }.to_bytes()
             }
         };
         match (step, link) {
