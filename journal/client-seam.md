@@ -55,3 +55,5 @@ It is not in the repository. CI lints and links the module, and runs the Rust bi
 ## Not done
 
 An orderly close, ending paths that are no longer used, the dial policy, promises that the binding resolves, `caller`, traces, `$describe`, and the brake for late answers.
+
+`client-packages.md` has what came next.

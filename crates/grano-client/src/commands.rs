@@ -1,53 +1,80 @@
 //! Carries out a binding's commands.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use grano::{Any, Connection, Ref, Ticket};
-use grano_vat::turn::{self, Options};
-use grano_vat::untyped::{IntoCap, Raw};
-use grano_vat::{Cap, Env, Error, ErrorKind, Payload, Result};
+use grano::internals::Codec;
+use grano::{Any, Data, Ref};
+use grano_vat::turn::{Options, Scope};
+use grano_vat::untyped::{Encode, IntoCap, Raw};
+use grano_vat::{Env, Error, ErrorKind, Payload, Result};
 
+use crate::calls::Unsent;
 use crate::client::Client;
+use crate::closing::Closing;
 use crate::hosting::Foreign;
-use crate::seam::{Body, Command, Event, Id, encode};
+use crate::seam::{Body, Command, Id};
 use crate::tables::Row;
 
+/// A longer time limit is none.
+const FOR_EVER_MS: f64 = 1e12;
+
 impl Client {
-    pub(crate) fn obey(&self, command: Command) -> Result<Payload> {
+    /// `scope` is the late call that the command is part of. It has been entered.
+    pub(crate) fn obey(&self, command: Command, scope: Option<Arc<Scope>>) -> Result<()> {
         let tables = &self.tables;
         let name = |id, cap| tables.put(id, Row::Reference(cap));
         let typed = |id| tables.cap(id).map(Ref::<Any>::from_cap);
         let message = |method: String, arguments| tables.append(Payload::call(&method), arguments);
+        if !matches!(command, Command::Call { .. } | Command::Pipe { .. } | Command::Within { .. }) {
+            self.calls.send_all();
+        }
         match command {
-            Command::Open { new, ticket } => {
-                name(new, self.peer.open::<Any>(&ticket.parse()?).into_ref().into_cap());
+            Command::Open { wait, ticket } => {
+                let opening = self.peer.open::<Any>(&ticket.parse()?);
+                let promise = opening.clone().into_ref().into_cap();
+                self.calls.wait(wait, Some(promise), async move { Codec::encode(&opening.await?) });
             }
-            Command::KeepOpen { wait, ticket } => self.keep_open(wait, &ticket.parse()?),
-            Command::Call { wait, target, method, arguments, timeout_ms } => {
-                let timeout = timeout_ms.map(|it| Duration::from_millis(it.into()));
-                self.call(wait, tables.cap(target)?, message(method, arguments)?, timeout);
+            Command::KeepOpen { new, ticket } => {
+                let (kept, work) = self.peer.reopener::<Any>(&ticket.parse()?);
+                self.peer.raw().spawn(work).detach();
+                tables.put(new, Row::Kept(kept));
             }
-            Command::CallForRef { new, target, method, arguments } => {
-                name(new, tables.cap(target)?.call_for_cap(message(method, arguments)?));
+            Command::Current { wait, kept } => {
+                let kept =
+                    tables.read(kept, |row| if let Row::Kept(it) = row { Some(it.clone()) } else { None })?;
+                self.wait(wait, async move { kept.get().await });
             }
-            Command::Send { target, method, arguments } => {
-                tables.cap(target)?.send(message(method, arguments)?)?;
-            }
-            Command::Cancel { call } => {
-                let controls = tables.read(call, |row| match row {
-                    Row::Asked { controls, .. } => Some(controls.clone()),
-                    _ => None,
+            Command::Call { wait, target, method, arguments, timeout_ms, start_within_ms } => {
+                let (timeout, start_within) = (duration(timeout_ms)?, duration(start_within_ms)?);
+                let deadline =
+                    timeout.into_iter().chain(start_within).min().map(|it| self.clock.instant() + it);
+                self.calls.add(Unsent {
+                    wait,
+                    target: tables.cap(target)?,
+                    message: message(method, arguments)?,
+                    options: Options { deadline, is_binding: start_within.is_some(), ..Options::default() },
+                    end: timeout.map(|it| self.clock.now() + it),
+                    scope,
                 });
-                // It may have ended already.
-                controls.iter().flatten().for_each(|control| control.cancel());
             }
+            Command::Pipe { new, wait } => name(new, self.calls.pipe(wait)?),
+            Command::Send { target, method, arguments } => {
+                tables.cap(target)?.send(message(method, arguments)?)?
+            }
+            Command::Cancel { wait } => self.calls.cancel(wait),
             Command::Settled { wait, reference } => {
-                let cap = tables.cap(reference)?;
-                self.wait(wait, async move { cap.settled().await.map(drop) });
+                let reference = typed(reference)?;
+                let promise = reference.clone().into_cap();
+                self.calls.wait(
+                    wait,
+                    Some(promise),
+                    async move { Codec::encode(&reference.resolved().await?) },
+                );
             }
             Command::Broken { wait, reference } => {
                 let broken = typed(reference)?.broken();
-                self.wait(wait, async move { Err(broken.await) });
+                self.wait::<()>(wait, async move { Err(broken.await) });
             }
             Command::Ready { wait, reference } => {
                 let reference = typed(reference)?;
@@ -56,33 +83,34 @@ impl Client {
                     Ok(())
                 });
             }
-            Command::Identity { reference } => return Ok(value(&Ref::try_identity(&typed(reference)?)?)),
-            Command::Host { new, methods } => {
-                let object =
-                    Foreign { host: self.host.clone(), tables: tables.clone(), object: new, methods };
+            Command::Flush { wait, reference } => self.wait(wait, Ref::flush(&typed(reference)?)),
+            Command::Identity { wait, reference } => {
+                let (reference, calls) = (typed(reference)?, self.calls.clone());
+                let end = Some(self.clock.now() + self.vat.config().cert_ttl);
+                self.wait(wait, async move {
+                    if Ref::try_identity(&reference)?.is_none() {
+                        calls
+                            .bound(reference.resolved(), end, "the reference did not settle in time")
+                            .await?;
+                    }
+                    Ref::try_identity(&reference)
+                });
+            }
+            Command::Host { new, name: type_name, methods } => {
+                let (host, tables, calls) = (self.host.clone(), tables.clone(), self.calls.clone());
+                let object = Foreign { host, tables, calls, object: new, type_name, methods };
                 name(new, self.peer.raw().host(Box::new(object)));
             }
             Command::Answer { call, result } => self.answer(call, result)?,
-            Command::Within { call, command } => {
-                let scope = tables.read(call, |row| match row {
-                    Row::Serving(_, late) => Some(late.as_ref().map(|late| late.scope.clone())),
-                    _ => None,
-                });
-                return match scope? {
-                    Some(scope) => scope.enter(|| self.obey(*command)),
-                    None => self.obey(*command),
-                };
-            }
+            Command::Within { call, command } => self.within(call, *command)?,
             Command::Revocable { new, revoker, reference } => {
                 let (reference, handle) = typed(reference)?.revocable()?;
                 name(new, reference.into_cap());
                 tables.put(revoker, Row::Revoker(handle));
             }
             Command::Revoke { wait, revoker } => {
-                let revoker = tables.read(revoker, |row| match row {
-                    Row::Revoker(revoker) => Some(revoker.clone()),
-                    _ => None,
-                });
+                let revoker = tables
+                    .read(revoker, |row| if let Row::Revoker(it) = row { Some(it.clone()) } else { None });
                 let revoked = revoker?.revoke();
                 self.wait(wait, async move {
                     revoked.await;
@@ -92,49 +120,32 @@ impl Client {
             Command::Outright { new, reference } => name(new, Ref::outright(&typed(reference)?).into_cap()),
             Command::WhileShared { reference } => drop(Ref::while_shared(&typed(reference)?)),
             Command::Drop { id } => {
-                tables.take(id, |row| !matches!(row, Row::Asked { .. } | Row::Serving(..)));
+                drop(tables.take(id, |row| !matches!(row, Row::Waiting(_) | Row::Serving(..))))
             }
-            Command::Receive { path, mut datagram } => self.network.lock().receive(path, &mut datagram),
-            Command::Refuse { path, why } => self.network.lock().refuse(path, why),
+            Command::Close { wait } => match &mut *self.closing.lock() {
+                Some(_) => return Err(Error::new(ErrorKind::Invalid, "the client is closing already")),
+                closing => *closing = Some((wait, Closing::begin(&self.vat))),
+            },
+            Command::Resolved { hint, places } => self.network.lock().resolved(&hint, places),
+            Command::Receive { from, mut datagram } => self.network.lock().receive(&from, &mut datagram),
             Command::Turn => return Err(Error::new(ErrorKind::Invalid, "a turn is no part of a call")),
         }
-        Ok(value(&()))
+        Ok(())
     }
 
-    fn wait(&self, wait: Id, work: impl Future<Output = Result<()>> + Send + 'static) {
-        let tables = self.tables.clone();
-        let task = self.peer.raw().spawn(async move { tables.finish(wait, work.await.map(|()| value(&()))) });
-        self.tables.put(wait, Row::Waiting { _task: task });
+    fn wait<T: Data>(&self, wait: Id, work: impl Future<Output = Result<T>> + Send + 'static) {
+        self.calls.wait(wait, None, async move { Codec::encode(&work.await?) });
     }
 
-    fn keep_open(&self, wait: Id, ticket: &Ticket) {
-        let ((mut handle, work), tables) = (self.peer.reopener::<Any>(ticket), self.tables.clone());
-        self.peer.raw().spawn(work).detach();
-        self.wait(wait, async move {
-            loop {
-                tables.tell(match handle.next().await? {
-                    Connection::Opened(it) => {
-                        Event::Opened { wait, reference: tables.add(Row::Reference(it.into_cap())) }
-                    }
-                    Connection::Broke(why) => Event::Broke { wait, why: why.to_string() },
-                });
-            }
+    fn within(&self, call: Id, command: Command) -> Result<()> {
+        let scope = self.tables.read(call, |row| match row {
+            Row::Serving(_, late) => Some(late.as_ref().map(|late| late.scope.clone())),
+            _ => None,
         });
-    }
-
-    fn call(&self, wait: Id, target: Cap, message: Payload, timeout: Option<Duration>) {
-        let options = Options { deadline: timeout.map(|it| self.clock.instant() + it), ..Options::default() };
-        let (reply, controls) = turn::with_options(options, || target.call(message));
-        let timer = timeout.map(|timeout| {
-            let (vat, end, controls) = (self.vat.clone(), self.clock.now() + timeout, controls.clone());
-            self.peer.raw().spawn(async move {
-                vat.sleep_until(end).await;
-                controls.iter().for_each(|control| control.give_up());
-            })
-        });
-        self.tables.put(wait, Row::Asked { controls, _timer: timer });
-        let tables = self.tables.clone();
-        reply.on_reply(move |result| tables.finish(wait, result));
+        let Some(scope) = scope? else { return self.obey(command, None) };
+        // They must not become part of this call.
+        self.calls.send_all_unless_within(&scope);
+        scope.enter(|| self.obey(command, Some(scope.clone())))
     }
 
     fn answer(&self, call: Id, result: Result<Body, String>) -> Result<()> {
@@ -151,6 +162,10 @@ impl Client {
     }
 }
 
-fn value(value: &impl serde::Serialize) -> Payload {
-    Payload::of_bytes(encode(value))
+/// A time that has passed is as good as 0.
+fn duration(ms: Option<f64>) -> Result<Option<Duration>> {
+    if ms.is_some_and(f64::is_nan) {
+        return Err(Error::new(ErrorKind::Invalid, "a time limit must be a number"));
+    }
+    Ok(ms.filter(|ms| *ms < FOR_EVER_MS).map(|ms| Duration::from_secs_f64(ms.max(0.0) / 1e3)))
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use grano::Revoker;
+use grano::{Any, Reconnecting, Revoker};
 use grano_vat::turn::Scope;
-use grano_vat::{Cap, Control, Error, ErrorKind, Payload, Responder, Result, Task};
+use grano_vat::{Cap, Control, Error, ErrorKind, Payload, Resolver, Responder, Result, Task};
 use parking_lot::Mutex;
 
-use crate::seam::{Body, Event, Id, Outcome};
+use crate::seam::{Body, Event, Id, Outcome, failure};
 
 /// No row is dropped under a lock here, since that can free an object, which is an event.
 #[derive(Default)]
@@ -22,9 +22,19 @@ pub struct Tables {
 pub enum Row {
     Reference(Cap),
     Revoker(Revoker),
-    Asked { controls: Vec<Arc<Control>>, _timer: Option<Task<()>> },
-    Waiting { _task: Task<()> },
+    Kept(Reconnecting<Any>),
+    Waiting(Wait),
     Serving(Responder, Option<Late>),
+}
+
+#[derive(Default)]
+pub struct Wait {
+    /// Present if it is a call.
+    pub controls: Option<Vec<Arc<Control>>>,
+    pub tasks: Vec<Task<()>>,
+    /// What stands for its result, and what settles that unless the vat does.
+    pub promise: Option<Cap>,
+    pub resolver: Option<Resolver>,
 }
 
 /// A call whose method has returned without an answer.
@@ -81,11 +91,46 @@ impl Tables {
     }
 
     pub fn outcome(&self, result: Result<Payload>) -> Outcome {
-        result.map(|it| self.body(it)).map_err(|error| (error.kind(), error.message().into()))
+        result.map(|it| self.body(it)).map_err(failure)
     }
 
+    /// Runs `change` unless the wait has ended.
+    pub fn with_wait<T>(&self, wait: Id, change: impl FnOnce(&mut Wait) -> T) -> Option<T> {
+        if let Some(Row::Waiting(wait)) = self.rows.lock().get_mut(&wait) { Some(change(wait)) } else { None }
+    }
+
+    /// What stands for the result of a wait, until the binding has heard of its end.
+    pub fn promise_of(&self, id: Id) -> Result<Cap> {
+        let promised = self.with_wait(id, |wait| {
+            if wait.promise.is_none() {
+                (wait.promise, wait.resolver) = Some(Cap::promise()).unzip();
+            }
+            wait.promise.clone()
+        });
+        if let Some(promise) = promised.flatten() {
+            return Ok(promise);
+        }
+        let outcome = self.events.lock().iter().rev().find_map(|event| match event {
+            Event::Done { wait, outcome } if *wait == id => Some(outcome.clone()),
+            _ => None,
+        });
+        let body = outcome.ok_or_else(|| unknown(id))?.map_err(|(kind, why)| Error::new(kind, why));
+        Ok(reference_in(&body.and_then(|body| self.append(Payload::default(), body))))
+    }
+
+    /// Ends a wait, unless it has ended.
     pub fn finish(&self, wait: Id, result: Result<Payload>) {
-        self.take(wait, |_| true);
+        let Some(Row::Waiting(ended)) = self.take(wait, |row| matches!(row, Row::Waiting(_))) else { return };
+        let result = match ended.resolver.zip(ended.promise) {
+            Some((resolver, promise)) => {
+                resolver.resolve(reference_in(&result));
+                // Later messages must not pass those that have waited on the promise.
+                result.map(
+                    |payload| if payload.as_cap().is_some() { Payload::of_cap(promise) } else { payload },
+                )
+            }
+            None => result,
+        };
         self.tell(Event::Done { wait, outcome: self.outcome(result) });
     }
 
@@ -95,6 +140,14 @@ impl Tables {
 
     pub fn take_events(&self) -> Vec<Event> {
         std::mem::take(&mut self.events.lock())
+    }
+}
+
+fn reference_in(result: &Result<Payload>) -> Cap {
+    match result.as_ref().map(Payload::as_cap) {
+        Ok(Some(cap)) => cap.clone(),
+        Ok(None) => Cap::broken(Error::new(ErrorKind::Invalid, "the result is not a reference")),
+        Err(error) => Cap::broken(error.clone()),
     }
 }
 

@@ -43,7 +43,7 @@ extern "C" fn allocate(length: usize) -> *mut u8 {
     Box::into_raw(vec![0u8; length].into_boxed_slice()).cast()
 }
 
-/// Takes and frees a buffer from [`allocate`]. The first holds the client's hints, and the others commands.
+/// Takes and frees a buffer from [`allocate`]. The first holds the client's settings, and the others commands.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn command(bytes: *mut u8, length: usize) {
     // SAFETY: the binding passes what `allocate` gave it, once.
@@ -53,8 +53,6 @@ unsafe extern "C" fn command(bytes: *mut u8, length: usize) {
         return give(&client.command(&bytes));
     }
     std::panic::set_hook(Box::new(move |panic| give(panic.to_string().as_bytes())));
-    CLIENT.get_or_init(|| {
-        Client::new(Imports, rmp_serde::from_slice(&bytes).expect("hints are a list of text"))
-    });
+    CLIENT.get_or_init(|| Client::new(Imports, rmp_serde::from_slice(&bytes).expect("they are settings")));
     give(&encode(&()));
 }

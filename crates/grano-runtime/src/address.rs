@@ -1,8 +1,9 @@
 //! Which addresses a node gives out, and which it agrees to dial.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 
+use grano_transport::Scope;
 use tungstenite::http::Uri;
 
 use crate::dns;
@@ -26,19 +27,10 @@ pub enum DialPolicy {
     Anywhere,
 }
 
-/// How far away an address can be reached from, nearest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Scope {
-    Loopback,
-    LinkLocal,
-    Private,
-    Public,
-}
-
 impl DialPolicy {
     /// The policy as it applies to a node with these hints, for other transports to follow.
     pub fn filter(self, own_hints: &[String]) -> impl Fn(IpAddr) -> bool + use<> {
-        let own = Scope::of_node(own_hints);
+        let own = scope_of_node(own_hints);
         move |target| self.allows(own, target)
     }
 
@@ -54,77 +46,39 @@ impl DialPolicy {
     }
 }
 
-impl Scope {
-    /// `None` if the address does not name one machine.
-    fn of(ip: IpAddr) -> Option<Self> {
-        match ip {
-            IpAddr::V4(ip) => Self::of_v4(ip),
-            IpAddr::V6(ip) => Self::of_v6(ip),
-        }
-    }
+/// The widest scope among a node's own hints.
+pub(crate) fn scope_of_node(hints: &[String]) -> Scope {
+    let resolve = |host: &str| (host, 0).to_socket_addrs().into_iter().flatten().map(|it| it.ip()).collect();
+    let interfaces = || if_addrs::get_if_addrs().into_iter().flatten().map(|each| each.ip()).collect();
+    hints.iter().filter_map(|hint| scope_of_hint(hint, resolve, interfaces)).max().unwrap_or(Scope::Public)
+}
 
-    fn of_v4(ip: Ipv4Addr) -> Option<Self> {
-        Some(match ip.octets() {
-            [0, ..] | [224..=255, ..] => return None,
-            [127, ..] => Self::Loopback,
-            [169, 254, ..] => Self::LinkLocal,
-            [10, ..] | [172, 16..=31, ..] | [192, 168, ..] => Self::Private,
-            // Carrier-grade NAT, protocol assignments and benchmarking: none is routed on the internet.
-            [100, 64..=127, ..] | [192, 0, 0, _] | [198, 18..=19, ..] => Self::Private,
-            _ => Self::Public,
-        })
+/// How far a hint of this node's reaches. In doubt it is public, which is the strict reading.
+fn scope_of_hint(
+    hint: &str,
+    resolve: impl Fn(&str) -> Vec<IpAddr>,
+    interfaces: impl Fn() -> Vec<IpAddr>,
+) -> Option<Scope> {
+    let url = websocket_url(hint);
+    let host = url.as_ref().and_then(Uri::host).or(hint.rsplit_once(':').map(|(host, _port)| host));
+    let host = host.unwrap_or(hint).trim_matches(['[', ']']);
+    // A link-local address may name its interface after a `%`.
+    if let Ok(ip) = host.split_once('%').map_or(host, |(ip, _)| ip).parse() {
+        return Scope::of(ip);
     }
-
-    fn of_v6(ip: Ipv6Addr) -> Option<Self> {
-        let embedded = |high: u16, low: u16| Self::of_v4((u32::from(high) << 16 | u32::from(low)).into());
-        match ip.segments() {
-            [0, 0, 0, 0, 0, 0, 0, 1] => Some(Self::Loopback),
-            // Mapped, NAT64 and 6to4 addresses lead to the IPv4 address inside them.
-            [0, 0, 0, 0, 0, 0xffff, high, low]
-            | [0x64, 0xff9b, 0, 0, 0, 0, high, low]
-            | [0x2002, high, low, ..] => embedded(high, low),
-            [0x2000..=0x3fff, ..] => Some(Self::Public),
-            [0xfe80..=0xfebf, ..] => Some(Self::LinkLocal),
-            [0, ..] | [0xff00..=0xffff, ..] => None,
-            _ => Some(Self::Private),
-        }
+    let widest = |addresses: Vec<IpAddr>| addresses.into_iter().filter_map(Scope::of).max();
+    let name = host.trim_end_matches('.').to_ascii_lowercase();
+    let is_under = |domain: &str| name.strip_suffix(domain).is_some_and(|rest| rest.ends_with('.'));
+    let is_localhost = name == "localhost" || is_under("localhost");
+    // What a name resolves to here says nothing of what it means to others. Behind NAT it is often private.
+    if !is_localhost && name.contains('.') && !INSIDE_DOMAINS.into_iter().any(is_under) {
+        return Some(Scope::Public);
     }
-
-    /// The widest scope among a node's own hints.
-    pub(crate) fn of_node(hints: &[String]) -> Self {
-        let resolve =
-            |host: &str| (host, 0).to_socket_addrs().into_iter().flatten().map(|it| it.ip()).collect();
-        let interfaces = || if_addrs::get_if_addrs().into_iter().flatten().map(|each| each.ip()).collect();
-        hints.iter().filter_map(|hint| Self::of_hint(hint, resolve, interfaces)).max().unwrap_or(Self::Public)
-    }
-
-    /// How far a hint of this node's reaches. In doubt it is public, which is the strict reading.
-    fn of_hint(
-        hint: &str,
-        resolve: impl Fn(&str) -> Vec<IpAddr>,
-        interfaces: impl Fn() -> Vec<IpAddr>,
-    ) -> Option<Self> {
-        let url = websocket_url(hint);
-        let host = url.as_ref().and_then(Uri::host).or(hint.rsplit_once(':').map(|(host, _port)| host));
-        let host = host.unwrap_or(hint).trim_matches(['[', ']']);
-        // A link-local address may name its interface after a `%`.
-        if let Ok(ip) = host.split_once('%').map_or(host, |(ip, _)| ip).parse() {
-            return Self::of(ip);
-        }
-        let widest = |addresses: Vec<IpAddr>| addresses.into_iter().filter_map(Self::of).max();
-        let name = host.trim_end_matches('.').to_ascii_lowercase();
-        let is_under = |domain: &str| name.strip_suffix(domain).is_some_and(|rest| rest.ends_with('.'));
-        let is_localhost = name == "localhost" || is_under("localhost");
-        // What a name resolves to here says nothing of what it means to others. Behind NAT it is often private.
-        if !is_localhost && name.contains('.') && !INSIDE_DOMAINS.into_iter().any(is_under) {
-            return Some(Self::Public);
-        }
-        match widest(resolve(host)) {
-            Some(Self::Loopback) if is_localhost => Some(Self::Loopback),
-            // Many systems map their own name to loopback.
-            Some(Self::Loopback | Self::LinkLocal) => widest(interfaces()).max(Some(Self::Private)),
-            scope => scope.or(Some(Self::Public)),
-        }
+    match widest(resolve(host)) {
+        Some(Scope::Loopback) if is_localhost => Some(Scope::Loopback),
+        // Many systems map their own name to loopback.
+        Some(Scope::Loopback | Scope::LinkLocal) => widest(interfaces()).max(Some(Scope::Private)),
+        scope => scope.or(Some(Scope::Public)),
     }
 }
 
@@ -222,17 +176,16 @@ mod tests {
 
     #[test]
     fn one_public_hint_makes_a_node_public() {
-        assert_eq!(Scope::of_node(&["10.0.0.1:1".into(), "203.0.113.7:1".into()]), Scope::Public);
-        assert_eq!(Scope::of_node(&["10.0.0.1:1".into(), "127.0.0.1:1".into()]), Scope::Private);
-        assert_eq!(Scope::of_node(&["10.0.0.1:1".into(), "wss://a.example.com/n".into()]), Scope::Public);
-        assert_eq!(Scope::of_node(&["wss://127.0.0.1:1/n".into()]), Scope::Loopback);
+        assert_eq!(scope_of_node(&["10.0.0.1:1".into(), "203.0.113.7:1".into()]), Scope::Public);
+        assert_eq!(scope_of_node(&["10.0.0.1:1".into(), "127.0.0.1:1".into()]), Scope::Private);
+        assert_eq!(scope_of_node(&["10.0.0.1:1".into(), "wss://a.example.com/n".into()]), Scope::Public);
+        assert_eq!(scope_of_node(&["wss://127.0.0.1:1/n".into()]), Scope::Loopback);
     }
 
     /// The scope of a node that advertises `name`, which resolves to `resolved` on a machine at `interface`.
     fn scope(name: &str, resolved: &[&str], interface: &str) -> Scope {
         let parse = |ips: &[&str]| ips.iter().map(|ip| ip.parse().unwrap()).collect();
-        Scope::of_hint(&format!("{name}:1"), |_| parse(resolved), || parse(&["127.0.0.1", interface]))
-            .unwrap()
+        scope_of_hint(&format!("{name}:1"), |_| parse(resolved), || parse(&["127.0.0.1", interface])).unwrap()
     }
 
     #[test]

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use grano::ErrorKind;
-use grano_client::seam::{ACCEPTED, Body, Command, Delivery, Event, Id, Outcome, Path, Turned};
+use grano_client::seam::{Body, Command, Delivery, Event, Failure, Id, Settings, Turned};
 use grano_client::{Client, Host};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -23,6 +23,8 @@ pub struct Binding {
     objects: Mutex<HashMap<Id, Object>>,
     /// Those that the test has yet to ask for.
     events: Mutex<Vec<Event>>,
+    /// It drops the datagrams that arrive.
+    pub is_deaf: AtomicBool,
     commanded: Notify,
     turned: Notify,
 }
@@ -39,6 +41,10 @@ impl Host for Hooks {
         let object = binding.objects.lock()[&delivery.object].clone();
         object(&binding, delivery);
     }
+}
+
+fn place(address: SocketAddr) -> (String, u16) {
+    (address.ip().to_string(), address.port())
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
@@ -69,10 +75,11 @@ impl Binding {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let hints = vec![socket.local_addr().unwrap().to_string()];
         let binding = Arc::new_cyclic(|this| Self {
-            client: Client::new(Hooks(this.clone(), Instant::now()), hints),
+            client: Client::new(Hooks(this.clone(), Instant::now()), Settings { hints, public_only: false }),
             last_id: AtomicI64::new(1),
             objects: Mutex::default(),
             events: Mutex::default(),
+            is_deaf: AtomicBool::new(false),
             commanded: Notify::new(),
             turned: Notify::new(),
         });
@@ -81,27 +88,27 @@ impl Binding {
     }
 
     async fn drive(self: Arc<Self>, socket: UdpSocket) {
-        let (mut paths, mut buffer) = (HashMap::<Path, SocketAddr>::new(), vec![0; 1 << 16]);
+        let mut buffer = vec![0; 1 << 16];
         loop {
             let Turned { events, after_ms } = decode(&self.client.command(b"\xa4Turn"));
             for event in events {
                 match event {
-                    Event::Connect { path, hint, .. } => drop(paths.insert(path, hint.parse().unwrap())),
-                    Event::Transmit { path, datagram } => drop(socket.send_to(&datagram, paths[&path]).await),
+                    Event::Resolve { hint } => {
+                        self.give(Command::Resolved { places: Ok(vec![place(hint.parse().unwrap())]), hint })
+                            .unwrap();
+                    }
+                    Event::Transmit { to, datagram } => drop(socket.send_to(&datagram, to).await),
                     event => self.events.lock().push(event),
                 }
             }
             self.turned.notify_waiters();
             tokio::select! {
-                Ok((length, from)) = socket.recv_from(&mut buffer) => {
-                    let known = paths.iter().find(|(_, address)| **address == from).map(|(path, _)| *path);
-                    let path = known.unwrap_or(ACCEPTED + paths.len() as Path);
-                    paths.insert(path, from);
-                    self.give(Command::Receive { path, datagram: buffer[..length].to_vec().into() }).unwrap();
-                }
-                () = self.commanded.notified() => {}
-                () = tokio::time::sleep(Duration::from_secs_f64(after_ms / 1e3)) => {}
-            }
+                            Ok((length, from)) = socket.recv_from(&mut buffer) => {
+            if !self.is_deaf.load(Relaxed) {self.give(Command::Receive { from: place(from), datagram: buffer[..length].to_vec().into() }).unwrap();}
+                            }
+                            () = self.commanded.notified() => {}
+                            () = tokio::time::sleep(Duration::from_secs_f64(after_ms / 1e3)) => {}
+                        }
         }
     }
 
@@ -109,12 +116,12 @@ impl Binding {
         self.last_id.fetch_add(1, Relaxed)
     }
 
-    pub fn give_bytes(&self, command: &[u8]) -> Result<Body, ErrorKind> {
+    pub fn give_bytes(&self, command: &[u8]) -> Result<(), ErrorKind> {
         self.commanded.notify_one();
-        decode::<Outcome>(&self.client.command(command)).map_err(|(kind, _)| kind)
+        decode::<Option<Failure>>(&self.client.command(command)).map_or(Ok(()), |(kind, _)| Err(kind))
     }
 
-    pub fn give(&self, command: Command) -> Result<Body, ErrorKind> {
+    pub fn give(&self, command: Command) -> Result<(), ErrorKind> {
         self.give_bytes(&rmp_serde::to_vec(&command).unwrap())
     }
 
@@ -148,13 +155,18 @@ impl Binding {
     }
 
     pub async fn open(&self, ticket: &str) -> Id {
-        let reference = self.make(|new| Command::Open { new, ticket: ticket.into() });
-        self.done(self.make(|wait| Command::Settled { wait, reference })).await.unwrap();
-        reference
+        self.done(self.make(|wait| Command::Open { wait, ticket: ticket.into() })).await.unwrap().1[0]
     }
 
     pub fn ask(&self, target: Id, method: &str, arguments: Body) -> Id {
-        self.make(|wait| Command::Call { wait, target, method: method.into(), arguments, timeout_ms: None })
+        self.make(|wait| Command::Call {
+            wait,
+            target,
+            method: method.into(),
+            arguments,
+            timeout_ms: None,
+            start_within_ms: None,
+        })
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -172,7 +184,7 @@ impl Binding {
         object: impl Fn(&Arc<Self>, Delivery) + Send + Sync + 'static,
     ) -> Id {
         let methods = methods.iter().map(ToString::to_string).collect();
-        let id = self.make(|new| Command::Host { new, methods });
+        let id = self.make(|new| Command::Host { new, name: "Doc".into(), methods });
         self.objects.lock().insert(id, Arc::new(object));
         id
     }

@@ -3,6 +3,8 @@
 mod binding;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use binding::{Binding, as_argument, no_arguments, plain, reference};
 use grano::{ErrorKind, Interface, Node, Object, Peer, Ref, Result, Trace};
@@ -98,15 +100,35 @@ async fn a_client_receives_a_reference_that_outlives_its_giver() {
     alice.object.put(Some(doc)).await.unwrap();
 
     let target = bob.open(&alice.ticket).await;
-    let doc =
-        bob.make(|new| Command::CallForRef { new, target, method: "take".into(), arguments: no_arguments() });
+    let wait = bob.ask(target, "take", no_arguments());
+    let doc = bob.make(|new| Command::Pipe { new, wait });
     bob.done(bob.make(|wait| Command::Settled { wait, reference: doc })).await.unwrap();
     alice.node.shutdown().await;
     assert_eq!(bob.call(doc, "read", no_arguments()).await, Ok([7]));
 
-    let identity = |reference| bob.give(Command::Identity { reference }).unwrap();
-    assert_eq!(identity(doc), identity(bob.open(&carol.ticket).await));
-    assert_ne!(identity(doc), plain(()));
+    let identity =
+        async |reference| bob.done(bob.make(|wait| Command::Identity { wait, reference })).await.unwrap();
+    assert_eq!(identity(doc).await, identity(bob.open(&carol.ticket).await).await);
+    assert_ne!(identity(doc).await, identity(target).await);
+}
+
+#[tokio::test]
+async fn a_piped_message_arrives_though_its_sender_hears_nothing() {
+    let (bob, carol) = (Binding::start().await, site::<Desk>().await);
+    let doc = carol.peer.host(Doc::default());
+    carol.object.put(Some(doc.clone())).await.unwrap();
+    let desk = bob.open(&carol.ticket).await;
+
+    bob.is_deaf.store(true, Relaxed);
+    let wait = bob.ask(desk, "take", no_arguments());
+    bob.ask(desk, "take", no_arguments());
+    bob.ask(bob.make(|new| Command::Pipe { new, wait }), "append", plain([7]));
+    let arrival = async {
+        while doc.read().await.unwrap() != [7] {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), arrival).await.unwrap();
 }
 
 #[tokio::test]
@@ -115,6 +137,7 @@ async fn a_client_hosts_an_object_that_is_handed_on() {
     let object = host_doc(&carol, 7);
     let doc = hand_over(&carol, object, &alice, &bob.peer).await;
     assert_eq!(doc.read().await, Ok(vec![7]));
+    assert_eq!(Ref::describe(&doc).await.unwrap().to_string(), "Doc\n  read() -> Value\n  child() -> Value");
     assert_eq!(doc.append(8).await.unwrap_err().kind(), ErrorKind::Invalid);
 
     alice.node.shutdown().await;
@@ -159,15 +182,22 @@ async fn a_host_hears_of_a_call_that_is_cancelled_or_timed_out() {
     carol.call::<()>(carol.open(&alice.ticket).await, "put", as_argument(silent)).await.unwrap();
     let (_, taken) = bob.done(bob.ask(bob.open(&alice.ticket).await, "take", no_arguments())).await.unwrap();
 
-    for (timeout_ms, kind) in [(None, ErrorKind::Failed), (Some(2000), ErrorKind::TimedOut)] {
+    for (timeout_ms, kind) in [(None, ErrorKind::Failed), (Some(2000.0), ErrorKind::TimedOut)] {
         let (target, method, arguments) = (taken[0], "read".into(), no_arguments());
-        let wait = bob.make(|wait| Command::Call { wait, target, method, arguments, timeout_ms });
+        let wait = bob.make(|wait| Command::Call {
+            wait,
+            target,
+            method,
+            arguments,
+            timeout_ms,
+            start_within_ms: None,
+        });
         started.notified().await;
         if timeout_ms.is_none() {
-            bob.give(Command::Cancel { call: wait }).unwrap();
+            bob.give(Command::Cancel { wait }).unwrap();
         }
         let call = carol
-            .event(|event| if let Event::CallerGone { call } = event { Some(*call) } else { None })
+            .event(|event| if let Event::CallerGone { call, .. } = event { Some(*call) } else { None })
             .await;
         // A call that has started gets whatever its method answers.
         if timeout_ms.is_none() {
@@ -188,7 +218,7 @@ async fn a_bad_command_is_refused_and_harms_nothing() {
     });
     assert_eq!(client.give_bytes(b"\xa7Nothing"), Err(ErrorKind::Invalid));
     for command in [
-        Command::Open { new: client.id(), ticket: "no ticket".into() },
+        Command::Open { wait: client.id(), ticket: "no ticket".into() },
         Command::Answer { call: doc, result: Ok(plain(())) },
         Command::Revoke { wait: client.id(), revoker: doc },
     ] {

@@ -1,0 +1,80 @@
+"""Runs three nodes for the packages' tests, prints their tickets as a line of JSON, and ends with its input.
+
+`GRANO` names the program to run, which is grano-cli's example `desk`.
+"""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from pathlib import Path
+
+GRANO = os.environ["GRANO"]
+# With a loopback address of its own, its ports are free whatever else runs.
+HOST = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.{random.randint(1, 254)}"
+PORTS = {"carol": 7390, "alice": 7392, "bob": 7394}
+PROXY_PORT = 7443
+
+
+def grano(*words: object) -> str:
+    return subprocess.check_output([GRANO, *map(str, words)], stdin=subprocess.DEVNULL, text=True).strip()
+
+
+def start(folder: Path, port: int) -> subprocess.Popen[bytes]:
+    config = folder / "grano.toml"
+    text = config.read_text().replace("127.0.0.1", HOST)
+    config.write_text(text.replace("advertise = [", f'advertise = ["wss://{HOST}:{PROXY_PORT}/{port}", '))
+    with (folder / "node.log").open("w") as log:
+        return subprocess.Popen(
+            [GRANO, "-c", folder, "node"], stdin=subprocess.DEVNULL, stdout=log, stderr=log
+        )
+
+
+def await_ready(node: subprocess.Popen[bytes], folder: Path) -> None:
+    address = tomllib.loads((folder / "grano.toml").read_text())["metrics"]
+    deadline = time.monotonic() + 60
+    while node.poll() is None and time.monotonic() < deadline:
+        with (
+            contextlib.suppress(OSError),
+            contextlib.closing(http.client.HTTPConnection(address)) as metrics,
+        ):
+            metrics.request("GET", "/readyz")
+            if metrics.getresponse().status == 200:
+                return
+        time.sleep(0.05)
+    sys.exit(f"a node did not start:\n{(folder / 'node.log').read_text()}")
+
+
+def mint(folder: Path, tenant: str, kind: str, *options: str) -> str:
+    grano("-c", folder, "object", "create", tenant, kind, "it")
+    return grano("-c", folder, "ticket", "mint", tenant, kind, "it", *options)
+
+
+def main() -> None:
+    with contextlib.ExitStack() as stack:
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        grano("init", root, *(f"-a{HOST}:{port}" for port in PORTS.values()))
+        folders = {name: root / f"node{index}" for index, name in enumerate(PORTS)}
+        nodes = {}
+        for name, port in PORTS.items():
+            nodes[name] = stack.enter_context(start(folders[name], port))
+            stack.callback(nodes[name].kill)
+        site: dict[str, object] = {"host": HOST, "proxyPort": PROXY_PORT, "carolsPid": nodes["carol"].pid}
+        for name, folder in folders.items():
+            await_ready(nodes[name], folder)
+            grano("-c", folder, "tenant", "add", name)
+            site[name] = mint(folder, name, "desk", "--first-contact")
+        site["carolsFolder"] = str(folders["carol"])
+        site["plan"] = mint(folders["carol"], "carol", "document")
+        site["bot"] = mint(folders["bob"], "bob", "bot", "--first-contact")
+        print(json.dumps(site), flush=True)
+        sys.stdin.read()
+
+
+main()

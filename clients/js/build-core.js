@@ -1,0 +1,18 @@
+// Compiles grano's core to WebAssembly, and puts it beside the rest of the package.
+import { execFileSync } from 'node:child_process';
+import { copyFileSync } from 'node:fs';
+
+const build =
+  'rustc --locked -p grano-client --crate-type cdylib --profile wasm --target wasm32-unknown-unknown';
+const report = execFileSync('cargo', [...build.split(' '), '--message-format=json-render-diagnostics'], {
+  encoding: 'utf8',
+  stdio: ['ignore', 'pipe', 'inherit'],
+});
+const files = report
+  .trim()
+  .split('\n')
+  .flatMap((line) => JSON.parse(line).filenames ?? []);
+copyFileSync(
+  files.findLast((file) => file.endsWith('.wasm')),
+  'dist/core.wasm',
+);

@@ -1,0 +1,61 @@
+import { Engine, type Network, type Receive } from './engine.js';
+import { Objects } from './hosting.js';
+import { DISPOSE, Pending } from './references.js';
+import type { Any, Ref, Reply } from './types.js';
+
+const ASYNC_DISPOSE: typeof Symbol.asyncDispose =
+  Symbol.asyncDispose ?? (Symbol.for('Symbol.asyncDispose') as never);
+
+/** A node with one peer and new keys. It only dials out. */
+export interface Client extends AsyncDisposable {
+  /** Opens a ticket, wherever its tenant now is. Calls on the result need not wait for that. */
+  open<T = Any>(ticket: string): Reply<Ref<T>>;
+  /** Opens a ticket, and opens it again after every break. It never repeats a call. */
+  keepOpen<T = Any>(ticket: string): Reconnecting<T>;
+  /** Makes a reference to `object`. Whoever holds it can call each of its methods that does not start with `_`. */
+  host<T extends object>(object: T): Ref<Omit<T, `_${string}`>>;
+  /**
+   * Delivers what has been sent, and then breaks all references to and from this client. It rejects if a one-way
+   * message may not have started.
+   */
+  close(): Promise<void>;
+}
+
+/** A ticket that is kept open. */
+export interface Reconnecting<T> extends Disposable {
+  /** A reference that has not broken. It waits while there is none, and fails once the ticket is refused. */
+  get(): Reply<Ref<T>>;
+  /** Stops reopening, as `using` does. */
+  close(): void;
+}
+
+export async function startClient(
+  module: WebAssembly.Module,
+  publicOnly: boolean,
+  connect: (receive: Receive) => Network,
+): Promise<Client> {
+  const objects = new Objects();
+  const engine = await Engine.start(module, publicOnly, objects, connect);
+  let closing: Promise<unknown> | undefined;
+  const close = async () => {
+    closing ??= Pending.start(engine, 'Close', () => []).finally(() =>
+      engine.stop(['OutcomeUnknown', 'the client has closed']),
+    );
+    await closing;
+  };
+  return {
+    open: (ticket) => Pending.start(engine, 'Open', () => [ticket]) as never,
+    keepOpen: (ticket) => keepOpen(engine, ticket),
+    host: (object) => objects.host(engine, object) as never,
+    close,
+    [ASYNC_DISPOSE]: close,
+  };
+}
+
+function keepOpen<T>(engine: Engine, ticket: string): Reconnecting<T> {
+  const id = engine.make('KeepOpen', ticket);
+  const get = () => Pending.start(engine, 'Current', () => [id]) as never;
+  const close = () => engine.tell('Drop', id);
+  engine.dropWith(get, id);
+  return { get, close, [DISPOSE]: close };
+}

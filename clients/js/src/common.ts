@@ -1,0 +1,19 @@
+// All that the package exports, but for `connect`.
+export type { Client, Reconnecting } from './client.js';
+export {
+  Cancelled,
+  type ErrorKind,
+  Failed,
+  GranoError,
+  Invalid,
+  NotDelivered,
+  OutcomeUnknown,
+  Overloaded,
+  Refused,
+  Revoked,
+  TimedOut,
+} from './errors.js';
+export { type Call, currentCall } from './hosting.js';
+export * from './operations.js';
+export type * from './types.js';
+export { Extension } from './values.js';

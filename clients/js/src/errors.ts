@@ -1,0 +1,83 @@
+/** What is known about a call that failed. Each kind is a subclass. */
+export abstract class GranoError extends Error {
+  abstract override readonly name: ErrorKind;
+
+  /** Whether the method has not started, and never will. */
+  get didNotRun(): boolean {
+    return !['OutcomeUnknown', 'TimedOut', 'Failed'].includes(this.name);
+  }
+}
+
+/** The reference is broken. The message was not delivered, and never will be. */
+export class NotDelivered extends GranoError {
+  readonly name = 'NotDelivered';
+}
+
+/** The reference is broken. The method may have run, but will not start from now on. */
+export class OutcomeUnknown extends GranoError {
+  readonly name = 'OutcomeUnknown';
+}
+
+/** Whoever shared the reference has taken it back. */
+export class Revoked extends GranoError {
+  readonly name = 'Revoked';
+}
+
+/** The host does not honour the ticket or the hand-off. */
+export class Refused extends GranoError {
+  readonly name = 'Refused';
+}
+
+/** A queue or a quota is full. The message may be sent again. */
+export class Overloaded extends GranoError {
+  readonly name = 'Overloaded';
+}
+
+/** There is no such method, or the arguments do not fit or are too large. */
+export class Invalid extends GranoError {
+  readonly name = 'Invalid';
+}
+
+/** The method ran, and failed. */
+export class Failed extends GranoError {
+  readonly name = 'Failed';
+}
+
+/** The call was cancelled or late. It did not run, and never will. */
+export class Cancelled extends GranoError {
+  readonly name = 'Cancelled';
+}
+
+/** The caller stopped waiting. The call has run, or may yet. */
+export class TimedOut extends GranoError {
+  readonly name = 'TimedOut';
+}
+
+export type ErrorKind =
+  | 'NotDelivered'
+  | 'OutcomeUnknown'
+  | 'Revoked'
+  | 'Refused'
+  | 'Overloaded'
+  | 'Invalid'
+  | 'Failed'
+  | 'Cancelled'
+  | 'TimedOut';
+
+export type Failure = [kind: ErrorKind, message: string];
+
+const KINDS = {
+  NotDelivered,
+  OutcomeUnknown,
+  Revoked,
+  Refused,
+  Overloaded,
+  Invalid,
+  Failed,
+  Cancelled,
+  TimedOut,
+};
+
+export function toError([kind, message]: Failure): GranoError {
+  return new KINDS[kind](message);
+}

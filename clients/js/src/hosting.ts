@@ -1,0 +1,156 @@
+// The objects that a client hosts, and the calls on them.
+import type { Engine, Hosting } from './engine.js';
+import { type GranoError, Invalid } from './errors.js';
+import { fromBody, Handle, idIn, targetOf, toBody } from './references.js';
+import type { Body, Delivery, Id, Result } from './seam.js';
+import type { Ref, Reference } from './types.js';
+
+type Method = (...values: unknown[]) => unknown;
+
+/** A call that a hosted object is serving. */
+export interface Call {
+  /** The keys of the peer and the node that sent it, unless that is this client. A caller may act for another. */
+  readonly caller: { readonly peer: string; readonly node: string } | undefined;
+  /** Aborts when the caller cancels, times out, is cut off or is revoked. */
+  readonly signal: AbortSignal;
+  /** A reference to give or keep for good, though the share that this call came through may end. */
+  outright<T>(reference: Reference<T>): Ref<T>;
+  /** Keeps a borrowed argument for as long as the share lasts. */
+  whileShared(reference: Reference): void;
+  /** Runs `work` as part of this call, which a method is by itself only until its first `await`. */
+  run<T>(work: () => T): T;
+}
+
+let current: Serving | undefined;
+
+/** The call that the running method serves. Take it before the method's first `await`. */
+export function currentCall(): Call {
+  if (!current)
+    throw new Invalid("no call is being served: use currentCall() before the method's first await");
+  return current;
+}
+
+class Serving implements Call {
+  isAnswered = false;
+  readonly #engine: Engine;
+  #controller: AbortController | undefined;
+
+  constructor(
+    engine: Engine,
+    readonly id: Id,
+    readonly caller: Call['caller'],
+  ) {
+    this.#engine = engine;
+  }
+
+  get controller(): AbortController {
+    this.#controller ??= new AbortController();
+    return this.#controller;
+  }
+
+  get signal(): AbortSignal {
+    return this.controller.signal;
+  }
+
+  outright<T>(reference: Reference<T>): Ref<T> {
+    return new Handle(
+      this.#engine,
+      this.run(() => this.#engine.make('Outright', this.#idOf(reference))),
+    ) as never;
+  }
+
+  whileShared(reference: Reference): void {
+    this.run(() => this.#engine.order('WhileShared', this.#idOf(reference)));
+  }
+
+  run<T>(work: () => T): T {
+    if (this.isAnswered) throw new Invalid('the call has ended');
+    const outer = [current, this.#engine.within] as const;
+    [current, this.#engine.within] = [this, this];
+    try {
+      return work();
+    } finally {
+      [current, this.#engine.within] = outer;
+    }
+  }
+
+  #idOf(reference: Reference): Id {
+    return idIn(this.#engine, targetOf(reference));
+  }
+}
+
+export class Objects implements Hosting {
+  readonly #objects = new Map<Id, Map<string, Method>>();
+  readonly #calls = new Map<Id, Serving>();
+
+  host(engine: Engine, object: object): Handle {
+    const methods = methodsOf(object);
+    const id = engine.make('Host', object.constructor?.name ?? 'Object', [...methods.keys()]);
+    this.#objects.set(id, methods);
+    return new Handle(engine, id);
+  }
+
+  /** The method starts here and now. One that was queued could start after a revocation. */
+  deliver(engine: Engine, [id, object, name, values, wantsReply, caller]: Delivery): void {
+    const call = new Serving(engine, id, caller ? { peer: caller[0], node: caller[1] } : undefined);
+    const end = (result: Result<Body, string>) => {
+      engine.tell('Answer', id, result);
+      call.isAnswered = true;
+      this.#calls.delete(id);
+    };
+    const answer = (value: unknown) => end({ Ok: toBody(engine, wantsReply ? value : null) });
+    const fail = (error: unknown) => {
+      end({ Err: textOf(error) });
+      // Nobody else would hear of it.
+      if (!wantsReply) queueMicrotask(() => console.error('grano: a one-way message failed:', name, error));
+    };
+    try {
+      const method = this.#objects.get(object)?.get(name) as Method;
+      const result = call.run(() => method(...listIn(fromBody(engine, values))));
+      if (typeof (result as PromiseLike<unknown> | undefined)?.then === 'function') {
+        this.#calls.set(id, call);
+        Promise.resolve(result).then(answer).catch(fail);
+      } else answer(result);
+    } catch (error) {
+      fail(error);
+    }
+  }
+
+  callerGone(call: Id, why: GranoError): void {
+    this.#calls.get(call)?.controller.abort(why);
+  }
+
+  free(object: Id): void {
+    this.#objects.delete(object);
+  }
+}
+
+/** Its functions and its classes', but for those that every object has and those that start with `_`. */
+function methodsOf(object: object): Map<string, Method> {
+  if (typeof object !== 'object')
+    throw new Invalid(`a ${typeof object} cannot be hosted: give an object with methods`);
+  const methods = new Map<string, Method>();
+  const seen = new Set(['constructor']);
+  for (let layer = object; layer && layer !== Object.prototype; layer = Object.getPrototypeOf(layer)) {
+    for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(layer))) {
+      if (typeof value === 'function' && !name.startsWith('_') && !seen.has(name))
+        methods.set(name, value.bind(object));
+      seen.add(name);
+    }
+  }
+  return methods;
+}
+
+function listIn(values: unknown): unknown[] {
+  if (Array.isArray(values)) return values;
+  throw new Invalid('the arguments are not a list');
+}
+
+/** Anything can be thrown, and this must not throw in its turn. */
+function textOf(error: unknown): string {
+  try {
+    return String(error instanceof Error ? error.message : error).toWellFormed();
+  } catch {
+    return 'the method threw something that has no text';
+  }
+}

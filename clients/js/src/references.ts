@@ -1,0 +1,215 @@
+// What stands behind the types `Ref` and `Reply`. Their own members are symbols, so that any name can be a method's.
+import type { Engine } from './engine.js';
+import { Cancelled, Failed, Invalid, toError } from './errors.js';
+import { readValue } from './reader.js';
+import type { Body, Id, Outcome, Waits } from './seam.js';
+import type { CallOptions } from './types.js';
+import { write } from './writer.js';
+
+// Compilers use this symbol for `using` where the browser has none.
+export const DISPOSE: typeof Symbol.dispose = Symbol.dispose ?? (Symbol.for('Symbol.dispose') as never);
+export const ENGINE = Symbol('engine');
+export const ID = Symbol('id');
+export const CANCEL = Symbol('cancel');
+const INVOKE = Symbol('invoke');
+
+/** Each name that it does not have itself is a method. */
+abstract class Callable {
+  abstract [INVOKE](method: string, values: unknown[]): unknown;
+}
+
+Object.setPrototypeOf(
+  Callable.prototype,
+  new Proxy(
+    {},
+    {
+      get(plain, name, receiver: Callable) {
+        // The language calls these by itself.
+        const isLocal = typeof name === 'symbol' || name in plain || name === 'then' || name === 'toJSON';
+        return isLocal
+          ? Reflect.get(plain, name, receiver)
+          : (...values: unknown[]) => receiver[INVOKE](name, values);
+      },
+    },
+  ),
+);
+
+export class Methods extends Callable {
+  readonly [INVOKE]: (method: string, values: unknown[]) => unknown;
+
+  constructor(invoke: (method: string, values: unknown[]) => unknown) {
+    super();
+    this[INVOKE] = invoke;
+  }
+}
+
+export abstract class Target extends Callable {
+  readonly #engine: Engine;
+
+  constructor(engine: Engine) {
+    super();
+    this.#engine = engine;
+  }
+
+  get [ENGINE](): Engine {
+    return this.#engine;
+  }
+
+  /** Its id in the core. It throws if there is none. */
+  abstract [ID](): Id;
+  abstract [DISPOSE](): void;
+
+  [INVOKE](method: string, values: unknown[]): Pending {
+    return call(this, method, values);
+  }
+}
+
+/** A reference. */
+export class Handle extends Target {
+  #id: Id | undefined;
+
+  constructor(engine: Engine, id: Id) {
+    super(engine);
+    this.#id = id;
+    engine.dropWith(this, id);
+  }
+
+  [ID](): Id {
+    if (this.#id === undefined) throw new Invalid('the reference has been released');
+    return this.#id;
+  }
+
+  [DISPOSE](): void {
+    if (this.#id !== undefined) this[ENGINE].tell('Drop', this.#id);
+    this.#id = undefined;
+  }
+}
+
+type Ending = { value: unknown } | { error: unknown };
+type OnValue<T> = ((value: unknown) => T | PromiseLike<T>) | null;
+
+/** A reply. It makes a promise only when asked, so one that nobody awaits is no unhandled rejection. */
+export class Pending extends Target {
+  #wait = 0;
+  #ending: Ending | undefined;
+  #promise: Promise<unknown> | undefined;
+  #settle: ((ending: Ending) => void) | undefined;
+  /** The reference to its result, until that has come. */
+  #piped: Id | undefined;
+  #isReleased = false;
+  #cleanUp: (() => void) | undefined;
+
+  /** An error in making `fields` becomes its result. */
+  static start<Name extends keyof Waits>(
+    engine: Engine,
+    name: Name,
+    fields: () => Waits[Name],
+    signal?: AbortSignal,
+  ): Pending {
+    const pending = new Pending(engine);
+    try {
+      if (signal?.aborted) throw new Cancelled('its signal had been aborted');
+      pending.#wait = engine.wait((outcome) => pending.#finish(outcome), name, fields());
+    } catch (error) {
+      pending.#ending = { error };
+      return pending;
+    }
+    if (signal) {
+      const cancel = () => pending[CANCEL]();
+      signal.addEventListener('abort', cancel);
+      pending.#cleanUp = () => signal.removeEventListener('abort', cancel);
+    }
+    return pending;
+  }
+
+  [ID](): Id {
+    if (this.#isReleased) throw new Invalid('the reference has been released');
+    if (!this.#ending) {
+      this.#piped ??= this[ENGINE].make('Pipe', this.#wait);
+      return this.#piped;
+    }
+    if ('error' in this.#ending) throw this.#ending.error;
+    if (this.#ending.value instanceof Handle) return this.#ending.value[ID]();
+    throw new Invalid('the result is not a reference');
+  }
+
+  [CANCEL](): void {
+    if (!this.#ending) this[ENGINE].tell('Cancel', this.#wait);
+  }
+
+  [DISPOSE](): void {
+    this.#isReleased = true;
+    if (this.#ending && 'value' in this.#ending && this.#ending.value instanceof Handle)
+      this.#ending.value[DISPOSE]();
+  }
+
+  // biome-ignore lint/suspicious/noThenProperty: it is there to be awaited.
+  then<T, E>(onValue?: OnValue<T>, onError?: OnValue<E>): Promise<T | E> {
+    this.#promise ??= new Promise((resolve, reject) => {
+      this.#settle = (ending) => ('error' in ending ? reject(ending.error) : resolve(ending.value));
+      if (this.#ending) this.#settle(this.#ending);
+    });
+    return this.#promise.then(onValue, onError);
+  }
+
+  catch(onError?: OnValue<unknown>): Promise<unknown> {
+    return this.then(null, onError);
+  }
+
+  finally(onEnd?: () => void): Promise<unknown> {
+    return this.then().finally(onEnd);
+  }
+
+  #finish({ Ok, Err }: Outcome): void {
+    try {
+      this.#ending = Ok ? { value: fromBody(this[ENGINE], Ok) } : { error: toError(Err) };
+    } catch (cause) {
+      this.#ending = { error: new Failed(`the result cannot be read: ${cause}`) };
+    }
+    if (this.#piped !== undefined) this[ENGINE].tell('Drop', this.#piped);
+    if (this.#isReleased) this[DISPOSE]();
+    this.#cleanUp?.();
+    this.#settle?.(this.#ending);
+  }
+}
+
+export function call(target: Target, method: string, values: unknown[], options?: CallOptions): Pending {
+  const engine = target[ENGINE];
+  const fields = (): Waits['Call'] => [
+    target[ID](),
+    method,
+    toBody(engine, values),
+    options?.timeoutMs,
+    options?.startWithinMs,
+  ];
+  return Pending.start(engine, 'Call', fields, options?.signal);
+}
+
+export function targetOf(reference: unknown): Target {
+  if (reference instanceof Target) return reference;
+  throw new Invalid('expected a reference');
+}
+
+/** The id under which `engine` knows a reference that is passed to it. */
+export function idIn(engine: Engine, reference: Target): Id {
+  if (reference[ENGINE] !== engine) throw new Invalid('the reference belongs to another client');
+  try {
+    return reference[ID]();
+  } catch (cause) {
+    // Its own kind is about another call.
+    throw new Invalid(`a reference cannot be passed: ${(cause as Error).message}`, { cause });
+  }
+}
+
+export function toBody(engine: Engine, value: unknown): Body {
+  const ids: Id[] = [];
+  const indexOf = (item: object) => (item instanceof Target ? ids.push(idIn(engine, item)) - 1 : undefined);
+  return [write(value, indexOf).slice(), ids];
+}
+
+export function fromBody(engine: Engine, [bytes, ids]: Body): unknown {
+  return readValue(
+    bytes,
+    ids.map((id) => new Handle(engine, id)),
+  );
+}

@@ -1,0 +1,65 @@
+// What passes to and from the core. crates/grano-client/src/seam.rs says what each part means.
+import type { Failure } from './errors.js';
+
+export type Id = number;
+export type Body = [bytes: Uint8Array, references: Id[]];
+export type Place = [host: string, port: number];
+export type Result<T, E> = { Ok: T; Err?: undefined } | { Ok?: undefined; Err: E };
+export type Outcome = Result<Body, Failure>;
+
+/** The commands that make something, without its new id. */
+export interface Makers {
+  KeepOpen: [ticket: string];
+  Pipe: [wait: Id];
+  Host: [name: string, methods: string[]];
+  Revocable: [revoker: Id, reference: Id];
+  Outright: [reference: Id];
+}
+
+/** The commands that end later, without the id of their wait. */
+export interface Waits {
+  Open: [ticket: string];
+  Current: [kept: Id];
+  Call: [
+    target: Id,
+    method: string,
+    values: Body,
+    timeoutMs: number | undefined,
+    startWithinMs: number | undefined,
+  ];
+  Settled: [reference: Id];
+  Broken: [reference: Id];
+  Ready: [reference: Id];
+  Flush: [reference: Id];
+  Identity: [reference: Id];
+  Revoke: [revoker: Id];
+  Close: [];
+}
+
+export interface Orders {
+  Send: [target: Id, method: string, values: Body];
+  Cancel: [wait: Id];
+  Answer: [call: Id, result: Result<Body, string>];
+  WhileShared: [reference: Id];
+  Drop: [id: Id];
+  Resolved: [hint: string, places: Result<Place[], string>];
+  Receive: [from: Place, datagram: Uint8Array];
+}
+
+export type Delivery = [
+  call: Id,
+  object: Id,
+  method: string,
+  values: Body,
+  wantsReply: boolean,
+  caller: [peer: string, node: string] | null,
+];
+
+export type Event =
+  | { Done: [wait: Id, outcome: Outcome] }
+  | { Freed: [object: Id] }
+  | { CallerGone: [call: Id, why: Failure] }
+  | { Resolve: [hint: string] }
+  | { Transmit: [to: Place, datagram: Uint8Array<ArrayBuffer>] };
+
+export type Turned = [events: Event[], afterMs: number];

@@ -1,0 +1,86 @@
+import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { once } from 'node:events';
+import { existsSync, readFileSync } from 'node:fs';
+import http from 'node:http';
+import https from 'node:https';
+import { type AddressInfo, connect } from 'node:net';
+import { pipeline } from 'node:stream';
+import { test } from 'node:test';
+import { type Browser, chromium, type Page } from 'playwright-core';
+import { startCluster } from './cluster.js';
+import type * as Scenario from './scenario.js';
+import { checks, type Site } from './scenario.js';
+
+/** What the page has. */
+declare const scenario: typeof Scenario;
+declare function killCarol(): Promise<void>;
+
+const PAGE = `<script type="importmap">{"imports": {"grano": "/node_modules/grano/dist/browser.js"}}</script>
+<script type="module">import * as scenario from '/scenario.js'; window.scenario = scenario;</script>`;
+
+function serveFile(request: http.IncomingMessage, response: http.ServerResponse): void {
+  const file = `.${new URL(request.url ?? '/', 'http://localhost').pathname}`;
+  const type = file.endsWith('.wasm') ? 'application/wasm' : 'text/javascript';
+  if (file === './') response.setHeader('content-type', 'text/html').end(PAGE);
+  else if (existsSync(file)) response.setHeader('content-type', type).end(readFileSync(file));
+  else response.writeHead(404).end();
+}
+
+/** Serves the page over HTTPS, and passes `wss://HOST/PORT` on to the node at that port. */
+function reverseProxy(site: Site): http.Server {
+  const request = 'req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -keyout -';
+  const pem = execFileSync('openssl', request.split(' '), { stdio: 'pipe' });
+  const server = https.createServer({ key: pem, cert: pem }, (request, response) => {
+    // Browsers excuse loopback from their own rule against ws:// there.
+    serveFile(request, response.setHeader('content-security-policy', 'connect-src https: wss:'));
+  });
+  server.on('upgrade', ({ url = '', headers }, outside) => {
+    const inside = connect(Number(url.slice(1)), site.host);
+    const lines = Object.entries(headers).map(([name, value]) => `${name}: ${value}\r\n`);
+    inside.write(`GET ${url} HTTP/1.1\r\n${lines.join('')}\r\n`);
+    pipeline(outside, inside, outside, () => {});
+  });
+  return server.listen(site.proxyPort, site.host);
+}
+
+async function visit(browser: Browser, scheme: string, server: http.Server): Promise<Page> {
+  await once(server.unref(), 'listening');
+  const { address, port } = server.address() as AddressInfo;
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  await page.goto(`${scheme}://${address}:${port}/`);
+  return page;
+}
+
+test('in Chromium', { concurrency: true }, async (all) => {
+  const executablePath = execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim();
+  const args = ['--js-flags=--expose-gc', '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*'];
+  await using browser = await chromium.launch({ executablePath, args });
+  await using site = await startCluster();
+  const plainPage = () => visit(browser, 'http', http.createServer(serveFile).listen(0, '127.0.0.1'));
+  const check = (page: Page, name: string) =>
+    page.evaluate(([name, site]) => scenario.run(name, site), [name, site] as const);
+  const page = await plainPage();
+  await Promise.all([
+    ...Object.keys(checks).map((name) => all.test(name, () => check(page, name))),
+
+    all.test('it follows a takeover', async () => {
+      await using site = await startCluster();
+      const page = await plainPage();
+      await page.exposeFunction('killCarol', () => process.kill(site.carolsPid, 'SIGKILL'));
+      await page.evaluate((site) => scenario.followTakeover(site, killCarol), site as Site);
+    }),
+
+    all.test('a page that is served over HTTPS hands off through a reverse proxy', async () => {
+      await using site = await startCluster();
+      const [proxy, paths] = [reverseProxy(site), new Set<string | undefined>()];
+      proxy.on('upgrade', ({ url }) => paths.add(url));
+      const page = await visit(browser, 'https', proxy);
+      await page.evaluate(
+        (site) => scenario.run('it gives a reference, behind its earlier messages', site),
+        site as Site,
+      );
+      assert(paths.size >= 2);
+    }),
+  ]);
+});

@@ -1,0 +1,29 @@
+import { execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { createInterface } from 'node:readline';
+import type { Site } from './scenario.js';
+
+function setting(name: string): string {
+  const value = process.env[name];
+  if (!value) throw new Error(`${name} is not set: run the tests with .ci/clients`);
+  return value;
+}
+
+export const CHECKOUT = setting('CHECKOUT');
+
+/** Runs a command. The event loop stands still meanwhile. */
+export function grano(...words: string[]): string {
+  return execFileSync(setting('GRANO'), words, { encoding: 'utf8' });
+}
+
+export async function startCluster(): Promise<Site & AsyncDisposable> {
+  const child = spawn('python3', [`${CHECKOUT}/clients/cluster.py`], { stdio: ['pipe', 'pipe', 'inherit'] });
+  const exited = once(child, 'exit');
+  for await (const line of createInterface(child.stdout)) {
+    return {
+      ...JSON.parse(line),
+      [Symbol.asyncDispose]: async () => void (child.stdin.end() && (await exited)),
+    };
+  }
+  throw new Error('the cluster did not start');
+}

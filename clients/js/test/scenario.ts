@@ -1,0 +1,305 @@
+// The checks that run both in Node and in a browser.
+
+import type { Client, ErrorKind, Identity, Ref, Reference } from 'grano';
+import * as grano from 'grano';
+
+/** What clients/cluster.py prints. The first three are the tickets of desks, each on a node of its own. */
+export interface Site {
+  alice: string;
+  bob: string;
+  carol: string;
+  plan: string;
+  bot: string;
+  carolsPid: number;
+  carolsFolder: string;
+  host: string;
+  proxyPort: number;
+}
+
+export interface Log {
+  append(line: number): void;
+  read(): number[];
+  stall(): string;
+}
+
+export interface Desk {
+  echo(value: unknown): unknown;
+  typed(sample: object): object;
+  put(name: string, item: Reference): void;
+  take(name: string): Ref<Log>;
+  ask(target: Reference, method: string, values: unknown[]): { Ok?: unknown; Err?: [ErrorKind, string] };
+  is_named(item: Reference, identity: Identity): boolean;
+  new_log(): Ref<Log>;
+  itself(): Ref<Desk>;
+}
+
+/** Text that differs for any two values that do. */
+function show(value: unknown): string {
+  if (typeof value !== 'object' || value === null)
+    return `${typeof value} ${Object.is(value, -0) ? '-0' : value}`;
+  if (value instanceof Uint8Array) return `bytes ${value}`;
+  const entries = value instanceof Map ? [...value] : Object.entries(value);
+  return `${value.constructor.name}(${entries.map(([key, item]) => `${show(key)}: ${show(item)}`)})`;
+}
+
+function same(actual: unknown, expected: unknown): void {
+  if (show(actual) !== show(expected))
+    throw new Error(`got ${show(actual).slice(0, 500)}, not ${show(expected).slice(0, 500)}`);
+}
+
+export async function fails(reply: Promise<unknown>, kind: new () => Error, words = ''): Promise<void> {
+  const ending = await reply.then(
+    (value) => `the value ${show(value)}`,
+    (error: unknown) => error,
+  );
+  if (!(ending instanceof kind && ending.message.includes(words)))
+    throw new Error(`got ${ending}, not ${kind.name}: ${words}`);
+}
+
+function latch<T = void>(): [Promise<T>, (value: T) => void] {
+  let open = (_: T) => {};
+  return [
+    new Promise<T>((resolve) => {
+      open = resolve;
+    }),
+    (value) => open(value),
+  ];
+}
+
+const upTo = (length: number) => Array.from({ length }, (_, index) => index);
+
+class Folder {
+  read(): number[] {
+    return [7];
+  }
+
+  _hidden(): void {}
+}
+
+export const checks: Record<string, (me: Client, site: Site) => Promise<void>> = {
+  async 'values come back as they went'(me, site) {
+    const desk = me.open<Desk>(site.carol);
+    const edges = [7n, 8n, 15n, 16n, 31n, 32n, 53n, 63n, 64n, 127n, 128n, 200n].flatMap((bits) => [
+      (1n << bits) - 1n,
+      1n << bits,
+      -(1n << bits),
+      -(1n << bits) - 1n,
+    ]);
+    const sizes = [0, 15, 16, 31, 32, 255, 256, 65535, 65536, 200_000];
+    for (const value of [
+      [null, true, false, 0, -1, -32, -33, -0, 0.1, 1e300, Number.NaN, Number.NEGATIVE_INFINITY],
+      edges.map((edge) => (Number.isSafeInteger(Number(edge)) ? Number(edge) : edge)),
+      ['é', '😀', '\ufeffmarked', `\ufeff${'x'.repeat(300)}`],
+      ...sizes.map((size) => ['x'.repeat(size), Uint8Array.from(upTo(size))]),
+      [upTo(16), upTo(65536), Object.fromEntries(upTo(20).map((key) => [`k${key}`, key]))],
+      [
+        new Map<unknown, unknown>([
+          [1, 'one'],
+          [[2], 'list'],
+          ['3', 'text'],
+        ]),
+        JSON.parse('{"__proto__": {"a": 1}}'),
+      ],
+      [new grano.Extension(1, Uint8Array.of(97)), new grano.Extension(6, Uint8Array.of(0xc0))],
+    ])
+      same(await desk.echo(value), value);
+
+    const sample = {
+      count: 1.8e12,
+      ratio: 2,
+      big: -(1n << 100n),
+      data: Uint8Array.of(1),
+      by_number: new Map([[1, 'one']]),
+    };
+    same(await desk.typed({ ...sample, note: undefined }), { ...sample, note: null });
+  },
+
+  async 'what cannot be sent is refused, and harms nothing'(me, site) {
+    const desk = await me.open<Desk>(site.carol);
+    await using other = await grano.connect();
+    const [cycle, released] = [[] as unknown[], me.host({})];
+    cycle.push(cycle);
+    grano.release(released);
+    for (const value of [
+      new Date(),
+      () => {},
+      Symbol(),
+      '\ud800',
+      cycle,
+      new Folder(),
+      released,
+      other.host({}),
+    ]) {
+      await fails(desk.echo(value), grano.Invalid);
+    }
+    await fails(grano.call(desk, 'absent'), grano.Invalid);
+    await fails(desk.typed({ count: 0.5 }), grano.Invalid);
+    await fails(me.open('no ticket').read(), grano.Invalid);
+    await fails(desk.take('nothing'), grano.Failed, 'the drawer is empty');
+    same([await desk.echo(1), JSON.stringify(desk)], [1, '{}']);
+  },
+
+  async 'a reply is a reference at once, and keeps the order'(me, site) {
+    const desk = me.open<Desk>(site.carol);
+    for (const pause of [() => {}, () => grano.oneway(desk).echo(0)]) {
+      const log = desk.itself().new_log();
+      pause();
+      log.append(0);
+      const asked = desk.ask(log, 'read', []);
+      same(await asked, { Ok: [0] });
+      log.append(1);
+      (await log).append(2);
+      same(await log.read(), [0, 1, 2]);
+    }
+    await fails(desk.take('nothing').read(), grano.Failed, 'the drawer is empty');
+  },
+
+  async 'it gives a reference, behind its earlier messages'(me, site) {
+    using log = await me.open<Desk>(site.carol).new_log();
+    for (const line of upTo(200)) grano.oneway(log).append(line);
+    same(await me.open<Desk>(site.bob).ask(log, 'read', []), { Ok: upTo(200) });
+  },
+
+  async 'it receives a reference from a giver who has closed'(me, site) {
+    const [name, alice] = [String(Math.random()), await grano.connect()];
+    const given = await alice.open<Desk>(site.carol).new_log();
+    const identity = await grano.identity(given);
+    await alice.open<Desk>(site.alice).put(name, given);
+    const log = await me.open<Desk>(site.alice).take(name);
+    same((await grano.identity(log)).key, identity.key);
+    same(await me.open<Desk>(site.carol).is_named(log, identity), true);
+    for (const line of upTo(200)) grano.oneway(given).append(line);
+    await alice.close();
+    same(await log.read(), upTo(200));
+    await fails(given.read(), grano.NotDelivered, 'closed');
+  },
+
+  async 'its object is handed on to a node that it has dialled, and to no other'(me, site) {
+    await using giver = await grano.connect();
+    const [name, folder] = [String(Math.random()), me.host(new Folder())];
+    const alice = await me.open<Desk>(site.alice);
+    using bobs = await me.open<Desk>(site.bob);
+    same(await alice.ask(bobs, 'ask', [folder, 'read', []]), { Ok: { Ok: [7] } });
+    await alice.put(name, folder);
+    await fails(
+      giver
+        .open<Desk>(site.alice)
+        .take(name)
+        .then((taken) => taken.read()),
+      grano.NotDelivered,
+      'only dials out',
+    );
+  },
+
+  async 'only its public methods can be called'(me, site) {
+    const [alice, folder] = [me.open<Desk>(site.alice), me.host(new Folder())];
+    for (const method of ['_hidden', 'constructor', 'toString', '__proto__']) {
+      same((await alice.ask(folder, method, [])).Err?.[0], 'Invalid');
+    }
+    const faulty = me.host({
+      now() {
+        throw new Error('no');
+      },
+      later: () => Promise.reject(Object.create(null)),
+      unsendable: async () => new Date(),
+      whose: () => grano.currentCall().caller?.peer.length,
+    });
+    same(await alice.ask(faulty, 'now', []), { Err: ['Failed', 'no'] });
+    await fails(faulty.later(), grano.Failed, 'no text');
+    await fails(faulty.unsendable(), grano.Failed, 'Date');
+    same(await alice.ask(faulty, 'whose', []), { Ok: 64 });
+  },
+
+  async 'a revocation ends what was answered late, but not what was given outright'(me, site) {
+    const [shared, revoker] = grano.revocable(
+      me.host({
+        async children() {
+          const call = grano.currentCall();
+          await me.open<Desk>(site.carol).echo(0);
+          return [me.host(new Folder()), call.outright(me.host(new Folder()))];
+        },
+      }),
+    );
+    const alice = me.open<Desk>(site.alice);
+    const [lent, given] = (await alice.ask(shared, 'children', [])).Ok as [Ref<Folder>, Ref<Folder>];
+    same(await alice.ask(lent, 'read', []), { Ok: [7] });
+    await revoker.revoke();
+    same((await alice.ask(lent, 'read', [])).Err?.[0], 'Revoked');
+    same(await alice.ask(given, 'read', []), { Ok: [7] });
+    same((await grano.broken(shared)).name, 'Revoked');
+  },
+
+  async 'no method starts after a revocation'(me) {
+    let starts = 0;
+    const [shared, revoker]: [Ref<{ enter(): void }>, grano.Revoker] = grano.revocable(
+      me.host({
+        async enter() {
+          starts += 1;
+          await revoker.revoke();
+        },
+      }),
+    );
+    shared.enter();
+    await fails(shared.enter(), grano.Revoked);
+    same(starts, 1);
+  },
+
+  async 'calls are cancelled and time out'(me, site) {
+    const log = await me.open<Desk>(site.carol).new_log();
+    const stalled = log.stall();
+    await log.read();
+    const controller = new AbortController();
+    const queued = grano.withOptions(log, { signal: controller.signal }).append(1);
+    controller.abort();
+    const late = grano.withOptions(log, { startWithinMs: 0 }).append(2);
+    await fails(queued, grano.Cancelled);
+    await fails(late, grano.Cancelled);
+    grano.cancel(stalled);
+    same([await stalled, await log.read()], ['gone', []]);
+
+    const [told, tell] = latch();
+    const silent = me.host({
+      wait: () => new Promise(() => grano.currentCall().signal.addEventListener('abort', () => tell())),
+    });
+    await fails(grano.withOptions(silent, { timeoutMs: 2000 }).wait(), grano.TimedOut);
+    await told;
+  },
+
+  async 'using and the collector both release'(me) {
+    const host = () => {
+      const object = new Folder();
+      return [me.host(object), new WeakRef(object)] as const;
+    };
+    const [kept, released] = host();
+    {
+      using folder = kept;
+      same(await folder.read(), [7]);
+    }
+    for (const object of [released, host()[1]]) {
+      while (object.deref()) {
+        await new Promise((resolve) => setTimeout(resolve, 50));
+        globalThis.gc?.();
+      }
+    }
+    await fails(kept.read(), grano.Invalid, 'released');
+  },
+};
+
+export async function run(name: string, site: Site): Promise<void> {
+  await using me = await grano.connect();
+  await checks[name]?.(me, site);
+}
+
+/** `kill` ends Carol's node. */
+export async function followTakeover(site: Site, kill: () => unknown): Promise<void> {
+  await using me = await grano.connect();
+  using plan = me.keepOpen<{ append(line: string): number; read(): string }>(site.plan);
+  const before = await plan.get();
+  await before.append('Saved.');
+  await kill();
+  same((await grano.broken(before)).name, 'NotDelivered');
+  await fails(before.append('Lost.'), grano.NotDelivered);
+  same(await plan.get().read(), 'Saved.\n');
+  await using newcomer = await grano.connect();
+  same(await newcomer.open(site.plan).read(), 'Saved.\n');
+}

@@ -1,0 +1,71 @@
+"""References to remote objects, for asyncio. docs/clients.md in grano's repository is the manual."""
+
+from msgpack import ExtType as Extension
+
+from ._client import Client, Connecting, Reconnecting, connect
+from ._errors import (
+    Cancelled,
+    Error,
+    Failed,
+    Invalid,
+    NotDelivered,
+    OutcomeUnknown,
+    Overloaded,
+    Refused,
+    Revoked,
+    TimedOut,
+)
+from ._hosting import Caller, caller, caller_gone, outright, while_shared
+from ._operations import (
+    Identity,
+    Revoker,
+    broken,
+    call,
+    cancel,
+    flush,
+    identity,
+    oneway,
+    ready,
+    release,
+    revocable,
+    with_options,
+)
+from ._references import AnyRef, Ref, Reply
+
+__all__ = [
+    "AnyRef",
+    "Caller",
+    "Cancelled",
+    "Client",
+    "Connecting",
+    "Error",
+    "Extension",
+    "Failed",
+    "Identity",
+    "Invalid",
+    "NotDelivered",
+    "OutcomeUnknown",
+    "Overloaded",
+    "Reconnecting",
+    "Ref",
+    "Refused",
+    "Reply",
+    "Revoked",
+    "Revoker",
+    "TimedOut",
+    "broken",
+    "call",
+    "caller",
+    "caller_gone",
+    "cancel",
+    "connect",
+    "flush",
+    "identity",
+    "oneway",
+    "outright",
+    "ready",
+    "release",
+    "revocable",
+    "while_shared",
+    "with_options",
+]

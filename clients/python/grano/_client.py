@@ -1,0 +1,104 @@
+import asyncio
+from collections.abc import Generator
+from typing import Any, Generic, Self, TypeVar, cast, overload
+
+from ._hosting import Objects
+from ._references import AnyRef, Handle, Ref, ask, start_wait
+
+R = TypeVar("R", bound=Ref)
+
+
+class Reconnecting(Generic[R]):
+    """A ticket that is kept open. `with` stops that at the end of the block."""
+
+    def __init__(self, handle: Handle) -> None:
+        self._handle = handle
+
+    def get(self) -> R:
+        """A reference that has not broken. It waits for one, and fails once the ticket is refused."""
+        return cast(R, ask("Current", self._handle))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._handle._release()
+
+
+class Client:
+    """A node with one peer and new keys. It only dials out.
+
+    Where a method takes a `kind`, that is the type of its reference. It is only for type checkers.
+    """
+
+    def __init__(self, objects: Objects) -> None:
+        self._objects = objects
+        self._engine = objects.engine
+        self._closing: asyncio.Task[None] | None = None
+
+    @overload
+    def open(self, ticket: str) -> AnyRef: ...
+    @overload
+    def open(self, ticket: str, kind: type[R]) -> R: ...
+    def open(self, ticket: str, kind: type[Ref] = AnyRef) -> Ref:
+        """Opens a ticket, wherever its tenant now is. Calls on the result need not wait for that."""
+        return start_wait(self._engine, "Open", lambda: [ticket])
+
+    @overload
+    def keep_open(self, ticket: str) -> Reconnecting[AnyRef]: ...
+    @overload
+    def keep_open(self, ticket: str, kind: type[R]) -> Reconnecting[R]: ...
+    def keep_open(self, ticket: str, kind: type[Ref] = AnyRef) -> Reconnecting[Any]:
+        """Opens a ticket, and opens it again after every break. It never repeats a call."""
+        return Reconnecting(Handle(self._engine, self._engine.make("KeepOpen", ticket)))
+
+    @overload
+    def host(self, hosted: object) -> AnyRef: ...
+    @overload
+    def host(self, hosted: object, kind: type[R]) -> R: ...
+    def host(self, hosted: object, kind: type[Ref] = AnyRef) -> Ref:
+        """Makes a reference to an object. Its holders can call each method that does not start with `_`."""
+        return self._objects.host(hosted)
+
+    async def close(self) -> None:
+        """Delivers what has been sent, and then breaks all references to and from this client.
+
+        It raises `OutcomeUnknown` if a one-way message may not have started.
+        """
+        self._closing = self._closing or asyncio.create_task(self._close())
+        await asyncio.shield(self._closing)
+
+    async def _close(self) -> None:
+        try:
+            await start_wait(self._engine, "Close", list)
+        finally:
+            self._objects.stop()
+
+
+class Connecting:
+    """A client that has yet to start. Use it with `async with`, or await it and call `close` later."""
+
+    _client: Client
+
+    def __init__(self, public_only: bool) -> None:
+        self._public_only = public_only
+
+    def __await__(self) -> Generator[Any, None, Client]:
+        return self.__aenter__().__await__()
+
+    async def __aenter__(self) -> Client:
+        objects = Objects(self._public_only)
+        await objects.engine.start()
+        self._client = Client(objects)
+        return self._client
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._client.close()
+
+
+def connect(*, public_only: bool = False) -> Connecting:
+    """Starts a client on the running event loop.
+
+    With `public_only` it dials only public addresses. Whoever hands it a reference chooses where it dials.
+    """
+    return Connecting(public_only)

@@ -1,0 +1,135 @@
+"""Drives the core: gives it commands and turns, and passes its events on.
+
+crates/grano-client/src/seam.rs defines the commands and the events.
+"""
+
+import asyncio
+import contextvars
+import itertools
+import threading
+from collections import deque
+from collections.abc import Callable
+from typing import Any, Protocol
+
+import msgpack
+
+from ._core import Core
+from ._errors import Error, Invalid, NotDelivered, OutcomeUnknown, to_error
+from ._udp import Place, Udp, resolve
+
+Body = tuple[bytes, list[int]]
+Done = Callable[[Body | Error], None]
+
+_NIL = b"\xc0"
+
+
+class Hosting(Protocol):
+    """What hears about hosted objects."""
+
+    def deliver(self, delivery: bytes) -> None: ...
+    def caller_gone(self, call: int, why: Error) -> None: ...
+    def free(self, hosted: int) -> None: ...
+    def running_call(self) -> int | None: ...
+
+
+class Engine:
+    def __init__(self, hosting: Hosting, public_only: bool) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.new_id = itertools.count(1).__next__
+        # The collector runs on any thread and amid any code, so it only leaves ids here for the next turn.
+        self.collected: deque[int] = deque()
+        self._thread = threading.get_ident()
+        self._context = contextvars.copy_context()
+        self._hosting = hosting
+        self._core: Core | None = Core(hosting.deliver, public_only)
+        self._pack = msgpack.Packer().pack
+        self._udp = Udp(lambda place, datagram: self.tell("Receive", place, datagram))
+        self._waits: dict[int, Done] = {}
+        self._lookups: set[asyncio.Task[None]] = set()
+        self._is_turn_due = False
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def start(self) -> None:
+        await self._udp.open()
+
+    def stop(self) -> None:
+        self._core = None
+        self._udp.close()
+        for lookup in self._lookups:
+            lookup.cancel()
+        while self._waits:
+            self._waits.popitem()[1](OutcomeUnknown("the client has closed"))
+
+    def order(self, name: str, *fields: object) -> None:
+        if self._core is None:
+            raise NotDelivered("the client has closed")
+        if threading.get_ident() != self._thread:
+            raise Invalid("a client and its references can be used only on the thread of its event loop")
+        command: dict[str, object] = {name: fields}
+        if (call := self._hosting.running_call()) is not None:
+            command = {"Within": (call, command)}
+        failure = self._core.command(self._pack(command))
+        if not self._is_turn_due:
+            self._is_turn_due = True
+            self.loop.call_soon(self._turn, context=self._context)
+        if failure != _NIL:
+            raise to_error(*msgpack.unpackb(failure))
+
+    def tell(self, name: str, *fields: object) -> None:
+        """For an order that no longer matters once the client has closed."""
+        if self._core is not None:
+            self.order(name, *fields)
+
+    def make(self, name: str, *fields: object) -> int:
+        new = self.new_id()
+        self.order(name, new, *fields)
+        return new
+
+    def wait(self, done: Done, name: str, *fields: object) -> int:
+        wait = self.make(name, *fields)
+        self._waits[wait] = done
+        return wait
+
+    def _turn(self) -> None:
+        if self._core is None:
+            return
+        self._is_turn_due = True
+        while self.collected:
+            self.order("Drop", self.collected.popleft())
+        events, after_ms = msgpack.unpackb(self._core.command(b"\xa4Turn"))
+        self._is_turn_due = False
+        due = self.loop.time() + after_ms / 1e3
+        if self._timer is None or due < self._timer.when() - 1e-3:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer = self.loop.call_at(due, self._wake, context=self._context)
+        for event in events:
+            self._handle(*event.popitem())
+
+    def _wake(self) -> None:
+        self._timer = None
+        self._turn()
+
+    def _handle(self, event: str, fields: list[Any]) -> None:
+        if event == "Done":
+            wait, outcome = fields
+            self._waits.pop(wait)(outcome.get("Ok") or to_error(*outcome["Err"]))
+        elif event == "Transmit":
+            (host, port), datagram = fields
+            self._udp.send((host, port), datagram)
+        elif event == "Freed":
+            self._hosting.free(*fields)
+        elif event == "CallerGone":
+            self._hosting.caller_gone(fields[0], to_error(*fields[1]))
+        else:
+            lookup = self.loop.create_task(self._resolve(*fields))
+            self._lookups.add(lookup)
+            lookup.add_done_callback(self._lookups.remove)
+
+    async def _resolve(self, hint: str) -> None:
+        result: dict[str, list[Place] | str]
+        try:
+            result = {"Ok": await resolve(hint)}
+        except (OSError, ValueError) as error:
+            result = {"Err": str(error)}
+        self.tell("Resolved", hint, result)

@@ -1,0 +1,57 @@
+from typing import ClassVar
+
+
+class Error(Exception):
+    """What is known about a call that failed. Each kind is a subclass."""
+
+    did_not_run: ClassVar[bool] = True
+    """Whether the method has not started, and never will."""
+
+
+class NotDelivered(Error):
+    """The reference is broken. The message was not delivered, and never will be."""
+
+
+class OutcomeUnknown(Error):
+    """The reference is broken. The method may have run, but will not start from now on."""
+
+    did_not_run = False
+
+
+class Revoked(Error):
+    """Whoever shared the reference has taken it back."""
+
+
+class Refused(Error):
+    """The host does not honour the ticket or the hand-off."""
+
+
+class Overloaded(Error):
+    """A queue or a quota is full. The message may be sent again."""
+
+
+class Invalid(Error):
+    """There is no such method, or the arguments do not fit or are too large."""
+
+
+class Failed(Error):
+    """The method ran, and failed."""
+
+    did_not_run = False
+
+
+class Cancelled(Error):
+    """The call was cancelled or late. It did not run, and never will."""
+
+
+class TimedOut(Error):
+    """The caller stopped waiting. The call has run, or may yet."""
+
+    did_not_run = False
+
+
+_KINDS = {kind.__name__: kind for kind in Error.__subclasses__()}
+
+
+def to_error(kind: str, message: str) -> Error:
+    return _KINDS[kind](message)

@@ -1,0 +1,157 @@
+"""The objects that a client hosts, and the calls on them."""
+
+import asyncio
+import contextvars
+import inspect
+import logging
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TypeVar, cast
+
+import msgpack
+
+from ._eager import start_now
+from ._engine import Body, Engine
+from ._errors import Error, Invalid
+from ._references import Handle, Pending, Ref, from_body, id_in, to_body
+
+R = TypeVar("R", bound=Ref)
+
+_log = logging.getLogger("grano")
+
+
+@dataclass(frozen=True)
+class Caller:
+    """The keys of the peer and the node that sent a call. A caller may act for another."""
+
+    peer: str
+    node: str
+
+
+@dataclass
+class _Call:
+    engine: Engine
+    id: int
+    method: str
+    wants_reply: bool
+    caller: Caller | None
+    is_answered: bool = False
+
+    @cached_property
+    def gone(self) -> asyncio.Future[Error]:
+        return self.engine.loop.create_future()
+
+    def answer(self, value: object) -> None:
+        self._end({"Ok": to_body(self.engine, value if self.wants_reply else None)})
+
+    def fail(self, error: BaseException) -> None:
+        text = str(error) or type(error).__name__
+        self._end({"Err": text.encode(errors="replace").decode()})
+        # Nobody else would hear of a one-way message's failure.
+        level = logging.DEBUG if self.wants_reply else logging.ERROR
+        _log.log(level, "the method %s failed", self.method, exc_info=error)
+        if isinstance(error, KeyboardInterrupt | SystemExit):
+            self.engine.loop.call_soon(_raise, error)
+
+    async def answer_later(self, result: Awaitable[object]) -> None:
+        try:
+            value = await result
+            self.answer(await value if isinstance(value, Pending) else value)
+        except GeneratorExit:
+            raise
+        except BaseException as error:
+            self.fail(error)
+
+    def _end(self, result: dict[str, Body | str]) -> None:
+        self.engine.tell("Answer", self.id, result)
+        self.is_answered = True
+
+
+def _raise(error: BaseException) -> None:
+    raise error
+
+
+_serving: contextvars.ContextVar[_Call | None] = contextvars.ContextVar("grano call", default=None)
+
+
+class Objects:
+    def __init__(self, public_only: bool) -> None:
+        self.engine = Engine(self, public_only)
+        self._objects: dict[int, dict[str, Callable[..., object]]] = {}
+        self._late: dict[int, tuple[_Call, asyncio.Task[None]]] = {}
+
+    def host(self, hosted: object) -> Handle:
+        methods = {
+            name: getattr(hosted, name)
+            for name, member in inspect.getmembers_static(hosted)
+            if name[:1] != "_"
+            and (inspect.isfunction(member) or isinstance(member, staticmethod | classmethod))
+        }
+        new = self.engine.make("Host", type(hosted).__name__, list(methods))
+        self._objects[new] = methods
+        return Handle(self.engine, new)
+
+    def deliver(self, delivery: bytes) -> None:
+        """The method starts here and now. One that was queued could start after a revocation."""
+        number, hosted, method, body, wants_reply, caller = msgpack.unpackb(delivery)
+        call = _Call(self.engine, number, method, wants_reply, caller and Caller(*caller))
+        context = contextvars.copy_context()
+        context.run(_serving.set, call)
+        try:
+            result = context.run(self._objects[hosted][method], *from_body(self.engine, body))
+            if inspect.isawaitable(result) and not isinstance(result, Handle):
+                task = start_now(call.answer_later(result), context)
+                self._late[number] = call, task
+                task.add_done_callback(lambda _: self._late.pop(number))
+            else:
+                call.answer(result)
+        except BaseException as error:
+            call.fail(error)
+
+    def caller_gone(self, call: int, why: Error) -> None:
+        if call in self._late:
+            self._late[call][0].gone.set_result(why)
+
+    def free(self, hosted: int) -> None:
+        del self._objects[hosted]
+
+    def running_call(self) -> int | None:
+        call = _serving.get()
+        return call.id if call is not None and call.engine is self.engine and not call.is_answered else None
+
+    def stop(self) -> None:
+        self.engine.stop()
+        self._objects.clear()
+        for _, task in self._late.values():
+            task.cancel()
+
+
+def _current() -> _Call:
+    call = _serving.get()
+    if call is None or call.is_answered:
+        raise Invalid("no call is being served")
+    return call
+
+
+def caller() -> Caller | None:
+    """Who sent the call that is being served, unless that is this client."""
+    return _current().caller
+
+
+async def caller_gone() -> Error:
+    """Waits until the caller of the running method cancels, times out, is cut off or is revoked."""
+    return await asyncio.shield(_current().gone)
+
+
+def outright(reference: R) -> R:
+    """A reference to give or keep for good, though the share that this call came through may end."""
+    engine = _current().engine
+    return cast(R, Handle(engine, engine.make("Outright", id_in(engine, reference))))
+
+
+def while_shared(reference: R) -> R:
+    """Keeps a borrowed argument for as long as the share lasts."""
+    engine = _current().engine
+    engine.order("WhileShared", id_in(engine, reference))
+    return reference

@@ -1,0 +1,265 @@
+"""References, replies, and the values that hold them.
+
+Their own members start with an underscore, so that any other name can be a method's.
+"""
+
+import asyncio
+import dataclasses
+from collections.abc import Callable, Generator
+from functools import partial
+from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
+
+import msgpack
+
+from ._engine import Body, Engine
+from ._errors import Error, Failed, Invalid
+
+T_co = TypeVar("T_co", covariant=True)
+
+_REFERENCE = 0
+_BIG_INTEGER = 2
+
+
+class Ref:
+    """The permission to call one object, wherever it is.
+
+    Awaiting it waits until it is no longer a promise. `with` releases it at the end of the block.
+    A subclass that declares methods serves as the type of a reference, and is never instantiated.
+    """
+
+    __slots__ = ("__weakref__", "_engine")
+    _engine: Engine
+
+    def _get_id(self) -> int:
+        raise NotImplementedError
+
+    def _release(self) -> None:
+        raise NotImplementedError
+
+    def _invoke(self, method: str, *values: object) -> Any:
+        return start_call(self, method, values)
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Any:
+            if name[:1] == "_":
+                raise AttributeError(name)
+            return partial(self._invoke, name)
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        yield from ask("Settled", self).__await__()
+        return self
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._release()
+
+    def __reduce__(self) -> str:
+        """Makes a copy the reference itself, and a pickle an error."""
+        return "a live reference"
+
+
+class AnyRef(Ref):
+    """The type of a reference whose methods are not known. Any name can be called."""
+
+    if TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Callable[..., Any]: ...
+
+
+class Reply(Generic[T_co]):
+    """A call that is under way. Cancelling a task that awaits it cancels the call."""
+
+    __slots__ = ()
+
+    def __await__(self) -> Generator[Any, None, T_co]:
+        raise NotImplementedError
+
+
+class Handle(Ref):
+    __slots__ = ("_id",)
+
+    def __init__(self, engine: Engine, new: int) -> None:
+        self._engine = engine
+        self._id: int | None = new
+
+    def _get_id(self) -> int:
+        if self._id is None:
+            raise Invalid("the reference has been released")
+        return self._id
+
+    def _release(self) -> None:
+        if self._id is not None:
+            self._engine.tell("Drop", self._id)
+        self._id = None
+
+    def __del__(self) -> None:
+        if self._id is not None:
+            self._engine.collected.append(self._id)
+
+
+class Pending(Ref, Reply[Any]):
+    """A reply, which also stands for its result in case that is a reference."""
+
+    __slots__ = ("_error", "_is_released", "_piped", "_value", "_wait", "_waiters")
+    _wait: int
+
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+        self._value: object = None
+        self._error: Error | None = None
+        self._piped: int | None = None
+        self._is_released = False
+        # It is `None` once the result has come.
+        self._waiters: list[asyncio.Future[None]] | None = []
+
+    def __await__(self) -> Generator[Any, None, Any]:
+        if self._waiters is not None:
+            self._waiters.append(waiter := self._engine.loop.create_future())
+            try:
+                yield from waiter
+            except asyncio.CancelledError:
+                self._cancel()
+                raise
+        if self._error is not None:
+            raise self._new_error(self._error)
+        return self._value
+
+    def _get_id(self) -> int:
+        if self._is_released:
+            raise Invalid("the reference has been released")
+        if self._waiters is not None:
+            self._piped = self._piped or self._engine.make("Pipe", self._wait)
+            return self._piped
+        if self._error is not None:
+            raise self._new_error(self._error)
+        if isinstance(self._value, Handle):
+            return self._value._get_id()
+        raise Invalid("the result is not a reference")
+
+    @staticmethod
+    def _new_error(error: Error) -> Error:
+        """One that was kept and raised would keep the caller's frames, and so her references, in a cycle."""
+        return type(error)(*error.args)
+
+    def _cancel(self) -> None:
+        if self._waiters is not None:
+            self._engine.tell("Cancel", self._wait)
+
+    def _release(self) -> None:
+        self._is_released = True
+        if isinstance(self._value, Handle):
+            self._value._release()
+
+    def _finish(self, outcome: Body | Error) -> None:
+        if isinstance(outcome, Error):
+            self._error = self._new_error(outcome)
+        else:
+            try:
+                self._value = from_body(self._engine, outcome)
+            except Invalid as error:
+                self._error = Failed(*error.args)
+        if self._piped is not None:
+            self._engine.tell("Drop", self._piped)
+        if self._is_released:
+            self._release()
+        waiters, self._waiters = self._waiters, None
+        for waiter in waiters or ():
+            if not waiter.done():
+                waiter.set_result(None)
+
+
+def start_call(
+    target: Ref,
+    method: str,
+    values: tuple[object, ...],
+    timeout_ms: float | None = None,
+    start_within_ms: float | None = None,
+) -> Pending:
+    engine = target._engine
+    reply = Pending(engine)
+    try:
+        reply._wait = engine.wait(
+            reply._finish,
+            "Call",
+            target._get_id(),
+            method,
+            to_body(engine, values),
+            timeout_ms,
+            start_within_ms,
+        )
+    except Error as error:
+        reply._finish(error)
+    return reply
+
+
+def start_wait(engine: Engine, name: str, fields: Callable[[], list[object]]) -> Pending:
+    """An error in making `fields` becomes its result."""
+    reply = Pending(engine)
+    try:
+        reply._wait = engine.wait(reply._finish, name, *fields())
+    except Error as error:
+        reply._finish(error)
+    return reply
+
+
+def ask(name: str, reference: Ref) -> Pending:
+    return start_wait(reference._engine, name, lambda: [reference._get_id()])
+
+
+def id_in(engine: Engine, reference: Ref) -> int:
+    """The id under which `engine` knows a reference that is passed to it."""
+    if reference._engine is not engine:
+        raise Invalid("the reference belongs to another client")
+    try:
+        return reference._get_id()
+    except Error as error:
+        # Its own kind is about another call.
+        raise Invalid(f"a reference cannot be passed: {error}") from error
+
+
+def to_body(engine: Engine, value: object) -> Body:
+    ids: list[int] = []
+
+    def plain(item: object) -> object:
+        if isinstance(item, Ref):
+            ids.append(id_in(engine, item))
+            return msgpack.ExtType(_REFERENCE, (len(ids) - 1).to_bytes(4))
+        if isinstance(item, int):
+            return msgpack.ExtType(
+                _BIG_INTEGER, item.to_bytes(max(item, ~item).bit_length() // 8 + 1, signed=True)
+            )
+        if isinstance(item, set | frozenset):
+            return list(item)
+        if dataclasses.is_dataclass(item) and not isinstance(item, type):
+            return {field.name: getattr(item, field.name) for field in dataclasses.fields(item)}
+        raise Invalid(f"a {type(item).__name__} cannot be sent: send plain data, or host it")
+
+    try:
+        return msgpack.packb(value, default=plain), ids
+    except ValueError as error:
+        raise Invalid(f"the value cannot be sent: {error}") from error
+
+
+def from_body(engine: Engine, body: Body) -> Any:
+    references = [Handle(engine, new) for new in body[1]]
+
+    def extension(code: int, data: bytes) -> object:
+        if code == _REFERENCE:
+            return references[int.from_bytes(data)]
+        return int.from_bytes(data, signed=True) if code == _BIG_INTEGER else msgpack.ExtType(code, data)
+
+    try:
+        return msgpack.unpackb(body[0], ext_hook=extension, object_pairs_hook=_to_dict, strict_map_key=False)
+    except (IndexError, RecursionError, TypeError, ValueError) as error:
+        raise Invalid(f"the value cannot be read: {error!r}") from error
+
+
+def _to_dict(pairs: list[tuple[object, object]]) -> dict[object, object]:
+    return {_to_key(key): value for key, value in pairs}
+
+
+def _to_key(key: object) -> object:
+    return tuple(map(_to_key, key)) if isinstance(key, list) else key

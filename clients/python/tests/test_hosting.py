@@ -1,0 +1,127 @@
+import asyncio
+import weakref
+
+import pytest
+from desk import Desk, Site
+
+import grano
+
+
+class Folder:
+    def read(self) -> list[int]:
+        return [7]
+
+    def fail(self) -> None:
+        raise ValueError("no")
+
+    async def unsendable(self) -> object:
+        return self
+
+    def whose(self) -> int | None:
+        return len(caller.peer) if (caller := grano.caller()) else None
+
+    @property
+    def size(self) -> int:
+        raise AssertionError("a property is not even read")
+
+    def _hidden(self) -> None:
+        pass
+
+
+async def test_its_object_is_handed_on_to_a_node_that_it_has_dialled_and_no_other(
+    me: grano.Client, site: Site
+) -> None:
+    alice, bob, folder = await me.open(site["alice"], Desk), await me.open(site["bob"]), me.host(Folder())
+    assert await alice.ask(bob, "ask", [folder, "read", []]) == {"Ok": {"Ok": [7]}}
+    await alice.put("folder", folder)
+    async with grano.connect() as taker:
+        taken = await taker.open(site["alice"], Desk).take("folder")
+        with pytest.raises(grano.NotDelivered, match="only dials out"):
+            await taken.read()
+
+
+async def test_only_its_public_methods_can_be_called(me: grano.Client, site: Site) -> None:
+    alice, folder = me.open(site["alice"], Desk), me.host(Folder())
+    for method in ["_hidden", "__init__", "size"]:
+        assert (await alice.ask(folder, method, []))["Err"][0] == "Invalid"
+    assert await alice.ask(folder, "fail", []) == {"Err": ["Failed", "no"]}
+    assert await alice.ask(folder, "whose", []) == {"Ok": 64}
+    with pytest.raises(grano.Failed, match="Folder cannot be sent"):
+        await folder.unsendable()
+
+
+async def test_a_revocation_ends_what_was_answered_late_unless_outright(me: grano.Client, site: Site) -> None:
+    class Parent:
+        async def children(self) -> list[grano.Ref]:
+            await me.open(site["carol"], Desk).echo(0)
+            return [me.host(Folder()), grano.outright(me.host(Folder()))]
+
+    alice, (shared, revoker) = me.open(site["alice"], Desk), grano.revocable(me.host(Parent()))
+    lent, given = (await alice.ask(shared, "children", []))["Ok"]
+    assert await alice.ask(lent, "read", []) == {"Ok": [7]}
+    await revoker.revoke()
+    assert (await alice.ask(lent, "read", []))["Err"][0] == "Revoked"
+    assert await alice.ask(given, "read", []) == {"Ok": [7]}
+    assert isinstance(await grano.broken(shared), grano.Revoked)
+    with pytest.raises(grano.Invalid, match="no call"):
+        grano.outright(given)
+
+
+async def test_no_async_method_starts_after_a_revocation(me: grano.Client) -> None:
+    class Door:
+        starts = 0
+
+        async def enter(self) -> None:
+            Door.starts += 1
+            await revoker.revoke()
+
+    shared, revoker = grano.revocable(me.host(Door()))
+    shared.enter()
+    with pytest.raises(grano.Revoked):
+        await shared.enter()
+    assert Door.starts == 1
+
+
+async def test_an_async_method_has_its_task_from_its_first_line(me: grano.Client) -> None:
+    signal = asyncio.get_running_loop().create_future()
+
+    class Waiter:
+        async def wait(self) -> bool:
+            task = asyncio.current_task()
+            async with asyncio.timeout(60):
+                await signal
+            return task is asyncio.current_task()
+
+        async def wake(self) -> None:
+            signal.set_result(None)
+
+    waiter = me.host(Waiter())
+    assert list(await asyncio.gather(waiter.wait(), waiter.wait(), waiter.wake())) == [True, True, None]
+
+
+async def test_a_method_hears_that_its_caller_has_timed_out(me: grano.Client) -> None:
+    told = asyncio.Event()
+
+    class Silent:
+        async def wait(self) -> None:
+            await grano.caller_gone()
+            told.set()
+
+    with pytest.raises(grano.TimedOut):
+        await grano.with_options(me.host(Silent()), timeout=2).wait()
+    await told.wait()
+
+
+async def test_with_and_the_collector_both_release(me: grano.Client, site: Site) -> None:
+    freed: asyncio.Queue[str] = asyncio.Queue()
+
+    def host(name: str) -> grano.AnyRef:
+        weakref.finalize(folder := Folder(), freed.put_nowait, name)
+        return me.host(folder)
+
+    alice = me.open(site["alice"], Desk)
+    with host("with") as kept:
+        assert await alice.ask(host("collected"), "read", []) == {"Ok": [7]}
+        assert await freed.get() == "collected"
+        assert await kept.read() == [7]
+    assert await freed.get() == "with"

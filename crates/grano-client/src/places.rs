@@ -1,0 +1,127 @@
+//! Where hints lead, as the binding says. The transport sees a place that is no IP address as a made-up one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use grano_transport::route::Found;
+use grano_transport::{Address, NO_ADDRESS, Scope, Socket};
+use grano_vat::{LinkId, Time};
+
+use crate::seam::{Event, Place};
+
+/// Of a stranger's hints, and of the addresses that they lead to, only this many are tried.
+const MAX_ADDRESSES: usize = 8;
+/// When an answer is asked for again, and when it is forgotten.
+const STALE: Duration = Duration::from_secs(2);
+const FORGOTTEN: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Places {
+    public_only: bool,
+    lookups: BTreeMap<String, Lookup>,
+    /// The places that are no IP address, by the number in their made-up one.
+    texts: Vec<String>,
+    pub events: Vec<Event>,
+}
+
+struct Lookup {
+    asked: Time,
+    /// It serves while the hint is looked up again.
+    answer: Option<Result<Vec<SocketAddr>, String>>,
+    /// Those that wait for the next answer. It has been asked for if there are any.
+    links: BTreeSet<LinkId>,
+}
+
+impl Places {
+    pub fn new(public_only: bool) -> Self {
+        Self { public_only, ..Self::default() }
+    }
+
+    /// The addresses that are known now. No address waits for another hint's answer.
+    pub fn find(&mut self, now: Time, link: LinkId, hints: &[String]) -> Found {
+        self.lookups.retain(|_, lookup| now < lookup.asked + FORGOTTEN);
+        let (mut addresses, mut problem, mut is_partial) = (Vec::new(), NO_ADDRESS.to_owned(), false);
+        for hint in hints.iter().take(MAX_ADDRESSES) {
+            let new = Lookup { asked: now, answer: None, links: BTreeSet::new() };
+            let lookup = self.lookups.entry(hint.clone()).or_insert(new);
+            if !lookup.links.is_empty() {
+                lookup.links.insert(link);
+            } else if lookup.answer.is_none() || now > lookup.asked + STALE {
+                (lookup.asked, lookup.links) = (now, [link].into());
+                self.events.push(Event::Resolve { hint: hint.clone() });
+            }
+            match &lookup.answer {
+                Some(Ok(found)) => addresses.extend(found),
+                Some(Err(why)) => problem = format!("{hint}: {why}"),
+                None => is_partial = true,
+            }
+        }
+        addresses.truncate(MAX_ADDRESSES);
+        Found { addresses: if addresses.is_empty() { Err(problem) } else { Ok(addresses) }, is_partial }
+    }
+
+    /// Returns the links for which the answer is news.
+    pub fn resolved(&mut self, hint: &str, places: Result<Vec<Place>, String>) -> BTreeSet<LinkId> {
+        let answer = Some(places.and_then(|places| self.admit(places)));
+        let Some(lookup) = self.lookups.get_mut(hint) else { return BTreeSet::new() };
+        let links = std::mem::take(&mut lookup.links);
+        if std::mem::replace(&mut lookup.answer, answer) == lookup.answer { BTreeSet::new() } else { links }
+    }
+
+    fn admit(&mut self, places: Vec<Place>) -> Result<Vec<SocketAddr>, String> {
+        let (mut addresses, mut refusal) = (Vec::new(), None);
+        for place in places {
+            match place.0.parse() {
+                Ok(ip) if !self.may_dial(ip) || place.1 == 0 => {
+                    refusal = Some(format!("this client's dial policy does not allow {ip}"));
+                    continue;
+                }
+                Err(_) if self.address_of(&place).is_none() => self.texts.push(place.0.clone()),
+                _ => {}
+            }
+            addresses.extend(self.address_of(&place));
+        }
+        refusal.filter(|_| addresses.is_empty()).map_or(Ok(addresses), Err)
+    }
+
+    fn may_dial(&self, ip: IpAddr) -> bool {
+        match Scope::of(ip) {
+            Some(Scope::Public) => true,
+            Some(Scope::Private | Scope::Loopback) => !self.public_only,
+            Some(Scope::LinkLocal) | None => false,
+        }
+    }
+
+    pub fn address_of(&self, (host, port): &Place) -> Option<SocketAddr> {
+        let made_up =
+            || Some(Ipv4Addr::from_bits(self.texts.iter().position(|it| it == host)? as u32).into());
+        Some(SocketAddr::new(if *port == 0 { made_up() } else { host.parse().ok() }?, *port))
+    }
+}
+
+impl Socket for Places {
+    fn send(&mut self, Address { remote, .. }: Address, bytes: &[u8], size: usize) {
+        let to = match (remote.ip(), remote.port()) {
+            (IpAddr::V4(number), 0) => (self.texts[number.to_bits() as usize].clone(), 0),
+            (ip, port) => (ip.to_string(), port),
+        };
+        let transmit = |bytes: &[u8]| Event::Transmit { to: to.clone(), datagram: bytes.to_vec().into() };
+        self.events.extend(bytes.chunks(size).map(transmit));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn link_local_addresses_are_never_admitted_and_inside_ones_only_if_allowed() {
+        let verdicts = |public_only| {
+            ["203.0.113.7", "10.0.0.1", "::1", "169.254.7.7", "::ffff:169.254.7.7", "224.0.0.1"]
+                .map(|ip| Places::new(public_only).admit(vec![(ip.into(), 1)]).is_ok())
+        };
+        assert_eq!(verdicts(false), [true, true, true, false, false, false]);
+        assert_eq!(verdicts(true), [true, false, false, false, false, false]);
+    }
+}
