@@ -1,5 +1,3 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
 # The load generator sleeps until something is due
 
 These gains are the benchmark's own. No program that uses grano gets them.

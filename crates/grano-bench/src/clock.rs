@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::Notify;
 
 pub type Nanos = i64;
 
@@ -48,11 +49,12 @@ pub fn cpu_time() -> Nanos {
 pub struct Clock {
     /// The reading of [`monotonic`] at which the load starts.
     origin: AtomicI64,
+    adjustment: Notify,
 }
 
 impl Clock {
     pub fn new(origin: Nanos) -> Self {
-        Self { origin: AtomicI64::new(origin) }
+        Self { origin: AtomicI64::new(origin), adjustment: Notify::new() }
     }
 
     /// A clock for a setup of unknown length: the load is a day away until it is told otherwise.
@@ -65,7 +67,14 @@ impl Clock {
     }
 
     pub fn set_origin(&self, origin: Nanos) {
-        self.origin.store(origin, Relaxed);
+        if self.origin.swap(origin, Relaxed) != origin {
+            self.adjustment.notify_waiters();
+        }
+    }
+
+    /// Completes at the first change of the origin after this call.
+    pub fn adjusted(&self) -> impl Future<Output = ()> {
+        self.adjustment.notified()
     }
 
     pub fn now(&self) -> Nanos {

@@ -26,10 +26,19 @@ pub fn memory() -> io::Result<Memory> {
     Ok(Memory { resident_bytes: field("VmRSS:")?, peak_bytes: field("VmHWM:")? })
 }
 
+/// The times that the threads of this process have gone to sleep.
+fn sleeps() -> u64 {
+    let mut usage = libc::rusage::default();
+    // SAFETY: the call only writes through the pointer to this local.
+    unsafe { libc::getrusage(libc::RUSAGE_SELF, &raw mut usage) };
+    usage.ru_nvcsw as u64
+}
+
 /// Records the node's costs ten times a second, and its tables once, until the process ends.
 pub fn watch(run: &Run) {
     let (records, end) = (run.records, run.plan.load_end());
     let (mut last_tick, mut last_cpu, mut last_totals) = (if run.life == 0 { -PERIOD } else { 0 }, 0, [0; 2]);
+    let (mut last_sleeps, mut last_net) = (0, grano::NetStats::default());
     loop {
         let tick = (run.now().div_euclid(PERIOD) + 1) * PERIOD;
         // In setup the clock may yet be set, so no sleep is long.
@@ -40,6 +49,7 @@ pub fn watch(run: &Run) {
         }
         if tick.div_euclid(SECOND) != last_tick.div_euclid(SECOND) {
             let (table_entries, totals) = run.runtime_counters();
+            let (sleeps, net) = (sleeps(), run.node.net_stats());
             let memory = run.must("reading the memory in use", memory());
             if let Some(memory) = &memory {
                 records.board.peak_rss_bytes.fetch_max(memory.peak_bytes, Relaxed);
@@ -47,13 +57,18 @@ pub fn watch(run: &Run) {
             if in_load {
                 records.add(Count::Decrements, totals[0] - last_totals[0]);
                 records.add(Count::DecrementPackets, totals[1] - last_totals[1]);
+                records.add(Count::Sleeps, sleeps - last_sleeps);
+                for (count, (cause, _)) in records.board.packets.iter().zip(grano::PacketCause::ALL) {
+                    let sent = net.packets_sent_for(cause).saturating_sub(last_net.packets_sent_for(cause));
+                    count.fetch_add(sent, Relaxed);
+                }
                 let second = run.plan.second_of(tick - SECOND);
                 records.sample(second, Sample::TableEntries).store(table_entries, Relaxed);
                 records
                     .sample(second, Sample::RssBytes)
                     .store(memory.map_or(0, |m| m.resident_bytes), Relaxed);
             }
-            last_totals = totals;
+            (last_totals, last_sleeps, last_net) = (totals, sleeps, net);
         }
         run.must("logging claims", run.claims.spill());
         (last_tick, last_cpu) = (tick, cpu);

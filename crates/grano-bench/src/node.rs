@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use grano::Node;
@@ -148,6 +149,9 @@ pub async fn prepare(run: &'static Run) -> Result<()> {
 
 pub async fn load_and_drain(run: &'static Run) {
     run.sleep_until(-100 * MILLISECOND).await;
+    for dear in run.plan.workload.dear_packets.iter().filter(|dear| dear.node == run.index) {
+        grano::internals::set_packet_cost(&run.node, Duration::from_micros(dear.micros.into()));
+    }
     run.begin_load();
     run.generate().await;
     run.drain().await;

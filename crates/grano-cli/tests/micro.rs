@@ -29,6 +29,22 @@ fn rate_cases_report_rates() {
 }
 
 #[test]
+fn the_ledger_goes_to_disk_only_when_that_is_asked_for() {
+    let scratch = tempfile::tempdir().unwrap();
+    for (args, expected) in [("mint --sync", true), ("save --sync", true), ("mint", false)] {
+        let mut run = bench(&format!("micro {args} --in-flight 4 --seconds 1"));
+        let mut run = run.env("TMPDIR", scratch.path()).stdout(Stdio::null()).spawn().unwrap();
+        let mut has_journal = false;
+        while run.try_wait().unwrap().is_none() {
+            let found = Command::new("find").arg(scratch.path()).args(["-name", "*.jnl"]).output().unwrap();
+            has_journal |= !found.stdout.is_empty();
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        assert_eq!((run.wait().unwrap().success(), has_journal), (true, expected), "{args}");
+    }
+}
+
+#[test]
 fn one_in_flight_adds_latencies() {
     let figures = figures("micro call --in-flight 1");
     assert!(figures["p50_us"].as_f64() > Some(0.0));

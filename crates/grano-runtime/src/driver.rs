@@ -84,6 +84,11 @@ impl Driver {
         self.counters.snapshot()
     }
 
+    /// For benchmarks: from now on, each packet that is sent or received holds the node up for this long.
+    pub fn set_packet_cost(&self, cost: Duration) {
+        self.counters.toll.set_price(cost);
+    }
+
     /// A timer that is precise to microseconds. A task of this node wakes from it with no switch of thread.
     pub fn sleep_until(&self, deadline: Instant) -> Sleep {
         Sleep::new(self.runtime.env.timers.clone(), deadline)

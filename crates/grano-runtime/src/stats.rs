@@ -4,6 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use grano_transport::{Census, PacketCause};
 
+use crate::toll::Toll;
+
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
 
@@ -33,6 +35,7 @@ macro_rules! counters {
 
         #[derive(Default)]
         pub(crate) struct Counters {
+            pub(crate) toll: Toll,
             $(pub(crate) $name: Counter,)*
             /// The transport's own count.
             pub(crate) sealed: Census<Counter>,
@@ -85,4 +88,18 @@ counters! {
     wakeups,
     /// Times that a slow method made another thread take the sockets over.
     takeovers,
+}
+
+impl Counters {
+    pub(crate) fn sent(&self, packets: usize, bytes: usize) {
+        self.packets_sent.add(packets);
+        self.bytes_sent.add(bytes);
+        self.toll.pay(packets);
+    }
+
+    pub(crate) fn received(&self, packets: usize, bytes: usize) {
+        self.packets_received.add(packets);
+        self.bytes_received.add(bytes);
+        self.toll.pay(packets);
+    }
 }

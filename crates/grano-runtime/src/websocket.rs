@@ -124,8 +124,7 @@ impl WebSockets {
             Ok(has_more) => self.ready.extend(has_more.then_some(token)),
             Err(error) => self.close(token, &error.to_string()),
         }
-        self.counters.packets_received.add(datagrams.len());
-        self.counters.bytes_received.add(datagrams.iter().map(Vec::len).sum());
+        self.counters.received(datagrams.len(), datagrams.iter().map(Vec::len).sum());
         Some((Address { remote, local: LOCAL_END }, datagrams))
     }
 
@@ -146,8 +145,7 @@ impl WebSockets {
         // Reading finds out why a write has failed, if it was for more than a lack of room.
         for datagram in bytes.chunks(size) {
             if !matches!(socket.write(Message::binary(datagram.to_vec())), Err(Error::WriteBufferFull(_))) {
-                self.counters.packets_sent.add(1);
-                self.counters.bytes_sent.add(datagram.len());
+                self.counters.sent(1, datagram.len());
             }
         }
         let _ = socket.flush();

@@ -4,17 +4,19 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
+use futures_lite::future::{or, yield_now};
 use grano::Task;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::Run;
 use super::tenant::Tenant;
-use crate::clock::{MILLISECOND, Nanos};
+use crate::clock::{MILLISECOND, NEVER, Nanos};
 
 /// Chores in one job. Arrivals and replies wait for a whole job.
 const BATCH: usize = 64;
-/// While no chore is due, one repairer after another looks this often.
-const LOOK: Nanos = 5 * MILLISECOND;
+/// Chores are done at multiples of this, so that those which fall due together share a wake-up.
+const STEP: Nanos = 5 * MILLISECOND;
 
 /// Each names the serial of the object that it is meant for, since the place may have been reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,13 +36,38 @@ struct Row {
     chore: Chore,
 }
 
+impl Row {
+    fn due(&self) -> Nanos {
+        Nanos::from(self.due_ms) * MILLISECOND
+    }
+}
+
 #[derive(Default)]
-pub struct Agenda(Mutex<BinaryHeap<Reverse<Row>>>);
+pub struct Agenda {
+    rows: Mutex<BinaryHeap<Reverse<Row>>>,
+    /// Held by the one repairer that waits for the next chore.
+    watch: tokio::sync::Mutex<()>,
+    has_new_first: Notify,
+}
 
 impl Agenda {
+    fn push(&self, row: Row) {
+        let mut rows = self.rows.lock();
+        let is_first = rows.peek().is_none_or(|first| row.due_ms < first.0.due_ms);
+        rows.push(Reverse(row));
+        drop(rows);
+        if is_first {
+            self.has_new_first.notify_one();
+        }
+    }
+
+    fn first_due(&self) -> Nanos {
+        self.rows.lock().peek().map_or(NEVER, |first| first.0.due())
+    }
+
     fn pop_due(&self, now: Nanos) -> Option<Row> {
-        let mut rows = self.0.lock();
-        let first = rows.peek_mut().filter(|first| Nanos::from(first.0.due_ms) * MILLISECOND <= now)?;
+        let mut rows = self.rows.lock();
+        let first = rows.peek_mut().filter(|first| first.0.due() <= now)?;
         Some(PeekMut::pop(first).0)
     }
 }
@@ -51,27 +78,46 @@ impl Run {
         if !self.is_draining(at) {
             let row =
                 Row { due_ms: (at / MILLISECOND) as i32, peer: tenant.index, place: place as u32, chore };
-            self.agenda.0.lock().push(Reverse(row));
+            self.agenda.push(row);
         }
     }
 
     /// Starts the tasks that do all chores of the load, each when it is due.
     pub(super) fn start_chores(&'static self) -> Vec<Task<()>> {
-        let members = &self.repairers.members;
-        let round = LOOK * members.len() as Nanos;
-        let keep_up = move |offset: Nanos| async move {
-            loop {
-                let now = self.now();
-                if !self.do_chores(now) {
-                    futures_lite::future::yield_now().await;
-                } else if self.is_draining(now) {
+        self.repairers.members.iter().map(|peer| peer.spawn(self.keep_up())).collect()
+    }
+
+    /// A repairer that falls behind leaves the watch to the next, so one more joins in at each step.
+    async fn keep_up(&'static self) {
+        loop {
+            let watch = self.agenda.watch.lock().await;
+            let mut now = self.next_step().await;
+            while self.do_chores(now) {
+                if self.is_draining(now) {
                     return;
-                } else {
-                    self.sleep_until(now + round - (now - offset).rem_euclid(round)).await;
                 }
+                now = self.next_step().await;
             }
-        };
-        (0..).zip(members).map(|(turn, peer)| peer.spawn(keep_up(turn * LOOK))).collect()
+            drop(watch);
+            yield_now().await;
+            while !self.do_chores(self.now()) {
+                yield_now().await;
+            }
+        }
+    }
+
+    /// Sleeps until the next step at which a chore is due or the load is over, and returns the time.
+    async fn next_step(&self) -> Nanos {
+        let soonest = self.now() + 1;
+        loop {
+            let due = self.agenda.first_due().min(self.plan.load_end()).max(soonest);
+            let step = due + (-due).rem_euclid(STEP);
+            or(self.sleep_until(step), self.agenda.has_new_first.notified()).await;
+            let now = self.now();
+            if now >= step {
+                return now;
+            }
+        }
     }
 
     /// Does a batch of the chores that are due, and says whether that was all of them.

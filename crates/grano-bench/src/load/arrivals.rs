@@ -6,10 +6,9 @@ use fastrand::Rng;
 use super::tenant::Tenant;
 use super::{Run, exponential};
 use crate::check::Count;
-use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, from_seconds};
+use crate::clock::{NEVER, Nanos, SECOND, from_seconds};
 use crate::workload::{Burst, Weighted, Workload};
 
-const LONGEST_SLEEP: Nanos = 20 * MILLISECOND;
 /// The generator lets the node's other work run after this many arrivals. With far fewer, a loaded node
 /// slows down its own load. With far more, a late generator takes the core and leaves no time to serve.
 pub const BATCH: u64 = 512;
@@ -189,7 +188,7 @@ impl Lane {
             } else if now >= end {
                 return;
             } else {
-                run.sleep_until(self.timetable.next_due().min(end).min(now + LONGEST_SLEEP)).await;
+                run.sleep_until(self.timetable.next_due().min(end)).await;
             }
         }
     }

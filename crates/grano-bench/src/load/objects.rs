@@ -83,12 +83,12 @@ enum Role {
     Watched,
     /// Its host keeps it alive.
     Hot,
+    /// It was made again for a token, and answers to the first one's name.
+    Restored,
 }
 
-/// The workload's "object".
+/// The workload's "object". There are millions, so it fits the allocator's smallest block.
 pub struct Thing {
-    /// What it answers to. A token's object keeps this when it is made again.
-    id: ObjectId,
     /// This instance's place in the node's records.
     serial: u32,
     role: Role,
@@ -102,24 +102,30 @@ impl Thing {
         let id = ObjectId { node: run.index as u32, serial };
         run.note(|| json!({"event": "create", "object": id.to_string(), "permanent": role == Role::Hot}));
         match role {
-            Role::Ordinary => {}
+            Role::Ordinary | Role::Restored => {}
             Role::Watched => _ = run.watched.lock().insert(serial),
             Role::Hot => {
                 run.claim(Claim::on_object(ClaimKind::Permanent, id, 0));
                 life.freed.fetch_add(1, Relaxed);
             }
         }
-        Self { id, serial, role }
+        Self { serial, role }
     }
 
     fn restored(id: ObjectId) -> Self {
         let run = run();
-        let mut thing = Self::new(run, Role::Ordinary);
+        let thing = Self::new(run, Role::Restored);
         // No slot holds it. Its openers make claims of their own.
-        run.claim(Claim::on_object(ClaimKind::Abandoned, thing.id, run.now()));
-        run.claim(Claim::naming(ClaimKind::Restored, thing.id, id.short_name()));
-        thing.id = id;
+        run.claim(Claim::on_object(ClaimKind::Abandoned, thing.instance(run), run.now()));
+        run.claim(Claim::naming(ClaimKind::Restored, thing.instance(run), id.short_name()));
+        run.originals.lock().insert(thing.serial, id);
         thing
+    }
+
+    /// What it answers to.
+    fn id(&self) -> ObjectId {
+        let run = run();
+        if self.role == Role::Restored { run.originals.lock()[&self.serial] } else { self.instance(run) }
     }
 
     fn instance(&self, run: &Run) -> ObjectId {
@@ -128,24 +134,24 @@ impl Thing {
 
     fn hosted(role: Role) -> (Ref<Thing>, ObjectId) {
         let thing = Self::new(run(), role);
-        let id = thing.id;
+        let id = thing.id();
         (Ref::new(thing), id)
     }
 
     pub fn hosted_by(peer: &Peer) -> (Ref<Thing>, ObjectId) {
         let thing = Self::new(run(), Role::Ordinary);
-        let id = thing.id;
+        let id = thing.id();
         (peer.host(thing), id)
     }
 
     fn witness(&self, run: &Run, stamp: &Stamp) -> Nanos {
         let now = run.now();
-        if let Some(gap) = run.deliveries.judge(self.id, stamp, now) {
+        if let Some(gap) = run.deliveries.judge(self.id(), stamp, now) {
             run.claim(gap);
         }
         run.note_link(stamp.sender.into());
         run.note(|| {
-            json!({"event": "deliver", "object": self.id.to_string(), "target": stamp.target.to_string(),
+            json!({"event": "deliver", "object": self.id().to_string(), "target": stamp.target.to_string(),
                 "sender": stamp.sender, "number": stamp.number, "forbidden_by": stamp.forbidden_by()})
         });
         run.compute(now);
@@ -154,7 +160,7 @@ impl Thing {
 
     fn receipt(&self, request: &Request) -> Padded<Receipt> {
         Padded {
-            header: Receipt { object: self.id, number: request.stamp.number },
+            header: Receipt { object: self.id(), number: request.stamp.number },
             size: request.reply_bytes,
         }
     }
@@ -171,7 +177,7 @@ impl Thing {
     pub fn call_after(&mut self, read: Padded<Read>) -> Padded<Receipt> {
         let (run, Read { write, request }) = (run(), read.header);
         let now = self.witness(run, &request.stamp);
-        run.judge_write_first(&write, self.id, now);
+        run.judge_write_first(&write, self.id(), now);
         self.receipt(&request)
     }
 
@@ -205,7 +211,7 @@ impl Thing {
 
     pub fn mint(&mut self, request: Padded<Request>) -> Reply<Ticket> {
         self.witness(run(), &request.header.stamp);
-        let (host, this, key) = (host(), grano::this::<Thing>(), self.id.to_string());
+        let (host, this, key) = (host(), grano::this::<Thing>(), self.id().to_string());
         Reply::later(async move {
             Ok(host.mint_for(&this, &key).under(&grano::access()?).await?.ticket().clone())
         })
@@ -218,6 +224,7 @@ impl Drop for Thing {
         match self.role {
             Role::Hot => return,
             Role::Watched => _ = run.watched.lock().remove(&self.serial),
+            Role::Restored => _ = run.originals.lock().remove(&self.serial),
             Role::Ordinary => {}
         }
         run.note(|| json!({"event": "free", "object": self.instance(run).to_string()}));

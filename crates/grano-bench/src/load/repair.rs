@@ -182,7 +182,7 @@ impl Run {
             let watch = tenant.holdings.lock().contacts[contact]
                 .desk
                 .as_ref()
-                .map(|(desk, era)| (desk.broken(), *era));
+                .map(|(desk, era)| (Box::pin(desk.broken()), *era));
             if let Some((broken, era)) = watch {
                 let is_suspect =
                     || self.plan.schedule.blame(&[tenant.index, host], era, self.now()).is_some();

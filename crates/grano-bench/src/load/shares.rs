@@ -16,8 +16,11 @@ use super::{Plant, Run, Work, exponential};
 use crate::check::{
     Claim, ClaimKind, Count, Kind, Latency, ObjectId, Operation, Promise, Sample, TimedShare,
 };
-use crate::clock::{NEVER, Nanos, from_seconds};
+use crate::clock::{NEVER, Nanos, SECOND, from_seconds};
 use crate::workload::{Cascade, WARM_UP_S, Workload};
+
+/// The most that a share's wait at its sender may add to an object's life.
+const LONGEST_QUEUE: Nanos = 15 * SECOND;
 
 /// What travels with a shared reference.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -128,7 +131,7 @@ impl Run {
         let now = self.now();
         // A send that fails may have got as far as making its certificate.
         let claim = if sent.is_ok() { ClaimKind::Shared } else { ClaimKind::Used };
-        self.claim(Claim::on_object(claim, object, now + self.certified_for(object, bob.peer, now)));
+        self.claim(Claim::on_object(claim, object, now + self.certified_for(object, alice, bob.peer, now)));
         match sent {
             Ok(()) => _ = self.claim_stalled(bob.peer, object),
             Err(error) => self.end_share(&operation, kind, Some(&error), None, now),
@@ -161,10 +164,19 @@ impl Run {
     }
 
     /// A certificate is made unless Alice or Bob is on the object's node.
-    fn certified_for(&self, object: ObjectId, bob: u32, now: Nanos) -> Nanos {
+    fn certified_for(&self, object: ObjectId, alice: u32, bob: u32, now: Nanos) -> Nanos {
         let (workload, host) = (&self.plan.workload, object.node as usize);
         let bob_is_there = workload.node_of(bob) == host && !self.plan.schedule.affects(&[bob], now, now);
-        if self.index == host || bob_is_there { 0 } else { from_seconds(workload.cert_ttl_s) }
+        if workload.node_of(alice) == host || bob_is_there { 0 } else { from_seconds(workload.cert_ttl_s) }
+    }
+
+    /// A certificate is made when its message leaves Alice's queue, which is at the latest when Bob has it.
+    fn date_certificate(&self, gift: &Gift, now: Nanos) {
+        let ([alice, bob, _], sent) = (gift.operation.peers, gift.operation.scheduled);
+        if now - sent > SECOND {
+            let expiry = now.min(sent + LONGEST_QUEUE) + self.certified_for(gift.object, alice, bob, sent);
+            self.claim(Claim::on_object(ClaimKind::Used, gift.object, expiry));
+        }
     }
 
     pub(super) fn give_onward(
@@ -215,6 +227,7 @@ impl Run {
         }
 
         let now = self.now();
+        self.date_certificate(&gift, now);
         let mut holdings = bob.holdings.lock();
         let mean_s = workload.lifetime_mix[self.lifetimes.draw(&mut holdings.random)].mean_s;
         if mean_s < 0.0 && gift.generation.cascade == 0 {
@@ -239,6 +252,8 @@ impl Run {
                 result = Err(Error::new(ErrorKind::Refused, "planted"));
             }
             let now = self.now();
+            // The reference may have come as a promise, with its certificate later.
+            self.date_certificate(&gift, now);
             self.end_share(&operation, kind, result.as_ref().err(), Some(&arrival), now);
             match result {
                 Ok(()) => self.after_first_reply(bob, held, &arrival, now),

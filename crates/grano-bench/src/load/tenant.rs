@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::Run;
 use super::objects::{Desk, Thing};
+use super::places::Places;
 use super::tokens::Token;
 use crate::check::{Claim, ClaimKind, Count, FaultCount, ObjectId};
 use crate::clock::Nanos;
@@ -67,7 +68,7 @@ pub struct Contact {
 
 pub struct Holdings {
     /// The hot references, then the slots, then received references that have had their first reply.
-    places: Vec<Option<Held>>,
+    places: Places<Held>,
     slots: Range<usize>,
     filled_slots: usize,
     /// Empty places after the slots.
@@ -104,16 +105,14 @@ impl Tenant {
         holdings.contact_list =
             list.filter_map(|&peer| holdings.find_contact(peer)).map(|i| i as u32).collect();
         holdings.slots = first_slot..end;
-        // Room that is never used is never resident, and growing would copy every slot.
-        holdings.places.reserve(2 * end);
-        holdings.places.resize_with(end, || None);
+        holdings.places = Places::new(end);
         tenant
     }
 
     /// A peer that this node has taken over. It answers, but has no slots and no contacts.
     pub fn visitor(plan: &Plan, index: u32) -> Self {
         let holdings = Holdings {
-            places: Vec::new(),
+            places: Places::new(0),
             slots: 0..0,
             filled_slots: 0,
             vacant: Vec::new(),
@@ -149,7 +148,7 @@ impl Holdings {
     }
 
     pub fn get(&mut self, place: usize) -> Option<&mut Held> {
-        self.places.get_mut(place)?.as_mut()
+        (place < self.places.len()).then(|| self.places[place].as_mut())?
     }
 
     pub fn take(&mut self, place: usize) -> Option<Held> {
@@ -177,10 +176,7 @@ impl Holdings {
 
     /// Stores a received reference, and returns its place.
     pub fn keep(&mut self, held: Held) -> usize {
-        let place = self.vacant.pop().map_or(self.places.len(), |place| place as usize);
-        if place == self.places.len() {
-            self.places.push(None);
-        }
+        let place = self.vacant.pop().map_or_else(|| self.places.add(), |place| place as usize);
         self.put(place, held);
         place
     }

@@ -157,7 +157,7 @@ pub struct Stage {
 
 impl Stage {
     pub async fn new(cores: Cores, caller: Caller) -> Result<Self> {
-        let node = start_node(Node::builder(), cores.alice().len(), LOOPBACK).await?;
+        let node = start_node(Node::builder().temporary(), cores.alice().len(), LOOPBACK).await?;
         Ok(Self { alice: node.peer("alice").await?, node, cores, caller })
     }
 
@@ -187,7 +187,7 @@ impl Stage {
 }
 
 async fn start_node(builder: NodeBuilder, threads: usize, address: &str) -> Result<Node> {
-    let builder = builder.temporary().threads(threads).saved::<Sink>().restore(|_: &str| Ok(Object::new()));
+    let builder = builder.threads(threads).saved::<Sink>().restore(|_: &str| Ok(Object::new()));
     Ok(builder.listen(address).await?)
 }
 

@@ -88,6 +88,10 @@ impl Report {
             nodes,
             network: None,
             sent_per_s: None,
+            packets_per_s: grano::PacketCause::ALL
+                .map(|(cause, name)| (name, merged.sum(|it| it.packets[cause as usize]) as f64 / seconds))
+                .into(),
+            sleeps_per_s: count(Count::Sleeps) as f64 / seconds,
             seconds: (0..plan.seconds()).map(|second| merged.second(second)).collect(),
         };
         merged.add_unanswered(&mut report);

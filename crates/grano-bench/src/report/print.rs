@@ -47,6 +47,10 @@ impl Display for Report {
         if let Some(sent) = &self.sent_per_s {
             writeln!(f, "sent        {:.0} packets/s, {:.1} MB/s", sent.packets, sent.bytes / 1e6)?;
         }
+        let causes =
+            grano::PacketCause::ALL.map(|(_, name)| format!("{name} {:.0}", self.packets_per_s[name]));
+        writeln!(f, "packets     {:.0}/s: {}", self.packets_per_s.values().sum::<f64>(), causes.join(", "))?;
+        writeln!(f, "sleeps      {:.0}/s", self.sleeps_per_s)?;
         writeln!(
             f,
             "checked     {} deliveries, {} shares, {} probes, {} frees, {} revocations, {} saves",

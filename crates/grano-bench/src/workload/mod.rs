@@ -42,6 +42,7 @@ pub struct Workload {
     pub probe_rate: f64,
     pub bursts: Vec<Burst>,
     pub slow_peers: Vec<SlowPeer>,
+    pub dear_packets: Vec<DearPackets>,
     pub network: Spec,
     pub faults: Vec<Fault>,
 }
@@ -112,6 +113,12 @@ pub struct SlowPeer {
     pub at_s: f64,
     pub for_s: f64,
     pub calls_per_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct DearPackets {
+    pub node: usize,
+    pub micros: u16,
 }
 
 #[derive(Clone, Debug, Deserialize)]

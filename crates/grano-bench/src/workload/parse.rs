@@ -107,6 +107,7 @@ impl Workload {
             probe_rate: keys.or("probe_rate", 0.0)?,
             bursts: keys.or("bursts", vec![])?,
             slow_peers: keys.or("slow_peers", vec![])?,
+            dear_packets: keys.or("dear_packets", vec![])?,
             network,
             faults,
         };
@@ -204,6 +205,8 @@ impl Workload {
             ensure!(self.is_in_load(slow.at_s), "`slow_peers` must start within the load phase");
             ensure!(slow.for_s >= 0.0 && is_amount(slow.calls_per_s), "`slow_peers` has a negative number");
         }
+        let are_nodes = self.dear_packets.iter().all(|dear| dear.node < self.nodes);
+        ensure!(are_nodes, "`dear_packets` must list nodes from 0 to {}", self.nodes - 1);
         ensure!(self.faults.len() <= 1000, "`faults` has more than 1,000 rows");
         for (index, fault) in self.faults.iter().enumerate() {
             ensure!(self.is_in_load(fault.at_s), "`faults` must start within the load phase");

@@ -62,8 +62,7 @@ impl Stream {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
             Err(error) => return Err(error),
         };
-        counters.packets_received.add(1);
-        counters.bytes_received.add(length);
+        counters.received(1, length);
 
         let mut ciphertext = &scratch[..length];
         while !ciphertext.is_empty() {
@@ -112,8 +111,7 @@ impl Stream {
             match self.tls.write_tls(&mut NoSignal(&self.socket)) {
                 Ok(length) => {
                     self.has_written = true;
-                    counters.packets_sent.add(1);
-                    counters.bytes_sent.add(length);
+                    counters.sent(1, length);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(error) => return Err(error),

@@ -135,9 +135,8 @@ impl UdpSockets {
     fn pass_on(&mut self, now: Time, index: usize, inbox: &mut Inbox, take: &mut impl Take) {
         for Train { from, to, bytes, size } in inbox.trains() {
             let (address, mut has_data) = (Address { remote: from, local: to.filter(|_| index == 0) }, false);
-            self.counters.bytes_received.add(bytes.len());
+            self.counters.received(bytes.len().div_ceil(size), bytes.len());
             for datagram in bytes.chunks_mut(size) {
-                self.counters.packets_received.add(1);
                 has_data |= take(self, address, datagram);
             }
             if has_data && bytes.len() >= HEAVY_BYTES && self.crowd.wants(now, from, index) {
@@ -206,8 +205,7 @@ impl grano_transport::Socket for UdpSockets {
             result = self.renew(index).and_then(|()| self.bound(index).send(remote, from, bytes, size));
         }
         if result.is_ok() {
-            self.counters.packets_sent.add(bytes.len().div_ceil(size));
-            self.counters.bytes_sent.add(bytes.len());
+            self.counters.sent(bytes.len().div_ceil(size), bytes.len());
         }
     }
 }
