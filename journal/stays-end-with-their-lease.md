@@ -26,7 +26,7 @@ A removal asks a silent keeper again four times a second, so the wait ends when 
 Its removal returned after 10 s, while that keeper could deliver for a minute. The ledger could list such keepers, but that is a new record with an end of its own to decide. Instead the replacement waits until the word has run out, which matters only in the home's first 62 s.
 A later term also skipped the usual 18.4 s for a replaced keeper that had not renewed with it. It now always waits those out, so a removal just after a move takes 8 s longer.
 
-**What is left,** by reading. A force drops the silent members without that wait. The operator has then said that they are gone for good.
+**A force** dropped the silent members without that wait, and a force cannot be made to wait a minute. So the record came after all: one mark, set by a replacement or by stale records that a keeper had lately served, and cleared with the mark of that keeper. A term that finds it allows for a keeper with no name. The replacement no longer waits.
 
 **Tests.** In `durable/handing_back.rs`, these failed before: `a_removal_at_one_keeper_ends_what_the_other_still_delivers`, `a_removal_outlasts_a_keeper_that_is_stopping_and_cut_off`, `a_removal_outlasts_a_keeper_that_takes_the_others_for_stopped` and `a_removal_outlasts_such_a_keeper_though_it_is_replaced_and_another_serves`.
 `a_keeper_delivers_for_a_guest_while_the_whole_cluster_stops` holds the other side.

@@ -12,6 +12,7 @@ use crate::{
     Config, Error, Folder, Leadership, Result, Transport,
     host::World,
     node::{self, Node},
+    pledge::{self, Slates},
     seal::Seals,
     store::{Fault, FileStore, MemoryStore, OnDamage, Store},
     time::{BootClock, ms},
@@ -103,6 +104,7 @@ impl Driver {
                     sealing.iter().try_for_each(|(seals, disk)| seals.lock().take_over(disk.count(), left))
                 }),
                 site: self.site,
+                slates: self.slates(),
                 compact_entries: COMPACT_ENTRIES,
             };
             let started = {
@@ -129,6 +131,14 @@ impl Driver {
             return self.start();
         }
         started
+    }
+
+    fn slates(&self) -> Slates {
+        let has_company = !(self.config.keepers.is_empty() && self.config.keeps_for.is_empty());
+        match &self.folder {
+            Some(folder) if has_company => pledge::in_memory(folder),
+            _ => Box::new(|_| None),
+        }
     }
 
     fn refusal(&self, fault: Fault) -> Error {

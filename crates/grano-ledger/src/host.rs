@@ -13,6 +13,7 @@ use tokio::sync::{SetOnce, mpsc};
 
 use crate::{
     Config, Error, Leadership, Member, MemberId, Transport,
+    pledge::Slates,
     store::{Store, Timed},
     time::{Clock, Time},
 };
@@ -32,6 +33,7 @@ pub(crate) struct World {
     pub folder: Option<PathBuf>,
     /// See [`Lock::site`](crate::Lock::site).
     pub site: u128,
+    pub slates: Slates,
     /// How many entries a log grows by between compactions.
     pub compact_entries: u64,
 }
@@ -43,6 +45,7 @@ pub(crate) struct Host {
     pub disk: Arc<Timed>,
     pub transport: Arc<dyn Transport>,
     pub site: u128,
+    pub slates: Slates,
     pub compact_entries: u64,
     pub before_joining: Hook,
     pub left: Mutex<Vec<u64>>,
@@ -59,8 +62,18 @@ pub(crate) struct Host {
 
 impl Host {
     pub(crate) fn new(config: Config, world: World, leaderships: mpsc::UnboundedSender<Leadership>) -> Self {
-        let World { store, transport, clock, seed, before_joining, left, folder, site, compact_entries } =
-            world;
+        let World {
+            store,
+            transport,
+            clock,
+            seed,
+            before_joining,
+            left,
+            folder,
+            site,
+            slates,
+            compact_entries,
+        } = world;
         let disk = Arc::new(Timed::new(store, clock.clone()));
         Self {
             before_joining,
@@ -73,6 +86,7 @@ impl Host {
             disk,
             transport,
             site,
+            slates,
             compact_entries,
             clock,
             rng: Mutex::new(fastrand::Rng::with_seed(seed)),

@@ -38,6 +38,7 @@ mod keys;
 mod leadership;
 mod ledger;
 mod node;
+mod pledge;
 mod raft;
 mod rule;
 mod seal;

@@ -36,6 +36,14 @@ pub(crate) enum Rule {
     OwnHistory,
     /// Word of a clean stop counts for the next start alone.
     OneHeir,
+    /// After a crash, a member does without another only if its disk has all that it had pledged.
+    MatchPledge,
+    /// The member that it does hear must have met the crashed process last.
+    MetLast,
+    /// A clean stop leaves no pledge.
+    ErasePledge,
+    /// A keeper cuts the wait for the home's lease short only if no keeper has renewed that.
+    HearEveryKeeper,
 }
 
 #[cfg(all(test, feature = "sabotage"))]

@@ -1,5 +1,7 @@
 //! What the members of a group say to each other.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -27,6 +29,8 @@ pub(crate) type Run = u64;
 pub(crate) enum Claim {
     /// It is starting, and may yet do so without hearing the listener. So it replaces only a run that stopped in this state.
     Resumes(Option<Farewell>),
+    /// The same after a crash. It has all that this run promised, and replaces only that and others that have claimed so.
+    Succeeds(Run),
     /// It is starting, and will hear every member. It replaces any run.
     Insists,
     /// It needs to hear nobody more, so it may be older than a run that the listener has met since. It replaces
@@ -144,6 +148,8 @@ pub(crate) struct Stance {
     pub is_in_step: bool,
     /// The home has called it within a lease.
     pub hears_home: bool,
+    /// For how long it is sure that the home has not.
+    pub home_silence: Duration,
     /// Its own clock, for the next [`Goal`].
     pub now: Time,
 }
@@ -161,6 +167,8 @@ pub(crate) struct Report {
     pub speaker: Speaker,
     /// The farewells that it holds, each with the run that came next.
     pub bequests: Vec<(Run, Farewell)>,
+    /// The starting runs that it has met straight after those that they succeed.
+    pub successors: Vec<Run>,
     pub history: Option<History>,
     pub doubt: Option<Doubt>,
     /// From the home: the histories that its group has gone on from, even if it has since lost its records.

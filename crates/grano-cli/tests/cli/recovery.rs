@@ -7,7 +7,7 @@ use grano_cli::stock::Document;
 use rustix::process::Signal;
 use tokio::task::block_in_place;
 
-use crate::site::Site;
+use crate::site::{Site, eventually};
 
 async fn holder(site: &Site) -> (Node, Reconnecting<Document>) {
     site.furnish("node0", "carol", "document", "plan");
@@ -43,4 +43,20 @@ async fn a_node_that_is_killed_and_started_again_frees_its_holders_at_once() {
 async fn a_process_with_another_lock_says_no_goodbye_for_it() {
     let stall = stall("mv node0/data/LOCK old-lock").await;
     assert!(stall > Duration::from_secs(7), "{stall:?}");
+}
+
+#[test]
+fn a_member_that_is_killed_beside_a_dead_keeper_comes_back() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.stop(2, Signal::KILL);
+    for (line, node) in [0, 1, 0].into_iter().enumerate() {
+        site.run(&format!("call plan.ticket append line{line}")).text();
+        let killed = Instant::now();
+        site.stop(node, Signal::KILL);
+        site.start(node);
+        eventually("a write commits", || site.run("ticket mint carol document plan").code == 0);
+        println!("node {node} was back beside a dead keeper in {:.2?}", killed.elapsed());
+    }
+    assert_eq!(site.run("call plan.ticket read").text().trim(), "line0\nline1\nline2");
 }

@@ -6,13 +6,15 @@
 
 use std::{pin::pin, time::Duration};
 
-use super::{Group, hand_over::Trial};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+
+use super::{Group, State, hand_over::Trial};
 use crate::{
     Error, Leadership, MemberId,
     leadership::superseded,
     raft::{self, Command, Holder, Outcome, Raft},
     rule::Rule,
-    time::{GIVE_UP, LEASE, LEASE_WAIT, Time, ms},
+    time::{GIVE_UP, LEASE, LEASE_WAIT, TAKEOVER, Time, ms},
     wire::Stance,
 };
 
@@ -20,6 +22,7 @@ use crate::{
 const RENEWAL_STEP: Duration = ms(100);
 /// The end of the wait for the old lease is spent asking whether the home is back.
 const LAST_CALL: Duration = ms(400);
+const ASK_AGAIN: Duration = ms(50);
 /// How long a home that answers, but does not catch up, can put off a takeover.
 const HOME_GRACE: Duration = ms(5000);
 /// How often a leader that awaits an entry of its own looks whether that can still commit.
@@ -31,6 +34,7 @@ pub(super) struct Ack {
     term: u64,
     /// When the acknowledged message was sent.
     sent: Time,
+    received: Time,
     stance: Stance,
 }
 
@@ -87,7 +91,8 @@ impl Office {
             && !group.is_alone()
             && Rule::WaitOutLease.holds()
         {
-            let lease_over = since + LEASE_WAIT;
+            let silent = group.home_silent_since(term).filter(|_| holder.id == group.home);
+            let lease_over = silent.map_or(Time::MAX, |silent| silent + TAKEOVER).min(since + LEASE_WAIT);
             if now + LAST_CALL < lease_over {
                 return false;
             }
@@ -103,9 +108,28 @@ impl Office {
     }
 }
 
+impl State {
+    /// An earlier process renews no lease once the others have heard this one start.
+    pub(super) fn home_silent_since(&self) -> Time {
+        self.home_called.unwrap_or_default().max(self.started)
+    }
+}
+
 impl Group {
+    /// At a keeper that all the others follow in `term`: since when none of them can have renewed the home's lease.
+    fn home_silent_since(&self, term: u64) -> Option<Time> {
+        let (members, state) = (self.members(), self.state.lock());
+        let own = Some(state.home_silent_since()).filter(|_| !self.is_home())?;
+        let mut others = members.iter().filter(|it| ![self.home, self.me()].contains(&it.id));
+        others.try_fold(own, |latest, keeper| {
+            let ack = state.acks.get(&keeper.id).filter(|ack| ack.term == term)?;
+            let theirs = ack.received.saturating_sub(ack.stance.home_silence);
+            Some(if Rule::HearEveryKeeper.holds() { latest.max(theirs) } else { latest })
+        })
+    }
+
     pub(crate) fn acknowledged(&self, by: MemberId, term: u64, sent: Time, stance: Stance) {
-        let ack = Ack { term, sent, stance };
+        let ack = Ack { term, sent, received: self.host.now(), stance };
         let mut state = self.state.lock();
         state.favourite.get_or_insert(by);
         let latest = state.acks.entry(by).or_insert(ack);
@@ -240,8 +264,20 @@ impl Group {
 
     async fn home_still_serves(&self, epoch: u64) -> bool {
         let Some(home) = self.host.find(self.home).filter(|_| !self.is_home()) else { return false };
-        let report = self.ask(&home, LAST_CALL).await;
-        report.is_ok_and(|report| report.running.is_some_and(|running| running.serving == Some(epoch)))
+        // Its outage may end at any moment of this, and until then questions are lost.
+        let end = tokio::time::sleep(LAST_CALL);
+        let ask_after = async |delay| {
+            tokio::time::sleep(delay).await;
+            self.ask(&home, LAST_CALL - delay).await.ok()
+        };
+        let delays = (0..).map(|count| ASK_AGAIN * count).take_while(|delay| *delay < LAST_CALL);
+        let mut reports =
+            delays.map(ask_after).collect::<FuturesUnordered<_>>().filter_map(std::future::ready);
+        let report = reports.next().await;
+        if report.is_none() {
+            end.await;
+        }
+        report.and_then(|report| report.running).is_some_and(|it| it.serving == Some(epoch))
     }
 
     /// Waits for as long as a majority follows: a second copy would only queue behind the first.

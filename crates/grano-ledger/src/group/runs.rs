@@ -11,6 +11,8 @@
 //! A run that stops cleanly leaves word of all that it has promised with one member, for the next run alone.
 //! Every later start must hear that member, so it cannot be passed over. A run that has had such word has
 //! forgotten nothing, so it can leave its own however early it stops.
+//!
+//! A run that crashes leaves only its [pledge](crate::pledge). That counts as such word, with a member that met it last.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -22,6 +24,7 @@ use futures_util::future::join_all;
 use super::Group;
 use crate::{
     Error, MemberId, Phase,
+    pledge::Promises,
     rule::Rule,
     time::{BUSY_TICK, Time, ms},
     wire::{Claim, Farewell, Report, Request, Run, Speaker},
@@ -43,6 +46,10 @@ pub(super) struct Runs {
     pub voucher: Option<MemberId>,
     /// When each member's latest run said that it had stopped, if it has, and in what state.
     pub stopped: BTreeMap<MemberId, (Time, Option<Farewell>)>,
+    /// The run that crashed, if this one has found all that it had pledged.
+    predecessor: Option<Run>,
+    /// For each member whose latest run has claimed that, the run that was its latest before any did.
+    succeeded: BTreeMap<MemberId, Run>,
     latest: BTreeMap<MemberId, Run>,
     retired: VecDeque<Run>,
     /// Each with the run that came next, once one has.
@@ -59,6 +66,8 @@ impl Runs {
             known_to,
             stopped,
             voucher: None,
+            predecessor: None,
+            succeeded: BTreeMap::new(),
             latest,
             retired,
             farewells,
@@ -87,11 +96,21 @@ impl Runs {
                 let left = self.stopped.get(&member).and_then(|&(_, left)| left);
                 (state.is_some() && *state == left) || !Rule::OneHeir.holds()
             }
+            Claim::Succeeds(run) => self.met_last(member, *run),
             Claim::Insists => true,
             Claim::Started(earlier) => earlier.contains(&latest) || !Rule::ShowSuccession.holds(),
         };
         let has_rival = self.latest(member).is_some_and(|it| it != speaker.run && !is_replaced(it));
         has_rival && !self.retired.contains(&speaker.run)
+    }
+
+    fn met_last(&self, member: MemberId, run: Run) -> bool {
+        [&self.latest, &self.succeeded].iter().any(|runs| runs.get(&member) == Some(&run))
+            || !Rule::MetLast.holds()
+    }
+
+    pub(super) fn successors(&self) -> Vec<Run> {
+        self.succeeded.keys().filter_map(|&member| self.latest(member)).collect()
     }
 
     /// Takes a run that it has not met before for the member's latest. Returns false for one that was replaced.
@@ -103,6 +122,12 @@ impl Runs {
         if !self.has_started() || Rule::TellOfOldRuns.holds() {
             speaker.retired.iter().for_each(|&run| self.retire(run));
         }
+        match speaker.claim {
+            Claim::Succeeds(crashed) if self.met_last(member, crashed) => {
+                self.succeeded.insert(member, crashed)
+            }
+            _ => self.succeeded.remove(&member),
+        };
         if let Some(earlier) = self.latest.insert(member, run).filter(|&earlier| earlier != run) {
             self.retire(earlier);
             self.stopped.remove(&member);
@@ -125,6 +150,7 @@ impl Runs {
     /// A node that is no member is told of no starts, so what it knows would go out of date.
     pub(super) fn forget_members(&mut self) {
         self.latest.clear();
+        self.succeeded.clear();
     }
 
     /// Whether the report's member has retired every run that this one has.
@@ -153,7 +179,8 @@ impl Group {
         if runs.has_started() && to.is_some_and(|to| runs.known_to.contains(&to)) {
             return Speaker { run, claim: Claim::Started(Vec::new()), retired: Vec::new() };
         }
-        let (claim, retired) = (runs.claim.clone(), runs.retired.iter().rev().copied().collect());
+        let claim = runs.claim.clone().or(runs.predecessor.map(Claim::Succeeds));
+        let retired = runs.retired.iter().rev().copied().collect();
         drop(state);
         Speaker { run, claim: claim.unwrap_or_else(|| Claim::Resumes(self.farewell())), retired }
     }
@@ -190,7 +217,7 @@ impl Group {
     pub(super) fn renew_run(&self) -> bool {
         let runs = &mut self.state.lock().runs;
         if runs.is_refused {
-            (runs.own, runs.voucher, runs.claim) = (self.host.random(), None, None);
+            (runs.own, runs.voucher, runs.claim, runs.predecessor) = (self.host.random(), None, None, None);
             runs.known_to.clear();
         }
         std::mem::take(&mut runs.is_refused)
@@ -198,11 +225,29 @@ impl Group {
 
     /// What this member has promised, unless it may have forgotten some of that.
     fn farewell(&self) -> Option<Farewell> {
-        let (history, vote) = (self.history_id()?, self.log.vote()?.leader_id);
-        let farewell =
-            Farewell { history, term: vote.term, voted_for: vote.voted_for, last_log: self.last_log() };
         let is_intact = self.voucher().is_some() || self.floor().is_none();
-        (is_intact && self.doubt().is_none()).then_some(farewell)
+        self.holdings().filter(|_| is_intact && self.doubt().is_none())
+    }
+
+    fn holdings(&self) -> Option<Farewell> {
+        let (history, vote) = (self.history_id()?, self.log.vote()?.leader_id);
+        Some(Farewell { history, term: vote.term, voted_for: vote.voted_for, last_log: self.last_log() })
+    }
+
+    /// Before Raft runs. Unless it is known to have forgotten nothing, it may have promised all of the best log.
+    pub(super) fn pledge(&self) {
+        self.log.pledge.set(self.holdings().map(|held| {
+            let last_log = held.last_log.max(self.floor().filter(|_| self.voucher().is_none()));
+            Promises { run: self.own_run(), least: Farewell { last_log, ..held } }
+        }));
+    }
+
+    /// Before it says anything.
+    pub(super) fn claim_succession(&self) {
+        let is_kept =
+            |(pledged, disk): &(Promises, _)| pledged.are_kept_by(*disk) || !Rule::MatchPledge.holds();
+        let pledged = self.log.pledge.read().zip(self.farewell()).filter(is_kept);
+        self.state.lock().runs.predecessor = pledged.map(|(pledged, _)| pledged.run);
     }
 
     fn voucher(&self) -> Option<MemberId> {
@@ -210,8 +255,10 @@ impl Group {
     }
 
     /// Returns whether the report shows that this member's disk is as its last run left it, and it may go by that.
-    pub(super) fn take_word(&self, member: MemberId, report: &Report) -> bool {
-        let is_intact = self.farewell().is_some_and(|it| report.bequests.contains(&(self.own_run(), it)));
+    pub(super) fn take_word(&self, member: MemberId, report: &Report, trusts_pledge: bool) -> bool {
+        let is_successor = trusts_pledge && report.successors.contains(&self.own_run());
+        let is_intact =
+            self.farewell().is_some_and(|it| is_successor || report.bequests.contains(&(self.own_run(), it)));
         let runs = &mut self.state.lock().runs;
         let is_vouched = is_intact && runs.claim != Some(Claim::Insists);
         if is_vouched {
@@ -232,6 +279,10 @@ impl Group {
     pub(super) async fn leave<T>(&self) -> T {
         let contact = self.latest_contact().or(self.voucher());
         self.halt(Error::shut_down(), Phase::CutOff).await;
+        // Or a start here and one elsewhere could each go on with another member.
+        if Rule::ErasePledge.holds() {
+            self.log.pledge.set(None);
+        }
         let (members, state) = (self.members(), self.farewell());
         let telling = members.iter().filter(|member| member.id != self.me()).map(|member| {
             self.call(

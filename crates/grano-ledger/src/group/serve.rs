@@ -21,7 +21,7 @@ impl Group {
         let is_known = self.has_member(from) || self.state.lock().runs.latest(from).is_some();
         let speaker = envelope.speaker.clone();
         if self.state.lock().runs.doubts(from, &speaker) {
-            if matches!(speaker.claim, Claim::Resumes(_)) {
+            if matches!(speaker.claim, Claim::Resumes(_) | Claim::Succeeds(_)) {
                 return Ok(Response::Rival);
             }
             // One of another history can do nothing here, and may have been forced on without hearing anybody.
@@ -90,7 +90,11 @@ impl Group {
                 .await
                 .map(Response::Transfer)
                 .map_err(|error| error.to_string()),
-            Request::Snapshot(piece) => self.receive_snapshot(&raft?, *piece).await.map(Response::Snapshot),
+            Request::Snapshot(piece) => {
+                let vote = self.receive_snapshot(&raft?, *piece).await?;
+                self.log.pledge.add_entries(self.machine.applied());
+                Ok(Response::Snapshot(vote))
+            }
             Request::Part(_) => Err("a part is not a request".into()),
         }
     }
@@ -145,6 +149,7 @@ impl Group {
         }
         let is_in_step = state.standing.is_in_step(now);
         let hears_home = state.home_called.is_some_and(|time| now < time + LEASE);
-        Ok(Response::Append { result, stance: Stance { willing, is_in_step, hears_home, now } })
+        let home_silence = now.saturating_sub(state.home_silent_since());
+        Ok(Response::Append { result, stance: Stance { willing, is_in_step, hears_home, home_silence, now } })
     }
 }

@@ -34,6 +34,8 @@ const ASK_AGAIN: Duration = ms(200);
 const REFRESH: Duration = ms(1000);
 /// How long a force waits for members that are merely slow. By then one that has lost its leader has called.
 const FORCE_PATIENCE: Duration = ELECTION.saturating_add(ms(1000));
+/// How long a start after a crash tries to hear everyone, before it goes by its pledge.
+const PLEDGE_PATIENCE: Duration = ms(2000);
 /// How often a running member looks for a reason to stop, while there may be one.
 const REVIEW: Duration = ms(1000);
 
@@ -83,6 +85,7 @@ impl Group {
         let mut state = self.state.lock();
         (state.is_forced, state.heard, state.standing) = (false, None, Default::default());
         state.acks.clear();
+        state.started = self.host.now();
         state.runs.end_start();
         Ok(())
     }
@@ -92,7 +95,7 @@ impl Group {
         let (mut asking, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
         let (mut known, mut lost_since) = (BTreeMap::new(), None);
         // The members that have met this run, and so have named all that they knew before it.
-        let mut met = BTreeSet::new();
+        let (mut met, began) = (BTreeSet::new(), self.host.now());
         loop {
             if self.renew_run() {
                 (start.reports, start.has_run, asking, answers, met) = Default::default();
@@ -167,7 +170,7 @@ impl Group {
                 biased;
                 Some(((id, report), met_before)) = answers.next() => {
                     asking.remove(&id);
-                    start.has_run |= self.take_word(id, &report);
+                    start.has_run |= self.take_word(id, &report, self.host.now() > began + PLEDGE_PATIENCE);
                     // A member counts as heard only once it has been told what the others first said.
                     let is_told = met_before == met.len();
                     let runs = &self.state.lock().runs;

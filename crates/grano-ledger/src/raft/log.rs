@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use super::{Command, Entry, LogId, Membership, Types, Vote};
 use crate::{
     MemberId, codec, keys,
+    pledge::Pledge,
     rule::Rule,
     store::{self, Put, Store, Until},
     time::ms,
@@ -35,6 +36,7 @@ pub(crate) struct Log {
     home: MemberId,
     store: Arc<dyn Store>,
     state: Arc<Mutex<State>>,
+    pub pledge: Arc<Pledge>,
 }
 
 #[derive(Default)]
@@ -111,7 +113,7 @@ impl Log {
     fn load_after(home: MemberId, store: Arc<dyn Store>, purged: Option<LogId>) -> io::Result<Self> {
         let vote = store::load(&*store, &keys::vote(home))?;
         let mut state = State { vote, purged, last: purged, ..State::default() };
-        let log = Self { home, store, state: Arc::default() };
+        let log = Self { home, store, state: Arc::default(), pledge: Arc::new(Pledge::new(None)) };
         log.visit_stored(purged.next_index()..u64::MAX, |entry| {
             state.push(&entry);
             true
@@ -289,6 +291,7 @@ impl RaftLogStorage<Types> for Log {
             (state.vote, state.saving_vote_since) = (Some(*vote), Some(since));
         }
         let saved = self.store.write(vec![self.vote_record(vote)], Until::Synced).await;
+        saved.iter().for_each(|()| self.pledge.add_vote(vote));
         let mut state = self.state.lock();
         state.saving_vote_since = None;
         state.slow_vote_saved = (since.elapsed() > QUICK_VOTE).then(Instant::now);
@@ -308,9 +311,11 @@ impl RaftLogStorage<Types> for Log {
             state.tail.push_back(entry);
         }
         let (state, count) = (self.state.clone(), puts.len());
+        let (pledge, last) = (self.pledge.clone(), self.last());
         let done = move |result: io::Result<()>| {
             if result.is_ok() {
                 state.lock().mark_synced(count);
+                pledge.add_entries(last);
             }
             flushed.io_completed(result);
         };

@@ -47,10 +47,11 @@ fn four_seconds_of_any_outage_end_no_leadership() {
 }
 
 #[test]
-fn a_keeper_serves_within_eight_seconds_and_hands_back() {
+fn a_keeper_serves_within_five_seconds_and_hands_back() {
     for_each_seed(true, |sim| {
         sim.kill(HOME);
-        expect_write(sim, 8000, &[1, 2]);
+        sim.expect_within(5000, "a keeper serves", |sim| sim.checker.leaderships == 2);
+        expect_write(sim, 1000, &[1, 2]);
         sim.run(8000);
         sim.start(HOME);
         expect_write(sim, 3000, &[HOME]);
@@ -153,6 +154,7 @@ fn a_force_excuses_one_dead_member_and_loses_nothing() {
         let needless = sim.command(HOME, |node| async move { node.force(id(HOME)).await });
         assert!(matches!(sim.outcome(needless), Err(Error::Config(_))));
         sim.kill(2);
+        sim.computers[HOME].slate = Default::default();
         sim.restart(HOME);
         sim.run(10_000);
         sim.expect(sim.phase(HOME) == Some(Phase::Starting(vec![id(2)])), "the home waits");
@@ -567,5 +569,32 @@ fn a_keeper_that_has_no_keepers_of_its_own_can_be_drained() {
         let drain = sim.command(serving, |node| async move { node.drain().await });
         assert_eq!(sim.outcome(drain), Ok(()));
         expect_write(sim, 2000, &[3 - serving]);
+    });
+}
+
+#[test]
+fn beside_a_dead_keeper_either_other_member_comes_back_from_a_crash() {
+    for takeover in [true, false] {
+        for_each_seed(takeover, |sim| {
+            sim.kill(2);
+            for node in [HOME, 1, HOME, HOME, 1, 1] {
+                sim.restart(node);
+                expect_write(sim, 5000, &[HOME]);
+            }
+        });
+    }
+}
+
+#[test]
+fn beside_a_dead_keeper_a_member_comes_back_however_early_it_crashes_again() {
+    for_each_seed(true, |sim| {
+        sim.kill(2);
+        for node in [HOME, 1] {
+            for millis in [0, 10, 60, 1000, 2050, 2100, 2200] {
+                sim.restart(node);
+                sim.run(millis);
+            }
+            expect_write(sim, 8000, &[HOME]);
+        }
     });
 }

@@ -48,7 +48,11 @@ impl Storm {
                 let disks =
                     [old.clone(), old.clone(), old.restored(), Image::default(), Image::replacing_damage()];
                 let disk = sim.rng.choice(disks).expect("there are five");
-                sim.swap_disk(node, disk);
+                if fault == 15 {
+                    sim.put_back_in_place(node, disk)
+                } else {
+                    sim.swap_disk(node, disk)
+                }
                 sim.start(node);
                 self.amnesiac = Some(node);
             }

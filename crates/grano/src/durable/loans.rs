@@ -96,6 +96,7 @@ impl LeaderTerm {
             if is_kept_mark_stale && self.keeping_ends().max(self.stays_end(|_| true)) <= Instant::now() {
                 let mut batch = Batch::new();
                 batch.delete(records::KEPT);
+                batch.delete(records::DROPPED);
                 self.write(batch)?.await?;
                 is_kept_mark_stale = false;
             }

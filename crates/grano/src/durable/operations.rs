@@ -131,7 +131,7 @@ impl Durable {
     pub async fn replace_keeper(&self, old: PublicKey, new: Contact) -> Result<()> {
         let group = self.own.clone();
         self.spawn(async move {
-            stays::outlast_word(&group, old).await;
+            stays::before_dropping(&group, old).await?;
             group.services.ledger.replace_keeper(MemberId(old.0), member(new)).await.map_err(ledger_error)
         })
         .await

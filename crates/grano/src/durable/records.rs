@@ -21,6 +21,7 @@
 //! | `i` | `None` once every grant is indexed, and until then the key of the last that is |
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
 //! | `k` | nothing: a keeper may still host the peers |
+//! | `K` | nothing: so may one that is no longer a member |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
 //! | `c` | [`Closing`]: which grants the latest closing closed |
 
@@ -39,6 +40,7 @@ pub(super) const DELETIONS: &[u8] = b"f";
 pub(super) const INDEXED: &[u8] = b"i";
 pub(super) const LENT: &[u8] = b"l";
 pub(super) const KEPT: &[u8] = b"k";
+pub(super) const DROPPED: &[u8] = b"K";
 pub(super) const GENERATION: &[u8] = b"n";
 pub(super) const CLOSING: &[u8] = b"c";
 

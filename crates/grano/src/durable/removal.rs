@@ -71,7 +71,7 @@ pub(super) async fn remove(group: Arc<Group>, term: Arc<LeaderTerm>, name: Strin
         let key = records::peer_key(&name);
         let Some(seed) = term.read(&key)? else {
             // An earlier leader may have died in the middle of removing it.
-            let unmet = stays::unmet(&group);
+            let unmet = [stays::unmet(&group), vec![stays::DROPPED]].concat();
             tokio::join!(term.outlast_old_peers(), sleep_until(term.stays_end(|key| unmet.contains(key))));
             return Ok(false);
         };

@@ -10,20 +10,23 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use grano_ledger::GroupStatus;
+use grano_ledger::{Batch, GroupStatus};
 use grano_vat::{Contact, LONGEST_LAPSE, Peer, PublicKey, Result, Time};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout_at};
 
 use super::group::Group;
 use super::node_bootstrap::{forget_call, renew_call};
 use super::term::LeaderTerm;
-use super::{Durable, contact};
+use super::{Durable, contact, records};
 use crate::data;
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
 
 /// How long the other members' word that they have stopped goes on renewing a lease.
 const DESERTED: Duration = Duration::from_secs(52);
+
+/// Stands for the keepers that a term does not know, since they were replaced or forced out.
+pub(super) const DROPPED: PublicKey = PublicKey([0; 32]);
 
 /// The peers among those asked about that have been removed. `None` from a member that does not serve.
 type Renewal = Option<Vec<[u8; 32]>>;
@@ -47,30 +50,31 @@ pub(super) fn unmet(group: &Group) -> Vec<PublicKey> {
 }
 
 /// The last renewal that such a word can give. It took at most a link's lease to arrive.
-fn word_ends(group: &Group, term: Option<&LeaderTerm>) -> Instant {
-    let core = &group.services.core;
-    group.started + term.map_or(core.config().lease, |term| term.longest_lease(core)) + DESERTED
+fn word_ends(group: &Group, term: &LeaderTerm) -> Instant {
+    group.started + term.longest_lease(&term.core) + DESERTED
 }
 
 /// As a term begins: notes the last renewal that each unmet keeper can have had.
 pub(super) fn allow_for_unmet(group: &Group, term: &LeaderTerm) {
-    let last = word_ends(group, Some(term));
+    let last = word_ends(group, term);
     let keepers = unmet(group).into_iter().filter(|member| term.was_kept && *member != group.home);
     term.stays.lock().extend(keepers.map(|keeper| (keeper, last)));
+    let last = term.began + term.longest_lease(&term.core) + DESERTED;
+    term.stays.lock().extend(term.has_dropped.then_some((DROPPED, last)));
 }
 
-/// At a home that is about to replace this keeper. Later terms will not know it, and so cannot allow for the word.
-pub(super) async fn outlast_word(group: &Group, keeper: PublicKey) {
-    let may_go_by_word = || {
-        let (term, leads) = (group.leased(), status(group).leader.is_some_and(|it| it.0 == group.home.0));
-        let may_have_guests = term.as_ref().map_or(leads, |term| term.was_kept);
-        may_have_guests
-            && unmet(group).contains(&keeper)
-            && Instant::now() < word_ends(group, term.as_deref())
-    };
-    while may_go_by_word() {
-        sleep(RENEW_EVERY).await;
+/// At a home that is about to replace this keeper. Later terms will not know it, so a mark has them allow for the word.
+pub(super) async fn before_dropping(group: &Group, keeper: PublicKey) -> Result<()> {
+    if !unmet(group).contains(&keeper) {
+        return Ok(());
     }
+    let term = group.serving().await?;
+    if term.was_kept && Instant::now() < word_ends(group, &term) {
+        let mut batch = Batch::new();
+        batch.put(records::DROPPED, &[]);
+        term.write(batch)?.await?;
+    }
+    Ok(())
 }
 
 /// At a keeper whose leadership has just ended: keeps the lease for as long as anything of these peers' may start.

@@ -48,6 +48,8 @@ pub(super) struct LeaderTerm {
     pub old_lease: Option<Duration>,
     /// A keeper has led lately, or does now.
     pub was_kept: bool,
+    /// A keeper has lately been dropped that may take the other members for stopped. See [`super::stays`].
+    pub has_dropped: bool,
     /// When each keeper last renewed its lease to deliver for peers that have left it.
     pub stays: Mutex<HashMap<PublicKey, Instant>>,
     pub gates: GrantGates,
@@ -113,6 +115,7 @@ impl LeaderTerm {
             began: Instant::now(),
             old_lease: None,
             was_kept: false,
+            has_dropped: false,
             stays: Mutex::default(),
             gates: GrantGates::default(),
             findings: Findings::default(),
@@ -128,6 +131,9 @@ impl LeaderTerm {
         term.closing = term.read(records::CLOSING)?;
         term.old_lease = term.read(records::LENT)?;
         term.was_kept = term.read::<()>(records::KEPT)?.is_some();
+        // A force may have dropped both keepers.
+        term.has_dropped =
+            term.read::<()>(records::DROPPED)?.is_some() || term.was_kept && term.leadership.may_be_stale();
         if !term.is_at_home(core) && !std::mem::replace(&mut term.was_kept, true) {
             let mut batch = Batch::new();
             batch.put(records::KEPT, &[]);
@@ -143,6 +149,9 @@ impl LeaderTerm {
             // The records may be from before the mark was made.
             let lease = *term.old_lease.get_or_insert(core.config().lease);
             batch.put(records::LENT, &records::to_bytes(&lease));
+            if term.has_dropped {
+                batch.put(records::DROPPED, &[]);
+            }
             batch.clear_stale();
             term.write(batch)?.await?;
         }

@@ -304,6 +304,22 @@ async fn a_removal_outlasts_such_a_keeper_though_it_is_replaced_and_another_serv
 }
 
 #[tokio::test]
+async fn a_removal_outlasts_such_a_keeper_though_it_is_forced_out() -> Result<()> {
+    let mut town = Town::new().await?;
+    let (first, stopping) = desert(&mut town).await?;
+    town.nodes[3 - first].close().await;
+    let home = town.nodes[0].clone();
+    eventually("the home goes on alone", async || home.force_ledger(home.key()).await.is_ok()).await;
+    let mut removal = pin!(home.remove_peer("carol"));
+    assert!(timeout(3 * grano_vat::LONGEST_LAPSE, &mut removal).await.is_err(), "it has returned too soon");
+    town.closed = None;
+    eventually("the keeper was still delivering", async || town.takings() == 1).await;
+    stopping.await.unwrap();
+    assert!(removal.await?);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_keeper_that_is_stopping_delivers_for_a_guest_until_she_is_removed() -> Result<()> {
     let takings = async |is_removed: bool, has_left: bool| -> Result<u32> {
         let mut town = Town::new().await?;
