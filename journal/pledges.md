@@ -29,4 +29,4 @@ An election after 3 s of silence and the wait of 2.6 s for the old lease ran in 
 | Count the wait from a majority's last acknowledgement of any leader | A leader with an old membership can be renewed by a former keeper, which no majority hears of. |
 | **Count it from the home's last call to any keeper** | Chosen. Only the home changes members, so its lease always comes from a keeper of today. Other takeovers wait as before. |
 
-The keeper serves after 4.8 s of that silence. That leaves 0.3 s to be heard after an idle home's outage of 4 s, where there were 0.8. So the keeper's last call is now repeated every 50 ms. `HearEveryKeeper` shows that the winner's own silence is not enough.
+The keeper serves after 4.85 s of that silence and a round trip. The price is slack: an idle home has 0.25 s to be heard after an outage of 4 s, which is the transport's longest gap between probes. A write used to put the next heartbeat off to 0.75 s, and now to 0.6. The keeper's last call is repeated every 50 ms. `HearEveryKeeper` shows that the winner's own silence is not enough.

@@ -9,7 +9,7 @@ if not CONTROL:
 must(call(plan, "append", "before"))
 home.kill()
 # A node knows its boot by its lock, so another lock file stands for a reboot.
-(home.data / "LOCK").rename("old-lock")
+(home.folder / "data/LOCK").rename("old-lock")
 home.start()
 if not soon(lambda: call(plan, "read").returncode == 0):
     bug(f"the ticket has not opened for 40 s, and /readyz says {home.readyz()}")

@@ -30,7 +30,7 @@ pub(crate) const LEASE_WAIT: Duration = ms(2600);
 /// The silence after which a follower looks for a new leader.
 pub(crate) const ELECTION: Duration = ms(3000);
 /// The least silence of the home after which a keeper serves: an outage of 4 s, a heartbeat before it, and time to be heard.
-pub(crate) const TAKEOVER: Duration = ms(4800);
+pub(crate) const TAKEOVER: Duration = ms(4850);
 /// A leadership whose lease has been lapsed this long ends, so that its callers stop waiting.
 pub(crate) const GIVE_UP: Duration = ms(8000);
 /// A disk has hung once a write has taken this long.

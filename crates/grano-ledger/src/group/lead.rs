@@ -91,15 +91,17 @@ impl Office {
             && !group.is_alone()
             && Rule::WaitOutLease.holds()
         {
-            let silent = group.home_silent_since(term).filter(|_| holder.id == group.home);
-            let lease_over = silent.map_or(Time::MAX, |silent| silent + TAKEOVER).min(since + LEASE_WAIT);
-            if now + LAST_CALL < lease_over {
+            let lease_over = || {
+                let gone = group.home_gone_at(term).filter(|_| holder.id == group.home);
+                gone.unwrap_or(Time::MAX).min(since + LEASE_WAIT)
+            };
+            if now + LAST_CALL < lease_over() {
                 return false;
             }
-            let home_is_back = holder.id == group.home && now < lease_over + HOME_GRACE && {
+            let home_is_back = holder.id == group.home && now < lease_over() + HOME_GRACE && {
                 group.home_still_serves(tenure.epoch).await
             };
-            if home_is_back || group.host.now() < lease_over {
+            if home_is_back || group.host.now() < lease_over() {
                 return false;
             }
         }
@@ -116,14 +118,17 @@ impl State {
 }
 
 impl Group {
-    /// At a keeper that all the others follow in `term`: since when none of them can have renewed the home's lease.
-    fn home_silent_since(&self, term: u64) -> Option<Time> {
+    /// At a keeper that all the others follow in `term`: when none has heard from the home for longer than its
+    /// lease, and than an outage.
+    fn home_gone_at(&self, term: u64) -> Option<Time> {
         let (members, state) = (self.members(), self.state.lock());
-        let own = Some(state.home_silent_since()).filter(|_| !self.is_home())?;
+        let own = Some(state.home_silent_since() + TAKEOVER).filter(|_| !self.is_home())?;
         let mut others = members.iter().filter(|it| ![self.home, self.me()].contains(&it.id));
         others.try_fold(own, |latest, keeper| {
             let ack = state.acks.get(&keeper.id).filter(|ack| ack.term == term)?;
-            let theirs = ack.received.saturating_sub(ack.stance.home_silence);
+            // A long path takes longer to recover.
+            let patience = TAKEOVER + (ack.received - ack.sent);
+            let theirs = (ack.received + patience).saturating_sub(ack.stance.home_silence);
             Some(if Rule::HearEveryKeeper.holds() { latest.max(theirs) } else { latest })
         })
     }

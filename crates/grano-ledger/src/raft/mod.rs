@@ -70,7 +70,7 @@ pub(crate) enum Outcome {
 pub(crate) fn config() -> Arc<openraft::Config> {
     Arc::new(openraft::Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
-        heartbeat_min_interval: Some(HEARTBEAT.as_millis() as u64 / 2),
+        heartbeat_min_interval: Some(HEARTBEAT.as_millis() as u64 / 5),
         election_timeout_min: LEASE.as_millis() as u64 - 1,
         election_timeout_max: LEASE.as_millis() as u64,
         enable_elect: false,
