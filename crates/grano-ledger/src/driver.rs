@@ -12,8 +12,8 @@ use crate::{
     Config, Error, Folder, Leadership, Result, Transport,
     host::World,
     node::{self, Node},
-    pledge::{self, Slates},
     seal::Seals,
+    slate::{self, Slates},
     store::{Fault, FileStore, MemoryStore, OnDamage, Store},
     time::{BootClock, ms},
 };
@@ -136,7 +136,7 @@ impl Driver {
     fn slates(&self) -> Slates {
         let has_company = !(self.config.keepers.is_empty() && self.config.keeps_for.is_empty());
         match &self.folder {
-            Some(folder) if has_company => pledge::in_memory(folder),
+            Some(folder) if has_company => slate::in_memory(folder),
             _ => Box::new(|_| None),
         }
     }

@@ -13,7 +13,7 @@ use tokio::sync::{SetOnce, mpsc};
 
 use crate::{
     Config, Error, Leadership, Member, MemberId, Transport,
-    pledge::Slates,
+    slate::Slates,
     store::{Store, Timed},
     time::{Clock, Time},
 };

@@ -38,12 +38,12 @@ mod keys;
 mod leadership;
 mod ledger;
 mod node;
-mod pledge;
 mod raft;
 mod rule;
 mod seal;
 #[cfg(test)]
 mod sim;
+mod slate;
 mod status;
 mod store;
 mod time;

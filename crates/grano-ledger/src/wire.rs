@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Member, MemberId,
     history::{Doubt, History},
-    raft::{LogId, Membership, SnapshotMeta, Tenure, Types, Vote},
+    raft::{Farewell, LogId, Membership, SnapshotMeta, Tenure, Types, Vote},
     time::Time,
 };
 
@@ -75,15 +75,6 @@ pub(crate) enum Request {
         state: Option<Farewell>,
         may_vouch: bool,
     },
-}
-
-/// All that a member had promised when it stopped.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Farewell {
-    pub history: u64,
-    pub term: u64,
-    pub voted_for: MemberId,
-    pub last_log: Option<LogId>,
 }
 
 /// Some bytes of a large [`Envelope`]. The reply to the last part is the reply to that.

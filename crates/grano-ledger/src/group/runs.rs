@@ -12,7 +12,7 @@
 //! Every later start must hear that member, so it cannot be passed over. A run that has had such word has
 //! forgotten nothing, so it can leave its own however early it stops.
 //!
-//! A run that crashes leaves only its [pledge](crate::pledge). That counts as such word, with a member that met it last.
+//! A run that crashes leaves only its [pledge](crate::raft::Pledge). That counts as such word, with a member that met it last.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -24,10 +24,10 @@ use futures_util::future::join_all;
 use super::Group;
 use crate::{
     Error, MemberId, Phase,
-    pledge::Promises,
+    raft::{Farewell, Promises},
     rule::Rule,
     time::{BUSY_TICK, Time, ms},
-    wire::{Claim, Farewell, Report, Request, Run, Speaker},
+    wire::{Claim, Report, Request, Run, Speaker},
 };
 
 const REMEMBERED: usize = 64;
@@ -259,10 +259,14 @@ impl Group {
         let is_successor = trusts_pledge && report.successors.contains(&self.own_run());
         let is_intact =
             self.farewell().is_some_and(|it| is_successor || report.bequests.contains(&(self.own_run(), it)));
-        let runs = &mut self.state.lock().runs;
+        let mut state = self.state.lock();
+        let runs = &mut state.runs;
         let is_vouched = is_intact && runs.claim != Some(Claim::Insists);
         if is_vouched {
             (runs.voucher, runs.claim) = (Some(member), Some(Claim::Started(report.speaker.retired.clone())));
+            drop(state);
+            // Its next request uses the earlier run's pledge up.
+            self.pledge();
         }
         is_vouched
     }

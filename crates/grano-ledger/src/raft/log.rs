@@ -14,10 +14,9 @@ use openraft::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{Command, Entry, LogId, Membership, Types, Vote};
+use super::{Command, Entry, LogId, Membership, Pledge, Types, Vote};
 use crate::{
     MemberId, codec, keys,
-    pledge::Pledge,
     rule::Rule,
     store::{self, Put, Store, Until},
     time::ms,

@@ -2,6 +2,7 @@
 
 mod log;
 mod machine;
+mod pledge;
 
 use std::{fmt, sync::Arc};
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use log::{Log, size_of_entry};
 pub(crate) use machine::{Holder, Image, Machine, Tenure, position};
+pub(crate) use pledge::{Farewell, Pledge, Promises, Slate};
 
 use crate::{
     Member, MemberId,

@@ -49,6 +49,8 @@ fn four_seconds_of_any_outage_end_no_leadership() {
 #[test]
 fn a_keeper_serves_within_five_seconds_and_hands_back() {
     for_each_seed(true, |sim| {
+        // A longer path adds two round trips.
+        sim.net.longest_delay = 5;
         sim.kill(HOME);
         sim.expect_within(5000, "a keeper serves", |sim| sim.checker.leaderships == 2);
         expect_write(sim, 1000, &[1, 2]);

@@ -1,7 +1,4 @@
-//! What a member has promised, kept in its machine's memory.
-//!
-//! A process that follows a crash cannot tell from its disk that the disk was not put back. A file in `/dev/shm`
-//! outlives the process, but is in no snapshot of a disk, and ends with the boot. Losing it only costs time.
+//! Pledges as files in `/dev/shm`. Those outlive the process and end with the boot. Losing one only costs time.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -12,12 +9,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     Folder, MemberId, codec,
-    raft::{LogId, Vote},
-    wire::{Farewell, Run},
+    raft::{Promises, Slate},
 };
 
 const MEMORY: &str = "/dev/shm";
@@ -25,70 +20,8 @@ const TMPFS: rustix::fs::FsWord = 0x0102_1994;
 /// A link from a site's files to its data folder.
 const FOLDER: &str = "folder";
 
-/// A run, and the least that a disk must hold to have all that the run has acknowledged.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Promises {
-    pub run: Run,
-    pub least: Farewell,
-}
-
-impl Promises {
-    pub(crate) fn are_kept_by(&self, disk: Farewell) -> bool {
-        let least = self.least;
-        let has_vote = disk.term > least.term || (disk.term, disk.voted_for) == (least.term, least.voted_for);
-        disk.history == least.history && has_vote && disk.last_log >= least.last_log
-    }
-}
-
-/// Where one group's promises outlive its process.
-pub(crate) trait Slate: Send + Sync {
-    fn read(&self) -> Option<Promises>;
-    /// Afterwards it holds these or none.
-    fn write(&self, promises: Option<Promises>);
-}
-
 /// Gives the slate for the group of a home.
 pub(crate) type Slates = Box<dyn Fn(MemberId) -> Option<Arc<dyn Slate>> + Send + Sync>;
-
-/// Keeps a slate up to date while a member runs.
-pub(crate) struct Pledge {
-    slate: Option<Arc<dyn Slate>>,
-    made: Mutex<Option<Promises>>,
-}
-
-impl Pledge {
-    pub(crate) fn new(slate: Option<Arc<dyn Slate>>) -> Self {
-        Self { slate, made: Mutex::default() }
-    }
-
-    pub(crate) fn read(&self) -> Option<Promises> {
-        self.slate.as_ref()?.read()
-    }
-
-    pub(crate) fn set(&self, promises: Option<Promises>) {
-        if let Some(slate) = &self.slate {
-            let mut made = self.made.lock();
-            *made = promises;
-            slate.write(promises);
-        }
-    }
-
-    /// Call this, like the next, after the sync and before anybody hears of it.
-    pub(crate) fn add_entries(&self, last: Option<LogId>) {
-        self.change(|least| least.last_log = least.last_log.max(last));
-    }
-
-    pub(crate) fn add_vote(&self, vote: &Vote) {
-        self.change(|least| (least.term, least.voted_for) = (vote.leader_id.term, vote.leader_id.voted_for));
-    }
-
-    fn change(&self, change: impl FnOnce(&mut Farewell)) {
-        if let Some((slate, made)) = self.slate.as_ref().zip(self.made.lock().as_mut()) {
-            change(&mut made.least);
-            slate.write(Some(*made));
-        }
-    }
-}
 
 /// The slates of whoever holds this folder's lock.
 pub(crate) fn in_memory(folder: &Folder) -> Slates {
