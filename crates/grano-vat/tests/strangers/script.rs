@@ -10,7 +10,9 @@ use grano_vat::wire::{
     After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
     ExportId, Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Target, encode,
 };
-use grano_vat::{Config, ErrorKind, Party, Payload, Quotas, Responder, Time, turn};
+use grano_vat::{
+    Call, Cap, Config, ErrorKind, Method, Party, Payload, Quotas, Responder, Servant, Time, turn,
+};
 
 use super::node::{METHODS, Node, key};
 use super::stranger::{FIRST, Held, Stranger, gate_of, kind_of, named};
@@ -199,6 +201,8 @@ pub enum Step<'a> {
     Orphan(Recent),
     Stuck(Session, Own, u8),
     Beacon(u8),
+    /// Leaves a facet's forwards to one of the stranger's objects without room.
+    Starve(Own),
     /// Makes the later calls a party's, or nobody's.
     Relay(Option<u8>),
     /// Has a party's call refused, and keeps another waiting behind its next.
@@ -268,6 +272,23 @@ impl Limits {
 pub struct Reach {
     pub taken: BTreeSet<&'static str>,
     pub heard: BTreeSet<&'static str>,
+}
+
+/// A facet that forwards a whole window for each message.
+struct Enlarger(Cap);
+
+impl Servant for Enlarger {
+    fn method(&self, _name: &str) -> Option<Method> {
+        Some(Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    fn answers_later(&self, _method: u32) -> bool {
+        true
+    }
+
+    fn call(&self, call: Call) {
+        self.0.forward(Payload::of_bytes(vec![0; 1 << 20]), call.responder);
+    }
 }
 
 struct Side {
@@ -588,6 +609,16 @@ impl Play<'_> {
                     .into_iter()
                     .for_each(|step| self.take(step));
                 return if breaks { party.cut_off() } else { self.parties.push(party) };
+            }
+            Step::Starve(own) => {
+                let with = Some(Reference::Own(own, None, Noted::None));
+                [Step::Use { export: Recent(0), method: method("keep"), with }, Step::Send]
+                    .into_iter()
+                    .for_each(|step| self.take(step));
+                let Some(target) = node.kept().references.last().cloned() else { return };
+                let facet = node.peers[0].host(Box::new(Enlarger(target)));
+                (0..4).for_each(|_| _ = facet.send(Payload::call("pass")));
+                return [Step::Wait(15), Step::Send].into_iter().for_each(|step| self.take(step));
             }
             Step::Stay => Frame::Stay,
             Step::Start => Frame::Start,
