@@ -135,7 +135,7 @@ impl Servant for Proxy {
             let prepared = match prepared.as_mut().now_or_never() {
                 Some(prepared) => prepared,
                 None => {
-                    // A slow link only delays. Without the pause, the calls behind this one would be shed.
+                    // A slow link only delays. Without the pause, later calls would soon be refused.
                     let _pause = turn::this().and_then(|this| this.pause());
                     tokio::select! {
                         biased;

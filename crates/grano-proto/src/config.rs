@@ -122,7 +122,7 @@ pub struct Quotas {
     pub waiting_bytes_per_session: usize,
     /// Its tickets and saved references that descend from one root grant.
     pub descendants: usize,
-    /// A queue in which more than 64 messages have waited this long takes no more calls.
+    /// For how long one sender's backlog may grow. After that she is refused whatever the peer cannot start soon.
     pub queue_delay: Duration,
 }
 
@@ -139,13 +139,12 @@ impl Default for Quotas {
             waiting_bytes: 1 << 30,
             waiting_bytes_per_session: 128 << 20,
             descendants: 100_000,
-            // At twice the capacity a queue grows to twice this, and must drain within 5 s.
-            queue_delay: Duration::from_millis(1750),
+            queue_delay: Duration::from_millis(500),
         }
     }
 }
 
-/// The message whose age decides whether a queue is jammed. A few slow messages are not an overload.
+/// This many waiting messages are not an overload, however slow they are.
 pub const JAM_DEPTH: usize = 64;
 
 /// A session may start a message while less than this much of its messages is uncredited. So may a lane,

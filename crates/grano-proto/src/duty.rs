@@ -25,9 +25,9 @@ pub enum Stake {
 /// Why a node would refuse a message on a reference that works.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
-    /// Its host's queue has been stuck for long.
-    Jam,
-    /// Its host, or the path there, is not keeping up with its sender.
+    /// Its sender has outpaced its host for too long, and has used up its ration.
+    Ration,
+    /// The path is not keeping up with its sender, or its host must catch up for a stop or a move.
     Pace,
     /// Too many bytes wait for its session.
     Backlog,
@@ -71,13 +71,13 @@ impl Duty {
     pub fn may_refuse(self, reason: Reason) -> bool {
         let (yes, no, new) = (true, false, !self.is_accepted);
         let row = match self.stake {
-            //                     Jam  Pace Backlog Room Calls References Stop
+            //                   Ration Pace Backlog Room Calls References Stop
             Stake::Call        => [yes, new, new,    yes, yes,  yes,       new],
-            Stake::Fence       => [yes, no,  no,     no,  yes,  yes,       no ],
-            Stake::Relayed     => [no,  new, new,    yes, yes,  yes,       new],
+            Stake::Fence       => [no,  no,  no,     no,  yes,  yes,       no ],
+            Stake::Relayed     => [new, new, new,    yes, yes,  yes,       new],
             Stake::Forwarded   => [no,  no,  no,     no,  yes,  yes,       no ],
             Stake::PassedOn    => [no,  no,  no,     no,  no,   yes,       new],
-            Stake::Send        => [no,  new, new,    new, no,   new,       new],
+            Stake::Send        => [new, new, new,    new, no,   new,       new],
             Stake::RelayedSend => [no,  no,  new,    new, no,   new,       new],
         };
         row[reason as usize]

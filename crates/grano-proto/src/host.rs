@@ -134,6 +134,8 @@ pub trait Host: Gatekeeper + Sized {
         session: &Self::Session,
         message: Incoming<Self::Cap>,
     ) -> Result<(), (Receipt, Error)>;
+    /// A sender who has a ration, for one object or for all the others, says how many such messages it has yet to send.
+    fn waits_at_sender(&mut self, session: &Self::Session, object: Option<ObjectId>, messages: u32);
     /// An object of the peer `host` passes from the first of these hands to the second. If the giver `has_sent`
     /// messages that have yet to start, one of them may get [`Verdict::Hold`](crate::Verdict).
     fn handed(&mut self, host: PeerId, object: ObjectId, hands: [Hand; 2], has_sent: bool);
@@ -246,14 +248,11 @@ pub struct Receipt {
     /// The deadline is on this node's clock.
     pub options: Option<Box<CallOptions>>,
     pub peer: PeerId,
-    pub(crate) object: ObjectId,
+    /// As its sender knows it.
+    pub object: ObjectId,
     pub(crate) cost: u32,
     /// Its session's count of Flushes when it arrived.
     pub(crate) flush: u32,
     /// It counts in its lane's backlog, and no longer in its session's window.
     pub(crate) in_backlog: bool,
-    /// It has been given to the host.
-    pub(crate) is_queued: bool,
-    /// It waited for another message or an answer, and so is older than it looks.
-    pub was_parked: bool,
 }

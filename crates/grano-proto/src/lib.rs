@@ -8,6 +8,7 @@
 //! protocol, written as methods of the endpoint.
 
 mod accounts;
+mod allowance;
 mod beacons;
 mod config;
 mod duty;
@@ -30,6 +31,7 @@ mod tab;
 mod table;
 
 pub use accounts::{Accounts, Resource};
+pub use allowance::Allowance;
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use duty::{Duty, Reason, Stake};
 pub use endpoint::Endpoint;

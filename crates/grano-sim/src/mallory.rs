@@ -6,7 +6,7 @@ use fastrand::Rng;
 use grano_vat::wire::{
     Acknowledgement, After, Asked, Barrier, Batch, Beacon, Body, Bytes, CallOptions, Certificate, Content,
     Crossing, Descriptor, ExportId, Fault, Features, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, Marks,
-    NamedGate, Note, ObjectId, Packet, Pair, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
+    NamedGate, Note, ObjectId, Packet, Pair, Ration, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
 };
 use grano_vat::{Config, Cursor, ErrorKind, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
@@ -278,7 +278,7 @@ impl Mallory {
             7 => Frame::Release { export, count: rng.u32(..3) },
             8 => Frame::Credit { session, amount: rng.u32(..) },
             9 => Frame::Backlog { session, object, change: rng.i64(..) >> rng.u32(..64) },
-            10 => Frame::Behind { session, object: rng.bool().then_some(object) },
+            10 => Frame::Behind { session },
             11 => Frame::Chunk { upload: rng.u8(..4), first: rng.bool(), bytes },
             12 => Frame::Watch { export },
             13 => Frame::Gone { session, export, object, fault: LIE },
@@ -295,7 +295,21 @@ impl Mallory {
             30 => Frame::Heard { question },
             31 => Frame::Cut { party, is_last: rng.bool() },
             32 => Frame::Deaf { party },
-            26 => Frame::Full { session },
+            26 if rng.bool() => {
+                Frame::Waiting { session, object: rng.bool().then_some(object), messages: rng.u32(..) }
+            }
+            26 => {
+                let ration = Ration {
+                    messages: rng.u32(..) >> rng.u32(..32),
+                    shares: rng.u32(..3),
+                    is_firm: rng.bool(),
+                };
+                Frame::Pace {
+                    session,
+                    object: rng.bool().then_some(object),
+                    ration: rng.bool().then_some(ration),
+                }
+            }
             27 => Frame::Flush { session },
             28 => Frame::Flushed { session },
             29 => [Frame::Idle { through: question }, Frame::Stay, Frame::Start][rng.usize(..3)].clone(),

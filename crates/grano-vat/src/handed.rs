@@ -72,7 +72,7 @@ impl Mailbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty() && self.backlogs.is_empty() && self.aside.is_empty() && self.parked.is_empty()
+        self.queue.is_empty() && self.backlogs.len == 0 && self.aside.is_empty() && self.parked.is_empty()
     }
 }
 

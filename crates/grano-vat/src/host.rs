@@ -364,33 +364,22 @@ impl Host for Tables {
         Incoming { target, payload, receipt }: Incoming<Cap>,
     ) -> Result<(), (Receipt, Error)> {
         let (peer, is_urgent) = (receipt.peer, receipt.is_urgent || payload.caps.iter().any(Cap::is_gift));
-        let token = self.token_for_arrival(&target, receipt.stake);
-        let source = Source::Remote(session.clone(), receipt);
-        let delivery = Delivery {
-            target,
-            payload,
-            source,
-            is_urgent,
-            token,
-            is_followed: false,
-            number: 0,
-            arrived: self.awake,
-            handed: 0,
-        };
         // A refusal is a break, which must wait for the turns that are starting.
         let has_ended = matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. })
-            || Self::has_left(&delivery.target, session);
-        let refusal = has_ended.then(absent).or_else(|| delivery.target.epitaph());
-        match refusal.or_else(|| self.sheds(peer, &delivery)) {
-            Some(why) => {
-                let Source::Remote(_, receipt) = delivery.source else { unreachable!("it was made above") };
-                Err((receipt, why))
-            }
-            None => {
-                self.post(peer, delivery);
-                Ok(())
-            }
+            || Self::has_left(&target, session);
+        if let Some(why) = has_ended.then(absent).or_else(|| target.epitaph()) {
+            return Err((receipt, why));
         }
+        let token = self.token_for_arrival(&target, receipt.stake);
+        self.post(
+            peer,
+            Delivery::new(target, payload, Source::Remote(session.clone(), receipt), is_urgent, token),
+        );
+        Ok(())
+    }
+
+    fn waits_at_sender(&mut self, session: &Arc<Session>, object: Option<ObjectId>, messages: u32) {
+        self.tenant(session.local.id).mailbox.backlogs.note_unsent(session.id, object, messages);
     }
 
     #[inline]

@@ -1,30 +1,33 @@
 //! A peer's undelivered messages, and the choice of the next.
+//!
+//! While a peer keeps up, its messages start in the order of their arrival, from one queue. Once one has waited for a
+//! moment, or finds its object busy, they are sorted into [`backlogs`](crate::backlogs), where senders take turns.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use grano_proto::effort::touch;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{Duty, JAM_DEPTH, PeerId, Reason, Resource, Start, Verdict, WINDOW, absent};
+use grano_proto::{Duty, PeerId, Reason, Resource, Start, Verdict, WINDOW, absent};
 use grano_wire::{CallOptions, Error, ObjectId, Result, Time};
 
+use crate::backlogs::SLICE;
 use crate::drain::Intake;
 use crate::gate::{Entered, OnItsWay};
 use crate::model::{
-    Backlog, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State, Tables,
-    Upstream,
+    Cap, Delivery, Effect, Mailbox, Metered, Object, Payload, Recipient, Responder, Sender, Source, State,
+    Tables, Upstream,
 };
 use crate::object::{BACKLOGGED, BUSY, FORWARDS, PAUSED, READ};
-use crate::owed::count_down;
+use crate::owed::{Token, count_down};
 use crate::party::Slip;
 use crate::relay::Screen;
 use crate::turn::{Origin, Tally, Turn};
 use crate::wait::notify_all;
 
 const SPARE_QUEUES: usize = 64;
-/// How many messages one hold of the lock moves or refuses.
-const SLICE: usize = 256;
+/// A peer is behind once a message has waited this long.
+const MOMENT: Duration = Duration::from_millis(5);
 
 /// A message that has been cleared to start. Its object is [`BUSY`].
 pub(crate) struct Cleared {
@@ -55,6 +58,30 @@ impl Source {
 }
 
 impl Delivery {
+    /// [`Tables::post`] fills in the rest.
+    #[inline]
+    pub(crate) fn new(
+        target: Cap,
+        payload: Payload,
+        source: Source,
+        is_urgent: bool,
+        token: Option<Token>,
+    ) -> Delivery {
+        let (number, arrived, handed, metered) = (0, Duration::ZERO, 0, Metered::No);
+        Delivery {
+            target,
+            payload,
+            source,
+            is_urgent,
+            token,
+            is_followed: false,
+            number,
+            arrived,
+            handed,
+            metered,
+        }
+    }
+
     #[inline]
     pub(crate) fn object(&self) -> &Arc<Object> {
         self.target.object().expect("only local objects have messages queued")
@@ -74,14 +101,9 @@ impl Delivery {
         (sender, self.object().id())
     }
 
-    fn may_be_shed(&self) -> bool {
-        self.source.duty().may_refuse(Reason::Jam)
-            && !matches!(&self.source, Source::Remote(_, receipt) if receipt.was_parked)
-    }
-
     /// Whether its object is free for it.
     #[inline]
-    fn can_start(&self) -> bool {
+    pub(crate) fn can_start(&self) -> bool {
         let object = self.object();
         // Only a `&self` method may join those that are running.
         let is_shared = || {
@@ -93,55 +115,42 @@ impl Delivery {
     }
 }
 
-/// Whether a queue had been stuck for long when a call arrived. So a burst is never refused, however long it takes.
-///
-/// Nobody would hear that a one-way message was shed, so those are held back at the sender.
-#[inline]
-fn is_jammed(queue: &VecDeque<Delivery>, newcomer: &Delivery, limit: Duration) -> bool {
-    is_slow(queue, newcomer.arrived, limit) && newcomer.may_be_shed()
-}
-
-#[inline]
-pub(crate) fn is_slow(queue: &VecDeque<Delivery>, now: Duration, limit: Duration) -> bool {
-    queue.get(JAM_DEPTH).is_some_and(|old| now.saturating_sub(old.arrived) > limit)
-}
-
-fn jammed() -> Error {
-    mark("a jammed queue refused a call");
-    Error::overloaded("the host is too far behind with its messages")
-}
-
 impl Mailbox {
     #[inline]
     pub fn has_work(&self) -> bool {
-        !self.queue.is_empty() || !self.resumed.is_empty() || self.is_putting_back || self.is_sweep_due
+        !self.queue.is_empty() || self.backlogs.has_work() || self.is_putting_back || self.is_sweep_due
+    }
+
+    /// Whether a step of a hand-off may be able to start.
+    #[inline]
+    pub fn has_urgent_work(&self) -> bool {
+        self.urgent > 0 || !self.backlogs.head_starts.is_empty()
     }
 
     pub fn len(&self) -> usize {
-        self.queue.len()
-            + self.aside.len()
-            + self.backlogs.values().map(|it| it.messages.len()).sum::<usize>()
+        self.queue.len() + self.aside.len() + self.backlogs.len
     }
 
     /// Its messages, without the many from other nodes that a stopping node has set aside.
     pub fn startable(&self) -> impl Iterator<Item = &Delivery> {
         let aside = (self.awaits_lease || self.is_putting_back).then_some(&self.aside).into_iter().flatten();
-        self.queue.iter().chain(self.backlogs.values().flat_map(|it| &it.messages)).chain(aside)
+        self.queue.iter().chain(self.backlogs.messages()).chain(aside)
     }
 
-    /// Whether a message to this object would not join a long queue.
+    /// Whether a message from this node to this object would not join a long queue.
     pub fn has_room(&self, object: ObjectId) -> bool {
-        self.queue_bytes < WINDOW && self.backlog_bytes(object) < WINDOW && !self.parks_this_node(object)
+        self.queue_bytes + self.backlogs.local_bytes < WINDOW
+            && self.backlog_bytes(object) < WINDOW
+            && !self.parks_this_node(object)
+    }
+
+    /// About how many bytes it would wait behind.
+    pub fn bytes_ahead(&self, object: ObjectId) -> usize {
+        self.queue_bytes + self.backlog_bytes(object).max(self.backlogs.local_bytes)
     }
 
     pub fn backlog_bytes(&self, object: ObjectId) -> usize {
-        self.backlogs.get(&object).map_or(0, |backlog| backlog.bytes)
-    }
-
-    /// Whether a call to this object is at risk of being shed.
-    pub fn is_slow(&self, object: ObjectId, now: Duration, limit: Duration) -> bool {
-        let backlog = self.backlogs.get(&object).filter(|backlog| !backlog.was_paused);
-        backlog.map(|it| &it.messages).into_iter().chain([&self.queue]).any(|it| is_slow(it, now, limit / 2))
+        self.backlogs.bytes_at(object)
     }
 
     /// Clears a flag that held the object's messages back.
@@ -155,29 +164,9 @@ impl Mailbox {
         if is_last {
             object.set(flag, false);
             if object.has(BACKLOGGED) {
-                self.list(object.id());
+                self.backlogs.list(object.id());
             }
         }
-    }
-
-    pub fn list(&mut self, object: ObjectId) {
-        if self
-            .backlogs
-            .get_mut(&object)
-            .is_some_and(|backlog| !std::mem::replace(&mut backlog.is_listed, true))
-        {
-            self.resumed.push_back(object);
-        }
-    }
-
-    /// Where a message goes whose object is not free. The caller puts it in.
-    pub fn backlog_for(&mut self, delivery: &Delivery) -> &mut Backlog {
-        let object = delivery.object();
-        object.set(BACKLOGGED, true);
-        let backlog = self.backlogs.entry(object.id()).or_default();
-        backlog.was_paused |= object.has(PAUSED);
-        backlog.bytes += delivery.payload.cost();
-        backlog
     }
 
     #[inline]
@@ -185,26 +174,7 @@ impl Mailbox {
         let delivery = self.queue.pop_front()?;
         self.queue_bytes -= delivery.payload.cost();
         self.urgent -= usize::from(delivery.is_urgent);
-        self.changes -= usize::from(self.queue.front().is_some_and(|next| !next.has_object_of(&delivery)));
         Some(delivery)
-    }
-
-    /// The first message of a backlog that may go on, and how many are behind it through the host's slowness.
-    fn pop_backlog(&mut self) -> Option<(Delivery, usize)> {
-        let id = self.resumed.pop_front()?;
-        let backlog = self.backlogs.get_mut(&id).expect("a listed backlog exists");
-        backlog.is_listed = false;
-        let Some(delivery) = backlog.messages.pop_front_if(|first| first.can_start()) else {
-            backlog.was_paused |= backlog.messages[0].object().has(PAUSED);
-            return None;
-        };
-        backlog.bytes -= delivery.payload.cost();
-        let behind = if backlog.was_paused { 0 } else { backlog.messages.len() };
-        if backlog.messages.is_empty() {
-            self.backlogs.remove(&id);
-            delivery.object().set(BACKLOGGED, false);
-        }
-        Some((delivery, behind))
     }
 
     /// Gives the messages that were set aside another chance. They are older than any others for their objects.
@@ -219,10 +189,7 @@ impl Mailbox {
         }
         for _ in 0..SLICE.min(self.aside.len()) {
             touch(1);
-            let delivery = self.aside.pop_back().expect("just counted");
-            let object = delivery.object().id();
-            self.backlog_for(&delivery).messages.push_front(delivery);
-            self.list(object);
+            self.backlogs.push_front(self.aside.pop_back().expect("just counted"));
         }
         self.is_putting_back = !self.aside.is_empty() || !self.aside_lanes.is_empty();
         if !self.is_putting_back {
@@ -233,47 +200,34 @@ impl Mailbox {
     /// Any message, for a peer that will start no more.
     fn take_any(&mut self) -> Option<Delivery> {
         touch(1);
-        self.aside.pop_front().or_else(|| self.take_backlogged()).or_else(|| self.pop_queue())
-    }
-
-    fn take_backlogged(&mut self) -> Option<Delivery> {
-        self.resumed.clear();
-        let mut first = self.backlogs.first_entry()?;
-        let delivery = first.get_mut().messages.pop_front().expect("no backlog is empty");
-        if first.get().messages.is_empty() {
-            first.remove();
-            delivery.object().set(BACKLOGGED, false);
-        }
-        Some(delivery)
+        self.aside.pop_front().or_else(|| self.backlogs.take_any()).or_else(|| self.pop_queue())
     }
 }
 
 impl Tables {
-    /// Why a message that has just come may not join its peer's queue. The caller refuses it in this hold of the lock.
-    #[inline]
-    pub(crate) fn sheds(&mut self, peer: PeerId, delivery: &Delivery) -> Option<Error> {
-        let limit = self.queue_delay;
-        is_jammed(&self.tenant(peer).mailbox.queue, delivery, limit).then(jammed)
-    }
-
     /// Queues a message that has been charged to its peer.
     #[inline]
-    pub(crate) fn post(&mut self, peer: PeerId, delivery: Delivery) {
-        let number = self.number(peer, &delivery);
-        if self.tenant(peer).mailbox.queue.capacity() == 0 {
-            self.tenant(peer).mailbox.queue = self.spare_queues.pop().unwrap_or_default();
+    pub(crate) fn post(&mut self, peer: PeerId, mut delivery: Delivery) {
+        (delivery.number, delivery.arrived) = (self.number(peer, &delivery), self.awake);
+        let mailbox = &mut self.tenants[peer.0 as usize].as_mut().expect("a peer's work keeps it").mailbox;
+        delivery.handed = mailbox.handed.count;
+        if mailbox.backlogs.has_work() && mailbox.queue.is_empty() {
+            mailbox.backlogs.push_back(delivery);
+        } else {
+            if mailbox.queue.capacity() == 0 {
+                mailbox.queue = self.spare_queues.pop().unwrap_or_default();
+            }
+            mailbox.queue_bytes += delivery.payload.cost();
+            mailbox.urgent += usize::from(delivery.is_urgent);
+            mailbox.queue.push_back(delivery);
         }
-        let mailbox = &mut self.tenant(peer).mailbox;
-        mailbox.queue_bytes += delivery.payload.cost();
-        mailbox.urgent += usize::from(delivery.is_urgent);
-        mailbox.changes +=
-            usize::from(mailbox.queue.back().is_some_and(|last| !last.has_object_of(&delivery)));
-        mailbox.queue.push_back(Delivery { handed: mailbox.handed.count, number, ..delivery });
         self.list(peer);
     }
 
+    /// Takes the ring of a peer's queue, which is empty.
     #[inline]
-    fn keep_spare(&mut self, mut queue: VecDeque<Delivery>) {
+    fn keep_spare(&mut self, peer: PeerId) {
+        let mut queue = std::mem::take(&mut self.tenant(peer).mailbox.queue);
         if self.spare_queues.len() < SPARE_QUEUES {
             // Rewinds the ring.
             queue.clear();
@@ -315,7 +269,7 @@ impl Tables {
 /// The steps that need the protocol's tables as well as the mailbox.
 pub(crate) trait Deliver {
     /// Looks at a peer's next message. The moment of delivery is here: all that could forbid a turn is checked.
-    fn clear_next(&mut self, peer: PeerId, now: Time) -> Option<Cleared>;
+    fn clear_next(&mut self, peer: PeerId, is_urgent: bool, now: Time) -> Option<Cleared>;
     /// Takes a message off its peer's account, and returns whom to answer.
     fn open(
         &mut self,
@@ -330,13 +284,10 @@ pub(crate) trait Deliver {
 
 impl Deliver for State {
     #[inline]
-    fn clear_next(&mut self, peer: PeerId, now: Time) -> Option<Cleared> {
-        let (limit, awake) = (self.host.queue_delay, self.host.awake);
-        let (mut delivery, behind) = next_free(self, peer)?;
-        let object = delivery.object().clone();
+    fn clear_next(&mut self, peer: PeerId, is_urgent: bool, now: Time) -> Option<Cleared> {
+        let mut delivery = next_free(self, peer, is_urgent)?;
+        let (object, awake) = (delivery.object().clone(), self.host.awake);
         let mailbox = &mut self.host.tenant(peer).mailbox;
-        mailbox.late = if awake.saturating_sub(delivery.arrived) > limit / 2 { mailbox.late + 1 } else { 0 };
-        let is_behind = mailbox.late > JAM_DEPTH && behind > JAM_DEPTH;
         if mailbox.wants_room && mailbox.has_room(object.id()) {
             self.host.offer_room(peer);
         }
@@ -346,17 +297,15 @@ impl Deliver for State {
             && self.host.intake(&delivery.target) != Intake::Cut;
         match if is_behind_held { Ok(true) } else { judge(self, peer, &delivery, now) } {
             Ok(true) if self.host.tenant(peer).mailbox.must_follow(&delivery) => {
-                if let Source::Remote(_, receipt) = &mut delivery.source {
-                    self.set_aside(receipt);
-                }
+                move_to_object(self, peer, &mut delivery, Metered::AtObject);
                 self.host.tenant(peer).mailbox.follow_stopped(delivery);
             }
             Ok(true) => {
-                if let Source::Remote(_, receipt) = &delivery.source {
+                if let Source::Remote(..) = &delivery.source {
                     self.host.note_arguments(&delivery);
-                    if is_behind {
-                        self.warn_behind(receipt);
-                    }
+                }
+                if delivery.metered != Metered::No {
+                    self.host.tenant(peer).mailbox.backlogs.count(&mut delivery, Metered::No, awake);
                 }
                 object.set(BUSY, true);
                 let Delivery { target, payload, mut source, token, handed, number, .. } = delivery;
@@ -384,18 +333,17 @@ impl Deliver for State {
                 });
             }
             Ok(false) => {
-                // Such a wait is no sign that the host is behind, and must not use up the session's credit.
-                if let Source::Remote(_, receipt) = &mut delivery.source {
-                    self.set_aside(receipt);
-                }
-                let mailbox = &mut self.host.tenant(peer).mailbox;
-                let arrived = if mailbox.has_yielded { delivery.arrived } else { Duration::MAX };
-                mailbox.aside.push_back(Delivery { arrived, ..delivery });
+                // Only a wait for the peer's other work is a sign that the host is behind.
+                let has_yielded = self.host.tenant(peer).mailbox.has_yielded;
+                move_to_object(
+                    self,
+                    peer,
+                    &mut delivery,
+                    if has_yielded { Metered::AtObject } else { Metered::Held },
+                );
+                self.host.tenant(peer).mailbox.aside.push_back(delivery);
             }
             Err(error) => self.refuse(peer, delivery, error),
-        }
-        if object.has(BACKLOGGED) {
-            self.host.tenant(peer).mailbox.list(object.id());
         }
         crate::flat::run(move || drop(entered));
         None
@@ -436,7 +384,11 @@ impl Deliver for State {
         }
     }
 
-    fn refuse(&mut self, peer: PeerId, delivery: Delivery, error: Option<Error>) {
+    fn refuse(&mut self, peer: PeerId, mut delivery: Delivery, error: Option<Error>) {
+        if delivery.metered != Metered::No {
+            let awake = self.host.awake;
+            self.host.tenant(peer).mailbox.backlogs.count(&mut delivery, Metered::No, awake);
+        }
         delivery.note_refused();
         let (mut responder, ..) = self.open(peer, delivery.source, delivery.payload.cost());
         match (std::mem::take(&mut responder.0), error) {
@@ -460,64 +412,81 @@ impl Deliver for State {
     }
 }
 
-/// The next message if its object is free, and how many are behind it. If not, it joins the object's backlog.
+/// The next message, if its object is free. `is_urgent` asks for a step of a hand-off, or what is ahead of one.
 #[inline]
-fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
+fn next_free(state: &mut State, peer: PeerId, is_urgent: bool) -> Option<Delivery> {
+    let awake = state.host.awake;
+    let mailbox = &mut state.host.tenant(peer).mailbox;
+    let is_last = mailbox.queue.len() == 1;
+    let keeps_up = |first: &Delivery| {
+        (is_last || awake < first.arrived + MOMENT) && !first.object().has(BACKLOGGED) && first.can_start()
+    };
+    if mailbox.is_putting_back || mailbox.backlogs.has_work() || !mailbox.queue.front().is_some_and(keeps_up)
+    {
+        return next_in_backlogs(state, peer, is_urgent);
+    }
+    let delivery = mailbox.pop_queue();
+    if is_last {
+        state.host.keep_spare(peer);
+    }
+    delivery
+}
+
+#[inline(never)]
+fn next_in_backlogs(state: &mut State, peer: PeerId, is_urgent: bool) -> Option<Delivery> {
     let mailbox = &mut state.host.tenant(peer).mailbox;
     if mailbox.is_putting_back {
         mailbox.put_back();
         return None;
-    }
-    mailbox.backlog_next = !mailbox.backlog_next;
-    if !mailbox.resumed.is_empty() && (mailbox.backlog_next || mailbox.queue.is_empty()) {
-        return mailbox.pop_backlog();
-    }
-    // Joining a backlog is far quicker than a method.
-    for _ in 0..JAM_DEPTH {
-        if let Some(free) = next_in_queue(state, peer) {
-            return Some(free);
+    } else if !mailbox.queue.is_empty() {
+        for _ in 0..SLICE.min(mailbox.queue.len()) {
+            touch(1);
+            let delivery = mailbox.pop_queue().expect("just counted");
+            mailbox.backlogs.push_back(delivery);
         }
-        state.host.tenant(peer).mailbox.queue.front().filter(|next| next.object().has(BACKLOGGED))?;
+        // Sorting is far quicker than a method, and the last message may be the one whose turn it is.
+        mailbox.queue.is_empty().then_some(())?;
+        if mailbox.wants_room && mailbox.backlogs.local_bytes < WINDOW {
+            state.host.offer_room(peer);
+        }
+        state.host.keep_spare(peer);
     }
-    None
+    let backlogs = &mut state.host.tenant(peer).mailbox.backlogs;
+    let place = backlogs.next(is_urgent)?;
+    let is_free = backlogs.is_free(place);
+    if backlogs.objects[place].is_stuck && backlogs.objects[place].unmoved > 0 {
+        move_slice_to_object(state, peer, place);
+    }
+    is_free.then(|| state.host.tenant(peer).mailbox.backlogs.remove(place, 0))
 }
 
-#[inline]
-fn next_in_queue(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
-    let limit = state.host.queue_delay;
-    let mailbox = &mut state.host.tenant(peer).mailbox;
-    let mut delivery = mailbox.pop_queue()?;
-    if mailbox.queue.is_empty() {
-        let queue = std::mem::take(&mut mailbox.queue);
-        state.host.keep_spare(queue);
-    }
-    let mailbox = &mut state.host.tenant(peer).mailbox;
-    let is_free = !delivery.object().has(BACKLOGGED) && delivery.can_start();
-    // On one thread no object is ever found busy, so a burst for one would keep all others waiting.
-    let is_burst = mailbox.changes > 0
-        && [0, JAM_DEPTH]
-            .iter()
-            .all(|&place| mailbox.queue.get(place).is_some_and(|it| it.has_object_of(&delivery)));
-    if is_free && !is_burst {
-        return Some((delivery, mailbox.queue.len()));
-    }
-    let backlog = mailbox.backlogs.get(&delivery.object().id()).filter(|backlog| !backlog.was_paused);
-    if backlog.is_some_and(|backlog| is_jammed(&backlog.messages, &delivery, limit)) {
-        state.refuse(peer, delivery, Some(jammed()));
-        return None;
-    }
-    if mailbox.wants_room && mailbox.queue.is_empty() {
-        state.host.offer_room(peer);
-    }
+/// Has a message count as waiting at its object, so that it takes no room from its sender's messages to others.
+fn move_to_object(state: &mut State, peer: PeerId, delivery: &mut Delivery, metered: Metered) {
     if let Source::Remote(_, receipt) = &mut delivery.source {
         state.set_aside(receipt);
     }
-    let (mailbox, object) = (&mut state.host.tenant(peer).mailbox, delivery.object().id());
-    mailbox.backlog_for(&delivery).messages.push_back(delivery);
-    if is_free {
-        mailbox.list(object);
+    if delivery.metered != metered {
+        let awake = state.host.awake;
+        state.host.tenant(peer).mailbox.backlogs.count(delivery, metered, awake);
     }
-    None
+}
+
+fn move_slice_to_object(state: &mut State, peer: PeerId, place: usize) {
+    let backlogs = &mut state.host.tenant(peer).mailbox.backlogs;
+    let (backlog, was_full) = (&mut backlogs.objects[place], backlogs.local_bytes >= WINDOW);
+    let (first, count) = (backlog.messages.len() - backlog.unmoved, backlog.unmoved.min(SLICE));
+    backlog.unmoved -= count;
+    let mut messages = std::mem::take(&mut backlog.messages);
+    for delivery in messages.range_mut(first..first + count).filter(|it| it.metered == Metered::AtPeer) {
+        touch(1);
+        move_to_object(state, peer, delivery, Metered::AtObject);
+    }
+    let mailbox = &mut state.host.tenant(peer).mailbox;
+    mailbox.backlogs.objects[place].messages = messages;
+    mailbox.backlogs.list_at(place);
+    if mailbox.wants_room && was_full {
+        state.host.offer_room(peer);
+    }
 }
 
 /// Whether a message may start now, or must be set aside. An error says that it never may, and what its caller
@@ -538,7 +507,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     let intake = state.host.intake(&delivery.target);
     let is_remote_call = matches!(delivery.source, Source::Remote(..)) && delivery.token.is_none();
     let is_shed = intake == Intake::Refused || intake == Intake::Shed && delivery.is_followed;
-    if is_shed && is_remote_call && delivery.may_be_shed() {
+    if is_shed && is_remote_call && delivery.source.duty().may_refuse(Reason::Ration) {
         return Err(Some(state.host.why_refused(&delivery.target)));
     }
     let is_stopped = match &delivery.source {

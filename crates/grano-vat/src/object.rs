@@ -172,7 +172,7 @@ impl Cap {
         let mut state = host.vat.lock();
         let mailbox = &mut state.host.tenant(host.id).mailbox;
         *mailbox.pauses.entry(object.id()).or_default() += 1;
-        mailbox.backlogs.entry(object.id()).and_modify(|backlog| backlog.was_paused = true);
+        mailbox.backlogs.objects.entry(object.id()).and_modify(|backlog| backlog.was_paused = true);
         object.set(PAUSED, true);
         Some(Pause(object.clone()))
     }

@@ -78,8 +78,12 @@ impl Tables {
 impl Mailbox {
     fn hold_lane(&mut self, lane: (Sender, ObjectId), since: u32) {
         // An older message of a follower's may have been put back. It will wait too, and so must its own followers.
-        let oldest =
-            self.backlogs.get(&lane.1).and_then(|it| it.messages.front()).map_or(since, |it| it.handed);
+        let oldest = self
+            .backlogs
+            .objects
+            .get(&lane.1)
+            .and_then(|it| it.messages.front())
+            .map_or(since, |it| it.handed);
         self.aside_lanes.insert(lane);
         self.hold_followers(lane, max_by_key(since, oldest, |&it| self.handed.count.wrapping_sub(it)));
     }

@@ -16,7 +16,7 @@ const NOT_READ: &str = "a refusal was not read in time";
 
 /// One session on that wire. Its messages are numbered, and those that start are always the first so many.
 ///
-/// Its relay slows it down and pays for what waits, so none of its calls is shed.
+/// Its relay slows it down and pays for what waits, so none of its calls is refused for its ration.
 #[derive(Default)]
 pub struct Party {
     /// Absent if its wire cannot show what it has heard. Nothing then waits for that.

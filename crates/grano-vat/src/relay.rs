@@ -160,9 +160,7 @@ impl Cap {
     /// The bytes that a message sent now would wait behind, if the object is on this node.
     pub fn bytes_ahead(&self) -> Option<usize> {
         let (object, host) = self.hosted()?;
-        let mut state = host.vat.lock();
-        let mailbox = &state.host.tenant(host.id).mailbox;
-        Some(mailbox.queue_bytes + mailbox.backlogs.get(&object.id()).map_or(0, |backlog| backlog.bytes))
+        Some(host.vat.lock().host.tenant(host.id).mailbox.bytes_ahead(object.id()))
     }
 
     /// The same for any object, if half of the room in which its messages wait on this node has been taken.

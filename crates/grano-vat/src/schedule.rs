@@ -19,6 +19,9 @@ const ALL: usize = 1;
 const FREEING: usize = 2;
 /// How long one peer keeps the front of the line.
 const VISIT: Duration = Duration::from_micros(100);
+/// It has a visit for each sender who waits, up to this many. Otherwise one who floods every peer would get most of
+/// the node, and the callers of a popular peer would be refused.
+const MOST_VISITS: usize = 8;
 /// The node's own peer waits behind no more peers than this. It carries the ledger's heartbeats, and a round of
 /// hundreds of busy tenants can outlast those. Strangers can call it too, so it does not go first.
 const AHEAD_OF_OWN_PEER: usize = 4;
@@ -267,7 +270,11 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
     loop {
         let tables = &mut state.host;
         let peer = *tables.runnable[line].front()?;
-        if now >= *tables.visit_ends[line].get_or_insert(now + VISIT) {
+        let visit_end = tables.visit_ends[line].unwrap_or_else(|| {
+            let senders = if line == ALL { tables.tenant(peer).mailbox.backlogs.rotation.len() } else { 1 };
+            now + VISIT * senders.clamp(1, MOST_VISITS) as u32
+        });
+        if now >= *tables.visit_ends[line].insert(visit_end) {
             tables.runnable[line].pop_front();
             tables.line_up(line, peer);
             tables.visit_ends[line] = None;
@@ -278,7 +285,7 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
         let throttled = tenant.mailbox.throttle.map(|(_, due)| due).filter(|&due| now < due);
         let has_mail = tenant.ending.is_none() && tenant.mailbox.has_work();
         let is_ready = match line {
-            URGENT => [has_mail && throttled.is_none() && tenant.mailbox.urgent > 0, false, false],
+            URGENT => [has_mail && throttled.is_none() && tenant.mailbox.has_urgent_work(), false, false],
             FREEING => [false, false, tenant.remains.len() > REMAINS_PER_JOB],
             _ => {
                 let has_tasks = !tenant.tasks.is_empty();
@@ -311,7 +318,9 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
                 if tenant.mailbox.is_sweep_due {
                     sweep(state, peer, now);
                 }
-                let Some(cleared) = state.clear_next(peer, now) else { return Some(Job::Done) };
+                let Some(cleared) = state.clear_next(peer, line == URGENT, now) else {
+                    return Some(Job::Done);
+                };
                 let methods = state.accounts.used(peer, Resource::RunningMethods);
                 let tenant = state.host.tenant(peer);
                 tenant.polls_due = tenant.tasks.len().min(methods).min(POLLS_PER_MESSAGE);
@@ -379,7 +388,7 @@ impl Tables {
         let Tenant { mailbox, remains, .. } = self.tenant(peer);
         // One job in each round of a busy node would take minutes over what a dead holder leaves.
         let last = if remains.len() > REMAINS_PER_JOB { FREEING } else { ALL };
-        for line in (if mailbox.urgent > 0 { URGENT } else { ALL })..=last {
+        for line in (if mailbox.has_urgent_work() { URGENT } else { ALL })..=last {
             if !std::mem::replace(&mut self.tenant(peer).is_listed[line], true) {
                 self.line_up(line, peer);
                 self.env.wake();

@@ -1,18 +1,15 @@
 //! Looks at the messages that wait for a busy object, a slice each tick.
 //!
 //! One that will never run must give up its place and its room, since the method that it waits for may itself be
-//! waiting for a message behind it. And callers must hear of a jam before their calls are shed.
+//! waiting for a message behind it.
 
-use std::collections::VecDeque;
-
+use grano_proto::PeerId;
 use grano_proto::effort::touch;
 use grano_proto::rules::Rule;
-use grano_proto::{JAM_DEPTH, PeerId};
 use grano_wire::{Error, ObjectId, Time};
 
-use crate::mailbox::{Deliver, is_slow};
-use crate::model::{Backlog, Delivery, Source, State, Tables};
-use crate::object::BACKLOGGED;
+use crate::mailbox::Deliver;
+use crate::model::{Delivery, Source, State, Tables};
 
 const BACKLOGS: usize = 32;
 /// In all of those, besides the first of each.
@@ -23,7 +20,7 @@ impl Tables {
     pub(crate) fn schedule_sweeps(&mut self) {
         for peer in (0..self.tenants.len() as u32).map(PeerId) {
             let Some(tenant) = &mut self.tenants[peer.0 as usize] else { continue };
-            if !tenant.mailbox.backlogs.is_empty() || tenant.mailbox.queue.len() > JAM_DEPTH {
+            if !tenant.mailbox.backlogs.stuck.is_empty() {
                 tenant.mailbox.is_sweep_due = true;
                 self.list(peer);
             }
@@ -35,68 +32,40 @@ pub(crate) fn sweep(state: &mut State, peer: PeerId, now: Time) {
     let mailbox = &mut state.host.tenant(peer).mailbox;
     mailbox.is_sweep_due = false;
     let from = ObjectId(mailbox.sweep_from);
-    let in_turn = mailbox.backlogs.range(from..).chain(mailbox.backlogs.range(..from));
-    let objects: Vec<_> = in_turn.map(|(&object, _)| object).take(BACKLOGS).collect();
+    let in_turn = mailbox.backlogs.stuck.range(from..).chain(mailbox.backlogs.stuck.range(..from));
+    let objects: Vec<_> = in_turn.copied().take(BACKLOGS).collect();
     mailbox.sweep_from = objects.last().map_or(0, |last| last.0.wrapping_add(1));
 
-    let queue = std::mem::take(&mut mailbox.queue);
-    warn_callers(state, &queue, JAM_DEPTH);
-    state.host.tenant(peer).mailbox.queue = queue;
-    let (count, mut dead) = (MESSAGES / objects.len().max(1), Vec::new());
-    for object in objects {
-        let mut backlog = state.host.tenant(peer).mailbox.backlogs.remove(&object).expect("just listed");
-        let (flagged, before) = (backlog.messages[0].object().clone(), dead.len());
-        take_dead(state, &mut backlog, count, now, &mut dead);
-        if !backlog.was_paused {
-            warn_callers(state, &backlog.messages, count);
-        }
+    let count = MESSAGES / objects.len().max(1);
+    let dead: usize = objects.into_iter().map(|object| refuse_dead(state, peer, object, count, now)).sum();
+    if dead > 0 {
+        // There may be many more.
         let mailbox = &mut state.host.tenant(peer).mailbox;
-        if !backlog.messages.is_empty() {
-            mailbox.backlogs.insert(object, backlog);
-        } else {
-            flagged.set(BACKLOGGED, false);
-            if backlog.is_listed {
-                mailbox.resumed.retain(|&other| other != object);
-            }
+        mailbox.is_sweep_due = true;
+        if mailbox.wants_room {
+            state.host.offer_room(peer);
         }
-        if dead.len() > before {
-            mailbox.list(object);
-            // There may be many more.
-            mailbox.is_sweep_due = true;
-        }
-    }
-    if !dead.is_empty() && state.host.tenant(peer).mailbox.wants_room {
-        state.host.offer_room(peer);
-    }
-    for (delivery, error) in dead {
-        state.refuse(peer, delivery, error);
     }
 }
 
-/// From the front if there are any, and otherwise from where the last sweep ended.
-fn take_dead(
-    state: &State,
-    backlog: &mut Backlog,
-    count: usize,
-    now: Time,
-    dead: &mut Vec<(Delivery, Option<Error>)>,
-) {
-    let mut take = |backlog: &mut Backlog, place: usize| {
+/// From the front if there are any, and otherwise from where the last sweep ended. Returns how many.
+fn refuse_dead(state: &mut State, peer: PeerId, object: ObjectId, count: usize, now: Time) -> usize {
+    let mut look = |is_at_front: bool| {
         touch(1);
-        let Some(error) = backlog.messages.get(place).and_then(|it| fate(state, it, now)) else {
-            return false;
-        };
-        let delivery = backlog.messages.remove(place).expect("just seen");
-        backlog.bytes -= delivery.payload.cost();
-        dead.push((delivery, error));
-        true
-    };
-    if (0..count).take_while(|_| take(backlog, 0)).count() > 0 {
-        return;
-    }
-    for _ in 0..count.min(backlog.messages.len()) {
+        let (place, _, backlog) = state.host.tenant(peer).mailbox.backlogs.objects.get_full_mut(&object)?;
         backlog.swept %= backlog.messages.len();
-        backlog.swept += usize::from(!take(backlog, backlog.swept));
+        let index = if is_at_front { 0 } else { backlog.swept };
+        let tenant = state.host.tenants[peer.0 as usize].as_ref()?;
+        let fate = fate(state, &tenant.mailbox.backlogs.objects[place].messages[index], now);
+        let backlogs = &mut state.host.tenant(peer).mailbox.backlogs;
+        backlogs.objects[place].swept += usize::from(fate.is_none() && !is_at_front);
+        let (error, delivery) = (fate?, backlogs.remove(place, index));
+        state.refuse(peer, delivery, error);
+        Some(())
+    };
+    match (0..count).map_while(|_| look(true)).count() {
+        0 => (0..count).filter_map(|_| look(false)).count(),
+        at_front => at_front,
     }
 }
 
@@ -113,18 +82,4 @@ fn fate(state: &State, delivery: &Delivery, now: Time) -> Option<Option<Error>> 
         _ => {}
     }
     delivery.target.gates().visible_failure(now).filter(|_| Rule::GateAtDelivery.holds()).map(Some)
-}
-
-/// Tells the senders of the latest calls in a queue to hold off, if it is halfway to being jammed.
-fn warn_callers(state: &mut State, queue: &VecDeque<Delivery>, count: usize) {
-    let (awake, limit) = (state.host.awake, state.host.queue_delay);
-    if is_slow(queue, awake, limit / 2) {
-        for delivery in queue.iter().rev().take(count) {
-            if let Source::Remote(_, receipt) = &delivery.source
-                && receipt.is_call
-            {
-                state.warn_behind(receipt);
-            }
-        }
-    }
 }

@@ -16,12 +16,13 @@ pub(crate) fn notify_all(event: &Event) {
 }
 
 /// Waits until `holds`, which is asked again each time that `event` is notified.
-pub(crate) async fn until(event: &Event, holds: impl Fn() -> bool) {
+pub(crate) async fn until(event: &Event, mut holds: impl FnMut() -> bool) {
     while !holds() {
         let change = event.listen();
-        if !holds() {
-            change.await;
+        if holds() {
+            return;
         }
+        change.await;
     }
 }
 

@@ -12,6 +12,7 @@ use grano_wire::{Error, Time};
 use crate::gate::{Gate, Gates};
 use crate::model::{Cap, Command, Kind, Peer, Remote, Responder, Vat};
 use crate::object::{BACKLOGGED, PAUSED};
+use crate::turn;
 use crate::wait::{any, either, until};
 
 /// As much of a reference as shows when it breaks, which is less than would keep its object alive.
@@ -173,9 +174,16 @@ impl Cap {
                         remote.session.local.unstalled().await;
                     }
                     let (vat, import) = (&remote.session.vat, remote.import());
-                    let has_room = || remote.session.failure.get().is_some() || vat.lock().has_room(import);
+                    // It takes its place in the ration last, so that it takes only one.
+                    let mut is_ready = true;
+                    let has_room = || {
+                        let mut state = vat.lock();
+                        is_ready = remote.session.local.is_removed() || state.has_shared_room(import);
+                        remote.session.failure.get().is_some()
+                            || state.has_room(import) && (!is_ready || state.promise_ration(import))
+                    };
                     until(&remote.session.room, has_room).await;
-                    if remote.session.local.is_removed() || vat.lock().has_shared_room(import) {
+                    if is_ready {
                         return;
                     }
                     either(
@@ -196,12 +204,12 @@ impl Cap {
                         has_room
                     };
                     until(&host.room, has_room).await;
-                    let is_quick = || {
+                    let sender = turn::peer().or_else(|| cap.holder().cloned()).map(|peer| peer.id);
+                    let has_ration = || {
                         let mut state = host.vat.lock();
-                        let (now, limit) = (state.host.refresh(), state.host.queue_delay);
-                        !state.host.tenant(host.id).mailbox.is_slow(object.id(), now, limit)
+                        state.host.tenant(host.id).mailbox.backlogs.promise_ration(sender, object.id())
                     };
-                    return either(until(&host.vat.ticked, is_quick), host.removed()).await;
+                    return either(until(&host.vat.ticked, has_ration), host.removed()).await;
                 }
                 _ => return,
             }

@@ -53,8 +53,8 @@ pub enum Frame<'a> {
     Credit { session: Pair, amount: u32 },
     /// This much more, or less, of a session's messages waits at one object. Ordered.
     Backlog { session: Pair, object: ObjectId, change: i64 },
-    /// Messages wait long at one object, or at the whole peer.
-    Behind { session: Pair, object: Option<ObjectId> },
+    /// The session's host is finishing its work for a stop or a move, and wants no one-way message.
+    Behind { session: Pair },
     /// The next part of a large body. `first` begins a new one. Ordered.
     Chunk { upload: u8, first: bool, bytes: Bytes<'a> },
     /// Asks for [`Frame::Gone`].
@@ -81,8 +81,8 @@ pub enum Frame<'a> {
     Close { hold: u64, fault: Fault<'a> },
     /// Nothing more starts through the gate here. It also acknowledges a Close. Ordered.
     Unhold { hold: u64 },
-    /// For one more tick, half a window of a session's messages has waited for its host.
-    Full { session: Pair },
+    /// What a host that is behind takes for one object, or for all the others. With none, it has caught up.
+    Pace { session: Pair, object: Option<ObjectId>, ration: Option<Ration> },
     /// Asks for [`Frame::Flushed`], before the sender drops or breaks the session. Ordered.
     Flush { session: Pair },
     /// Every one-way message of the session that came before Flush has started or been refused. Ordered.
@@ -105,6 +105,19 @@ pub enum Frame<'a> {
     Stuck { session: Pair, object: ObjectId, probe: Probe },
     /// The sender's newest beacon, to pass on with certificates for its objects.
     Beacon { beacon: Beacon },
+    /// Answers a Pace: this many of those messages still wait at their sender.
+    Waiting { session: Pair, object: Option<ObjectId>, messages: u32 },
+}
+
+/// What a sender may add to its backlog until it gets the next of these, a tick later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ration {
+    /// Messages of any kind.
+    pub messages: u32,
+    /// Steps of hand-offs beyond those.
+    pub shares: u32,
+    /// The rest are refused. Otherwise they are accepted, and only `ready` waits.
+    pub is_firm: bool,
 }
 
 /// What is passed from one waiting forward to the next, to find a ring of them.
@@ -133,7 +146,8 @@ impl Frame<'_> {
                 | Hold { .. }
                 | Open { .. }
                 | Close { .. }
-                | Full { .. }
+                | Pace { .. }
+                | Waiting { .. }
                 | Stay
                 | Start
                 | Beacon { .. }
@@ -256,7 +270,7 @@ pub struct CallOptions {
 pub enum Behalf {
     #[default]
     Own,
-    /// A caller who is further away, and would hear of a refusal only after its sender. So it is not shed.
+    /// A caller who is further away, and would hear of a refusal only after its sender. So a stop does not shed it.
     Relayed,
     /// A one-way message. It is not shed, and a gap in what its method passes on breaks its session.
     OneWay,

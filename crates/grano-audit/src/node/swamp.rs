@@ -17,7 +17,7 @@ use crate::record::{Authority, Id, Origin, Stamp, new_id};
 
 /// Each hosts cells that are flooded.
 const PEERS: usize = 10;
-/// With few, it would be each object's queue that sheds calls, and never the peer's.
+/// With few, each object would have a ration of its own, and never the peer.
 const CELLS: usize = 20;
 /// So many more have work of their own, so that the host is busy even while it waits for every flooder.
 const BUSY_PEERS: usize = 4;
@@ -26,7 +26,7 @@ const BACKLOG: usize = 400;
 /// So many more come in each tick, which is several times what it can take.
 const PER_TICK: usize = 12;
 const TICK: Duration = Duration::from_millis(20);
-/// By then the backlog is old enough for the host to shed calls.
+/// By then the backlog is old.
 const LULL: Duration = Duration::from_secs(2);
 /// The host is killed once so many messages have passed calls that it shed, whose refusals must have arrived by then.
 const GAPS: usize = 10;

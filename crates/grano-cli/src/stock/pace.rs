@@ -30,7 +30,7 @@ impl Default for Pace {
     }
 }
 
-/// Takes room for a facet's method. The wait is there to slow its senders, so the calls behind it are not shed.
+/// Takes room for a facet's method. The wait is there to slow its senders, so they may build up a long backlog.
 async fn wait_for(room: &Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
     if let Ok(room) = room.clone().try_acquire_many_owned(bytes as u32) {
         return room;

@@ -3,8 +3,6 @@
 mod stage;
 
 mod cases {
-    pub mod async_backlog_waits;
-    pub mod burst_of_saves_refused;
     pub mod cycle_through_shared_state;
     pub mod drain_under_promised_sends;
     pub mod empty_objects_fill_memory;
@@ -24,8 +22,6 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "async_backlog_waits" => finish(real_time()?, async_backlog_waits::run()),
-        "burst_of_saves_refused" => finish(real_time()?, burst_of_saves_refused::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "drain_under_promised_sends" => finish(real_time()?, drain_under_promised_sends::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),

@@ -19,16 +19,9 @@ pub struct Outgoing<H: Host> {
     pub had_promise: bool,
 }
 
-/// When a message began to wait, on the `full_ticks` of its session and of its link.
-#[derive(Clone, Copy)]
-pub struct Since {
-    pub host: u32,
-    pub path: u32,
-}
-
 pub enum Waiter<H: Host> {
-    /// It owns its target, so that no release overtakes it.
-    Message { message: Outgoing<H>, _target: H::Cap, since: Since },
+    /// It owns its target, so that no release overtakes it. `since` is on its link's `full_ticks`.
+    Message { message: Outgoing<H>, _target: H::Cap, since: u32 },
     /// The object was passed on as a promise, which is resolved once the messages before this have gone.
     Pass { link: LinkId, promise: ExportId },
     /// The same, for a peer on this node.

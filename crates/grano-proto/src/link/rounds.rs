@@ -59,6 +59,8 @@ pub struct Rounds {
     /// The last batch that has been acknowledged, and how long sessions have waited since.
     acknowledged: u64,
     silence: Duration,
+    /// For how much longer the link may be catching up after a stall.
+    arrears: Duration,
 }
 
 impl Rounds {
@@ -68,7 +70,16 @@ impl Rounds {
         self.silence =
             if has_moved || self.sessions.is_empty() { Duration::ZERO } else { self.silence + TICK };
         *if self.silence < STALL { &mut self.now } else { &mut self.stalled } += TICK;
+        self.arrears = self.arrears.saturating_sub(TICK);
+        if self.silence >= STALL {
+            self.arrears = self.arrears.max(self.silence);
+        }
         !self.sessions.is_empty()
+    }
+
+    /// Whether messages have waited out a stall, and less time has passed since than that took.
+    pub fn is_after_outage(&self) -> bool {
+        !self.arrears.is_zero()
     }
 
     pub fn set_waiting(&mut self, session: u32, is_waiting: bool) {

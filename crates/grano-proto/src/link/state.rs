@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use grano_wire::{After, Error, ExportId, KeptNote, ObjectId, PublicKey, Signature, Time};
 
+use crate::allowance::Allowance;
 use crate::config::heartbeat;
 use crate::effort::{Deque, Sorted, SortedSet};
 use crate::host::Host;
-use crate::ids::{Lane, PeerId};
+use crate::ids::{Lane, PeerId, SessionId};
 use crate::link::arrivals::Arrivals;
 use crate::link::burials::Burials;
 use crate::link::flight::Meeting;
@@ -177,13 +178,13 @@ pub struct Link<H: Host> {
     pub rotations: Sorted<u32, Deque<ObjectId>>,
     /// Whose turn it is among those, after the link has been congested.
     pub lap: Lap,
-    /// Lanes, or whole sessions, whose host has said that it is behind, and until when.
-    pub behind: Map<(u32, Option<ObjectId>), Time>,
+    /// What is left of our rations, for one object or for all the others, and when each lapses.
+    pub allowances: Sorted<(SessionId, Option<ObjectId>), (Allowance, Time)>,
+    /// Sessions whose host has said that it is behind, and until when.
+    pub behind: Map<u32, Time>,
 
     pub parked: Lines<H>,
     pub backlogs: Sorted<Lane, Backlog>,
-    /// Sessions of which half a window may be waiting for the host.
-    pub full: SortedSet<u32>,
     /// Their messages that have arrived and not been delivered.
     pub undelivered: usize,
     /// How many of those are one-way.
@@ -191,7 +192,7 @@ pub struct Link<H: Host> {
     /// The highest number among their messages that have been given to the host.
     pub last_queued: u64,
     /// Whom we have told since the last tick that we are behind.
-    pub warned: BTreeSet<(u32, Option<ObjectId>)>,
+    pub warned: BTreeSet<u32>,
     pub unsent_replies: Map<Lane, usize>,
     pub unsent_reply_bytes: usize,
     /// Peers with calls that wait for their session's replies to leave.
@@ -275,7 +276,7 @@ impl<H: Host> Link<H> {
             behind: map(hasher),
             parked: Lines::default(),
             backlogs: Sorted::default(),
-            full: SortedSet::default(),
+            allowances: Sorted::default(),
             undelivered: 0,
             undelivered_sends: 0,
             last_queued: 0,

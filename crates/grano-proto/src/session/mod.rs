@@ -86,8 +86,9 @@ pub struct Session<S> {
     pub outstanding: u32,
     /// Our messages that wait at their objects over there.
     pub backlog: usize,
-    /// Our messages that wait here.
+    /// Our messages that wait here: their cost, and their number.
     pub waiting: usize,
+    pub waiters: usize,
     pub next_turns: NextTurns,
     /// Our replies that wait here.
     pub unsent_replies: usize,
@@ -95,10 +96,6 @@ pub struct Session<S> {
     pub last_reply: u64,
     /// Their messages that have arrived and not been delivered.
     pub undelivered: usize,
-    /// The part of those that waits for the host, and not for a predecessor.
-    pub queued: usize,
-    /// For how many ticks the other side has said that our messages wait for it.
-    pub full_ticks: u32,
     /// Credit that we have yet to send.
     pub owed: u32,
     pub running: Running,
@@ -147,12 +144,11 @@ impl<S> Session<S> {
             outstanding: 0,
             backlog: 0,
             waiting: 0,
+            waiters: 0,
             next_turns: NextTurns::default(),
             unsent_replies: 0,
             last_reply: 0,
             undelivered: 0,
-            queued: 0,
-            full_ticks: 0,
             owed: 0,
             running: Running::default(),
             has_sent_one_way: false,

@@ -1,4 +1,4 @@
-//! Flow control.
+//! Flow control, which bounds the memory that messages take at their host. See `rations` for how long they wait.
 //!
 //! A message counts in its session's window until the host starts it. If its object is busy, the host moves
 //! it to its lane's backlog instead, so that one object cannot use up the window. Large messages count there
@@ -9,11 +9,12 @@ use std::time::Duration;
 use grano_wire::{Error, Frame, MAX_MESSAGE, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
+use crate::allowance::not_keeping_up;
 use crate::config::{JAM_DEPTH, TICK, TURN, WINDOW};
 use crate::endpoint::{Chore, Endpoint};
 use crate::host::{Described, Host, Receipt};
-use crate::ids::{Import, Lane, LinkId, SessionId};
-use crate::link::lanes::{Lap, Outgoing, Queue, Since, Waiter};
+use crate::ids::{Import, Lane, LinkId};
+use crate::link::lanes::{Lap, Outgoing, Queue, Waiter};
 use crate::link::log::Urgency;
 use crate::link::rounds::lane_turn;
 use crate::link::uploads::{Large, Upload};
@@ -29,23 +30,15 @@ const LUMP: usize = WINDOW / 8;
 const LARGE_WINDOW: usize = 8 << 20;
 /// A session may start a message while less than this waits at all its objects. The host moves half as much.
 const SESSION_BACKLOG: usize = 128 << 20;
-/// With this much of a session's messages waiting for it, a host says so.
-const FULL: usize = WINDOW / 2;
 /// A waiting message keeps objects from being freed. So with this many on a link, a lane that has waited this long
 /// for the path takes no more. That is twice the outage which must go unnoticed.
 const PATH_JAM: usize = 1024;
 const PATH_DELAY: Duration = Duration::from_secs(8);
 /// So does a session that would take this long over a round of its lanes. If it dies, they stay for 42.5 s more.
 const LONGEST_ROUND: Duration = Duration::from_secs(4);
-/// How long a host's word that it is behind stands.
-const BEHIND: Duration = Duration::from_millis(200);
 
 fn is_large<C>(payload: &Payload<C>) -> bool {
     payload.bytes.len() > INLINE_BYTES
-}
-
-fn not_keeping_up() -> Error {
-    Error::overloaded("the host is not keeping up; `ready` waits until it does")
 }
 
 fn can_start<H: Host>(queue: &Queue<H>) -> bool {
@@ -111,42 +104,20 @@ impl<H: Host> Endpoint<H> {
         fits && !self.needs_chunks(s, payload) && self.has_credit(s)
     }
 
-    #[inline]
-    fn is_behind(&self, Lane { session: s, object }: Lane) -> bool {
-        let behind = &self.links[self.sessions[s].link].behind;
-        !behind.is_empty() && (behind.contains_key(&(s, None)) || behind.contains_key(&(s, Some(object))))
-    }
-
-    /// Fails if the host or the path is not keeping up with the lane.
-    #[inline]
-    pub(crate) fn admit_to_lane(&self, lane: Lane, is_call: bool, must_wait: bool) -> Result<()> {
-        if !is_call && self.is_behind(lane) {
-            return Err(not_keeping_up());
-        } else if !must_wait {
-            return Ok(());
-        }
-        let (session, quotas) = (&self.sessions[lane.session], &self.config.quotas);
+    /// For a message that has to wait. Fails if the path is not keeping up with the lane, which its host cannot see.
+    pub(crate) fn admit_to_path(&self, lane: Lane) -> Result<()> {
+        let session = &self.sessions[lane.session];
         let link = &self.links[session.link];
-        let since = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
-            Some((_, Waiter::Message { since, .. })) => Some(*since),
-            _ => None,
-        };
-        // Only time that the host has owned up to counts, so a slow path or an outage does not pass for a busy host.
-        let is_old = |waiter| {
-            since(waiter)
-                .is_some_and(|it| TICK * session.full_ticks.wrapping_sub(it.host) > quotas.queue_delay)
-        };
-        let is_stuck = |waiter| {
-            since(waiter).is_some_and(|it| TICK * link.log.pace.full_ticks.wrapping_sub(it.path) > PATH_DELAY)
+        let is_stuck = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
+            Some((_, Waiter::Message { since, .. })) => {
+                TICK * link.log.pace.full_ticks.wrapping_sub(*since) > PATH_DELAY
+            }
+            _ => false,
         };
         // The wait may be for this object, or for a turn at the session's credit.
-        let in_lane = self.queue(lane).and_then(|queue| queue.waiters.get(JAM_DEPTH));
         let in_rotation = link.rotations.get(&lane.session).and_then(|rotation| rotation.get(JAM_DEPTH));
         let in_rotation =
             in_rotation.and_then(|&object| self.queue(Lane { object, ..lane })?.waiters.front());
-        if is_old(in_lane) || is_old(in_rotation) {
-            return Err(not_keeping_up());
-        }
         let first = self.queue(lane).and_then(|queue| queue.waiters.front());
         let is_jammed = link.waiters > PATH_JAM && !self.accounts.is_the_nodes(session.peer);
         if is_jammed
@@ -162,6 +133,10 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn is_round_long(&self, lane: Lane, limit: Duration, ahead: Duration) -> bool {
+        // A host that gives rations is what makes the round long, and knows best whether that is an overload.
+        if self.allowance_key(lane).is_some() {
+            return false;
+        }
         let s = lane.session;
         let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
         let lanes = link.rotations.get(&s).map_or(0, |rotation| rotation.len());
@@ -204,7 +179,7 @@ impl<H: Host> Endpoint<H> {
     pub fn has_room(&self, import: Import) -> bool {
         let Some(s) = self.sessions.find(import.session.0) else { return true };
         let (session, lane) = (&self.sessions[s], Lane { session: s, object: import.object });
-        let flows = !self.queue(lane).is_some_and(Queue::is_waiting) && !self.is_behind(lane);
+        let flows = !self.queue(lane).is_some_and(Queue::is_waiting) && !self.is_warned_off(s);
         // Each of many lanes may have just one message waiting. The last quarter is for senders that wake together.
         let rotation = self.links[session.link].rotations.get(&s);
         let has_spare = session.waiting <= self.config.quotas.waiting_bytes_per_session / 4 * 3
@@ -238,7 +213,8 @@ impl<H: Host> Endpoint<H> {
         session.waiting += message.payload.cost();
         self.accounts.add(session.peer, Resource::WaitingBytes, message.payload.cost());
         let (link, number) = (&mut self.links[session.link], message.number);
-        let since = Since { host: session.full_ticks, path: link.log.pace.full_ticks };
+        let since = link.log.pace.full_ticks;
+        session.waiters += 1;
         link.waiters += 1;
         self.count_in_lane(lane, message.payload.cost() as isize);
         self.queue_mut(lane).waiters.push_back((number, Waiter::Message { message, _target: target, since }));
@@ -257,6 +233,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn end_wait(&mut self, s: u32, payload: &Payload<H::Cap>) {
         let session = &mut self.sessions[s];
         session.waiting -= payload.cost();
+        session.waiters -= 1;
         self.accounts.sub(session.peer, Resource::WaitingBytes, payload.cost());
     }
 
@@ -428,20 +405,6 @@ impl<H: Host> Endpoint<H> {
         self.review(lane);
         self.pump(s);
     }
-
-    pub(crate) fn on_full(&mut self, l: u32, parties: Parties) {
-        if let Some(s) = self.named_session(l, parties) {
-            self.sessions[s].full_ticks = self.sessions[s].full_ticks.wrapping_add(1);
-        }
-    }
-
-    pub(crate) fn on_behind(&mut self, l: u32, parties: Parties, object: Option<ObjectId>) {
-        if let Some(s) = self.named_session(l, parties) {
-            let (until, behind) = (self.host.now() + BEHIND, &mut self.links[l].behind);
-            let object = object.filter(|_| behind.len() < 4096);
-            behind.insert((s, object), until);
-        }
-    }
 }
 
 /// The host's side.
@@ -487,49 +450,6 @@ impl<H: Host> Endpoint<H> {
         let (l, parties, amount) = (session.link, session.parties, std::mem::take(&mut session.owed));
         if amount > 0 {
             self.write_about(l, parties, urgency, |session| Frame::Credit { session, amount });
-        }
-    }
-
-    /// A message has been given to the host.
-    #[inline]
-    pub(crate) fn note_queued(&mut self, s: u32, cost: u32) {
-        let session = &mut self.sessions[s];
-        session.queued += cost as usize;
-        if session.queued >= FULL && session.queued - (cost as usize) < FULL {
-            self.links[session.link].full.insert(s);
-        }
-    }
-
-    /// Tells the senders whose messages pile up here that the host is to blame. Call it every tick.
-    pub(crate) fn say_who_is_full(&mut self, l: u32) {
-        let is_full = |&s: &u32| {
-            self.sessions.get(s).is_some_and(|it| it.link == l && it.is_live() && it.queued >= FULL)
-        };
-        self.links[l].full.retain(is_full);
-        for s in self.links[l].full.iter().copied().collect::<Vec<_>>() {
-            // Calls that wait for their replies to leave are held up by the path.
-            if !self.links[l].choked.contains(&self.sessions[s].peer) {
-                self.write_about(l, self.sessions[s].parties, Some(Urgency::Normal), |session| Frame::Full {
-                    session,
-                });
-            }
-        }
-    }
-
-    /// Tells the sender of a queued message to hold off, from its object or else from the whole peer.
-    ///
-    /// Credit alone admits thousands of one-way messages, which a host cannot shed, as nobody would hear of it.
-    pub fn warn_behind(&mut self, receipt: &Receipt) {
-        self.warn_off(receipt.session, receipt.in_backlog.then_some(receipt.object));
-    }
-
-    /// The same for any session. It must be repeated each tick.
-    pub fn warn_off(&mut self, session: SessionId, object: Option<ObjectId>) {
-        let Some(s) = self.live_session(session) else { return };
-        let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
-        if self.links[l].warned.insert((s, object)) {
-            mark("a host said that it was behind");
-            self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Behind { session, object });
         }
     }
 }

@@ -351,8 +351,6 @@ impl<H: Host> Endpoint<H> {
             cost: cost as u32,
             flush: self.sessions[s].flush,
             in_backlog: is_large,
-            is_queued: false,
-            was_parked: false,
         }
     }
 }
@@ -372,14 +370,11 @@ impl<H: Host> Endpoint<H> {
             mark("a message was parked");
             self.set_aside(&mut message.receipt);
         }
-        message.receipt.was_parked = true;
         self.park(l, line, message.receipt.number, after, Item::Message(message));
     }
 
     #[inline]
-    fn deliver(&mut self, s: u32, Arrived { target, payload, mut receipt }: Arrived<H>) {
-        receipt.is_queued = true;
-        self.note_queued(s, receipt.cost);
+    fn deliver(&mut self, s: u32, Arrived { target, payload, receipt }: Arrived<H>) {
         let link = &mut self.links[self.sessions[s].link];
         link.last_queued = link.last_queued.max(receipt.number);
         let target = target.expect("a message in an object's line has its target");
@@ -655,12 +650,11 @@ impl<H: Host> Endpoint<H> {
     /// A message has started, or never will.
     #[inline]
     pub fn consume(&mut self, receipt: Receipt) {
-        let Receipt { session, peer, object, cost, flush, stake, in_backlog, is_queued, .. } = receipt;
+        let Receipt { session, peer, object, cost, flush, stake, in_backlog, .. } = receipt;
         self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
         let Some(s) = self.sessions.find(session.0) else { return };
         let l = self.sessions[s].link;
         self.sessions[s].undelivered -= cost as usize;
-        self.sessions[s].queued -= if is_queued { cost as usize } else { 0 };
         self.links[l].undelivered -= 1;
         if let Some(party) = receipt.party() {
             self.links[l].relayed.count(party, -(cost as isize));

@@ -4,11 +4,18 @@
 //! so this covers every session with a node that holds any.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+use grano_wire::Frame;
 
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::{LinkId, PeerId, SessionId};
 use crate::link::log::Urgency;
+use crate::session::Parties;
+
+/// How long a host's word that it is behind stands.
+const BEHIND: Duration = Duration::from_millis(200);
 
 /// The sessions that may still have such messages, each with whether its last Flush covered them all.
 #[derive(Default)]
@@ -48,7 +55,7 @@ impl<H: Host> Endpoint<H> {
     /// whether it is live.
     pub fn hold_back(&mut self, session: SessionId) -> bool {
         let Some(s) = self.live_session(session) else { return false };
-        self.on_behind(self.sessions[s].link, self.sessions[s].parties, None);
+        self.on_behind(self.sessions[s].link, self.sessions[s].parties);
         true
     }
 
@@ -57,12 +64,27 @@ impl<H: Host> Endpoint<H> {
         self.live_session(session).map(|s| self.sessions[s].peer)
     }
 
-    /// [Warns off](Self::warn_off) every sender to this peer.
+    /// Tells every sender to this peer to refuse new one-way messages. It must be repeated each tick.
     pub fn warn_off_all(&mut self, peer: PeerId) {
         let sessions = self.sessions_of[peer.0 as usize].slots(|s| self.sessions[s].place);
-        for session in sessions.map(|s| self.session_id(s)).collect::<Vec<_>>() {
-            self.warn_off(session, None);
+        for s in sessions.collect::<Vec<_>>() {
+            let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
+            if self.links[l].warned.insert(s) {
+                self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Behind { session });
+            }
         }
+    }
+
+    pub(crate) fn on_behind(&mut self, l: u32, parties: Parties) {
+        if let Some(s) = self.named_session(l, parties) {
+            self.links[l].behind.insert(s, self.host.now() + BEHIND);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_warned_off(&self, s: u32) -> bool {
+        let behind = &self.links[self.sessions[s].link].behind;
+        !behind.is_empty() && behind.contains_key(&s)
     }
 
     /// Asks after them. Returns whether each has started, or never will.

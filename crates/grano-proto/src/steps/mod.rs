@@ -25,6 +25,7 @@ mod look_ahead;
 pub mod parting;
 mod promises;
 mod pulse;
+mod rations;
 pub mod receive;
 pub mod references;
 mod rejoin;

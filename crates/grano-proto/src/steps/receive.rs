@@ -355,7 +355,7 @@ impl<H: Host> Endpoint<H> {
             Frame::Backlog { session, object, change } => {
                 self.on_backlog(l, parties(session)?, object, change)
             }
-            Frame::Behind { session, object } => self.on_behind(l, parties(session)?, object),
+            Frame::Behind { session } => self.on_behind(l, parties(session)?),
             Frame::Chunk { upload, first, bytes } => self.on_chunk(l, upload, first, bytes)?,
             Frame::Watch { export } => self.on_watch(l, export),
             Frame::Gone { session, export, object, fault } => {
@@ -376,7 +376,10 @@ impl<H: Host> Endpoint<H> {
             Frame::Open { hold, until } => self.on_open(l, hold, until),
             Frame::Close { hold, fault } => self.on_close(l, hold, fault.into()),
             Frame::Unhold { hold } => self.on_unhold(l, hold),
-            Frame::Full { session } => self.on_full(l, parties(session)?),
+            Frame::Pace { session, object, ration } => self.on_pace(l, parties(session)?, object, ration),
+            Frame::Waiting { session, object, messages } => {
+                self.on_waiting(l, parties(session)?, object, messages)
+            }
             Frame::Flush { session } => self.on_flush(l, parties(session)?),
             Frame::Flushed { session } => self.on_flushed(l, parties(session)?),
             Frame::Idle { through } => self.on_idle(l, through),

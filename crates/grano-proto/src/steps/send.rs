@@ -47,7 +47,7 @@ impl<H: Host> Endpoint<H> {
         duty.is_accepted |= self.is_closing && import.export == ExportId::ROOT && self.may_dial();
         let admitted = self
             .admit(s, payload, is_call, duty)
-            .and_then(|()| self.admit_new(s, import, duty, must_wait.then(|| payload.cost()), 0));
+            .and_then(|()| self.admit_new(s, import, payload, duty, must_wait.then_some(0)));
         if let Err(error) = admitted {
             return Err((message, error));
         }
@@ -75,18 +75,33 @@ impl<H: Host> Endpoint<H> {
         // One for a broken session fails when it is sent, in its turn.
         let Some(s) = self.live_session(import.session) else { return Ok(()) };
         self.admit(s, payload, !duty.stake.is_unheard(), duty)?;
-        self.admit_new(s, import, duty, Some(payload.cost()), held)
+        self.admit_new(s, import, payload, duty, Some(held))
     }
 
+    /// `held` is present if the message must wait.
     #[inline]
-    fn admit_new(&self, s: u32, to: Import, duty: Duty, cost: Option<usize>, held: usize) -> Result<()> {
-        let is_call = !duty.stake.is_unheard();
-        if !is_call && !duty.is_accepted {
-            self.admit_one_way(s, to)?;
-        }
-        duty.check(Reason::Backlog, || cost.map_or(Ok(()), |cost| self.admit_waiting(s, cost, held)))?;
+    fn admit_new(
+        &mut self,
+        s: u32,
+        to: Import,
+        payload: &Payload<H::Cap>,
+        duty: Duty,
+        held: Option<usize>,
+    ) -> Result<()> {
         let lane = Lane { session: s, object: to.object };
-        duty.check(Reason::Pace, || self.admit_to_lane(lane, is_call, cost.is_some()))
+        if duty.stake.is_unheard() && !duty.is_accepted {
+            self.admit_one_way(s, to)?;
+            if self.is_warned_off(s) && duty.may_refuse(Reason::Pace) {
+                return Err(Error::overloaded(
+                    "a stop or a move is waiting for earlier messages; `ready` waits too",
+                ));
+            }
+        }
+        if let Some(held) = held {
+            duty.check(Reason::Backlog, || self.admit_waiting(s, payload.cost(), held))?;
+            duty.check(Reason::Pace, || self.admit_to_path(lane))?;
+        }
+        duty.check(Reason::Ration, || self.take_ration(lane, payload, false))
     }
 
     /// Sends a message to the answer of a question. It is given back if it must wait for that answer instead.
@@ -105,8 +120,9 @@ impl<H: Host> Endpoint<H> {
             return Err(message);
         };
         let Message { payload, caller, duty, .. } = &message;
-        let is_admitted =
-            self.may_pipe(s, payload) && self.admit(s, payload, caller.is_some(), *duty).is_ok();
+        let is_admitted = self.may_pipe(s, payload)
+            && self.admit(s, payload, caller.is_some(), *duty).is_ok()
+            && self.take_ration(Lane { session: s, object: ObjectId::ROOT }, payload, is_urgent).is_ok();
         if !is_admitted || !self.sessions[s].is_live() {
             return Err(message);
         }

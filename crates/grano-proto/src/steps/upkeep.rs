@@ -74,14 +74,14 @@ impl<H: Host> Endpoint<H> {
         link.wants_prompt |= link.log.pace.rounds.tick(link.log.acknowledged);
         link.warned.clear();
         link.exempt.retain(|lane, _| sessions.get(lane.session).is_some_and(|it| it.undelivered > 0));
-        for ((s, _), _) in link.behind.extract_if(|_, until| *until <= now) {
+        for (s, _) in link.behind.extract_if(|_, until| *until <= now) {
             sessions.get(s).into_iter().for_each(|session| self.host.has_room(&session.shared));
         }
         if is_new_second {
             link.promise_search = link.promise_search.or((link.promises.len() > 0).then_some(0));
             link.trim();
         }
-        self.say_who_is_full(l);
+        self.end_old_rations(l, now);
         self.review_parties(l);
         self.resume_choked(l);
     }

@@ -61,7 +61,7 @@ impl Mailbox {
         let ahead =
             ahead.into_iter().map(|it| Delivery { is_followed: it.is_followed || it.number <= last, ..it });
         for delivery in ahead.chain([follower]).rev() {
-            self.backlog_for(&delivery).messages.push_front(delivery);
+            self.backlogs.push_front(delivery);
         }
     }
 

@@ -61,7 +61,11 @@ pub fn results(calls: Vec<Reply>) -> impl Iterator<Item = Result<Payload>> {
 
 impl Net {
     pub fn new() -> Net {
-        let nodes = [0, 10, 20].map(|seed| Node::new(seed, Config::default()));
+        Net::with(&Config::default())
+    }
+
+    pub fn with(config: &Config) -> Net {
+        let nodes = [0, 10, 20].map(|seed| Node::new(seed, config.clone()));
         Net { nodes, muted: None, docs: Default::default(), wires: Vec::new(), peers: 0 }
     }
 

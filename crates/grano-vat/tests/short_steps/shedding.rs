@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_vat::{Cap, Config, Error, ErrorKind, Payload, Peer, Progress, Reply, TICK, Tenure, Time};
+use grano_vat::{Cap, Config, Error, ErrorKind, Payload, Peer, Progress, Quotas, Reply, TICK, Tenure, Time};
 
 use crate::doc::{Doc, note};
 use crate::net::{GATEWAY, HOST, Net, THIRD, calls, ready, results};
@@ -26,7 +26,7 @@ fn run_slowly(net: &Net, jobs: usize) {
 /// The replies that renew a ledger's lease are heard this way too.
 #[test]
 fn a_host_hears_its_replies_while_it_sheds_calls() {
-    let mut net = Net::new();
+    let mut net = with_small_inboxes();
     let (crowded, elsewhere) = (net.ask(GATEWAY, HOST, "new"), net.ask(HOST, THIRD, "new"));
     let _queued = jam(&mut net, &crowded);
     let shed = calls(&crowded, "ping", 500);
@@ -127,25 +127,30 @@ fn the_calls_that_a_move_holds_take_no_jobs_until_it_ends() {
     assert_eq!(results(held).count(), 2000);
 }
 
-/// Leaves the host with a queue that has been stuck for long enough to shed calls.
+/// Each takes 100 pings.
+fn with_small_inboxes() -> Net {
+    let quotas = Quotas { inbox_bytes: 100 * Payload::call("ping").cost(), ..Quotas::default() };
+    Net::with(&Config { quotas, ..Config::default() })
+}
+
+/// Fills such an inbox, so that its host sheds calls.
 fn jam(net: &mut Net, target: &Cap) -> Vec<Reply> {
     let queued = calls(target, "ping", 100);
     carry(net, GATEWAY, HOST);
-    for _ in 0..=Config::default().quotas.queue_delay.div_duration_f64(TICK).ceil() as usize {
-        net.nodes[HOST].pass(TICK);
-    }
     queued
 }
 
 /// A break could swallow the refusal, and leave a gap that its sender cannot see.
 #[test]
 fn no_message_passes_a_shed_call_while_the_host_sheds_many_others() {
-    let mut net = Net::new();
+    let mut net = with_small_inboxes();
     let (holders, host) = (net.peers(GATEWAY, 2), net.peer(HOST));
     let [doc, crowded] = net.ask_each(&holders, &host, "new").try_into().ok().unwrap();
     let _queued = jam(&mut net, &crowded);
     let _others = calls(&crowded, "ping", 1000);
     let mut shed = doc.call(note(1));
+    carry(&mut net, GATEWAY, HOST);
+    net.nodes[HOST].vat.run(5);
     doc.send(note(2)).unwrap();
     carry(&mut net, GATEWAY, HOST);
 

@@ -123,7 +123,7 @@ fn any_frames_leave_a_node_whole() {
     // A node says that it is behind or full only under a long queue, and its beacons come from a transport.
     let missed = |kind: &&&str| {
         !reach.taken.contains(*kind)
-            || !reach.heard.contains(*kind) && !["Behind", "Full", "Beacon"].contains(kind)
+            || !reach.heard.contains(*kind) && !["Behind", "Pace", "Waiting", "Beacon"].contains(kind)
     };
     // Start is a violation in any batch but the first.
     assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&"Start"]);

@@ -203,9 +203,15 @@ impl Node {
         while links.next_ready_link().is_some() {}
     }
 
+    /// Moves the clock on with no tick, as work would.
+    pub fn spender(&self) -> impl Fn(Duration) + Send + Sync + use<> {
+        let clock = self.clock.clone();
+        move |span| _ = clock.now.fetch_add(span.as_nanos() as u64, Relaxed)
+    }
+
     /// Moves the clock on, and leaves what that causes to the caller.
     pub fn pass(&self, span: Duration) {
-        self.clock.now.fetch_add(span.as_nanos() as u64, Relaxed);
+        self.spender()(span);
         self.vat.tick();
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use grano_vat::wire::{
     After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
-    ExportId, Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Target, encode,
+    ExportId, Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Ration, Target, encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Party, Payload, Quotas, Responder, Servant, Time, turn,
@@ -171,8 +171,9 @@ pub enum Step<'a> {
     Release(Recent, u8),
     Credit(Session, u32),
     Backlog(Session, Own, i32),
-    Behind(Session, Option<Own>),
-    Full(Session),
+    Behind(Session),
+    Pace(Session, Option<Own>, Option<(u32, u32, bool)>),
+    Waiting(Session, Option<Own>, u32),
     Flush(Session),
     Flushed(Session),
     Chunk {
@@ -535,11 +536,16 @@ impl Play<'_> {
             Step::Backlog(session, own, change) => {
                 Frame::Backlog { session: session.pair(), object: own.object(), change: change.into() }
             }
-            Step::Full(session) => Frame::Full { session: session.pair() },
+            Step::Behind(session) => Frame::Behind { session: session.pair() },
+            Step::Pace(session, own, ration) => Frame::Pace {
+                session: session.pair(),
+                object: own.map(Own::object),
+                ration: ration.map(|(messages, shares, is_firm)| Ration { messages, shares, is_firm }),
+            },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
-            Step::Behind(session, own) => {
-                Frame::Behind { session: session.pair(), object: own.map(Own::object) }
+            Step::Waiting(session, own, messages) => {
+                Frame::Waiting { session: session.pair(), object: own.map(Own::object), messages }
             }
             Step::Chunk { upload, first, method, repeat } => {
                 bytes = call(method).repeat(usize::from(repeat) << 4);

@@ -198,19 +198,3 @@ async fn started_methods_go_on_before_new_ones_pile_up() {
         assert!(stroll.await.unwrap() < 50);
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_call_to_a_quiet_object_passes_a_burst_of_short_calls() {
-    let network = Network::new();
-    let carol = network.peer().await;
-    let (busy, quiet) = (carol.host(Doc::default()), carol.host(Doc::default()));
-    let before = carol.raw().stats().delivered;
-    let burst = Vec::from_iter((0..3000).map(|_| busy.append("line")));
-    let (seen, delivered) = tokio::sync::oneshot::channel();
-    let host = carol.clone();
-    quiet.read().on_reply(move |_| _ = seen.send(host.raw().stats().delivered));
-    assert!(delivered.await.unwrap() - before < 300);
-    for (count, append) in (1..).zip(burst) {
-        assert_eq!(append.await, Ok(count));
-    }
-}

@@ -154,11 +154,14 @@ async fn a_timeout_ends_the_wait_for_a_returned_promise() {
 #[tokio::test(start_paused = true)]
 async fn no_call_passes_one_that_was_shed_until_its_sender_has_heard() {
     let (network, log) = (Network::new(), Log::default());
-    let (alice, carol) = (network.peer().await, network.peer().await);
+    // Its inbox takes about 150 of these calls.
+    let quotas = grano::Quotas { inbox_bytes: 40_000, ..Default::default() };
+    let host = network.node(grano::Node::builder().quotas(quotas)).await.unwrap();
+    let (alice, carol) = (network.peer().await, host.transient_peer());
     let reference = offer(&carol, log.clone(), &alice).await;
     let mut replies: Vec<_> = (0..180usize).map(|number| reference.work(number)).collect();
     for number in 180..220usize {
-        sleep(SECOND / 10).await;
+        sleep(SECOND / 100).await;
         replies.push(reference.work(number));
         // The host is shedding calls by now.
         if number == 201 {

@@ -1,6 +1,7 @@
 //! What a user may expect, each as a short program on the public API.
 
 mod abandoned_handlers;
+mod async_backlog;
 mod awaited_failure;
 mod awaited_key;
 mod big_blocks_small;

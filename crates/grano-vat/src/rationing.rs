@@ -1,0 +1,118 @@
+//! Reads every waiting sender's [meter](crate::meter) each tick, and gives out the rations.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use grano_proto::{Allowance, Duty, JAM_DEPTH, PeerId, Reason, SessionId};
+use grano_wire::{ObjectId, Ration, Result};
+
+use crate::meter::{Crowd, Meter, Word};
+use crate::model::{Backlogs, Delivery, Line, Sender, Source, State};
+
+/// What a tick has found at all the peers so far.
+#[derive(Default)]
+struct Review {
+    /// How many messages wait for their turn, and not for a busy object, and whether any such has started.
+    backlog: u64,
+    has_moved: bool,
+    /// One of their senders is being refused.
+    is_firm: bool,
+    words: Vec<(SessionId, Option<ObjectId>, Option<Ration>)>,
+}
+
+/// Call it every tick.
+pub(crate) fn tick(state: &mut State) {
+    let (tables, mut review) = (&mut state.host, Review::default());
+    for (peer, tenant) in (0..).map(PeerId).zip(&mut tables.tenants) {
+        if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {
+            // The ledger sizes its own messages, and must never be refused.
+            let queue_delay = if tables.own_peer == Some(peer) { Duration::MAX } else { tables.queue_delay };
+            tenant.mailbox.backlogs.review(tables.awake, queue_delay, tables.is_full, &mut review);
+        }
+    }
+    // While others work off a burst, a steady sender's share can be too small for a while, and that is no overload.
+    let backlog = if review.backlog > JAM_DEPTH as u64 { review.backlog } else { 0 };
+    tables.is_full =
+        tables.growth.has_lasted(backlog, review.has_moved, tables.queue_delay) || review.is_firm;
+    for (session, object, ration) in review.words {
+        state.give_ration(session, object, ration);
+    }
+}
+
+impl Line {
+    /// Each with the object that it is for, if any: as the sender knows it, and as its host does.
+    fn meters(&mut self) -> impl Iterator<Item = (Option<(ObjectId, ObjectId)>, &mut Meter)> {
+        let at_objects =
+            self.at_objects.iter_mut().map(|(&name, (object, meter))| (Some((name, *object)), meter));
+        at_objects.chain([(None, &mut self.meter)])
+    }
+}
+
+impl Backlogs {
+    fn review(&mut self, now: Duration, queue_delay: Duration, is_node_full: bool, review: &mut Review) {
+        let mut crowds = BTreeMap::from([(None, Crowd::at_peer(!is_node_full))]);
+        for (names, meter) in self.lines.values_mut().flat_map(Line::meters) {
+            let object = names.map(|(_, object)| object);
+            let backlog = || object.and_then(|object| self.objects.get(&object));
+            let new = || Crowd::at_object(backlog().is_some_and(|it| it.was_paused));
+            crowds.entry(object).or_insert_with(new).count(meter);
+        }
+        review.backlog += crowds[&None].backlog;
+        review.has_moved |= crowds[&None].has_moved;
+
+        self.lines.retain(|sender, line| {
+            let shares = line.head_starts;
+            for (names, meter) in line.meters() {
+                let (name, object) = names.unzip();
+                let ration = match meter.review(&crowds[&object], shares, now, queue_delay) {
+                    Word::Nothing => continue,
+                    Word::Ration(ration) => Some(ration),
+                    Word::CaughtUp => None,
+                };
+                match (sender, &mut meter.allowance, ration) {
+                    (Sender::Remote(session), ..) => review.words.push((*session, name, ration)),
+                    (_, Some(allowance), Some(ration)) => allowance.renew(ration),
+                    (_, allowance, _) => *allowance = ration.map(Allowance::new),
+                }
+            }
+            review.is_firm |= line.meter.is_firm();
+            line.at_objects.retain(|_, (_, meter)| !meter.is_unused());
+            !(line.objects.is_empty() && line.at_objects.is_empty() && line.meter.is_unused())
+        });
+        if self.lines.is_empty() {
+            // Gives back what a burst took.
+            *self = Backlogs::default();
+        }
+    }
+
+    pub fn note_unsent(&mut self, session: SessionId, object: Option<ObjectId>, messages: u32) {
+        let Some(line) = self.lines.get_mut(&Sender::Remote(session)) else { return };
+        let meter =
+            object.map_or(Some(&mut line.meter), |it| line.at_objects.get_mut(&it).map(|it| &mut it.1));
+        meter.into_iter().for_each(|meter| meter.note_unsent(messages));
+    }
+
+    /// What a sender on this node draws on for a message to this object.
+    #[inline]
+    fn allowance(&mut self, sender: Option<PeerId>, object: ObjectId) -> Option<&mut Allowance> {
+        let Line { meter, at_objects, .. } = self.lines.get_mut(&Sender::Local(sender))?;
+        at_objects.get_mut(&object).and_then(|it| it.1.allowance.as_mut()).or(meter.allowance.as_mut())
+    }
+
+    /// Counts a message from this node against its ration, or fails. Such a sender is trusted with one-way messages.
+    #[inline]
+    pub fn take_ration(&mut self, delivery: &Delivery) -> Result<()> {
+        let (Source::Local { sender, duty, .. }, false) = (&delivery.source, self.lines.is_empty()) else {
+            return Ok(());
+        };
+        let object = delivery.object().id();
+        let taken =
+            self.allowance(*sender, object).map_or(Ok(()), |it| it.take(object, || delivery.is_urgent));
+        Duty::accepted(duty.stake).check(Reason::Ration, || taken)
+    }
+
+    /// Whether such a sender's next message to this object is within its ration. If so, it keeps its place there.
+    pub fn promise_ration(&mut self, sender: Option<PeerId>, object: ObjectId) -> bool {
+        self.allowance(sender, object).is_none_or(|allowance| allowance.promise(object))
+    }
+}

@@ -1,0 +1,190 @@
+//! On a full node the greedy wait or are refused, and nobody else.
+
+#[expect(dead_code)]
+#[path = "../short_steps/doc.rs"]
+mod doc;
+#[expect(dead_code)]
+#[path = "../short_steps/net.rs"]
+mod net;
+#[expect(dead_code)]
+#[path = "../strangers/node.rs"]
+mod node;
+mod stage;
+
+use std::time::Duration;
+
+use net::{GATEWAY, HOST, THIRD};
+use stage::{Callers, FITS, Manner, Stage};
+
+#[track_caller]
+fn assert_served(callers: &Callers, within_ms: u64) {
+    assert_eq!(callers.refused(), 0, "some were refused");
+    assert!(callers.p99() <= Duration::from_millis(within_ms), "the p99 was {:?}", callers.p99());
+}
+
+#[test]
+fn shares_stay_quick_and_accepted_calls_are_soon_answered_however_much_is_offered() {
+    // A sender who asks for just her share is not refused, and her backlog wanders.
+    for (times, limit) in [(1.2, 1500), (2., 1500), (5., 500)] {
+        let mut stage = Stage::new(10);
+        let mut calls = stage.callers(GATEWAY, 40, 3, Manner::Call);
+        let mut shares = stage.callers(GATEWAY, 1, 10, Manner::Share);
+        stage.run(15., &mut [(&mut calls, times), (&mut shares, 0.01)]);
+        calls.forget();
+        stage.run(3., &mut [(&mut calls, times), (&mut shares, 0.01)]);
+        assert_served(&shares, 50);
+        assert!(
+            calls.p99() < Duration::from_millis(limit),
+            "at {times} times, the p99 was {:?}",
+            calls.p99()
+        );
+        assert!(calls.served() as f64 > 0.85 * 3. * FITS, "at {times} times, it served {}", calls.served());
+
+        stage.run(0.5, &mut [(&mut calls, 0.5)]);
+        calls.forget();
+        stage.run(1., &mut [(&mut calls, 0.5)]);
+        assert_served(&calls, 50);
+    }
+}
+
+#[test]
+fn a_peer_that_floods_every_tenant_gets_no_bystander_refused() {
+    for (node, manner) in [(GATEWAY, Manner::Call), (GATEWAY, Manner::Send), (HOST, Manner::Call)] {
+        let mut stage = Stage::new(20);
+        let mut greedy = stage.callers(node, 1, 20, manner);
+        let mut others = stage.callers(node, 30, 2, Manner::Call);
+        stage.run(6., &mut [(&mut greedy, 4.), (&mut others, 0.3)]);
+        assert_served(&others, 100);
+        assert!(greedy.refused() > greedy.served());
+    }
+}
+
+#[test]
+fn a_flood_of_one_object_gets_none_of_its_other_callers_refused() {
+    let mut stage = Stage::new(1);
+    let roots = |stage: &mut Stage, peers| {
+        let (peers, host) = (stage.net.peers(GATEWAY, peers), &stage.tenants[0]);
+        let roots = peers.iter().map(|it| it.root_of(&host.vat().contact(), host.key()));
+        Callers::of(vec![roots.collect()], Manner::Call)
+    };
+    stage.callers(GATEWAY, 1, 1, Manner::Call);
+    let (mut greedy, mut others) = (roots(&mut stage, 1), roots(&mut stage, 5));
+    stage.run(6., &mut [(&mut greedy, 3.), (&mut others, 0.2)]);
+    assert!(others.refused() == 0 && greedy.refused() > 0);
+    others.forget();
+    stage.run(2., &mut [(&mut greedy, 3.), (&mut others, 0.2)]);
+    assert_served(&others, 300);
+}
+
+#[test]
+fn a_flood_of_shares_starves_no_call_and_is_refused_in_the_end() {
+    let mut stage = Stage::new(1);
+    let mut greedy = stage.callers(GATEWAY, 1, 200, Manner::Share);
+    let mut others = stage.callers(GATEWAY, 10, 2, Manner::Call);
+    stage.run(3., &mut [(&mut greedy, 1.5), (&mut others, 0.3)]);
+    assert_served(&others, 100);
+    assert!(greedy.refused() > 0);
+}
+
+#[test]
+fn nothing_is_refused_at_nine_tenths_of_what_fits() {
+    let mut stage = Stage::new(10);
+    let mut calls = stage.callers(GATEWAY, 20, 3, Manner::Call);
+    stage.run(10., &mut [(&mut calls, 0.9)]);
+    assert_served(&calls, 50);
+}
+
+#[test]
+fn a_burst_gets_neither_its_own_sender_refused_nor_a_steady_one() {
+    let mut stage = Stage::new(1);
+    let mut bursting = stage.callers(GATEWAY, 10, 10, Manner::Call);
+    let mut steady = stage.callers(THIRD, 1, 10, Manner::Call);
+    (0..100_000).for_each(|_| stage.issue(&bursting));
+    stage.run(45., &mut [(&mut bursting, 0.05), (&mut steady, 0.3)]);
+    assert_eq!((bursting.refused(), steady.refused()), (0, 0));
+    assert!(bursting.served() > 100_000);
+}
+
+#[test]
+fn the_backlog_after_an_outage_of_four_seconds_is_no_overload() {
+    let mut stage = Stage::new(10);
+    let mut calls = stage.callers(GATEWAY, 20, 3, Manner::Call);
+    for (seconds, cut_off) in [(1., None), (4., Some(HOST)), (6., None)] {
+        stage.cut_off = cut_off;
+        stage.run(seconds, &mut [(&mut calls, 0.5)]);
+    }
+    assert_served(&calls, 8000);
+}
+
+#[test]
+fn a_fixed_number_of_calls_in_flight_is_no_overload() {
+    let mut stage = Stage::new(3);
+    let (calls, mut issued) = (stage.callers(GATEWAY, 5, 10, Manner::Call), 0);
+    while calls.served() < 80_000 {
+        while issued < calls.served() + 12_000 {
+            stage.issue(&calls);
+            issued += 1;
+        }
+        stage.run(0.01, &mut []);
+        assert_eq!(calls.refused(), 0);
+    }
+}
+
+#[test]
+fn a_caller_who_awaits_ready_is_never_refused_even_in_a_greedy_session() {
+    for node in [GATEWAY, HOST] {
+        let mut stage = Stage::new(1);
+        let mut greedy = stage.callers(node, 1, 10, Manner::Call);
+        let mut polite = Callers::of(greedy.objects.clone(), Manner::Polite);
+        stage.run(8., &mut [(&mut greedy, 3.), (&mut polite, 3.)]);
+        assert!(polite.refused() == 0 && greedy.refused() > 0);
+        polite.forget();
+        stage.run(2., &mut [(&mut greedy, 3.), (&mut polite, 3.)]);
+        assert_served(&polite, 500);
+        assert!(polite.served() as f64 > FITS / 2., "it got only {} calls in", polite.served());
+    }
+}
+
+#[test]
+fn callers_who_await_ready_keep_the_host_busy_and_their_waits_short() {
+    let mut stage = Stage::new(1);
+    let mut polite = stage.callers(GATEWAY, 2, 10, Manner::Polite);
+    stage.run(3., &mut [(&mut polite, 5.)]);
+    polite.forget();
+    stage.run(5., &mut [(&mut polite, 5.)]);
+    assert_served(&polite, 300);
+    assert!(polite.served() as f64 > 0.95 * 5. * FITS, "it served {}", polite.served());
+}
+
+#[test]
+fn a_call_to_a_quiet_object_passes_its_own_senders_burst_of_short_calls() {
+    for node in [GATEWAY, HOST] {
+        let mut stage = Stage::new(1);
+        let mut busy = stage.callers(node, 1, 2, Manner::Call);
+        let quiet = Callers::of(vec![busy.objects[0].split_off(1)], Manner::Call);
+        (0..3000).for_each(|_| stage.issue(&busy));
+        stage.issue(&quiet);
+        while quiet.served() == 0 {
+            stage.run(0.001, &mut []);
+        }
+        assert!(busy.served() < 100, "it waited for {}", busy.served());
+        stage.run(1., &mut []);
+        assert_eq!(busy.served(), 3000);
+    }
+}
+
+/// The ledger takes a quarter of what fits.
+#[test]
+fn a_slow_ledger_gets_no_burst_of_saves_refused_but_only_a_load_that_would_keep_objects_too_long() {
+    for objects in [1, 20] {
+        let mut stage = Stage::new(1);
+        let mut saves = stage.callers(GATEWAY, 1, objects, Manner::Save);
+        stage.run(3., &mut [(&mut saves, 1.25)]);
+        stage.run(16., &mut [(&mut saves, 0.02)]);
+        assert_served(&saves, 16_000);
+
+        stage.run(40., &mut [(&mut saves, 1.25)]);
+        stage.run(25., &mut []);
+        assert!(saves.refused() > 0 && saves.p99() < Duration::from_secs(20), "{:?}", saves.p99());
+    }
+}
