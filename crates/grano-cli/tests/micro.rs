@@ -76,8 +76,19 @@ fn scale_reports_both_rates_or_asks_for_more_cores() {
 }
 
 #[test]
-fn overload_finds_a_peak_and_breaks_no_reference_or_asks_for_more_cores() {
-    let args = "micro overload --size 40 --seconds 1";
+fn overload_offers_the_whole_load_and_accounts_for_every_message() {
+    let figures = figures("micro overload --greedy tenant --percent 200 --size 2 --seconds 2");
+    let count = |field| figures["greedy"][field].as_f64().unwrap();
+    let due = 2.0 * 1.7 * figures["fits_per_s"].as_f64().unwrap();
+    assert!((count("offered") / due - 1.0).abs() < 0.05, "{figures}");
+    assert_eq!(count("delivered") + count("refused"), count("offered"), "{figures}");
+    assert!(figures["shares"]["delivered"].as_u64() > Some(0), "{figures}");
+    assert_eq!(figures["broken_refs"], 0, "{figures}");
+}
+
+#[test]
+fn peak_finds_one_and_breaks_no_reference_or_asks_for_more_cores() {
+    let args = "micro peak --size 40 --seconds 1";
     if allowed_cores() > 4 {
         let figures = figures(args);
         assert!(figures["peak_per_s"].as_f64() > Some(0.0), "{figures}");

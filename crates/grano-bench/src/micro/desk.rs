@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use grano::{Bytes, GrantId, Node, Peer, Ref, Result, Ticket};
 use parking_lot::Mutex;
@@ -18,6 +18,8 @@ static POLLS: AtomicU64 = AtomicU64::new(0);
 const DAY: Duration = Duration::from_secs(86_400);
 /// A stock Linux kernel's limit on a socket's buffers.
 const STOCK_BUFFER: usize = 212_992;
+/// How long a [`Worker`]'s method computes.
+pub const WORK: Duration = Duration::from_micros(50);
 /// Every byte of a file that is read.
 pub const FILLER: u8 = 7;
 
@@ -105,6 +107,18 @@ impl Desk {
         self.node.remove_peer(&name).await
     }
 
+    pub fn workers(&self, count: usize) -> Vec<Ref<Worker>> {
+        (0..count).map(|_| Ref::new(Worker)).collect()
+    }
+
+    /// Calls the worker. Returns false if that was refused as overloaded.
+    pub async fn employ(&self, worker: Ref<Worker>) -> Result<bool> {
+        match worker.work().await {
+            Err(error) if error.kind() == grano::ErrorKind::Overloaded => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
     pub fn printer(&self) -> Ref<Printer> {
         Ref::new(Printer { printed: 0 })
     }
@@ -184,6 +198,16 @@ pub struct Folder(Ref<Object>);
 impl Folder {
     pub fn get(&self) -> Ref<Object> {
         self.0.clone()
+    }
+}
+
+pub struct Worker;
+
+#[grano::object]
+impl Worker {
+    pub fn work(&mut self) {
+        let began = Instant::now();
+        while began.elapsed() < WORK {}
     }
 }
 

@@ -98,8 +98,8 @@ impl Display for Report {
         }
         writeln!(
             f,
-            "bystanders  {} errors, {} broken references",
-            self.bystander_errors, self.bystander_broken_refs
+            "bystanders  {} errors beside {} deliveries in all, {} broken references",
+            self.bystander_errors, checked.deliveries, self.bystander_broken_refs
         )?;
         list(f, &self.first_bystander_errors)?;
         let verdict = |(promise, &count): (&String, &u64)| match count {

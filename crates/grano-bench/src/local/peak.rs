@@ -1,4 +1,4 @@
-//! `grano bench micro overload` and `hotspot`: the main job's mix on four nodes of one core each, offered
+//! `grano bench micro peak` and `hotspot`: the main job's mix on four nodes of one core each, offered
 //! more than fits.
 //!
 //! The supervisor reads the nodes' records while they run, so work counts when it ends and not when it was due.
