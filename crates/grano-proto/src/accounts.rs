@@ -144,7 +144,7 @@ struct Account {
 
 /// What each peer and link of a node uses.
 pub struct Accounts {
-    accounts: Slab<Account>,
+    accounts: Slab<Account, 1>,
     kinds: [usize; KINDS],
     pool_size: usize,
     quotas: Quotas,
@@ -205,7 +205,7 @@ impl Accounts {
         self.pool_size / 16 * count
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, owner: PeerId, resource: Resource, count: usize) {
         let (account, (kind, price)) = (&mut self.accounts[owner.0], resource.price());
         account.used[resource as usize] += count;
@@ -213,7 +213,7 @@ impl Accounts {
         self.kinds[kind as usize] += count * price;
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn sub(&mut self, owner: PeerId, resource: Resource, count: usize) {
         let (account, (kind, price)) = (&mut self.accounts[owner.0], resource.price());
         account.used[resource as usize] -= count;
@@ -225,13 +225,13 @@ impl Accounts {
     ///
     /// `culprit` is how many bytes of the owner's are due to whoever asks now. They count twice, so that one
     /// remote peer cannot take all of a local peer's share.
-    #[inline]
+    #[inline(always)]
     pub fn admit(&self, owner: PeerId, resource: Resource, culprit: usize) -> Result<()> {
         self.admit_many(owner, resource, 0, culprit)
     }
 
     /// Whether `owner` may take `count` more, and still hold less than is free.
-    #[inline]
+    #[inline(always)]
     pub fn admit_many(&self, owner: PeerId, resource: Resource, count: usize, culprit: usize) -> Result<()> {
         let (account, (kind, price)) = (&self.accounts[owner.0], resource.price());
         let (mut quota, what) = resource.quota(&self.quotas);
@@ -244,7 +244,7 @@ impl Accounts {
         let (own, more) = (account.kinds[kind as usize], count * price);
         let used = own + self.taken(kind.pool()) + 2 * more;
         if account.used[resource as usize] >= quota {
-            Err(Error::overloaded(format_args!("the peer has reached its quota of {quota} {what}")))
+            Err(over_quota(quota, what))
         } else if used.saturating_add(culprit) >= self.pool_size
             || !account.is_the_nodes && !self.spares_reserves(kind, own + more, more)
         {
@@ -319,6 +319,11 @@ impl Accounts {
         let (room, own) = (self.pool_size / 4 * 3, self.used(peer, Resource::ReplyBytes));
         [own, 2 * unsent].into_iter().all(|held| held == 0 || held + self.of(Kind::Replies) < room)
     }
+}
+
+#[cold]
+fn over_quota(quota: usize, what: &str) -> Error {
+    Error::overloaded(format_args!("the peer has reached its quota of {quota} {what}"))
 }
 
 #[cold]

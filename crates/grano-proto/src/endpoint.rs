@@ -62,7 +62,7 @@ pub struct Endpoint<H: Host> {
     pub(crate) hasher: Hasher,
     pub(crate) peers: Table<PublicKey, PeerId>,
     pub(crate) peer_keys: Table<PeerId, PublicKey>,
-    pub(crate) links: Slab<Link<H>>,
+    pub(crate) links: Slab<Link<H>, 1>,
     /// The open link to each node.
     pub(crate) current: Map<PublicKey, u32>,
     /// The nonce that the next link to a node will have, because its dial was answered so, and until when.

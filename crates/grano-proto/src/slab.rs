@@ -79,76 +79,106 @@ pub(crate) struct Id {
     pub generation: u32,
 }
 
-pub(crate) struct Slab<T> {
-    rows: Pages<(u32, Option<T>)>,
+/// Rows in pages of `N`, so that growing moves none. A look-up checks one bound.
+pub(crate) struct Slab<T, const N: usize = 16> {
+    pages: Vec<Box<[Cell<T>; N]>>,
     free: Vec<u32>,
+    /// How many slots it has had.
+    capacity: u32,
     len: usize,
 }
 
-impl<T> Default for Slab<T> {
+struct Cell<T> {
+    generation: u32,
+    row: Option<T>,
+}
+
+impl<T, const N: usize> Default for Slab<T, N> {
     fn default() -> Self {
-        Slab { rows: Pages::default(), free: Vec::new(), len: 0 }
+        Slab { pages: Vec::new(), free: Vec::new(), capacity: 0, len: 0 }
     }
 }
 
-impl<T> Slab<T> {
+impl<T, const N: usize> Slab<T, N> {
     pub fn len(&self) -> usize {
         self.len
     }
 
     /// How many slots it has had.
     pub fn capacity(&self) -> u32 {
-        self.rows.len()
+        self.capacity
+    }
+
+    #[inline(always)]
+    fn cell(&self, slot: u32) -> Option<&Cell<T>> {
+        touch(1);
+        self.pages.get(slot as usize / N).map(|page| &page[slot as usize % N])
+    }
+
+    #[inline(always)]
+    fn cell_mut(&mut self, slot: u32) -> &mut Cell<T> {
+        touch(1);
+        &mut self.pages[slot as usize / N][slot as usize % N]
     }
 
     /// The name that the next row will have.
     pub fn next_id(&self) -> Id {
-        self.free.last().map_or(Id { slot: self.rows.len(), generation: 0 }, |&slot| self.id(slot))
+        self.free.last().map_or(Id { slot: self.capacity, generation: 0 }, |&slot| self.id(slot))
     }
 
     #[inline]
     pub fn insert(&mut self, row: T) -> Id {
-        let slot = self.free.pop().unwrap_or_else(|| self.rows.push((0, None)));
-        self.rows[slot].1 = Some(row);
+        let slot = self.free.pop().unwrap_or_else(|| self.grow());
+        self.cell_mut(slot).row = Some(row);
         self.len += 1;
         self.id(slot)
     }
 
+    fn grow(&mut self) -> u32 {
+        if (self.capacity as usize).is_multiple_of(N) {
+            self.pages.push(Box::new(std::array::from_fn(|_| Cell { generation: 0, row: None })));
+        }
+        self.capacity += 1;
+        self.capacity - 1
+    }
+
     #[inline]
     pub fn remove(&mut self, slot: u32) -> T {
-        let (generation, row) = &mut self.rows[slot];
-        *generation += 1;
+        let cell = self.cell_mut(slot);
+        let row = cell.row.take().expect("the row exists");
+        cell.generation += 1;
         // A slot whose generations are used up is retired.
-        if *generation < u32::MAX {
+        if cell.generation < u32::MAX {
             self.free.push(slot);
         }
         self.len -= 1;
-        row.take().expect("the row exists")
+        row
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn id(&self, slot: u32) -> Id {
-        Id { slot, generation: self.rows[slot].0 }
+        Id { slot, generation: self.cell(slot).expect("the slot has been used").generation }
     }
 
     /// The slot, unless the row has gone.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, id: Id) -> Option<u32> {
-        let (generation, row) = self.rows.get(id.slot)?;
-        (*generation == id.generation && row.is_some()).then_some(id.slot)
+        let cell = self.cell(id.slot)?;
+        (cell.generation == id.generation && cell.row.is_some()).then_some(id.slot)
     }
 
     #[inline]
     pub fn prefetch(&self, slot: u32) {
-        self.rows.get(slot).into_iter().for_each(prefetch::value);
+        self.cell(slot).into_iter().for_each(prefetch::value);
     }
 
+    #[inline(always)]
     pub fn get(&self, slot: u32) -> Option<&T> {
-        self.rows.get(slot)?.1.as_ref()
+        self.cell(slot)?.row.as_ref()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
-        (0..self.rows.len()).filter_map(|slot| Some((slot, self.rows[slot].1.as_ref()?)))
+        (0..self.capacity).filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
     pub fn slots(&self) -> Vec<u32> {
@@ -156,17 +186,17 @@ impl<T> Slab<T> {
     }
 }
 
-impl<T> Index<u32> for Slab<T> {
+impl<T, const N: usize> Index<u32> for Slab<T, N> {
     type Output = T;
-    #[inline]
+    #[inline(always)]
     fn index(&self, slot: u32) -> &T {
-        self.rows[slot].1.as_ref().expect("the row exists")
+        self.get(slot).expect("the row exists")
     }
 }
 
-impl<T> IndexMut<u32> for Slab<T> {
-    #[inline]
+impl<T, const N: usize> IndexMut<u32> for Slab<T, N> {
+    #[inline(always)]
     fn index_mut(&mut self, slot: u32) -> &mut T {
-        self.rows[slot].1.as_mut().expect("the row exists")
+        self.cell_mut(slot).row.as_mut().expect("the row exists")
     }
 }

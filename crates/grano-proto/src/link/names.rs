@@ -14,6 +14,8 @@ use crate::table::Table;
 /// How long an unused name is kept for the next session, and how many are.
 const IDLE_NAME: Duration = Duration::from_secs(30);
 const IDLE_NAMES: usize = 4096;
+/// The array of their names grows no further.
+const LOW_NAMES: usize = 1 << 13;
 /// About what a party and its names take.
 const PARTY_BYTES: usize = 192;
 
@@ -45,10 +47,53 @@ struct OurName {
     has_vouch: bool,
 }
 
+/// The party that each of their names stands for. An honest node counts from zero, so its names index an array.
+struct TheirNames {
+    low: Vec<Option<u32>>,
+    high: Table<u32, u32>,
+    len: usize,
+}
+
+impl TheirNames {
+    fn new(hasher: &Hasher) -> TheirNames {
+        TheirNames { low: Vec::new(), high: Table::new(hasher), len: 0 }
+    }
+
+    #[inline(always)]
+    fn get(&self, name: u32) -> Option<u32> {
+        self.low.get(name as usize).copied().flatten().or_else(|| self.get_high(name))
+    }
+
+    #[cold]
+    fn get_high(&self, name: u32) -> Option<u32> {
+        self.high.get(&name).copied()
+    }
+
+    fn insert(&mut self, name: u32, party: u32) {
+        self.len += 1;
+        if (name as usize) < LOW_NAMES.min(2 * self.len + 64) {
+            self.low.resize(self.low.len().max(name as usize + 1), None);
+            self.low[name as usize] = Some(party);
+        } else {
+            self.high.insert(name, party);
+        }
+    }
+
+    fn remove(&mut self, name: u32) -> Option<u32> {
+        let party =
+            self.low.get_mut(name as usize).and_then(Option::take).or_else(|| self.high.remove(&name));
+        party.inspect(|_| self.len -= 1)
+    }
+
+    fn into_parties(self) -> impl Iterator<Item = u32> {
+        self.low.into_iter().flatten().chain(self.high.into_rows().map(|(_, party)| party))
+    }
+}
+
 pub struct Names {
     parties: Slab<Party>,
     by_key: Table<PublicKey, u32>,
-    theirs: Table<u32, u32>,
+    theirs: TheirNames,
     idle: VecDeque<(Time, Id)>,
     next_name: u32,
     /// Definitions in earlier batches than this count for nothing.
@@ -62,7 +107,7 @@ impl Names {
         Names {
             parties: Slab::default(),
             by_key: Table::new(hasher),
-            theirs: Table::new(hasher),
+            theirs: TheirNames::new(hasher),
             idle: VecDeque::new(),
             next_name: 0,
             first_batch: 0,
@@ -75,7 +120,7 @@ impl Names {
     }
 
     pub fn bytes(&self) -> usize {
-        self.parties.len().max(self.theirs.len()) * PARTY_BYTES
+        self.parties.len().max(self.theirs.len) * PARTY_BYTES
     }
 
     pub fn key(&self, party: u32) -> &PublicKey {
@@ -186,8 +231,8 @@ impl Names {
 
     /// Takes a Name, which may be a repeat. Returns the party.
     pub fn learn(&mut self, name: u32, key: PublicKey) -> Result<u32, Malformed> {
-        match self.theirs.get(&name) {
-            Some(&party) if self.parties[party].key == key => Ok(party),
+        match self.theirs.get(name) {
+            Some(party) if self.parties[party].key == key => Ok(party),
             Some(_) => Err(Malformed("a name that is in use for another key")),
             None => {
                 let party = self.intern(key);
@@ -207,7 +252,7 @@ impl Names {
     }
 
     pub fn unlearn(&mut self, name: u32, now: Time) {
-        if let Some(party) = self.theirs.remove(&name) {
+        if let Some(party) = self.theirs.remove(name) {
             self.parties[party].theirs -= 1;
             self.review(party, now);
         }
@@ -215,16 +260,16 @@ impl Names {
 
     /// Drops all the other side's names.
     pub fn unlearn_all(&mut self, hasher: &Hasher, now: Time) {
-        for (_, party) in std::mem::replace(&mut self.theirs, Table::new(hasher)).into_rows() {
+        for party in std::mem::replace(&mut self.theirs, TheirNames::new(hasher)).into_parties() {
             self.parties[party].theirs -= 1;
             self.review(party, now);
         }
     }
 
     /// The peers that one of their frames names.
-    #[inline]
+    #[inline(always)]
     pub fn parties(&self, pair: Pair) -> Result<Parties, Malformed> {
-        let party = |name| self.theirs.get(&name).copied().ok_or(Malformed("an unknown name"));
+        let party = |name| self.theirs.get(name).ok_or(Malformed("an unknown name"));
         Ok(Parties { local: party(pair.to)?, remote: party(pair.from)? })
     }
 }
