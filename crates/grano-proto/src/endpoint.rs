@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use grano_wire::{After, Error, ExportId, Frame, Pair, Payload, PublicKey, Result, Time};
+use grano_wire::{After, Error, ExportId, Frame, Pair, Payload, PublicKey, Result, Roots, Time};
 
 use crate::accounts::{Accounts, Resource};
 use crate::beacons::Beacons;
@@ -85,6 +85,7 @@ pub struct Endpoint<H: Host> {
     pub(crate) lines: VecDeque<(LinkId, Line)>,
     /// Redemptions that have yet to be looked at: the question, and its body.
     pub(crate) redemptions: VecDeque<(LinkId, u64, Vec<u8>)>,
+    pub(crate) roots: Roots,
     /// Links with [arrears](Link::arrears): those with a few, and those with many.
     pub(crate) in_arrears: [VecDeque<LinkId>; 2],
     pub(crate) chores: VecDeque<Chore>,
@@ -124,6 +125,7 @@ impl<H: Host> Endpoint<H> {
             ready: VecDeque::new(),
             lines: VecDeque::new(),
             redemptions: VecDeque::new(),
+            roots: Roots::default(),
             in_arrears: Default::default(),
             chores: VecDeque::new(),
             totals: Stats::default(),

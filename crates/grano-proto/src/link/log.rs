@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use grano_wire::{
-    Acknowledgement, After, Batch, Bytes, ExportId, Frame, Malformed, Packet, Run, Target, Time, decode,
-    each, encode, put,
+    Acknowledgement, After, Batch, Bytes, ExportId, Frame, Malformed, Packet, Record, Run, Target, Time,
+    decode, each, encode,
 };
 use smallvec::SmallVec;
 
@@ -165,7 +165,7 @@ impl Log {
     /// Writes a frame that the next one depends on, so that both are in one batch.
     #[inline]
     pub fn prepare(&mut self, frame: &Frame<'_>) {
-        put(frame, &mut self.open.frames);
+        frame.put(&mut self.open.frames);
         self.weigh(1);
     }
 
@@ -182,7 +182,7 @@ impl Log {
             return self.sealed + 1;
         };
         self.backlog -= first.len();
-        put(frame, &mut first.frames);
+        frame.put(&mut first.frames);
         self.backlog += first.len();
         self.sealed + 1
     }
@@ -215,7 +215,7 @@ impl Log {
 
     /// Returns its index in the open batch.
     pub fn add_certificate(&mut self, certificate: &[u8]) -> u32 {
-        put(&Bytes::from(certificate), &mut self.open.certificates);
+        Bytes::from(certificate).put(&mut self.open.certificates);
         self.open.certificate_count += 1;
         self.open.certificate_count - 1
     }
@@ -242,7 +242,7 @@ impl Log {
         let draft =
             if is_open { &mut self.open } else { &mut self.full[(number - self.sealed - 1) as usize] };
         let before = draft.len();
-        put(frame, if is_ordered { &mut draft.ordered } else { &mut draft.frames });
+        frame.put(if is_ordered { &mut draft.ordered } else { &mut draft.frames });
         draft.weight += 1;
         draft.purpose = draft.purpose.max(Purpose::of(frame).unwrap_or_default());
         let bytes = draft.len() - before;

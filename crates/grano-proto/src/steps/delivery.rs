@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use grano_wire::{
     After, Asked, Barrier, Body, CallOptions, Content, Crossing, Descriptor, Error, ErrorKind, ExportId,
-    Frame, Malformed, ObjectId, Pair, Result, Target, Time, cost, each,
+    Frame, Malformed, ObjectId, Pair, Record, Result, Target, Time, cost,
 };
 
 use crate::accounts::Resource;
@@ -58,7 +58,7 @@ fn barrier_failed() -> Error {
 
 /// Whether reading these references could make this node dial another, now or when a promise resolves.
 pub(crate) fn may_lead_elsewhere(references: &[u8]) -> bool {
-    each(references).any(|it| {
+    Descriptor::each(references).any(|it| {
         !matches!(
             it,
             Ok(Descriptor::SenderHosted { .. }
@@ -236,7 +236,7 @@ impl<H: Host> Endpoint<H> {
         }
         mark("a stranger's piped references went unread");
         self.discard(l, content.references)?;
-        self.owe(s, cost(bytes, each::<Descriptor<'_>>(content.references).count()) as u32);
+        self.owe(s, cost(bytes, Descriptor::each(content.references).count()) as u32);
         self.list_if_idle(s);
         Ok(Some(ControlFlow::Continue(())))
     }
@@ -269,7 +269,7 @@ impl<H: Host> Endpoint<H> {
             (None, _) => {}
         }
         let (cost, urgency) =
-            (cost(bytes, each::<Descriptor<'_>>(content.references).count()), Some(Urgency::Normal));
+            (cost(bytes, Descriptor::each(content.references).count()), Some(Urgency::Normal));
         match (call.target, content.body) {
             (Target::Export(id), Body::Uploaded(_)) => {
                 let object = self.links[l].exported_object(id).map(|(lane, _)| lane.object);

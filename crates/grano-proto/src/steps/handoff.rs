@@ -2,7 +2,8 @@
 
 use grano_wire::{
     After, Barrier, Beacon, CERTIFICATE_DOMAIN, Certificate, Crossing, Digest, Error, ExportId, Identity,
-    Malformed, Marks, ObjectId, Payload, PublicKey, Redemption, Result, Target, Time, Tree, decode, encode,
+    Malformed, Marks, ObjectId, Payload, PublicKey, Record, Redemption, Result, Target, Time, Tree, decode,
+    encode,
 };
 
 use crate::accounts::Resource;
@@ -148,9 +149,9 @@ impl<H: Host> Endpoint<H> {
                 None
             }
             Ok(certificate) => {
-                let (certificate, path) = (&encode(&certificate)[..], Default::default());
+                let (certificate, path) = (&certificate.encode()[..], Default::default());
                 let redemption = Redemption { certificate: certificate.into(), signature: None, path };
-                Some(self.redeem(s, s, encode(&redemption), resolver))
+                Some(self.redeem(s, s, redemption.encode(), resolver))
             }
         }
     }
@@ -164,7 +165,7 @@ impl<H: Host> Endpoint<H> {
         let certificate = encode(&self.certify(import, recipient, Crossing::None)?);
         let run = encode(&grano_wire::Bytes::from(&certificate[..]));
         let tree = Tree::new(&run)?;
-        let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
+        let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, &root).into());
         let session = &self.sessions[self.lane_of(import)?.session];
         let link = &self.links[session.link];
         let place: Place<'_> = (link.remote, &link.hints, *link.names.key(session.parties.remote));
@@ -185,7 +186,7 @@ impl<H: Host> Endpoint<H> {
         marks: Option<Marks<'_>>,
     ) -> Result<H::Cap, Malformed> {
         let certificate = context.certificates.certificate(index).ok_or(Malformed("no such certificate"))?;
-        let identity = Identity { node: place.0, object: decode::<Certificate<'_>>(certificate)?.object };
+        let identity = Identity { node: place.0, object: Certificate::decode(certificate)?.object };
         let redemption = context.certificates.redemption(index, context.signature.map(Into::into));
         if redemption.len() > MAX_REDEMPTION_BYTES {
             return Err(Malformed("a certificate that no host would read"));
@@ -298,7 +299,7 @@ impl<H: Host> Endpoint<H> {
     fn examine(&mut self, l: u32, question: u64, body: Vec<u8>) -> Result<Option<Check>> {
         let (redemption, certificate) = read_redemption(&body)?;
         let (giver, _) = self.giver(l, question, &certificate)?;
-        let (root, is_shared) = (redemption.root()?, !redemption.path.is_empty());
+        let (root, is_shared) = (self.roots.of(&redemption)?, !redemption.path.is_empty());
         if giver == l
             || is_shared && self.links[giver].verified.contains(&root)
             || !Rule::CheckSignature.holds()
@@ -447,8 +448,8 @@ impl<H: Host> Endpoint<H> {
 }
 
 fn read_redemption(body: &[u8]) -> Result<(Redemption<'_>, Certificate<'_>), Malformed> {
-    let redemption: Redemption<'_> = decode(body)?;
-    let certificate = decode(redemption.certificate)?;
+    let redemption = Redemption::decode(body)?;
+    let certificate = Certificate::decode(redemption.certificate)?;
     Ok((redemption, certificate))
 }
 

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    Batch, Body, Descriptor, Error, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Result, Time, Tree,
-    buffer, clip, decode, each,
+    Batch, Body, Descriptor, Error, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Record, Result, Time,
+    Tree, buffer, clip, decode, each,
 };
 use smallvec::SmallVec;
 
@@ -31,7 +31,7 @@ const CATCH_UP_BYTES: usize = 256 << 10;
 fn weight(frame: &Frame<'_>) -> usize {
     match frame {
         Frame::Call { content, .. } | Frame::Return { content, .. } if !content.references.is_empty() => {
-            1 + each::<Descriptor<'_>>(content.references).take(MAX_WEIGHT).count()
+            1 + Descriptor::each(content.references).take(MAX_WEIGHT).count()
         }
         _ => 1,
     }
@@ -56,7 +56,7 @@ impl<H: Host> Endpoint<H> {
     /// Takes a packet from the node at the other end of a link. An error means that it has ended the link.
     pub fn receive(&mut self, link: LinkId, packet: &[u8]) -> Result<()> {
         let l = self.served(link).ok_or_else(|| Error::not_delivered("the link is over"))?;
-        let outcome = decode(packet).and_then(|decoded| match decoded {
+        let outcome = Packet::decode(packet).and_then(|decoded| match decoded {
             Packet::Batch(batch) => self.on_batch(l, &batch, packet),
             Packet::Goodbye { reason } => {
                 self.on_goodbye(l, clip(reason));
@@ -284,15 +284,21 @@ impl<H: Host> Endpoint<H> {
             signature: &signature,
             recipient: Hand::ThisNode,
         };
-        let (mut frames, mut index) = (each::<Frame<'_>>(frames).skip(from), from);
+        let (mut rest, mut index) = (frames, from);
+        for _ in 0..from {
+            Frame::next(&mut rest)?;
+        }
         let mut group = SmallVec::<[Frame<'_>; LOOK_AHEAD]>::new();
         loop {
-            frames.by_ref().take(LOOK_AHEAD).try_for_each(|frame| frame.map(|frame| group.push(frame)))?;
+            group.clear();
+            while !rest.is_empty() && group.len() < LOOK_AHEAD {
+                group.push(Frame::next(&mut rest)?);
+            }
             if group.is_empty() {
                 return Ok(None);
             }
             self.look_ahead(l, &group);
-            for frame in group.drain(..) {
+            for frame in &group {
                 let is_name = matches!(frame, Frame::Name { .. });
                 if !self.links[l].is_open() {
                     return Ok(None);
@@ -328,21 +334,29 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    #[inline]
-    fn on_frame(&mut self, context: &Context<'_>, frame: Frame<'_>) -> Result<ControlFlow<()>, Malformed> {
-        let l = context.link;
-        let parties = |pair| self.links[l].names.parties(pair);
-        match frame {
+    #[inline(always)]
+    fn on_frame(&mut self, context: &Context<'_>, frame: &Frame<'_>) -> Result<ControlFlow<()>, Malformed> {
+        match *frame {
             Frame::Call { session, number, after, target, asked, options, content } => {
-                return self.on_call(
-                    context,
-                    Call { session, number, after, target, asked, options },
-                    content,
-                );
+                self.on_call(context, Call { session, number, after, target, asked, options }, content)
             }
             Frame::Return { question, adopted, content } => {
-                self.on_return(context, question, adopted, content)?
+                self.on_return(context, question, adopted, content).map(ControlFlow::Continue)
             }
+            _ => self.on_other_frame(context, frame),
+        }
+    }
+
+    #[inline(never)]
+    fn on_other_frame(
+        &mut self,
+        context: &Context<'_>,
+        frame: &Frame<'_>,
+    ) -> Result<ControlFlow<()>, Malformed> {
+        let l = context.link;
+        let parties = |pair| self.links[l].names.parties(pair);
+        match *frame {
+            Frame::Call { .. } | Frame::Return { .. } => unreachable!("they have been taken"),
             Frame::Fail { question, fault } => self.on_fail(context, question, &fault.into()),
             Frame::Cancel { question } => self.on_cancel(l, question),
             Frame::Orphan { question } => self.on_orphan(l, question),

@@ -2,7 +2,7 @@
 
 use grano_wire::{
     Barrier, Content, Descriptor, Error, ExportId, Frame, KeptNote, MAX_BATCH, MAX_NOTED_BYTES,
-    MAX_REFERENCES, Malformed, Marks, Note, ObjectId, Payload, Result, Time, Tree, buffer, each, encode, put,
+    MAX_REFERENCES, Malformed, Marks, Note, ObjectId, Payload, Record, Result, Time, Tree, buffer, put,
 };
 
 use crate::accounts::Resource;
@@ -138,7 +138,7 @@ impl<H: Host> Endpoint<H> {
                 let (export, _) = self.export(holder, path, cap);
                 let (session, follows_break) = self.pair(holder);
                 out.is_ordered |= follows_break;
-                put(&Descriptor::SenderHosted { session, export, object, note }, &mut out.bytes);
+                Descriptor::SenderHosted { session, export, object, note }.put(&mut out.bytes);
             }
             Described::Import(import, outward, guards) => {
                 return self.describe_import(s, cap, (import, outward.map(Change::Out), guards), behind, out);
@@ -197,7 +197,7 @@ impl<H: Host> Endpoint<H> {
         } else {
             let recipient = *self.links[l].names.key(self.sessions[s].parties.remote);
             let certificate = self.certify(import, recipient, crossing)?;
-            let certificate = encode(&certificate);
+            let certificate = certificate.encode();
             out.certified += certificate.len();
             let certificate = self.links[l].log.add_certificate(&certificate);
             let mut named = Vec::new();
@@ -206,17 +206,9 @@ impl<H: Host> Endpoint<H> {
             }
             let (link, marks) = (&self.links[host_link], Marks::new(note, &named));
             let (node, host) = (link.remote, *link.names.key(self.sessions[lane.session].parties.remote));
-            put(
-                &Descriptor::ThirdPartyHosted {
-                    certificate,
-                    node,
-                    hints: &link.hints,
-                    host,
-                    marks,
-                    beacon: self.beacon_of(host_link),
-                },
-                &mut out.bytes,
-            );
+            let (hints, beacon) = (&link.hints, self.beacon_of(host_link));
+            Descriptor::ThirdPartyHosted { certificate, node, hints, host, marks, beacon }
+                .put(&mut out.bytes);
         }
         Ok(())
     }
@@ -308,14 +300,28 @@ impl<H: Host> Endpoint<H> {
         content: Content<'_>,
         bytes: Vec<u8>,
     ) -> Result<Payload<H::Cap>, Malformed> {
-        let mut payload = Payload::of_bytes(bytes);
-        for descriptor in each(content.references) {
-            if payload.caps.len() == MAX_REFERENCES {
+        let caps = if content.references.is_empty() {
+            Vec::new()
+        } else {
+            self.read_each(context, s, content.references)?
+        };
+        Ok(Payload { bytes, caps })
+    }
+
+    fn read_each(
+        &mut self,
+        context: &Context<'_>,
+        s: u32,
+        mut references: &[u8],
+    ) -> Result<Vec<H::Cap>, Malformed> {
+        let mut caps = Vec::with_capacity(1);
+        while !references.is_empty() {
+            if caps.len() == MAX_REFERENCES {
                 return Err(Malformed("too many references"));
             }
-            payload.caps.push(self.read_one(context, s, descriptor?)?);
+            caps.push(self.read_one(context, s, Descriptor::next(&mut references)?)?);
         }
-        Ok(payload)
+        Ok(caps)
     }
 
     pub(crate) fn read_one(
@@ -381,7 +387,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Gives back what was counted for a frame that goes unread. Nothing is redeemed.
     pub(crate) fn discard(&mut self, l: u32, references: &[u8]) -> Result<(), Malformed> {
-        for descriptor in each(references) {
+        for descriptor in Descriptor::each(references) {
             if let Descriptor::SenderHosted { export, .. }
             | Descriptor::SenderPromise { promise: export, .. } = descriptor?
             {

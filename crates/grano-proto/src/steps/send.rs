@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use grano_wire::{
     After, Asked, Behalf, Body, Contact, Content, Descriptor, Error, ErrorKind, ExportId, Frame, Malformed,
-    ObjectId, Payload, PublicKey, Result, Target, each,
+    ObjectId, Payload, PublicKey, Record, Result, Target,
 };
 
 use crate::accounts::Resource;
@@ -401,7 +401,7 @@ impl<H: Host> Endpoint<H> {
         // What was piped on an adopted answer is being delivered, so its promise must not fail. Its one
         // import takes less than the question did.
         let is_one_export = adopted
-            && each::<Descriptor<'_>>(content.references).count() == 1
+            && Descriptor::each(content.references).count() == 1
             && matches!(content.body, Body::Inline(_));
         let admitted = if is_one_export {
             Ok(())

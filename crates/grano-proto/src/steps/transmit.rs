@@ -1,7 +1,8 @@
 //! Sealing batches for the transport, which pulls them when it has room.
 
 use grano_wire::{
-    Acknowledgement, Batch, CERTIFICATE_DOMAIN, ExportId, Frame, Packet, Time, Tree, clip, encode, put,
+    Acknowledgement, Batch, CERTIFICATE_DOMAIN, ExportId, Frame, Packet, Record, Time, Tree, clip, encode,
+    put,
 };
 
 use crate::accounts::Resource;
@@ -100,7 +101,7 @@ impl<H: Host> Endpoint<H> {
         }
         let batch = link.log.seal(|number, draft, is_time| {
             let tree = Tree::new(&draft.certificates).expect("a batch's own certificates parse");
-            let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
+            let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, &root).into());
             totals.signatures_made += usize::from(signature.is_some());
             let batch = Batch {
                 number,
@@ -117,7 +118,7 @@ impl<H: Host> Endpoint<H> {
                 ordered: draft.ordered[..].into(),
             };
             let mut packet = Vec::with_capacity(draft.len() + beyond.len() + 160);
-            put(&Packet::Batch(batch), &mut packet);
+            Packet::Batch(batch).put(&mut packet);
             packet
         });
         totals.batches_sent += 1;
