@@ -181,7 +181,7 @@ impl<H: Host> Endpoint<H> {
         SessionId(self.sessions.id(s))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn live_session(&self, id: SessionId) -> Option<u32> {
         self.sessions.find(id.0).filter(|&s| self.sessions[s].is_live())
     }
@@ -227,13 +227,13 @@ impl<H: Host> Endpoint<H> {
         self.sessions[s].rows += 1;
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn let_go(&mut self, s: u32) {
         self.sessions[s].rows -= 1;
         self.list_if_idle(s);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn list_if_idle(&mut self, s: u32) {
         let session = &mut self.sessions[s];
         if session.rows == 0 && !std::mem::replace(&mut session.is_listed, true) {
@@ -242,7 +242,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Counts a new row of the session, and charges its local peer.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn add_row(&mut self, s: u32, resource: Resource) {
         let session = &mut self.sessions[s];
         session.rows += 1;
@@ -250,7 +250,7 @@ impl<H: Host> Endpoint<H> {
         self.accounts.add(session.peer, resource, 1);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn remove_row(&mut self, s: u32, resource: Resource) {
         let session = &mut self.sessions[s];
         session.count(resource, -1);
@@ -279,21 +279,22 @@ impl<H: Host> Endpoint<H> {
 
     /// Our names for a session, which a frame that is written next may use. Also returns whether that frame
     /// must be ordered.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn pair(&mut self, s: u32) -> (Pair, bool) {
+        (self.sessions[s].pair.unwrap_or_else(|| self.define_pair(s)), self.follows_break(s))
+    }
+
+    fn define_pair(&mut self, s: u32) -> Pair {
         let session = &mut self.sessions[s];
-        let pair = session.pair.unwrap_or_else(|| {
-            let link = &mut self.links[session.link];
-            let vouch = || self.host.vouch(&session.shared);
-            let pair = link.names.pair(session.parties, &mut link.log, Some(&vouch));
-            session.pair = link.names.is_known(session.parties, &link.log).then_some(pair);
-            pair
-        });
-        (pair, self.follows_break(s))
+        let link = &mut self.links[session.link];
+        let vouch = || self.host.vouch(&session.shared);
+        let pair = link.names.pair(session.parties, &mut link.log, Some(&vouch));
+        session.pair = link.names.is_known(session.parties, &link.log).then_some(pair);
+        pair
     }
 
     /// Whether a session's frames must be ordered, so as not to overtake the end of the last one.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn follows_break(&self, s: u32) -> bool {
         let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
         !link.recent_breaks.is_empty()
@@ -302,7 +303,6 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Writes a frame. With no `urgency` it waits a few ticks for a batch that is going anyway.
-    #[inline]
     pub(crate) fn write(
         &mut self,
         l: u32,
@@ -315,15 +315,15 @@ impl<H: Host> Endpoint<H> {
 
     /// The batch for a call or a reply with no references, if it need not wait behind the link's backlog. That is
     /// so for the node's own work: a ledger's lease would not last.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn early_batch(&self, s: u32, payload: &Payload<H::Cap>, last: After) -> Option<u64> {
         let (session, log) = (&self.sessions[s], &self.links[self.sessions[s].link].log);
         (log.has_full() && payload.caps.is_empty() && self.accounts.is_the_nodes(session.peer))
             .then(|| log.earliest_from(last.batch()))
     }
 
-    /// [`Self::write`], perhaps in an [early batch](Self::early_batch).
-    #[inline]
+    /// [`Self::write`], perhaps in an [early batch](Self::early_batch). A call's or a reply's fields go straight into it.
+    #[inline(always)]
     pub(crate) fn write_in(
         &mut self,
         l: u32,
@@ -333,11 +333,10 @@ impl<H: Host> Endpoint<H> {
         urgency: Option<Urgency>,
     ) -> After {
         let (link, is_ordered) = (&mut self.links[l], is_ordered || frame.is_ordered());
-        let place = match batch {
-            _ if !link.is_open() => return After::Nothing,
-            Some(batch) => link.log.write_in(batch, frame, is_ordered),
-            None => link.log.write(frame, is_ordered),
-        };
+        if !link.is_open() {
+            return After::Nothing;
+        }
+        let place = link.log.write_in(batch.unwrap_or_else(|| link.log.batch_for(frame)), frame, is_ordered);
         if urgency == Some(Urgency::Urgent) {
             link.log.mark_hand_off(place.batch());
         } else if urgency.is_some() && Purpose::of(frame).is_none() {
@@ -370,7 +369,7 @@ impl<H: Host> Endpoint<H> {
         self.write(l, &frame(pair), false, urgency)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn want_flush(&mut self, l: u32, urgency: Urgency) {
         if self.links[l].urgency < Some(urgency) {
             self.links[l].urgency = Some(urgency);

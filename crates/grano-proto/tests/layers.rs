@@ -37,7 +37,7 @@ fn flatten(tree: &UseTree, mut path: Name, out: &mut BTreeSet<Name>) {
 /// Adds a module and those in files below it. A path into another crate reads as one of its own items.
 fn read(source: &Path, module: Name, graph: &mut Graph, re_exports: &mut ReExports) {
     let stem = source.join(module.join("/"));
-    let files = [stem.join("lib.rs"), stem.join("mod.rs"), stem.with_extension("rs")];
+    let files = [stem.join("lib.rs"), stem.join("main.rs"), stem.join("mod.rs"), stem.with_extension("rs")];
     let text = files.iter().find_map(|file| std::fs::read_to_string(file).ok()).expect("a module has a file");
     let mut imports = BTreeSet::new();
     for item in syn::parse_file(&text).unwrap().items {

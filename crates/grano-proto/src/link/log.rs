@@ -101,6 +101,10 @@ pub struct Draft {
 }
 
 impl Draft {
+    fn buffers(&mut self) -> [&mut Vec<u8>; 3] {
+        [&mut self.frames, &mut self.ordered, &mut self.certificates]
+    }
+
     pub fn len(&self) -> usize {
         self.frames.len() + self.ordered.len() + self.certificates.len()
     }
@@ -220,20 +224,25 @@ impl Log {
         self.open.certificate_count - 1
     }
 
-    /// Returns where the frame is. A Release waits for no backlog that does not name its import.
-    #[inline]
-    pub fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) -> After {
+    /// The batch that takes a frame. A Release waits for no backlog that does not name its import.
+    #[inline(always)]
+    pub fn batch_for(&self, frame: &Frame<'_>) -> u64 {
         match frame {
             Frame::Release { export, .. } if self.has_full() => {
-                let last_use = self.uses.get(export).copied().unwrap_or(0);
-                self.write_in(self.earliest(last_use, usize::MAX), frame, true)
+                self.earliest(self.uses.get(export).copied().unwrap_or(0), usize::MAX)
             }
-            _ => self.write_in(self.open_number(), frame, is_ordered),
+            _ => self.open_number(),
         }
     }
 
-    /// The same for an unsealed batch of the caller's choice.
+    /// Returns where the frame is.
     #[inline]
+    pub fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) -> After {
+        self.write_in(self.batch_for(frame), frame, is_ordered)
+    }
+
+    /// The same for an unsealed batch of the caller's choice.
+    #[inline(always)]
     pub fn write_in(&mut self, number: u64, frame: &Frame<'_>, is_ordered: bool) -> After {
         if let Frame::Call { target: Target::Export(export), .. } | Frame::Watch { export } = *frame {
             self.note_use(export);
@@ -251,10 +260,29 @@ impl Log {
             draft.passing += if matches!(frame, Frame::Release { .. }) { 0 } else { bytes };
             self.backlog += bytes;
         } else if self.open.len() >= self.full_len() || self.open.weight >= BATCH_WEIGHT {
-            self.backlog += self.open.len();
-            self.full.push_back(std::mem::take(&mut self.open));
+            self.close_open();
         }
         if is_ordered { After::Through(number) } else { After::Batch(number) }
+    }
+
+    /// The next batch is likely to be like this one, so it starts with that much room.
+    #[cold]
+    fn close_open(&mut self) {
+        let mut full = std::mem::take(&mut self.open);
+        for (next, last) in self.open.buffers().into_iter().zip(full.buffers()) {
+            next.reserve_exact(last.len().min(BATCH_BYTES) * 9 / 8);
+        }
+        self.backlog += full.len();
+        self.full.push_back(full);
+    }
+
+    /// Call it every tick.
+    pub fn tick(&mut self) {
+        self.pace.tick();
+        if self.pace.is_quiet() {
+            // A thousand quiet links must not each keep the room for a full batch.
+            self.open.buffers().into_iter().for_each(|buffer| buffer.shrink_to(8 << 10));
+        }
     }
 
     /// What the next batch to be sealed is for.
@@ -311,13 +339,8 @@ impl Log {
             self.unprompted = 0;
         }
         if full.is_none() {
-            let Draft { frames, ordered, certificates, certificate_count, weight, purpose, load, .. } =
-                &mut self.open;
-            for buffer in [frames, ordered, certificates] {
-                buffer.clear();
-                // A thousand quiet links must not each keep the room for a full batch.
-                buffer.shrink_to(8 << 10);
-            }
+            self.open.buffers().into_iter().for_each(Vec::clear);
+            let Draft { certificate_count, weight, purpose, load, .. } = &mut self.open;
             (*certificate_count, *weight, *purpose, *load) = Default::default();
         }
         self.backlog += batch.bytes.len();

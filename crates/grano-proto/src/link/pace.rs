@@ -37,8 +37,12 @@ impl Pace {
         self.recent.max(LEAST_MESSAGES)
     }
 
+    pub fn is_quiet(&self) -> bool {
+        self.recent < LEAST_MESSAGES
+    }
+
     /// Counts a frame of this many `bytes`, here and in its batch's `load`.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, frame: &Frame<'_>, bytes: usize, load: &mut Load) {
         match frame {
             Frame::Call { target: Target::Export(_), .. } => {

@@ -99,7 +99,7 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn admit_reply(&mut self, s: u32, payload: &Payload<H::Cap>, inline: usize) -> Result<()> {
         payload.check_size()?;
         if payload.bytes.len() > inline {
@@ -144,7 +144,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Removes an answer's row. Whoever watches its caller hears `gone`, or else that it was answered.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn close_answer(&mut self, l: u32, question: u64, gone: Option<&Error>) -> Option<Answer<H>> {
         let link = &mut self.links[l];
         let mut answer = link.answers.remove(question, |it| &mut self.sessions[it.session].lists.answers)?;

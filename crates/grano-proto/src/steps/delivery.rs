@@ -156,7 +156,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// The session, and the object unless the target is an answer or the host itself.
-    #[inline]
+    #[inline(always)]
     #[expect(clippy::type_complexity)]
     fn admit_call(
         &mut self,
@@ -287,7 +287,7 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn open_answer(
         &mut self,
         s: u32,
@@ -319,7 +319,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Charges a message until it is consumed.
-    #[inline]
+    #[inline(always)]
     fn receipt(&mut self, s: u32, call: &Call, object: ObjectId, cost: usize, is_large: bool) -> Receipt {
         let session = &mut self.sessions[s];
         let (link, peer) = (&mut self.links[session.link], session.peer);
@@ -360,7 +360,7 @@ impl<H: Host> Endpoint<H> {
 /// An object's line may go on later than it could, so a long one does so in slices. An answer's line may not,
 /// since a Finish or a message to the result may be next. A sender pipes at most half a window.
 impl<H: Host> Endpoint<H> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn line_up(&mut self, l: u32, line: Line, after: After, mut message: Arrived<H>) {
         let link = &self.links[l];
         if let Line::Object(lane) = line {
@@ -373,7 +373,7 @@ impl<H: Host> Endpoint<H> {
         self.park(l, line, message.receipt.number, after, Item::Message(message));
     }
 
-    #[inline]
+    #[inline(always)]
     fn deliver(&mut self, s: u32, Arrived { target, payload, receipt }: Arrived<H>) {
         let link = &mut self.links[self.sessions[s].link];
         link.last_queued = link.last_queued.max(receipt.number);
@@ -434,8 +434,14 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Moves on every line that may be able to. It works from a list, since one line can set off a long chain.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn settle(&mut self) {
+        if !self.lines.is_empty() {
+            self.advance_lines();
+        }
+    }
+
+    fn advance_lines(&mut self) {
         let slice = &mut Slice::new();
         while let Some((link, line)) = self.lines.pop_front() {
             if let Some(l) = self.links.find(link.0) {

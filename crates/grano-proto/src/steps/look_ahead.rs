@@ -18,6 +18,10 @@ impl<H: Host> Endpoint<H> {
     /// Each pass needs what the one before has asked for.
     #[inline]
     pub(crate) fn look_ahead(&self, l: u32, frames: &[Frame<'_>]) {
+        // One frame has no other to share its waits with.
+        if frames.len() == 1 {
+            return;
+        }
         let link = &self.links[l];
         for frame in frames {
             if let Frame::Call { target: Target::Export(export), .. } | Frame::Release { export, .. } = *frame
@@ -26,10 +30,14 @@ impl<H: Host> Endpoint<H> {
             }
         }
 
-        let (mut sessions, mut called) = (Few::new(), Few::new());
+        let (mut sessions, mut called, mut last) = (Few::new(), Few::new(), None);
         for frame in frames {
             match *frame {
                 Frame::Call { session, target, .. } => {
+                    // A train of messages needs its rows only once.
+                    if last.replace(target) == Some(target) && target != Target::Redeem {
+                        continue;
+                    }
                     let parties = link.names.parties(session);
                     parties.iter().for_each(|parties| link.names.prefetch(parties.remote));
                     match target {
@@ -59,6 +67,7 @@ impl<H: Host> Endpoint<H> {
             H::prefetch_target(row.target());
             sessions.push(row.session());
         }
+        sessions.dedup();
         sessions.iter().for_each(|&s| self.sessions.prefetch(s));
 
         sessions.iter().for_each(|&s| self.accounts.prefetch(self.sessions[s].peer));

@@ -429,7 +429,7 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn take_body(&mut self, l: u32, body: Body<'_>) -> Result<Download, Malformed> {
         match body {
             Body::Inline(bytes) if bytes.len() > INLINE_BYTES => {

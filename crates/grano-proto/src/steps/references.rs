@@ -61,8 +61,12 @@ pub(crate) struct Context<'a> {
 /// Sending.
 impl<H: Host> Endpoint<H> {
     /// Checks the quotas that sending these references would use. Describing them later cannot fail.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn admit_references(&mut self, s: u32, payload: &Payload<H::Cap>) -> Result<()> {
+        if payload.caps.is_empty() { Ok(()) } else { self.admit_each_reference(s, payload) }
+    }
+
+    fn admit_each_reference(&mut self, s: u32, payload: &Payload<H::Cap>) -> Result<()> {
         let session = &self.sessions[s];
         for cap in &payload.caps {
             let (cap, host, path) = match self.host.describe(cap, &session.shared) {
@@ -101,19 +105,23 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Describes the references of a frame.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn describe(&mut self, s: u32, caps: &[H::Cap], behind: Behind) -> Written<H> {
         let mut out = Written { bytes: Vec::new(), certified: 0, is_ordered: false, own_export: None };
         if !caps.is_empty() {
-            out.bytes = buffer(96 * caps.len());
-            self.links[self.sessions[s].link].log.weigh(caps.len());
+            self.describe_each(s, caps, behind, &mut out);
         }
+        out
+    }
+
+    fn describe_each(&mut self, s: u32, caps: &[H::Cap], behind: Behind, out: &mut Written<H>) {
+        out.bytes = buffer(96 * caps.len());
+        self.links[self.sessions[s].link].log.weigh(caps.len());
         for cap in caps {
-            if let Err(error) = self.describe_one(s, cap, behind, &mut out) {
+            if let Err(error) = self.describe_one(s, cap, behind, out) {
                 put(&Descriptor::Broken((&error.for_unsent()).into()), &mut out.bytes);
             }
         }
-        out
     }
 
     fn describe_one(&mut self, s: u32, cap: &H::Cap, behind: Behind, out: &mut Written<H>) -> Result<()> {
@@ -279,7 +287,7 @@ impl<H: Host> Endpoint<H> {
 /// Receiving.
 impl<H: Host> Endpoint<H> {
     /// Whether the session's local peer has room for a message's references, and its body came whole.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn admit_content(&self, s: u32, content: &Content<'_>, is_whole: bool) -> Result<()> {
         let session = &self.sessions[s];
         if !is_whole {
@@ -292,7 +300,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Resolves a message's references for the local peer of session `s`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read(
         &mut self,
         context: &Context<'_>,

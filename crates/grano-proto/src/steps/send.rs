@@ -140,7 +140,7 @@ impl<H: Host> Endpoint<H> {
         Ok(number)
     }
 
-    #[inline]
+    #[inline(always)]
     fn admit(&mut self, s: u32, payload: &Payload<H::Cap>, is_call: bool, duty: Duty) -> Result<()> {
         let session = &self.sessions[s];
         if let Some(error) = session.reported() {
@@ -168,7 +168,7 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn number(&mut self, s: u32, to: Import, message: Message<H>) -> Outgoing<H> {
         let Message { payload, caller, pipelined, duty: Duty { stake, .. }, mut options, .. } = message;
         let (number, is_call) = (self.links[self.sessions[s].link].take_number(), caller.is_some());
@@ -184,7 +184,7 @@ impl<H: Host> Endpoint<H> {
         Outgoing { number, export: to.export, payload, options, is_call, had_promise: false }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn ask(
         &mut self,
         s: u32,
@@ -210,6 +210,7 @@ impl<H: Host> Endpoint<H> {
         self.add_row(s, Resource::Questions);
     }
 
+    #[inline(always)]
     pub(crate) fn remove_question(&mut self, l: u32, number: u64) -> Option<Question<H>> {
         let question =
             self.links[l].questions.remove(number, |it| &mut self.sessions[it.session].lists.questions)?;
@@ -222,7 +223,9 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn write_to_lane(&mut self, l: u32, lane: Lane, message: &Outgoing<H>, upload: Option<u8>) {
         let (target, last) = (Target::Export(message.export), self.links[l].last_in(lane));
         let place = self.write_call(lane.session, message, target, last, upload, false);
-        self.links[l].set_last(lane, place);
+        if place != last {
+            self.links[l].set_last(lane, place);
+        }
     }
 
     #[inline]
@@ -349,6 +352,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// The question that an answer is for, unless its session has broken or it was taken back.
+    #[inline(always)]
     pub(crate) fn answered(&mut self, l: u32, number: u64) -> Option<Question<H>> {
         let question = self.links[l].questions.get(number)?;
         (question.batch > 0 && self.sessions[question.session].is_live()).then_some(())?;
@@ -421,7 +425,7 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn complete(
         &mut self,
         l: u32,

@@ -57,7 +57,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Ends a session that is about to be used, if its turn for that has yet to come. Returns whether it broke.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn break_if_removed(&mut self, s: u32) -> bool {
         let is_removed = !self.removing.is_empty() && self.sessions[s].is_live() && {
             let Session { peer, is_flushing, .. } = self.sessions[s];
@@ -266,10 +266,17 @@ impl<H: Host> Endpoint<H> {
 /// Links.
 impl<H: Host> Endpoint<H> {
     /// A lapse is final.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn check_lease(&mut self, l: u32, now: Time) {
+        if now >= self.links[l].lease.deliver_until {
+            self.lapse(l);
+        }
+    }
+
+    #[cold]
+    fn lapse(&mut self, l: u32) {
         let link = &self.links[l];
-        if now >= link.lease.deliver_until && link.is_open() {
+        if link.is_open() {
             mark("a lease lapsed");
             let why = match link.terms {
                 Some(_) => format!("node {:?} was silent for a whole lease", link.remote),

@@ -70,7 +70,7 @@ impl<H: Host> Endpoint<H> {
     fn review_link(&mut self, l: u32, now: Time, is_new_second: bool) {
         let (link, sessions) = (&mut self.links[l], &self.sessions);
         link.imports.ripen();
-        link.log.pace.tick();
+        link.log.tick();
         link.wants_prompt |= link.log.pace.rounds.tick(link.log.acknowledged);
         link.warned.clear();
         link.exempt.retain(|lane, _| sessions.get(lane.session).is_some_and(|it| it.undelivered > 0));
