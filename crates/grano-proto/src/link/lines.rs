@@ -9,6 +9,7 @@ use crate::gatekeeper::Arrival;
 use crate::host::{Host, Receipt};
 use crate::ids::{Lane, LinkId};
 use crate::link::arrivals::Arrivals;
+use crate::slab::{Hasher, Map};
 
 /// What arriving messages line up for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -84,9 +85,20 @@ struct Blocked {
     is_through: bool,
 }
 
+struct Lone<H: Host> {
+    spot: Spot,
+    after: After,
+    item: Item<H>,
+}
+
+/// Sorting them all is one step, so they stay few.
+const MOST_LONE: usize = 1024;
+
 pub struct Lines<H: Host> {
     /// Each with what it follows.
     items: Sorted<Spot, (After, Item<H>)>,
+    /// One more for some lines of answers. Nearly every hand-off has one call piped on it, which is not worth sorting.
+    lone: Map<Line, Box<Lone<H>>>,
     serial: u64,
     barriers: SortedSet<(Time, Spot)>,
     /// The lines whose first item waits for batches.
@@ -95,34 +107,40 @@ pub struct Lines<H: Host> {
     pub in_chores: SortedSet<Line>,
 }
 
-impl<H: Host> Default for Lines<H> {
-    fn default() -> Self {
-        let (items, barriers, blocked, in_chores) = Default::default();
-        Lines { items, serial: 0, barriers, blocked, in_chores }
-    }
-}
-
 impl<H: Host> Lines<H> {
+    pub fn new(hasher: &Hasher) -> Self {
+        let (items, barriers, blocked, in_chores) = Default::default();
+        Lines { items, lone: Map::with_hasher(hasher.clone()), serial: 0, barriers, blocked, in_chores }
+    }
+
     pub fn len(&self) -> usize {
-        self.items.len()
+        self.items.len() + self.lone.len()
     }
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+        self.items.is_empty() && self.lone.is_empty()
     }
 
     /// A line's first item, and what that follows.
-    #[inline]
+    #[inline(always)]
     pub fn first(&self, line: Line) -> Option<(Spot, After)> {
-        if self.is_empty() {
-            return None;
-        }
-        self.items.range(spots(line, line)).next().map(|(&spot, &(after, _))| (spot, after))
+        if self.is_empty() { None } else { self.find_first(line) }
     }
 
-    /// The targets of a line's messages.
-    pub fn targets(&mut self, line: Line) -> impl Iterator<Item = &mut H::Cap> {
+    fn find_first(&self, line: Line) -> Option<(Spot, After)> {
+        let lone = if matches!(line, Line::Answer { .. }) { self.lone.get(&line) } else { None };
+        let lone = lone.map(|it| (it.spot, it.after));
+        if self.items.is_empty() {
+            return lone;
+        }
+        let sorted = self.items.range(spots(line, line)).next().map(|(&spot, &(after, _))| (spot, after));
+        sorted.into_iter().chain(lone).min_by_key(|(spot, _)| *spot)
+    }
+
+    /// The targets of a lane's messages.
+    pub fn targets(&mut self, lane: Lane) -> impl Iterator<Item = &mut H::Cap> {
+        let line = Line::Object(lane);
         self.items.range_mut(spots(line, line)).filter_map(|(_, (_, item))| match item {
             Item::Message(message) => message.target.as_mut(),
             Item::Barrier(_) => None,
@@ -131,6 +149,7 @@ impl<H: Host> Lines<H> {
 
     /// The last item of one of a session's lines.
     pub fn last_of(&mut self, session: u32) -> Option<Spot> {
+        self.items.extend(self.lone.drain().map(|(_, lone)| (lone.spot, (lone.after, lone.item))));
         let ((first, last), answer) =
             (Lane::of(session).into_inner(), |question| Line::Answer { session, question });
         let all = [spots(answer(0), answer(u64::MAX)), spots(Line::Object(first), Line::Object(last))];
@@ -144,13 +163,19 @@ impl<H: Host> Lines<H> {
         if let Item::Barrier(passing) = &item {
             self.barriers.insert((passing.expiry, spot));
         }
-        let is_first = self.first(line).is_none_or(|(first, _)| spot < first);
-        self.items.insert(spot, (after, item));
-        is_first
+        let first = self.first(line);
+        if first.is_none() && matches!(line, Line::Answer { .. }) && self.lone.len() < MOST_LONE {
+            self.lone.insert(line, Box::new(Lone { spot, after, item }));
+        } else {
+            self.items.insert(spot, (after, item));
+        }
+        first.is_none_or(|(first, _)| spot < first)
     }
 
     pub fn remove(&mut self, spot: Spot) -> Item<H> {
-        let (_, item) = self.items.remove(&spot).expect("the item is parked");
+        let Some((_, item)) = self.items.remove(&spot) else {
+            return self.lone.remove(&spot.line).expect("the item is parked").item;
+        };
         if let Item::Barrier(passing) = &item {
             self.barriers.remove(&(passing.expiry, spot));
         }

@@ -274,7 +274,7 @@ impl<H: Host> Link<H> {
             rotations: Sorted::default(),
             lap: Lap::default(),
             behind: map(hasher),
-            parked: Lines::default(),
+            parked: Lines::new(hasher),
             backlogs: Sorted::default(),
             allowances: Sorted::default(),
             undelivered: 0,

@@ -3,7 +3,6 @@
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::{Lane, SessionId};
-use crate::link::lines::Line;
 use crate::session::answers::Progress;
 
 impl<H: Host> Endpoint<H> {
@@ -18,7 +17,7 @@ impl<H: Host> Endpoint<H> {
             }
         };
         let link = &mut self.links[l];
-        link.parked.targets(Line::Object(Lane { session: s, object })).for_each(bury);
+        link.parked.targets(Lane { session: s, object }).for_each(bury);
         for question in link.answers.keys(self.sessions[s].lists.answers) {
             if let Some(Progress::Adopted(target, _)) =
                 link.answers.get_mut(question).map(|it| &mut it.progress)

@@ -298,13 +298,13 @@ impl<H: Host> Endpoint<H> {
 
     fn examine(&mut self, l: u32, question: u64, body: Vec<u8>) -> Result<Option<Check>> {
         let (redemption, certificate) = read_redemption(&body)?;
-        let (giver, _) = self.giver(l, question, &certificate)?;
+        let checked @ (giver, _) = self.giver(l, question, &certificate)?;
         let (root, is_shared) = (self.roots.of(&redemption)?, !redemption.path.is_empty());
         if giver == l
             || is_shared && self.links[giver].verified.contains(&root)
             || !Rule::CheckSignature.holds()
         {
-            return self.honour(l, question, &certificate).map(|()| None);
+            return self.honour(l, question, &certificate, checked).map(|()| None);
         }
         let signature = redemption.signature.ok_or_else(unsigned)?.into_array();
         let key = self.links[giver].remote;
@@ -325,8 +325,9 @@ impl<H: Host> Endpoint<H> {
         if let Some((root, &giver)) = root.filter(|_| is_signed).zip(self.by_nonce.get(&certificate.link)) {
             self.links[giver].verified.insert(root);
         }
-        let honoured = if is_signed { self.honour(l, question, &certificate) } else { Err(unsigned()) };
-        if let Err(error) = honoured {
+        // Anything may have changed during the check.
+        let checked = if is_signed { self.giver(l, question, &certificate) } else { Err(unsigned()) };
+        if let Err(error) = checked.and_then(|checked| self.honour(l, question, &certificate, checked)) {
             self.reply(l, question, Err(error));
         }
     }
@@ -346,7 +347,8 @@ impl<H: Host> Endpoint<H> {
             .map(|lane| self.sessions[lane.session].peer);
         let is_by_recipient = certificate.recipient == *link.names.key(session.parties.remote);
         let request = GiftRequest { is_by_recipient, expiry: certificate.expiry };
-        request.check(self.host.now()).map_err(keep_back)?;
+        // Spending reads the clock. This only saves checking the signature of what has long expired.
+        request.check(self.last_tick).map_err(keep_back)?;
         if certificate.expiry > self.latest_expiry(giver) {
             Err(refuse("the certificate lasts too long"))
         } else if host.is_some_and(|host| !self.peer_keys.contains_key(&host)) {
@@ -365,8 +367,13 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Checks the expiry and spends in one step, by the clock that evicts.
-    fn honour(&mut self, l: u32, question: u64, certificate: &Certificate<'_>) -> Result<()> {
-        let (giver, request) = self.giver(l, question, certificate)?;
+    fn honour(
+        &mut self,
+        l: u32,
+        question: u64,
+        certificate: &Certificate<'_>,
+        (giver, request): (u32, GiftRequest),
+    ) -> Result<()> {
         let Certificate { export, barrier, gift, expiry, ref crossing, .. } = *certificate;
         self.accounts.admit(self.links[giver].account, Resource::LinkRows, 0)?;
         request.redeem(self.host.now(), || self.links[giver].spent.spend(gift, expiry)).map_err(keep_back)?;
