@@ -16,6 +16,7 @@ pub mod order;
 pub mod pace;
 pub mod refusals;
 pub mod relayed;
+pub mod ring;
 pub mod rounds;
 pub mod rows;
 pub mod state;

@@ -23,6 +23,7 @@ use crate::link::names::Names;
 use crate::link::order::Order;
 use crate::link::refusals::Refusals;
 use crate::link::relayed::Relayed;
+use crate::link::ring::Ring;
 use crate::link::rows::Rows;
 use crate::link::uploads::Uploads;
 use crate::rules::Rule;
@@ -157,8 +158,8 @@ pub struct Link<H: Host> {
     pub imports: Imports,
     /// What came with those imports that have gone out through a membrane on another node than their host's.
     pub notes: Sorted<ExportId, (KeptNote, Option<Charge>)>,
-    pub questions: Rows<u64, Question<H>>,
-    pub answers: Rows<u64, Answer<H>>,
+    pub(crate) questions: Ring<Question<H>>,
+    pub(crate) answers: Ring<Answer<H>>,
     pub promises: Rows<ExportId, ImportedPromise<H>>,
     /// Where a search for those that nobody holds has got to.
     pub promise_search: Option<u32>,
@@ -259,8 +260,8 @@ impl<H: Host> Link<H> {
             exports: Exports::new(hasher.clone()),
             imports: Imports::new(hasher.clone()),
             notes: Sorted::default(),
-            questions: Rows::new(hasher),
-            answers: Rows::new(hasher),
+            questions: Ring::new(hasher),
+            answers: Ring::new(hasher),
             promises: Rows::new(hasher),
             promise_search: None,
             sweep: None,

@@ -75,6 +75,7 @@ pub struct Session<S> {
     pub uploads: u32,
     pub exports: u32,
     pub imports: u32,
+    pub questions: u32,
     pub answers: u32,
     pub promises: u32,
     pub crossings: u32,
@@ -136,6 +137,7 @@ impl<S> Session<S> {
             uploads: 0,
             exports: 0,
             imports: 0,
+            questions: 0,
             answers: 0,
             promises: 0,
             crossings: 0,
@@ -167,6 +169,7 @@ impl<S> Session<S> {
         let count = match resource {
             Resource::Exports => &mut self.exports,
             Resource::Imports => &mut self.imports,
+            Resource::Questions => &mut self.questions,
             Resource::Answers => &mut self.answers,
             Resource::Promises => &mut self.promises,
             Resource::Crossings => &mut self.crossings,

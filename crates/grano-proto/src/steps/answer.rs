@@ -128,7 +128,7 @@ impl<H: Host> Endpoint<H> {
         let adopted = adoption.is_some();
         if let Some((answer, (cap, object))) = adoption {
             let answer = Answer { progress: Progress::Adopted(cap, object), ..answer };
-            self.links[l].answers.insert(&mut self.sessions[s].lists.answers, question, answer);
+            self.links[l].answers.insert(question, answer, &mut self.sessions);
             self.add_row(s, Resource::Answers);
         }
         let link = &mut self.links[l];
@@ -147,7 +147,7 @@ impl<H: Host> Endpoint<H> {
     #[inline(always)]
     pub(crate) fn close_answer(&mut self, l: u32, question: u64, gone: Option<&Error>) -> Option<Answer<H>> {
         let link = &mut self.links[l];
-        let mut answer = link.answers.remove(question, |it| &mut self.sessions[it.session].lists.answers)?;
+        let mut answer = link.answers.remove(question, &mut self.sessions)?;
         if answer.asked.pipelined && !link.parked.is_empty() {
             self.lines.push_back((self.link_id(l), Line::Answer { session: answer.session, question }));
         }

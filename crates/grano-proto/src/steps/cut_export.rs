@@ -18,7 +18,7 @@ impl<H: Host> Endpoint<H> {
         };
         let link = &mut self.links[l];
         link.parked.targets(Lane { session: s, object }).for_each(bury);
-        for question in link.answers.keys(self.sessions[s].lists.answers) {
+        for question in link.answers.numbers(s, &mut self.sessions) {
             if let Some(Progress::Adopted(target, _)) =
                 link.answers.get_mut(question).map(|it| &mut it.progress)
             {

@@ -307,10 +307,9 @@ impl<H: Host> Endpoint<H> {
             declines: false,
             is_orphan: false,
         };
-        let session = &mut self.sessions[s];
-        let answers = &mut self.links[session.link].answers;
+        let answers = &mut self.links[self.sessions[s].link].answers;
         if answers.get(number).is_none() {
-            answers.insert(&mut session.lists.answers, number, answer);
+            answers.insert(number, answer, &mut self.sessions);
             self.add_row(s, Resource::Answers);
         } else if Rule::DropDuplicateBatches.holds() {
             return Err(Malformed("a question asked twice"));

@@ -46,7 +46,7 @@ impl<H: Host> Endpoint<H> {
         let sessions: Vec<_> = sessions.map(|(s, _)| s).collect();
         for &s in &sessions {
             let session = &mut self.sessions[s];
-            session.has_sent_one_way |= calls && session.lists.questions.first().is_some();
+            session.has_sent_one_way |= calls && session.questions > 0;
         }
         GatedSends(sessions.into_iter().map(|s| (self.session_id(s), false)).collect())
     }

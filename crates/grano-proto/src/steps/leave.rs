@@ -86,11 +86,11 @@ impl<H: Host> Endpoint<H> {
 
     /// For a session that is ending.
     pub(crate) fn count_unconfirmed(&mut self, s: u32) {
-        let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
+        let link = &mut self.links[self.sessions[s].link];
         let Some(counts) = self.unconfirmed.as_mut().filter(|_| !link.is_drained) else { return };
         // The method that made such a call may have ended, and dropped its reply.
-        let calls =
-            link.questions.keys(session.lists.questions).into_iter().filter_map(|it| link.questions.get(it));
+        let (numbers, session) = (link.questions.numbers(s, &mut self.sessions), &self.sessions[s]);
+        let calls = numbers.into_iter().filter_map(|it| link.questions.get(it));
         let count = session.unconfirmed.0 + calls.filter(|call| call.stake == Stake::PassedOn).count();
         if count > 0 {
             *counts.entry(*link.names.key(session.parties.local)).or_default() += count;

@@ -65,7 +65,7 @@ impl<H: Host> Endpoint<H> {
 
     fn fail_answers(&mut self, s: u32) {
         let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
-        for question in self.links[l].answers.keys(self.sessions[s].lists.answers) {
+        for question in self.links[l].answers.numbers(s, &mut self.sessions) {
             // Those have been answered.
             let progress = self.links[l].answers.get(question).map(|answer| &answer.progress);
             if !matches!(progress, Some(Progress::Adopted(..) | Progress::GivenUp)) {
@@ -86,7 +86,7 @@ impl<H: Host> Endpoint<H> {
             (Resource::Answers, session.answers as usize),
             (Resource::Promises, session.promises as usize),
             (Resource::Crossings, session.crossings as usize),
-            (Resource::Questions, link.questions.keys(session.lists.questions).len()),
+            (Resource::Questions, session.questions as usize),
             (Resource::WaitingBytes, session.waiting),
             (Resource::ReplyBytes, session.unsent_replies),
             (Resource::Certificates, certificates),
@@ -122,7 +122,7 @@ impl<H: Host> Endpoint<H> {
         let Some(earlier) = self.sessions[s].earlier.take() else { return };
         let (l, why) = (self.sessions[s].link, moved());
         earlier.shared.iter().for_each(|shared| self.host.session_broke(shared, &why));
-        let numbers = self.links[l].questions.keys(self.sessions[s].lists.questions);
+        let numbers = self.links[l].questions.numbers(s, &mut self.sessions);
         for number in numbers.into_iter().filter(|&number| number < earlier.below) {
             let question = self.remove_question(l, number).expect("it is listed");
             self.tell(l, &Frame::Cancel { question: number });

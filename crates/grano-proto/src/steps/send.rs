@@ -205,15 +205,13 @@ impl<H: Host> Endpoint<H> {
             parent: None,
             pipe,
         };
-        let session = &mut self.sessions[s];
-        self.links[session.link].questions.insert(&mut session.lists.questions, number, question);
+        self.links[self.sessions[s].link].questions.insert(number, question, &mut self.sessions);
         self.add_row(s, Resource::Questions);
     }
 
     #[inline(always)]
     pub(crate) fn remove_question(&mut self, l: u32, number: u64) -> Option<Question<H>> {
-        let question =
-            self.links[l].questions.remove(number, |it| &mut self.sessions[it.session].lists.questions)?;
+        let question = self.links[l].questions.remove(number, &mut self.sessions)?;
         self.remove_row(question.session, Resource::Questions);
         Some(question)
     }

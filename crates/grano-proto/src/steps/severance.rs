@@ -47,8 +47,7 @@ impl<H: Host> Endpoint<H> {
 
     fn end_for_removal(&mut self, s: u32) {
         let session = &self.sessions[s];
-        let has_sent =
-            session.has_sent_one_way || session.awaits_flushed || session.lists.questions.first().is_some();
+        let has_sent = session.has_sent_one_way || session.awaits_flushed || session.questions > 0;
         if has_sent && self.moved.contains(&session.peer) {
             self.begin_flush(s);
         } else {
@@ -202,7 +201,7 @@ impl<H: Host> Endpoint<H> {
 
     fn drop_incoming(&mut self, l: u32, s: u32, slice: &mut Slice) -> Result<(), Unfinished> {
         let gone = Error::not_delivered("the caller's session has broken");
-        while let Some(question) = self.links[l].answers.first(self.sessions[s].lists.answers) {
+        while let Some(question) = self.links[l].answers.first(s, &mut self.sessions) {
             slice.waiter()?;
             self.close_answer(l, question, Some(&gone));
         }
@@ -245,7 +244,7 @@ impl<H: Host> Endpoint<H> {
 
     fn fail_waiters(&mut self, l: u32, s: u32, error: &Error, slice: &mut Slice) -> Result<(), Unfinished> {
         let unknown = Error::new(ErrorKind::OutcomeUnknown, error.message());
-        while let Some(number) = self.links[l].questions.first(self.sessions[s].lists.questions) {
+        while let Some(number) = self.links[l].questions.first(s, &mut self.sessions) {
             slice.waiter()?;
             let question = self.remove_question(l, number).expect("just found");
             let was_sent = (1..=self.links[l].log.sealed).contains(&question.batch);
