@@ -57,13 +57,28 @@ impl<C> Payload<C> {
     /// The method's name and the encoded arguments, if this is a call. Names have at most 255 bytes.
     #[inline]
     pub fn split_call(&self) -> Option<(&str, &[u8])> {
+        let (name, arguments) = self.split_name()?;
+        if name.is_ascii() {
+            // SAFETY: ASCII is UTF-8. The general check takes five times as long for a short name.
+            return Some((unsafe { str::from_utf8_unchecked(name) }, arguments));
+        }
+        Some((str::from_utf8(name).ok()?, arguments))
+    }
+
+    /// The same for a call whose name has been looked up already.
+    #[inline]
+    pub fn arguments(&self) -> &[u8] {
+        self.split_name().map_or(&[], |(_, arguments)| arguments)
+    }
+
+    #[inline]
+    fn split_name(&self) -> Option<(&[u8], &[u8])> {
         let (len, rest) = match &self.bytes[..] {
             [tag @ 0xa0..=0xbf, rest @ ..] => (tag & 0x1f, rest),
             [0xd9, len, rest @ ..] => (*len, rest),
             _ => return None,
         };
-        let (name, arguments) = rest.split_at_checked(len.into())?;
-        Some((str::from_utf8(name).ok()?, arguments))
+        rest.split_at_checked(len.into())
     }
 
     /// The reference, if the value is exactly one.
@@ -91,13 +106,17 @@ impl<C> Payload<C> {
     /// Fails if it is too large to send.
     #[inline]
     pub fn check_size(&self) -> Result<()> {
-        let (size, limit, unit) = match (self.bytes.len(), self.caps.len()) {
-            (bytes, _) if bytes > MAX_MESSAGE => (bytes, MAX_MESSAGE, "bytes"),
-            (_, references) if references > MAX_REFERENCES => (references, MAX_REFERENCES, "references"),
-            _ => return Ok(()),
-        };
-        Err(Error::new(ErrorKind::Invalid, format_args!("a message has {size} {unit}; the limit is {limit}")))
+        match (self.bytes.len(), self.caps.len()) {
+            (bytes, _) if bytes > MAX_MESSAGE => Err(too_large(bytes, MAX_MESSAGE, "bytes")),
+            (_, count) if count > MAX_REFERENCES => Err(too_large(count, MAX_REFERENCES, "references")),
+            _ => Ok(()),
+        }
     }
+}
+
+#[cold]
+fn too_large(size: usize, limit: usize, unit: &str) -> Error {
+    Error::new(ErrorKind::Invalid, format_args!("a message has {size} {unit}; the limit is {limit}"))
 }
 
 /// Room for a body of `len` bytes.

@@ -148,7 +148,6 @@ impl<R> Reply<R> {
 impl Future for Source {
     type Output = Result<Payload>;
 
-    #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         match &mut *self {
             Self::Call(reply) => Pin::new(reply).poll(context),
@@ -170,7 +169,11 @@ impl<R: OwnedData> Future for Reply<R> {
 
     #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<R>> {
-        Pin::new(&mut self.source).poll(context).map(read)
+        let answer = match &mut self.source {
+            Source::Call(reply) => Pin::new(reply).poll(context),
+            other => Pin::new(other).poll(context),
+        };
+        answer.map(read)
     }
 }
 
@@ -185,9 +188,13 @@ pub(crate) fn write<R: Data>(result: &R) -> Result<Payload> {
 
 #[inline]
 fn read<R: OwnedData>(answer: Result<Payload>) -> Result<R> {
-    // The method ran, so this is not `Invalid`, which says that the call was turned away.
-    data::decode(answer?)
-        .map_err(|error| Error::failed(format!("the reply cannot be read: {}", error.message())))
+    data::decode(answer?).map_err(unreadable)
+}
+
+/// The method ran, so this is not `Invalid`, which says that the call was turned away.
+#[cold]
+fn unreadable(error: Error) -> Error {
+    Error::failed(format!("the reply cannot be read: {}", error.message()))
 }
 
 impl<R> fmt::Debug for Reply<R> {

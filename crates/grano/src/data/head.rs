@@ -40,6 +40,24 @@ pub enum Head<'a> {
     Map(usize),
 }
 
+/// Writes a short head in one step, where rmp takes a call and a check for each byte.
+#[cfg_attr(not(debug_assertions), inline(always))]
+fn put<const N: usize>(out: &mut Vec<u8>, head: [u8; N]) -> bool {
+    out.extend_from_slice(&head);
+    true
+}
+
+/// Most long strings are nearly all of their message. A new buffer is then quicker than growing the old one, and a
+/// little room is left so that what follows does not double it.
+#[inline(never)]
+fn make_room(out: &mut Vec<u8>, len: usize) {
+    if len > out.len() {
+        let mut larger = Vec::with_capacity((out.len() + len + 64).max(2 * out.capacity()));
+        larger.extend_from_slice(out);
+        *out = larger;
+    }
+}
+
 impl<'a> Head<'a> {
     #[cfg_attr(not(debug_assertions), inline(always))]
     pub fn read(input: &mut &'a [u8]) -> Result<Self, Fault> {
@@ -156,6 +174,12 @@ impl<'a> Head<'a> {
     pub fn write(self, out: &mut Vec<u8>) {
         use rmp::encode as rmp;
         let written = match self {
+            Self::Unsigned(number @ 0..128) => put(out, [number as u8]),
+            Self::Text(text) if text.len() < 32 => put(out, [Marker::FixStr(text.len() as u8).to_u8()]),
+            Self::Bytes(bytes) if bytes.len() < 256 => put(out, [Marker::Bin8.to_u8(), bytes.len() as u8]),
+            Self::List(items @ 0..16) => put(out, [Marker::FixArray(items as u8).to_u8()]),
+            Self::Map(pairs @ 0..16) => put(out, [Marker::FixMap(pairs as u8).to_u8()]),
+            Self::Extension(kind, [_, _, _, _]) => put(out, [Marker::FixExt4.to_u8(), kind as u8]),
             Self::Nil => rmp::write_nil(out).is_ok(),
             Self::Bool(truth) => rmp::write_bool(out, truth).is_ok(),
             Self::Unsigned(number) => rmp::write_uint(out, number).is_ok(),
@@ -170,6 +194,9 @@ impl<'a> Head<'a> {
         };
         debug_assert!(written, "writing to memory cannot fail");
         if let Self::Text(data) | Self::Bytes(data) | Self::Extension(_, data) = self {
+            if out.capacity() - out.len() < data.len() {
+                make_room(out, data.len());
+            }
             out.extend_from_slice(data);
         }
     }

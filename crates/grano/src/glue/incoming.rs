@@ -80,7 +80,7 @@ impl Request {
     #[inline]
     pub fn read<'de, T>(&'de mut self, read: impl FnOnce(&mut Arguments<'_, 'de>) -> Result<T>) -> Result<T> {
         let caps = std::mem::take(&mut self.payload.caps);
-        let mut items = self.payload.split_call().map_or(&[][..], |(_, array)| array);
+        let mut items = self.payload.arguments();
         let arguments = match Head::read(&mut items) {
             Ok(Head::List(given)) => {
                 let from = &mut Reader::for_call(items, caps);
