@@ -16,7 +16,6 @@ use grano_wire::{Error, ExportId};
 use crate::flat::Section;
 use crate::model::{
     Cap, Command, Gated, Hold, InboxRoom, Kind, Message, Passing, Peer, Recipient, Responder, Upstream,
-    Waiter,
 };
 use crate::party::Slip;
 use crate::turn;
@@ -150,9 +149,7 @@ impl Responder {
     /// Whether nothing waits for the result. The call itself has that many copies of its promise.
     fn is_dropped(&self, copies: usize) -> bool {
         match &self.0 {
-            Recipient::Future(slot) => {
-                Arc::strong_count(slot) == 1 && !matches!(slot.lock().waiter, Some(Waiter::Callback(_)))
-            }
+            Recipient::Future(giver) => giver.is_unwanted(),
             Recipient::Promise(resolver) => {
                 Arc::strong_count(resolver.promise()) == copies && !self.has_parked()
             }

@@ -21,6 +21,7 @@ use crate::model::{
 };
 use crate::object::HOLLOW;
 use crate::send::foreign;
+use crate::slot::Notice;
 use crate::wait::notify_all;
 
 /// One word, which for an object is the reference itself.
@@ -198,7 +199,7 @@ impl Host for Tables {
     #[inline]
     fn prefetch_caller(caller: &Responder) {
         match &caller.0 {
-            Recipient::Future(slot) => prefetch::shared(&**slot),
+            Recipient::Future(giver) => giver.prefetch(),
             Recipient::Promise(resolver) => prefetch::shared(&**resolver.promise()),
             _ => {}
         }
@@ -416,6 +417,17 @@ impl Host for Tables {
         result: Result<Payload>,
         declined: Option<Vec<Declined<Self>>>,
     ) {
-        self.push(Effect::Complete(caller, result, declined));
+        // Whoever has a reply must find the promises that were answered before it settled.
+        let is_in_turn = declined.is_none() && matches!(self.effects.back(), None | Some(Effect::Tell(_)));
+        match caller.into_recipient() {
+            Recipient::Future(giver) if is_in_turn => match giver.give(result) {
+                Some(Notice::Schedule(task)) if self.effects.is_empty() && !self.is_closed => {
+                    self.wake_in_place(task)
+                }
+                Some(notice) => self.push(Effect::Tell(notice)),
+                None => {}
+            },
+            other => self.push(Effect::Complete(Responder(other), result, declined)),
+        }
     }
 }

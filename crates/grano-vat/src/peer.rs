@@ -1,22 +1,17 @@
 //! A tenant of a node.
 
 use std::any::Any;
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use async_task::{Runnable, Task};
 use grano_proto::absent;
-use grano_proto::rules::Rule;
 use grano_wire::{Contact, Error, PublicKey, Result, Time};
 
 use crate::gate::Gates;
 use crate::mailbox::Deliver;
 use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
 use crate::tenure::Tenure;
-use crate::turn::Context;
 use crate::vat::Links;
 use crate::wait::notify_all;
 
@@ -82,50 +77,6 @@ impl Peer {
     /// A new object hosted by this peer.
     pub fn host(self: &Arc<Self>, servant: Box<dyn Servant>) -> Cap {
         Cap(Kind::Object(Object::new(servant, Some(self))))
-    }
-
-    /// Runs `future` on the node's threads, as this peer. Dropping the task cancels it.
-    pub fn spawn<T: Send + 'static>(
-        self: &Arc<Self>,
-        future: impl Future<Output = T> + Send + 'static,
-    ) -> Task<T> {
-        self.spawn_in(Context::Task(self.clone()), future)
-    }
-
-    /// The same, for a task that works [for a share](crate::turn::is_for_share).
-    pub fn spawn_for_share<T: Send + 'static>(
-        self: &Arc<Self>,
-        future: impl Future<Output = T> + Send + 'static,
-    ) -> Task<T> {
-        let context = if Rule::FlagSharedTasks.holds() { Context::TaskForShare } else { Context::Task };
-        self.spawn_in(context(self.clone()), future)
-    }
-
-    /// Runs `work` as such a task would.
-    pub fn enter_for_share<R>(self: &Arc<Self>, work: impl FnOnce() -> R) -> R {
-        Context::TaskForShare(self.clone()).enter(work)
-    }
-
-    pub(crate) fn spawn_in<T: Send + 'static>(
-        self: &Arc<Self>,
-        context: Context,
-        future: impl Future<Output = T> + Send + 'static,
-    ) -> Task<T> {
-        let (runnable, task) = self.task(async move {
-            let mut future = pin!(future);
-            poll_fn(|cx| context.enter(|| future.as_mut().poll(cx))).await
-        });
-        runnable.schedule();
-        task
-    }
-
-    pub(crate) fn task<T: Send + 'static>(
-        self: &Arc<Self>,
-        future: impl Future<Output = T> + Send + 'static,
-    ) -> (Runnable, Task<T>) {
-        let (peer, future) = (self.clone(), self.vat.tasks.list(future));
-        let schedule = move |runnable| peer.vat.command(Command::Task(Some(peer.id), runnable));
-        async_task::Builder::new().propagate_panic(true).spawn(|()| future, schedule)
     }
 
     /// Sets the one object that anybody may call, which is how tickets are opened. It must be local. A peer

@@ -1,9 +1,8 @@
 //! The two ends of a call's result.
 
-use std::pin::Pin;
+use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
-use std::task::{Context, Poll};
 
 use grano_proto::{Declined, Stake};
 use grano_wire::{Error, ErrorKind, Result};
@@ -13,10 +12,13 @@ use crate::flat;
 use crate::gate::Gates;
 use crate::held::{self, Held};
 use crate::model::{
-    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage,
-    Tables, Waiter,
+    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Stage, Tables,
 };
+use crate::slot::{self, Notice, unanswered};
 use crate::turn;
+
+/// The result of a call that is already on its way. Dropping this discards only the result.
+pub type Reply = slot::Reply<Payload>;
 
 impl Responder {
     /// For a one-way message.
@@ -34,8 +36,14 @@ impl Responder {
     /// A responder, and the future that it completes.
     #[inline]
     pub fn pair() -> (Responder, Reply) {
-        let slot = Arc::new(Mutex::new(Slot::default()));
-        (Responder(Recipient::Future(slot.clone())), Reply(slot))
+        let (giver, reply) = slot::pair();
+        (Responder(Recipient::Future(giver)), reply)
+    }
+
+    /// Takes it apart, with nothing left to drop.
+    #[inline(always)]
+    pub(crate) fn into_recipient(self) -> Recipient {
+        std::mem::take(&mut ManuallyDrop::new(self).0)
     }
 
     /// False for a one-way message, whose result need not be encoded.
@@ -208,21 +216,7 @@ impl Recipient {
     fn give(self, mut result: Result<Payload>) {
         match self {
             Recipient::Nobody | Recipient::Gone => {}
-            Recipient::Future(slot) => {
-                let mut slot = slot.lock();
-                match slot.waiter.take() {
-                    Some(Waiter::Callback(on_reply)) => {
-                        drop(slot);
-                        on_reply(result);
-                    }
-                    Some(Waiter::Task(waker)) => {
-                        slot.result = Some(result);
-                        drop(slot);
-                        waker.wake();
-                    }
-                    None => slot.result = Some(result),
-                }
-            }
+            Recipient::Future(giver) => giver.give(result).into_iter().for_each(Notice::run),
             Recipient::Promise(resolver) => {
                 let target = result.and_then(Payload::into_cap);
                 resolver.promise().has_returned.store(target.is_ok(), Release);
@@ -270,49 +264,13 @@ impl Recipient {
 impl Drop for Responder {
     #[inline]
     fn drop(&mut self) {
-        if self.wants_reply() {
-            let is_panic = std::thread::panicking();
-            let why = if is_panic { "the method panicked" } else { "the method ended without a reply" };
-            let recipient = std::mem::take(&mut self.0);
-            flat::run(move || recipient.give(Err(Error::failed(why))));
+        #[cold]
+        fn abandon(recipient: Recipient) {
+            let why = unanswered();
+            flat::run(move || recipient.give(Err(why)));
         }
-    }
-}
-
-/// The result of a call that is already on its way. Dropping this discards only the result.
-pub struct Reply(Arc<Mutex<Slot>>);
-
-impl Reply {
-    /// Gives the result to `callback`, here if it has come, and otherwise on the thread that brings it. A panic
-    /// in the callback harms nothing else.
-    #[inline]
-    pub fn on_reply(self, callback: impl FnOnce(Result<Payload>) + Send + 'static) {
-        let callback = |result| flat::contain_panic(|| callback(result));
-        let mut slot = self.0.lock();
-        let Some(result) = slot.result.take() else {
-            let earlier = slot.waiter.replace(Waiter::Callback(Box::new(callback)));
-            return drop((slot, earlier));
-        };
-        drop(slot);
-        callback(result);
-    }
-}
-
-impl Future for Reply {
-    type Output = Result<Payload>;
-
-    #[inline]
-    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let mut slot = self.0.lock();
-        match slot.result.take() {
-            Some(result) => Poll::Ready(result),
-            None => {
-                match &mut slot.waiter {
-                    Some(Waiter::Task(waker)) => waker.clone_from(cx.waker()),
-                    other => *other = Some(Waiter::Task(cx.waker().clone())),
-                }
-                Poll::Pending
-            }
+        if self.wants_reply() {
+            abandon(std::mem::take(&mut self.0));
         }
     }
 }

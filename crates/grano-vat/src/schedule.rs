@@ -198,6 +198,7 @@ impl Effect {
     pub(crate) fn run(self) {
         contain_panic(|| match self {
             Effect::Complete(responder, result, declined) => responder.complete(result, declined),
+            Effect::Tell(notice) => notice.run(),
             Effect::Chore(work) => work(),
         });
     }

@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use pin_project_lite::pin_project;
 use slab::Slab;
 
+use crate::slot;
+
 /// The most room for waiting tasks that is kept once none waits.
 const SPARE_PLACES: usize = 4096;
 
@@ -43,7 +45,7 @@ impl<F: Future> Future for Listed<F> {
     #[inline]
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<F::Output> {
         let this = self.project();
-        let poll = this.future.poll(cx);
+        let poll = slot::as_task(cx.waker(), || this.future.poll(cx));
         if poll.is_pending() && this.place.is_none() {
             *this.place = Some(this.tasks.waiting.lock().insert(cx.waker().clone()));
             if this.tasks.are_cancelled() {
