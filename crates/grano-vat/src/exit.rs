@@ -104,7 +104,7 @@ impl Turn {
 impl Exit {
     /// Whether a result that is made now needs no judging.
     #[inline]
-    fn is_open(&self) -> bool {
+    pub fn is_open(&self) -> bool {
         turn::is_starting(self.call) && !self.gates.is_quiet() || !Rule::CutLateReplies.holds()
     }
 

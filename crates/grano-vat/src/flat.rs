@@ -30,17 +30,22 @@ impl Section {
 }
 
 impl Drop for Section {
-    #[inline]
+    #[inline(always)]
     fn drop(&mut self) {
         if self.0 == 0 && HAS_POSTPONED.get() {
-            DEPTH.set(1);
-            while let Ok(Some(next)) = POSTPONED.try_with(|queue| queue.borrow_mut().pop_front()) {
-                contain_panic(next);
-            }
-            HAS_POSTPONED.set(false);
+            run_postponed();
         }
         DEPTH.set(self.0);
     }
+}
+
+#[cold]
+fn run_postponed() {
+    DEPTH.set(1);
+    while let Ok(Some(next)) = POSTPONED.try_with(|queue| queue.borrow_mut().pop_front()) {
+        contain_panic(next);
+    }
+    HAS_POSTPONED.set(false);
 }
 
 /// Runs `work` now, or, under a lock or deep in other such work, before the outermost section ends.

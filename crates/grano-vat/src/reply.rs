@@ -12,7 +12,8 @@ use crate::flat;
 use crate::gate::Gates;
 use crate::held::{self, Held};
 use crate::model::{
-    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Stage, Tables,
+    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Session, Stage,
+    Tables,
 };
 use crate::slot::{self, Notice, unanswered};
 use crate::turn;
@@ -53,8 +54,26 @@ impl Responder {
     }
 
     /// Answers the call.
-    #[inline]
-    pub fn reply(mut self, mut result: Result<Payload>) {
+    pub fn reply(self, result: Result<Payload>) {
+        if held::is_holding() || result.as_ref().is_ok_and(|payload| !payload.caps.is_empty()) {
+            return self.reply_in_full(result);
+        }
+        // With no references in the result, these layers have nothing to do to it.
+        let mut recipient = self.into_recipient();
+        loop {
+            recipient = match recipient {
+                Recipient::Outside(exit) if exit.judgement.is_none() && exit.is_open() => {
+                    exit.responder.into_recipient()
+                }
+                Recipient::Peer(peer) => peer.1.into_recipient(),
+                Recipient::Remote(session, question) => return session.answer(question, result),
+                other => return other.give(result),
+            };
+        }
+    }
+
+    #[inline(never)]
+    fn reply_in_full(mut self, mut result: Result<Payload>) {
         if let Recipient::Outside(exit) = &mut self.0 {
             exit.judge(&mut result);
         }
@@ -64,7 +83,7 @@ impl Responder {
 
     /// For a result that whoever is running did not make.
     #[inline]
-    pub fn pass_on(mut self, mut result: Result<Payload>) {
+    pub fn pass_on(self, mut result: Result<Payload>) {
         // A refusal shows no state, and later calls must not start before it has left.
         let is_refusal = || result.as_ref().is_err_and(|error| error.kind() == ErrorKind::Invalid);
         if self.wants_reply() && held::is_holding() && !is_refusal() {
@@ -72,7 +91,7 @@ impl Responder {
         } else if !matches!(self.0, Recipient::Outside(_)) {
             result.iter_mut().flat_map(|payload| &mut payload.caps).for_each(Cap::wait_for_stalled);
         }
-        std::mem::take(&mut self.0).give(result);
+        self.into_recipient().give(result);
     }
 
     /// Has the result go to `relay`, once it has crossed any membrane. Returns where it would have gone.
@@ -100,6 +119,7 @@ impl Responder {
     }
 
     /// Answers with `error` and returns it, for a message that could not be queued.
+    #[cold]
     pub(crate) fn refuse(self, error: Error) -> Result<()> {
         if self.wants_reply() {
             let error = error.clone();
@@ -158,7 +178,7 @@ impl Responder {
 
     /// Gives a result from another node, after returning what that node declined to the promises it was sent on.
     #[inline]
-    pub(crate) fn complete(mut self, result: Result<Payload>, declined: Option<Vec<Declined<Tables>>>) {
+    pub(crate) fn complete(self, result: Result<Payload>, declined: Option<Vec<Declined<Tables>>>) {
         if let Some(declined) = declined {
             let sender = self.promise().and_then(|promise| match &promise.pending.lock().route {
                 Some(Route::Question(session, ..)) => Some(session.local.clone()),
@@ -193,7 +213,7 @@ impl Responder {
             }
             self.take_back(piped.pop().expect("the first list is this call's"));
         }
-        std::mem::take(&mut self.0).give(result);
+        self.into_recipient().give(result);
     }
 
     fn take_back(&self, mut newest_first: Vec<Message>) {
@@ -211,8 +231,18 @@ impl From<Resolver> for Responder {
     }
 }
 
+impl Session {
+    #[inline(always)]
+    fn answer(&self, question: u64, result: Result<Payload>) {
+        let mut state = self.vat.lock();
+        state.answer(self.id, question, result);
+        if state.accounts.is_short_of_reply_room() {
+            self.vat.is_short_of_reply_room.store(true, Relaxed);
+        }
+    }
+}
+
 impl Recipient {
-    #[inline]
     fn give(self, mut result: Result<Payload>) {
         match self {
             Recipient::Nobody | Recipient::Gone => {}
@@ -228,11 +258,7 @@ impl Recipient {
                     .iter_mut()
                     .flat_map(|it| &mut it.caps)
                     .for_each(|cap| session.local.trade_guard(cap, None));
-                let mut state = session.vat.lock();
-                state.answer(session.id, question, result);
-                if state.accounts.is_short_of_reply_room() {
-                    session.vat.is_short_of_reply_room.store(true, Relaxed);
-                }
+                session.answer(question, result);
             }
             Recipient::Callback(on_reply) => on_reply(result),
             Recipient::Controlled(control) => control.answer(result),

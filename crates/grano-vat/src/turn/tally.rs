@@ -1,5 +1,6 @@
 //! How a call came, and what it has done so far.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -66,6 +67,18 @@ pub(super) struct Undecided {
     pub(super) arguments: BTreeMap<usize, (Cap, Cap)>,
 }
 
+/// Each thread draws these in blocks, so that calls share no counter.
+#[inline]
+fn next_call_number() -> u64 {
+    const BLOCK: u64 = 1 << 16;
+    static NEXT_BLOCK: AtomicU64 = AtomicU64::new(BLOCK);
+    thread_local!(static NEXT: Cell<u64> = const { Cell::new(0) });
+    let next = NEXT.get();
+    let number = if next.is_multiple_of(BLOCK) { NEXT_BLOCK.fetch_add(BLOCK, Relaxed) } else { next };
+    NEXT.set(number + 1);
+    number
+}
+
 impl Tally {
     #[inline]
     pub fn new(is_for_share: bool, stake: Stake, handed: u32, posted: u64) -> Tally {
@@ -81,9 +94,8 @@ impl Tally {
 
     #[inline]
     pub(super) fn number(&self) -> u64 {
-        static NEXT: AtomicU64 = AtomicU64::new(1);
         if self.number.load(Relaxed) == 0 {
-            self.number.store(NEXT.fetch_add(1, Relaxed), Relaxed);
+            self.number.store(next_call_number(), Relaxed);
         }
         self.number.load(Relaxed)
     }
