@@ -1,6 +1,7 @@
 //! What this thread is running: a method, the rest of a call, or a task.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
@@ -66,12 +67,17 @@ pub(crate) enum Origin {
 #[derive(Default)]
 pub(crate) struct Departure(pub(super) OnceLock<Error>, pub(super) Event);
 
-scoped_tls::scoped_thread_local!(static CURRENT: Context);
+thread_local! {
+    /// Null, or a context that a caller on this thread's stack has borrowed. `scoped_tls` has no way to ask and read
+    /// in one step, which would double the code of every reader.
+    static CURRENT: Cell<*const Context> = const { Cell::new(std::ptr::null()) };
+}
 
 impl Context {
     #[inline]
     pub fn enter<R>(&self, work: impl FnOnce() -> R) -> R {
-        CURRENT.set(self, work)
+        let _outer = scopeguard::guard(CURRENT.replace(self), |outer| CURRENT.set(outer));
+        work()
     }
 
     /// The method has come to a wait.
@@ -110,6 +116,19 @@ impl Context {
     }
 
     #[inline]
+    pub(super) fn giver(&self) -> Option<ObjectId> {
+        match self {
+            Context::Late(late) => Some(late.giver),
+            context => Some(context.turn()?.target.object()?.giver()),
+        }
+    }
+
+    #[inline]
+    pub(super) fn trace(&self) -> Option<&TraceContext> {
+        self.turn()?.options.as_ref()?.trace.as_ref()
+    }
+
+    #[inline]
     fn serving(&self) -> Option<Serving<'_>> {
         match self {
             Context::Turn(Turn { target, tally, .. }) => {
@@ -141,9 +160,10 @@ impl Context {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn with<R>(read: impl FnOnce(Option<&Context>) -> R) -> R {
-    if CURRENT.is_set() { CURRENT.with(|context| read(Some(context))) } else { read(None) }
+    // SAFETY: `enter` keeps the context borrowed until it has put the outer one back, and `read` cannot keep it.
+    read(unsafe { CURRENT.get().as_ref() })
 }
 
 #[inline]
@@ -164,10 +184,7 @@ pub(crate) fn with_peer<R>(read: impl FnOnce(Option<&Arc<Peer>>) -> R) -> R {
 /// The object being served, as the giver of what it sends.
 #[inline]
 pub(super) fn giver() -> Option<ObjectId> {
-    with(|context| match context? {
-        Context::Late(late) => Some(late.giver),
-        context => Some(context.turn()?.target.object()?.giver()),
-    })
+    with(|context| context?.giver())
 }
 
 /// Reads the object whose call is being served, and that call's tally.
@@ -258,5 +275,5 @@ pub(crate) fn call_number() -> u64 {
 
 /// The trace context of the message being served.
 pub fn trace() -> Option<TraceContext> {
-    with_turn(|turn| turn.options.as_ref()?.trace)
+    with(|context| context?.trace().copied())
 }

@@ -8,7 +8,7 @@ use grano_proto::{Duty, Stake};
 use grano_wire::TraceContext;
 
 use super::access::known_membranes;
-use super::context::{Context, Serving, call_number, giver, is_for_share, with, with_call};
+use super::context::{Context, Serving, call_number, with, with_call};
 use crate::model::{Cap, Control, Message, Payload, Recipient, Responder};
 use crate::owed::Token;
 
@@ -16,7 +16,6 @@ use crate::owed::Token;
 ///
 /// A reference is given outright only by the call that marked it. And an object's references to itself take on
 /// the gates of the message that it is serving, membranes or not, so that they cannot outlive a revocation.
-#[inline]
 pub(crate) fn prepare(payload: &mut Payload) {
     for cap in &mut payload.caps {
         cap.break_if_overdue();
@@ -35,7 +34,6 @@ pub(crate) fn prepare(payload: &mut Payload) {
 }
 
 /// The running call may be about to wait for a message to one of these.
-#[inline]
 fn note_callbacks(payload: &Payload) {
     for object in payload.caps.iter().filter_map(|cap| cap.end().object()) {
         with(|context| {
@@ -65,21 +63,33 @@ pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Ar
     (OPTIONS.set(&scope, work), scope.1.into_inner())
 }
 
+/// A message's stake, and whether it is for a share, unless the running code adds anything else to it.
+#[inline(always)]
+pub(crate) fn plain_message(is_call: bool) -> Option<(Stake, bool)> {
+    with(|context| {
+        let is_own = context.and_then(Context::tally).is_none_or(|tally| tally.stake == Stake::Call);
+        let is_plain =
+            (is_own || !is_call) && context.and_then(Context::trace).is_none() && !OPTIONS.is_set();
+        let stake = if is_call { Stake::Call } else { Stake::Send };
+        is_plain.then(|| (stake, context.is_some_and(Context::is_for_share)))
+    })
+}
+
 /// A message from whatever is running. `needs_sender` says whether it may end up at an object on this node.
-#[inline]
+#[inline(always)]
 pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_sender: bool) -> Message {
-    prepare(&mut payload);
-    note_callbacks(&payload);
-    let (sender, mut trace, cause) = with(|context| {
-        let sender = context.filter(|_| needs_sender).and_then(Context::peer).cloned();
-        let cause = context.and_then(Context::tally).and_then(|tally| tally.token.as_ref()).map(Token::cause);
-        (
-            sender,
-            context.and_then(Context::turn).and_then(|turn| turn.options.as_ref()?.trace.map(Box::new)),
-            cause,
-        )
+    if !payload.caps.is_empty() {
+        prepare(&mut payload);
+        note_callbacks(&payload);
+    }
+    let (mut sender, mut from, mut trace, mut cause, mut is_for_share) = Default::default();
+    with(|context| {
+        let Some(context) = context else { return };
+        sender = if needs_sender { context.peer().cloned() } else { None };
+        trace = context.trace().copied().map(Box::new);
+        cause = context.tally().and_then(|tally| tally.token.as_ref()).map(Token::cause);
+        (from, is_for_share) = (context.giver(), context.is_for_share());
     });
-    let (from, is_for_share) = (giver(), is_for_share());
     if OPTIONS.is_set() {
         OPTIONS.with(|(options, calls)| {
             trace = options.trace.map(Box::new).or(trace.take());
