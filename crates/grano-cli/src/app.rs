@@ -51,7 +51,12 @@ impl App {
 
     /// Lets holders [save](grano::Ref::save) their references to a kind that has been added, as a share's `link` does.
     pub fn allow_saved_refs(self, kind: &str) -> Self {
-        self.change(|kinds| kinds.allow_saved_refs(kind))
+        self.change(|kinds| kinds.choose(kind, "allowing saved references to it", |it| it.allow_saved_refs))
+    }
+
+    /// [Shows](grano::NodeBuilder::show_holders) who holds a kind's tickets to the tenants whose objects it keeps.
+    pub fn show_holders(self, kind: &str) -> Self {
+        self.change(|kinds| kinds.choose(kind, "showing its holders", |it| it.show_holders))
     }
 
     /// Takes a stock kind out, so that one of yours can have its name or its type's name.

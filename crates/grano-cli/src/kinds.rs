@@ -16,11 +16,15 @@ type Action<T> = Box<dyn Fn(Peer, String) -> BoxFuture<'static, Result<T>> + Sen
 
 type Page = BoxFuture<'static, Result<Vec<GrantInfo>>>;
 
+type Choice = fn(NodeBuilder) -> NodeBuilder;
+
 pub(crate) struct Kind {
     type_name: &'static str,
     register: Box<dyn Fn(NodeBuilder) -> NodeBuilder + Send + Sync>,
-    allow_saved_refs: fn(NodeBuilder) -> NodeBuilder,
-    allows_saved_refs: bool,
+    pub allow_saved_refs: Choice,
+    pub show_holders: Choice,
+    /// Those of the two that the program has asked for.
+    chosen: Vec<Choice>,
     mint: fn(&Peer, &str) -> Mint,
     grants: fn(Peer, String, Option<GrantId>, usize) -> Page,
     storage: Option<Storage>,
@@ -39,7 +43,8 @@ impl Kind {
             type_name: <T::Interface as Interface>::NAME,
             register: Box::new(NodeBuilder::saved::<T>),
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
-            allows_saved_refs: false,
+            show_holders: NodeBuilder::show_holders::<T::Interface>,
+            chosen: Vec::new(),
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,
             storage: Some(Storage {
@@ -66,7 +71,8 @@ impl Kind {
             type_name: <T::Interface as Interface>::NAME,
             register: Box::new(move |builder| builder.restore_with(restore)),
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
-            allows_saved_refs: false,
+            show_holders: NodeBuilder::show_holders::<T::Interface>,
+            chosen: Vec::new(),
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,
             storage: None,
@@ -139,21 +145,20 @@ impl Kinds {
         self.0.remove(name).map(drop).ok_or_else(|| format!("there is no kind `{name}` to take out"))
     }
 
-    pub(crate) fn allow_saved_refs(&mut self, name: &str) -> Result<(), String> {
-        let kind = self
-            .0
-            .get_mut(name)
-            .ok_or_else(|| format!("add the kind `{name}` before allowing saved references to it"))?;
-        kind.allows_saved_refs = true;
+    pub(crate) fn choose(
+        &mut self,
+        name: &str,
+        what: &str,
+        choice: fn(&Kind) -> Choice,
+    ) -> Result<(), String> {
+        let kind = self.0.get_mut(name).ok_or_else(|| format!("add the kind `{name}` before {what}"))?;
+        kind.chosen.push(choice(kind));
         Ok(())
     }
 
     pub(crate) fn register(&self, builder: NodeBuilder) -> NodeBuilder {
         let builder = self.0.values().fold(builder, |builder, kind| (kind.register)(builder));
-        self.0
-            .values()
-            .filter(|kind| kind.allows_saved_refs)
-            .fold(builder, |builder, kind| (kind.allow_saved_refs)(builder))
+        self.0.values().flat_map(|kind| &kind.chosen).fold(builder, |builder, choice| choice(builder))
     }
 
     pub(crate) fn get(&self, name: &str) -> Result<&Kind> {

@@ -63,7 +63,7 @@ pub(super) struct GrantRecord {
     /// Whose quota it counts against. A grant with none is a root.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub root: Option<Root>,
-    /// Present if it stands for a saved reference. It is then in no listing, and no ticket opens it.
+    /// Present if it stands for a saved reference. It is then listed only among holders, and no ticket opens it.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub hidden: Option<Hidden>,
 }
@@ -72,6 +72,8 @@ pub(super) struct GrantRecord {
 pub(super) struct Hidden {
     /// The tag of the gate that [`grant`](crate::grant) named for the reference.
     pub through: Option<u128>,
+    /// The ticket with which to ask its holder who can reach it.
+    pub holder: String,
 }
 
 /// postcard cannot tell that a record has ended, except by failing to read more.

@@ -32,6 +32,8 @@ pub(super) struct Kinds {
     registered: HashMap<&'static str, Registered>,
     /// The types whose references may be saved.
     open_to_saving: HashSet<&'static str>,
+    /// The types whose grants other tenants may ask about.
+    shown: HashSet<&'static str>,
     /// Why a registration cannot stand.
     conflict: Option<Error>,
     /// How long a restore may take, and how long the instance before it may take to be dropped.
@@ -50,6 +52,7 @@ impl Default for Kinds {
         Self {
             registered: HashMap::new(),
             open_to_saving: HashSet::new(),
+            shown: HashSet::new(),
             conflict: None,
             restore_timeout: Duration::from_secs(25),
         }
@@ -89,6 +92,14 @@ impl Kinds {
 
     pub fn allows_saved_refs(&self, name: &ObjectName) -> bool {
         self.open_to_saving.contains(&*name.type_name)
+    }
+
+    pub fn show_holders<T: Interface + ?Sized>(&mut self) {
+        self.shown.insert(T::NAME);
+    }
+
+    pub fn shows_holders(&self, name: &ObjectName) -> bool {
+        self.shown.contains(&*name.type_name)
     }
 
     pub fn check(&self) -> Result<()> {

@@ -44,6 +44,9 @@ pub fn key() -> Option<String> {
 /// fetched. Of several, it is the last that the reference passed through. It says whose access is being used,
 /// and not by whom, since a holder can pass a reference on. Only what this node saw counts: an object that another
 /// node has handed out through a share of this peer's does not take on that share's grant.
+///
+/// It is the same for everybody behind another tenant's folder. [`Access::path`](crate::Access::path) tells those apart,
+/// and [`Peer::revoke_under`](crate::Peer::revoke_under) knows whose shares a caller may revoke.
 pub fn grant() -> Option<GrantId> {
     grant_among(&turn::gates(), turn::peer()?.key())
 }

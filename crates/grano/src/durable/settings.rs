@@ -49,6 +49,10 @@ impl Settings {
         self.kinds.register_saved::<O>();
     }
 
+    pub fn show_holders<T: crate::Interface + ?Sized>(&mut self) {
+        self.kinds.show_holders::<T>();
+    }
+
     pub fn allow_saved_refs<T: crate::Interface + ?Sized>(&mut self) {
         self.kinds.allow_saved_refs::<T>();
     }

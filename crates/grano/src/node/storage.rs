@@ -89,6 +89,15 @@ impl NodeBuilder {
         self
     }
 
+    /// Shows the labels of a `T`'s grants to the tenants whose objects are reached through it, as a folder's may be.
+    ///
+    /// They can then list those [holders](Peer::holders), and see whose [access](crate::Access::path) a call uses.
+    /// Say it for each of its facets too, or none of its holders is listed.
+    pub fn show_holders<T: crate::Interface + ?Sized>(mut self) -> Self {
+        self.durable.show_holders::<T>();
+        self
+    }
+
     /// Keeps a small file at `path`, outside the data folder, by which the node notices that the
     /// folder has gone missing or was rolled back to a snapshot.
     ///

@@ -21,6 +21,9 @@ pub const RELEASE: &str = "release";
 /// Gives an object that says what became of the posts on one, and keeps the rest from running.
 #[cfg(feature = "ledger")]
 pub const WITHDRAW: &str = "withdraw";
+/// Gives an object that says who can reach a saved reference, or what a grant descends from.
+#[cfg(feature = "ledger")]
+pub const INQUIRE: &str = "inquire";
 #[cfg(feature = "ledger")]
 pub const REVOKE: &str = "revoke";
 pub const IS_REMOVED: &str = "is_removed";

@@ -5,6 +5,8 @@ use std::panic::{RefUnwindSafe, UnwindSafe};
 
 use grano_vat::{Error, ErrorKind, Gates, Result, turn};
 
+use crate::Peer;
+
 /// The shares that a call came through. A ticket that is minted [`under`](crate::Mint::under) it ends with them.
 ///
 /// Take it with [`access`], and give it to whichever task, thread or channel does the minting. It reaches no object.
@@ -14,6 +16,14 @@ pub struct Access {
     pub(super) gates: Gates,
     /// Those that spread to what the call is given, with those of the calls that led to it.
     pub(super) membranes: Gates,
+    /// The peer that served the call.
+    pub(super) peer: Peer,
+}
+
+impl Access {
+    pub(in crate::durable) fn all_gates(&self) -> Result<Gates> {
+        self.membranes.union(&self.gates)
+    }
 }
 
 /// The access of the call that is being served. That of a call which came through no share never ends.
@@ -21,12 +31,12 @@ pub struct Access {
 /// It fails outside a call, as in a task: take it in the method, and pass it along. It fails too in a method that a
 /// shared call has reached on another peer, by a one-way message or from a task, since that share is unknown here.
 pub fn access() -> Result<Access> {
-    if !turn::is_in_call() {
+    let Some(peer) = Peer::current().filter(|_| turn::is_in_call()) else {
         let why = "no call is being served here: take `grano::access()` in the method and pass it along, or mint with \
                    `outright`";
         return Err(Error::new(ErrorKind::Invalid, why));
-    }
-    Ok(Access { gates: turn::gates(), membranes: turn::membranes()? })
+    };
+    Ok(Access { gates: turn::gates(), membranes: turn::membranes()?, peer })
 }
 
 impl fmt::Debug for Access {

@@ -52,13 +52,7 @@ impl Tenant {
         deleted: &ObjectName,
         why: &Error,
     ) -> Result<()> {
-        let mut facets = self.named_after(term, &deleted.key)?;
-        for entry in term.scan(self.space.facets_of(deleted)) {
-            let facet = ObjectName::from_key(&entry?.0)?;
-            if term.has_any(self.space.grants_of(&facet))? {
-                facets.push(facet);
-            }
-        }
+        let facets = self.facets_with_grants(term, deleted)?;
         let tries = stream::iter(facets).map(|facet| async move {
             // It may do without the object, which only its restore function knows.
             let is_lost = |error: &Error| {
@@ -95,6 +89,18 @@ impl Tenant {
             }
         }
         Ok(())
+    }
+
+    /// Those that are named after this object, or were restored on it.
+    pub(super) fn facets_with_grants(&self, term: &LeaderTerm, of: &ObjectName) -> Result<Vec<ObjectName>> {
+        let mut facets = self.named_after(term, &of.key)?;
+        for entry in term.scan(self.space.facets_of(of)) {
+            let facet = ObjectName::from_key(&entry?.0)?;
+            if term.has_any(self.space.grants_of(&facet))? {
+                facets.push(facet);
+            }
+        }
+        Ok(facets)
     }
 
     /// The restorable objects with grants that are [named after](ObjectName::is_named_after) this key.

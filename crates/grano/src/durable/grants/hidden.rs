@@ -6,14 +6,17 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use grano_ledger::Batch;
-use grano_vat::{BoxFuture, Call, Cap, Contact, Error, ErrorKind, Method, NO_ROOT, Payload, Result, Servant};
+use grano_vat::{
+    BoxFuture, Call, Cap, Contact, Error, ErrorKind, Method, NO_ROOT, Payload, Result, Servant, turn,
+};
 use parking_lot::Mutex;
 
 use super::open::unknown;
-use super::remote::{Probe, has_ended};
+use super::remote::{MAX_VOUCHER_BYTES, Probe, has_ended};
 use super::{SavedAccess, Stored};
 use crate::durable::grant_record::{GrantRecord, Hidden};
 use crate::durable::group::Tenant;
+use crate::durable::node_bootstrap::arguments;
 use crate::durable::serving;
 use crate::durable::term::LeaderTerm;
 use crate::tickets::requests::{CLOSED, SAVER, request};
@@ -29,13 +32,14 @@ pub(in crate::durable) struct Offer {
     unwritten: Cap,
 }
 
-/// Asks the host of a settled reference.
-pub(in crate::durable) async fn offer_of_host(holder: &Peer, reference: Cap) -> Result<Offer> {
+/// Asks the host of a settled reference. `row` lets it ask the holder about that.
+pub(in crate::durable) async fn offer_of_host(holder: &Peer, reference: Cap, row: &Ticket) -> Result<Offer> {
     let (host, object) = reference.host().zip(reference.identity()).ok_or_else(not_savable)?;
     // There is a link to it, so there is no need to dial.
     let root = holder.raw().root_of(&Contact { key: object.node, hints: Vec::new() }, host);
     let saver = root.call_for_cap(request(SAVER, &[]));
-    let offer = saver.call(Payload { caps: vec![reference], ..request(OFFER, &[]) }).await;
+    let offer =
+        saver.call(Payload { caps: vec![reference], ..request(OFFER, &[row.to_string().as_bytes()]) }).await;
     let mut offer = offer.map_err(|error| if error.message() == NO_ROOT { not_savable() } else { error })?;
     let unwritten = offer.caps.pop().ok_or_else(not_savable)?;
     Ok(Offer { ticket: data::decode::<String>(offer)?.parse()?, unwritten })
@@ -66,7 +70,7 @@ impl Tenant {
     /// An object that makes offers for the references that it is shown. A root takes none.
     pub fn saver(self: &Arc<Self>) -> Result<Cap> {
         let tenant = self.clone();
-        let offer = move |mut call: Payload| offer(tenant.clone(), call.caps.pop()).boxed();
+        let offer = move |call| offer(tenant.clone(), call).boxed();
         Ok(self.peer()?.raw().host(Box::new(OneMethod(OFFER, offer))))
     }
 
@@ -101,9 +105,15 @@ impl Tenant {
     }
 }
 
-async fn offer(tenant: Arc<Tenant>, reference: Option<Cap>) -> Result<Payload> {
+async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
     let invalid = |why: String| Error::new(ErrorKind::Invalid, why);
-    let live = reference.ok_or_else(|| invalid("no reference came with the call".into()))?.settled().await?;
+    let holder = String::from_utf8_lossy(arguments::<1>(&call)?[0]).into_owned();
+    let named = holder.parse::<Ticket>()?.host();
+    if holder.len() > MAX_VOUCHER_BYTES || turn::caller().is_some_and(|caller| caller.peer != named) {
+        return Err(invalid("a reference is saved only for the tenant that asks".into()));
+    }
+    let live =
+        call.caps.pop().ok_or_else(|| invalid("no reference came with the call".into()))?.settled().await?;
     tenant.services().check_may_save()?;
     super::mint::check_hosted(&tenant, &live)?;
     let unnamed = || {
@@ -130,7 +140,7 @@ async fn offer(tenant: Arc<Tenant>, reference: Option<Cap>) -> Result<Payload> {
     let (id, proof) = secret.digest();
     let record = GrantRecord {
         root: Some(place.root),
-        hidden: Some(Hidden { through }),
+        hidden: Some(Hidden { through, holder }),
         ..GrantRecord::new(proof, object, term.generation, tenant.key, parents)
     };
     let mut batch = Batch::new();

@@ -75,14 +75,7 @@ impl Peer {
         limit: usize,
     ) -> Result<Vec<GrantInfo>> {
         let object = Tenant::of(self)?.services().kinds.name::<T>(key)?;
-        let find = move |tenant: &Tenant, term: &Arc<LeaderTerm>| {
-            let (host, term, after) = (tenant.key, term.clone(), after.as_ref().map(|id| &id.0[..]));
-            let entries = term.scan_after(tenant.space.grants_of(&object), after, limit);
-            let key =
-                move |entry: Result<(Vec<u8>, _)>| Ok(GrantKey { host, id: records::grant_id(&entry?.0)? });
-            entries.filter_map(move |entry| key(entry).and_then(|key| read(&term, key)).transpose())
-        };
-        self.standing(limit, find).await
+        self.standing(limit, move |tenant, term| tenant.grants_of(term, &object, after, limit)).await
     }
 
     /// Up to `limit` of the grants that `find` gives, leaving out those that have ended.
@@ -182,6 +175,20 @@ impl Tenant {
         })
     }
 
+    /// The same for one object.
+    pub(super) fn grants_of(
+        &self,
+        term: &Arc<LeaderTerm>,
+        object: &ObjectName,
+        after: Option<GrantId>,
+        wanted: usize,
+    ) -> impl Iterator<Item = Result<Stored>> + use<> {
+        let (host, term, after) = (self.key, term.clone(), after.as_ref().map(|id| &id.0[..]));
+        let entries = term.scan_after(self.space.grants_of(object), after, wanted);
+        let key = move |entry: Result<(Vec<u8>, _)>| Ok(GrantKey { host, id: records::grant_id(&entry?.0)? });
+        entries.filter_map(move |entry| key(entry).and_then(|key| read(&term, key)).transpose())
+    }
+
     /// Gives `delete` the records of the grants that can never open again, a page at a time.
     pub async fn for_dead_grants<F: Future<Output = Result<()>>>(
         self: &Arc<Self>,
@@ -271,6 +278,11 @@ impl Standing {
         let parents = parents.chain(record.remote_parents.iter().map(RemoteParent::id)).collect();
         let GrantRecord { object: ObjectName { type_name, key }, label, first_contact, .. } = record;
         Ok(Some((GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }, remote)))
+    }
+
+    /// `None` unless it stands.
+    pub fn remote_ancestors(&mut self, grant: &Stored) -> Result<Option<Remote>> {
+        Ok(self.life(grant)?.map(|life| life.remote))
     }
 
     pub fn stands(&mut self, grant: &Stored) -> Result<bool> {

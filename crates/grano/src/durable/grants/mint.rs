@@ -193,7 +193,7 @@ impl Request {
         };
         let term = tenant.serving().await?;
         let (mut gates, came_through) = match self.access {
-            Some(Access { gates, membranes }) => (membranes, gates.union(&self.came_through)?),
+            Some(Access { gates, membranes, .. }) => (membranes, gates.union(&self.came_through)?),
             None => (Gates::default(), self.came_through),
         };
         if let Some(live) = &live {

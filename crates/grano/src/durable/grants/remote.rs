@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::open::unknown;
 use super::parents;
+use crate::durable::grant_record::GrantKey;
 use crate::durable::group::Tenant;
 use crate::durable::node_bootstrap::vouch_call;
 use crate::durable::slots::shrink;
@@ -27,7 +28,7 @@ use crate::tickets::{GrantId, Secret, Ticket};
 use crate::{Peer, data};
 
 /// The most that another node can make each grant's record take.
-const MAX_VOUCHER_BYTES: usize = 4096;
+pub(super) const MAX_VOUCHER_BYTES: usize = 4096;
 
 /// How long a listing or a sweep waits for a parent's tenant, and for how many at once.
 const ASKING: Duration = Duration::from_secs(2);
@@ -53,8 +54,12 @@ impl RemoteParent {
         GrantId(self.id)
     }
 
+    pub fn key(&self) -> GrantKey {
+        GrantKey { host: self.host, id: self.id() }
+    }
+
     /// It opens nothing. It only lets the search for a ticket's host find this one's.
-    fn ticket(&self) -> Ticket {
+    pub fn ticket(&self) -> Ticket {
         let secret = Secret([self.id, self.seal].as_flattened().try_into().expect("two halves"));
         let contact = |(key, hints): &Address| Contact { key: *key, hints: hints.clone() };
         Ticket::new(self.host, secret, contact(&self.home), self.keepers.iter().map(contact))
@@ -72,11 +77,7 @@ pub(super) async fn vouch(core: &Vat, gate: &Arc<Gate>) -> Result<RemoteParent> 
     let host = gate.spec().host.and_then(|host| core.peer(&host)).map(Peer::from_raw).ok_or_else(moved)?;
     let tenant = Tenant::of(&host)?;
     let term = tenant.serving().await?;
-    let id = term.gates.grant_of(gate).ok_or_else(moved)?.id;
-    let (home, keepers) = tenant.addresses(&term)?;
-    let address = |node: Contact| (node.key, node.hints);
-    let (home, keepers) = (address(home), keepers.into_iter().map(address).collect());
-    Ok(RemoteParent { host: tenant.key, id: id.0, seal: seal(&host, id), home, keepers })
+    tenant.voucher(&term, term.gates.grant_of(gate).ok_or_else(moved)?.id)
 }
 
 /// Answers a node that holds one of this node's gates. Only those who were given its name can know it.
@@ -186,14 +187,29 @@ pub(in crate::durable) fn has_ended(error: &Error) -> bool {
 
 /// The parent's side.
 impl Tenant {
+    /// A ticket that opens nothing. It lets its holder ask this tenant about the grant or the row that has this id.
+    pub fn sealed(&self, term: &LeaderTerm, id: [u8; 16]) -> Result<Ticket> {
+        Ok(self.voucher(term, GrantId(id))?.ticket())
+    }
+
+    fn voucher(&self, term: &LeaderTerm, id: GrantId) -> Result<RemoteParent> {
+        let (home, keepers) = self.addresses(term)?;
+        let address = |node: Contact| (node.key, node.hints);
+        let (home, keepers) = (address(home), keepers.into_iter().map(address).collect());
+        Ok(RemoteParent { host: self.key, id: id.0, seal: seal(&self.peer()?, id), home, keepers })
+    }
+
+    /// The id in the secret of such a ticket.
+    pub fn unseal(&self, secret: &Secret) -> Result<[u8; 16]> {
+        let (id, shown) = secret.0.split_first_chunk().expect("it has two halves");
+        // Comparing hashes takes a time that tells nothing of the seal.
+        let is_sealed = blake3::hash(shown) == blake3::hash(&seal(&self.peer()?, GrantId(*id)));
+        is_sealed.then_some(*id).ok_or_else(unknown)
+    }
+
     /// An object that lends a grant's gates, for whoever shows what [`vouch`] gave.
     pub async fn lender(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
-        let (id, shown) = secret.0.split_first_chunk().expect("it has two halves");
-        let (peer, id) = (self.peer()?, GrantId(*id));
-        // Comparing hashes takes a time that tells nothing of the seal.
-        if blake3::hash(shown) != blake3::hash(&seal(&peer, id)) {
-            return Err(unknown());
-        }
+        let (peer, id) = (self.peer()?, GrantId(self.unseal(secret)?));
         let gates = self.gates_for_child(term, self.grant_key(id)).await?;
         // Only a membrane spreads to a result. A forward takes a first-contact ticket's gate to other nodes too.
         let own = gates.iter().next().expect("it has the grant's own");

@@ -22,6 +22,8 @@ impl Peer {
     /// If another node's objects went out through it, that takes a round trip, or a lease if the node is silent.
     /// What this peer's own methods have already sent still arrives. After an error the grant may still stand, so try again.
     /// While a keeper serves this peer, its home asks that keeper.
+    ///
+    /// For an id that a caller has chosen, use [`revoke_under`](Self::revoke_under).
     pub async fn revoke(&self, id: GrantId) -> Result<bool> {
         let tenant = Tenant::of(self)?;
         let mut is_unsure = false;
@@ -43,7 +45,8 @@ impl Peer {
 
 impl Tenant {
     pub async fn revoke_one(&self, term: &Arc<LeaderTerm>, id: GrantId) -> Result<bool> {
-        let revoking = self.revoke(term, &[id], Error::new(ErrorKind::Revoked, "revoked by its host"))?;
+        let revoking =
+            self.revoke(term, &[id], false, Error::new(ErrorKind::Revoked, "revoked by its host"))?;
         let services = self.services();
         Ok(services.finish_within(term.patience_for_revoking(&services.core), revoking).await? > 0)
     }
@@ -54,6 +57,7 @@ impl Tenant {
         &self,
         term: &Arc<LeaderTerm>,
         ids: &[GrantId],
+        takes_hidden: bool,
         why: Error,
     ) -> Result<impl Future<Output = Result<usize>> + use<>> {
         let (memory, mut batch) = (term.memory(self.space), Batch::new());
@@ -71,8 +75,8 @@ impl Tenant {
                 }
                 continue;
             };
-            // It has no gate, and ends with its object. The sweep deletes it once its holder has had time to ask after her posts.
-            if record.hidden.is_some() && matches!(self.kind(&record.object), Some(Kind::Saved(_))) {
+            // It has no gate to close, so deleting it would end no reference.
+            if record.hidden.is_some() && !takes_hidden {
                 continue;
             }
             record.delete(key, &mut batch);
@@ -111,6 +115,8 @@ impl Tenant {
 
     /// Revokes every grant of one object.
     pub async fn revoke_all(&self, term: &Arc<LeaderTerm>, object: &ObjectName, why: &Error) -> Result<()> {
+        // A saved object's are swept once their holders have had time to ask after their posts.
+        let takes_hidden = !matches!(self.kind(object), Some(Kind::Saved(_)));
         let mut entries = term.scan(self.space.grants_of(object));
         loop {
             let page = entries.by_ref().take(PAGE).map(|entry| records::grant_id(&entry?.0));
@@ -118,7 +124,7 @@ impl Tenant {
             if ids.is_empty() {
                 break;
             }
-            self.revoke(term, &ids, why.clone())?.await?;
+            self.revoke(term, &ids, takes_hidden, why.clone())?.await?;
         }
         // Others may have lost their records to revocations that have yet to end, or that a restart cut short.
         let memory = term.memory(self.space);

@@ -124,7 +124,7 @@ impl Desk {
                  itself, or say `outright`",
             )
         };
-        let gates = turn::membranes().map_err(unknown)?.union(&turn::gates())?;
+        let gates = crate::access().map_err(unknown)?.all_gates()?;
         let known = self.outbox.tenant.access_if_local(&self.outbox.term, &gates)?;
         Ok(known.or_else(|| self.access.clone()).map_or(Terms::Unvouched(gates), Terms::Known))
     }

@@ -84,10 +84,11 @@ async fn save(tenant: Arc<Tenant>, reference: Cap) -> Result<Handle> {
     let term = tenant.serving().await?;
     let guard = tenant.parents_among(&term, &guard).await?;
     let inherited = tenant.parents_among(&term, &inherited).await?;
-    let offer = offer_of_host(&tenant.peer()?, unguarded).await?;
+    let id = rand::random();
+    let offer = offer_of_host(&tenant.peer()?, unguarded, &tenant.sealed(&term, id)?).await?;
 
     // Before the host writes, so that no crash leaves a grant that nobody will release.
-    let (handle, mut batch) = (Handle::new(&term, tenant.space, rand::random()), Batch::new());
+    let (handle, mut batch) = (Handle::new(&term, tenant.space, id), Batch::new());
     let row = Row { holder: tenant.key, ticket: offer.ticket.to_string(), guard, inherited };
     batch.put(&tenant.space.saved_ref(&handle.pin.id), &records::to_bytes(&row));
     let writing = async move { term.write_in_turn(handle.space, batch).await.map(|()| handle) };

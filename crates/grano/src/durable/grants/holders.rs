@@ -1,0 +1,158 @@
+//! Everyone with lasting access to an object, also through other tenants' saved references.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use grano_vat::{PublicKey, Result};
+use serde::{Deserialize, Serialize};
+
+use super::inquiry::{AT_ONCE, Entry, Finding, MAX_ENTRIES, Question, Route, Share};
+use super::listing::{Listing, Standing};
+use super::open::unknown;
+use super::{Stored, has_ended};
+use crate::durable::group::Tenant;
+use crate::durable::records::ObjectName;
+use crate::durable::state::SavedId;
+use crate::durable::term::{LeaderTerm, PAGE};
+use crate::{GrantId, Interface, Peer};
+
+/// No further tenant is asked after this long, or once the list is this long.
+const SEARCH_FOR: Duration = Duration::from_secs(30);
+const ENOUGH: usize = 200_000;
+
+/// One way of reaching an object, from [`Peer::holders`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// A ticket's grant. For a saved reference it has no label and cannot be revoked: revoke one of its parents.
+    pub share: Share,
+    /// The earlier entry by which this one reaches the object: a saved reference that its own object holds.
+    pub through: Option<GrantId>,
+    /// Present for a saved reference: the tenant that keeps it.
+    pub saved_by: Option<PublicKey>,
+    /// That tenant has not said who can reach it, so there may be more holders than are listed.
+    pub may_hide_others: bool,
+}
+
+crate::data::serde::trusted!(Holder: "holder", MAP;);
+
+impl Peer {
+    /// The tickets and saved references to the `T` that goes by `key` and to its facets, and then those to each object
+    /// that holds such a saved reference, on any node, and so on.
+    ///
+    /// A tenant tells only of the types whose holders its node [shows](crate::NodeBuilder::show_holders). Nobody can
+    /// list the copies of a ticket or of a live reference: those count as the grant that they came from.
+    pub async fn holders<T: Interface + ?Sized>(&self, key: &str) -> Result<Vec<Holder>> {
+        let tenant = Tenant::of(self)?;
+        let (term, object) = (tenant.serving().await?, tenant.services().kinds.name::<T>(key)?);
+        let (finder, reader) = (tenant.clone(), term.clone());
+        let names = tenant.services().blocking(move || finder.with_facets(&reader, [object])).await?;
+        let own = tenant.holders_of(&term, names, usize::MAX).await?;
+
+        let (core, mut list) = (&tenant.services().core, List::default());
+        own.into_iter().for_each(|it| list.add(it.entry, None, it.lead.map(Route::to)));
+        let (end, tenant) = (core.now() + SEARCH_FOR, &tenant);
+        while !list.unasked.is_empty() {
+            let ask = |(index, route): (usize, Route)| async move {
+                (index, tenant.inquire(Question::Holders, route.clone()).await, route)
+            };
+            let mut answers =
+                stream::iter(std::mem::take(&mut list.unasked)).map(ask).buffer_unordered(AT_ONCE);
+            while core.now() < end
+                && list.holders.len() < ENOUGH
+                && let Some((index, answer, route)) = answers.next().await
+            {
+                list.take_answer(index, answer, &route);
+            }
+        }
+        Ok(list.holders)
+    }
+}
+
+#[derive(Default)]
+struct List {
+    holders: Vec<Holder>,
+    /// Folders may hold each other. Each entry is kept once for each tenant that has told of it, so that none can
+    /// hide another's.
+    seen: HashSet<(Option<PublicKey>, GrantId)>,
+    unasked: Vec<(usize, Route)>,
+}
+
+impl List {
+    fn add(&mut self, Entry { share, leads_to }: Entry, by: Option<&Holder>, route: Option<Route>) {
+        if !self.seen.contains(&(None, share.id))
+            && self.seen.insert((by.and_then(|it| it.saved_by), share.id))
+        {
+            self.unasked.extend(route.map(|route| (self.holders.len(), route)));
+            let (through, may_hide_others) = (by.map(|it| it.share.id), leads_to.is_some());
+            self.holders.push(Holder { share, through, saved_by: leads_to, may_hide_others });
+        }
+    }
+
+    fn take_answer(&mut self, index: usize, answer: Result<Option<Vec<Entry>>>, route: &Route) {
+        let entries = match answer {
+            Ok(Some(entries)) => entries,
+            Err(error) if has_ended(&error) => Vec::new(),
+            Ok(None) | Err(_) => return,
+        };
+        self.holders[index].may_hide_others = false;
+        let by = self.holders[index].clone();
+        for entry in entries.into_iter().filter(|entry| Some(entry.share.host) == by.saved_by) {
+            let route = route.by(&entry);
+            self.add(entry, Some(&by), route);
+        }
+    }
+}
+
+impl Tenant {
+    /// The grants of the objects that hold a saved reference, if they may all be shown and are not too many.
+    pub(super) async fn holders_of_row(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+        id: SavedId,
+    ) -> Result<Option<Vec<Finding>>> {
+        term.read::<()>(&self.space.saved_ref(&id))?.ok_or_else(unknown)?;
+        let users = term.scan(self.space.uses_of(&id)).map(|entry| ObjectName::from_key(&entry?.0));
+        let (tenant, reader, users) = (self.clone(), term.clone(), users.take(MAX_ENTRIES + 1));
+        let finding = move || tenant.with_facets(&reader, users.collect::<Result<Vec<_>>>()?);
+        let names = self.services().blocking(finding).await?;
+        if names.len() > MAX_ENTRIES || !names.iter().all(|name| self.services().kinds.shows_holders(name)) {
+            return Ok(None);
+        }
+        Ok(Some(self.holders_of(term, names, MAX_ENTRIES + 1).await?).filter(|it| it.len() <= MAX_ENTRIES))
+    }
+
+    /// Up to `limit` of these objects' grants that stand, hidden ones too.
+    async fn holders_of(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+        objects: BTreeSet<ObjectName>,
+        limit: usize,
+    ) -> Result<Vec<Finding>> {
+        let (tenant, finder, reader) = (self.clone(), self.clone(), term.clone());
+        let mut grants = objects.into_iter().flat_map(move |it| finder.grants_of(&reader, &it, None, PAGE));
+        let next = move |standing: &mut Standing| {
+            let mut if_standing = |grant: Stored| {
+                let Some(remote) = standing.remote_ancestors(&grant)? else { return Ok(None) };
+                let lead = grant.1.hidden.as_ref().map(|hidden| hidden.holder.parse()).transpose()?;
+                Ok(Some((Finding::new(tenant.share(&grant, Some(tenant.key)), lead), remote)))
+            };
+            grants.find_map(|grant| grant.and_then(&mut if_standing).transpose()).transpose()
+        };
+        Listing::new(self.clone(), term.clone(), next).page(limit).await
+    }
+
+    fn with_facets(
+        &self,
+        term: &LeaderTerm,
+        objects: impl IntoIterator<Item = ObjectName>,
+    ) -> Result<BTreeSet<ObjectName>> {
+        let mut names = BTreeSet::new();
+        for object in objects {
+            let facets = self.facets_with_grants(term, &object)?.into_iter();
+            names.extend(facets.filter(|it| self.services().kinds.may_be_facet(it)).chain([object]));
+        }
+        Ok(names)
+    }
+}

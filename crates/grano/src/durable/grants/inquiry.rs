@@ -1,0 +1,174 @@
+//! Asking other tenants about shares: who can reach a saved reference, and what a grant descends from.
+//!
+//! A tenant answers only from its own ledger, and marks each entry that *leads* to a further tenant. The asker follows
+//! one by asking again with that route, and each tenant on it passes the question one step on. So only the asker
+//! loops, and she can ask a further tenant only while the route to it stands.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use grano_vat::{Cap, Error, ErrorKind, Payload, PublicKey, Result};
+use serde::{Deserialize, Serialize};
+
+use super::open::unknown;
+use super::{OneMethod, Stored, has_ended};
+use crate::data;
+use crate::durable::group::Tenant;
+use crate::durable::node_bootstrap::arguments;
+use crate::durable::records;
+use crate::durable::term::{LeaderTerm, moved};
+use crate::tickets::requests::{INQUIRE, request};
+use crate::tickets::{GrantId, Secret, Ticket};
+
+const ASK: &str = "ask";
+
+/// How long an answer may take. A keeper takes over within this.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+const LONGEST_ROUTE: usize = 64;
+
+/// The most entries in one answer.
+pub(super) const MAX_ENTRIES: usize = 10_000;
+
+/// How many questions one asker has open at once.
+pub(super) const AT_ONCE: usize = 64;
+
+/// One grant, as [`Access::path`](crate::Access::path) and [`Peer::holders`](crate::Peer::holders) show it.
+///
+/// If it is another node's, all of this is only that node's word.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The peer that minted it, and alone can revoke it.
+    pub host: PublicKey,
+    /// Its id there.
+    pub id: GrantId,
+    /// The grants that it was minted under.
+    pub parents: Vec<GrantId>,
+    /// The type of the object that it opens.
+    pub type_name: String,
+    /// Whom it is for. This and the type are empty unless its host is asking, or
+    /// [shows](crate::NodeBuilder::show_holders) that type's holders.
+    pub label: String,
+}
+
+crate::data::serde::trusted!(Share: "share", MAP;);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Question {
+    /// The secret is a remote parent's.
+    Ancestors,
+    /// The secret names a saved reference's row.
+    Holders,
+}
+
+/// A grant in this ledger, or one that it names in another.
+pub(super) struct Finding {
+    pub entry: Entry,
+    /// Whom to ask for more.
+    pub lead: Option<Ticket>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub share: Share,
+    /// The tenant that knows more.
+    pub leads_to: Option<PublicKey>,
+}
+
+impl Finding {
+    pub fn new(share: Share, lead: Option<Ticket>) -> Self {
+        Self { entry: Entry { share, leads_to: lead.as_ref().map(Ticket::host) }, lead }
+    }
+}
+
+/// A question for the tenant that one of the asker's own findings leads to, or for one further on.
+#[derive(Clone)]
+pub(super) struct Route {
+    first: Ticket,
+    further: Vec<GrantId>,
+}
+
+impl Route {
+    pub fn to(first: Ticket) -> Self {
+        Self { first, further: Vec::new() }
+    }
+
+    /// The route that goes on by an entry of this one's answer.
+    pub fn by(&self, entry: &Entry) -> Option<Self> {
+        let further = entry.leads_to.map(|_| [&self.further[..], &[entry.share.id]].concat())?;
+        Some(Self { first: self.first.clone(), further })
+    }
+}
+
+impl Tenant {
+    /// A grant as the tenant `asker` may see it, or else any other.
+    pub(super) fn share(&self, (key, record): &Stored, asker: Option<PublicKey>) -> Share {
+        let is_shown = asker == Some(key.host) || self.services().kinds.shows_holders(&record.object);
+        let shown = |text: &String| if is_shown { text.clone() } else { String::new() };
+        Share {
+            host: key.host,
+            id: key.id,
+            parents: record.access(key.host).parents.keys().map(|parent| parent.id).collect(),
+            type_name: shown(&record.object.type_name),
+            label: shown(&record.label),
+        }
+    }
+
+    /// The answer is `None` if that tenant keeps it to itself. [`ErrorKind::Refused`] says that the route has ended.
+    pub(super) async fn inquire(&self, question: Question, route: Route) -> Result<Option<Vec<Entry>>> {
+        if route.further.len() >= LONGEST_ROUTE {
+            return Err(Error::overloaded(format_args!("it is over {LONGEST_ROUTE} steps away")));
+        }
+        let (peer, call) = (self.peer()?, request(ASK, &[&records::to_bytes(&(question, route.further))]));
+        let late = |_| Error::not_delivered(format_args!("no answer came within {PATIENCE:?}"));
+        let answer = self.apart(async move {
+            let answer = peer.ask_host(&route.first, INQUIRE).call(call);
+            tokio::time::timeout(PATIENCE, answer).await.map_err(late)?
+        });
+        records::from_bytes(&data::decode::<Bytes>(answer.await?)?)
+    }
+
+    /// An object that answers questions about what this secret names.
+    pub fn informant(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
+        let (tenant, term, subject) = (self.clone(), term.clone(), self.unseal(secret)?);
+        let answer = move |call: Payload| tenant.clone().answer(term.clone(), subject, call).boxed();
+        Ok(self.peer()?.raw().host(Box::new(OneMethod(ASK, answer))))
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        term: Arc<LeaderTerm>,
+        subject: [u8; 16],
+        call: Payload,
+    ) -> Result<Payload> {
+        let [argument] = arguments(&call)?;
+        let (question, route): (Question, Vec<GrantId>) = records::from_bytes(argument)?;
+        let findings = match question {
+            Question::Ancestors => {
+                Some(self.ancestors(&term, vec![self.grant_key(GrantId(subject))], None).await?)
+            }
+            Question::Holders => self.holders_of_row(&term, subject).await?,
+        };
+        let answer = match (findings, route.split_first()) {
+            _ if !self.group.is_leased(&term) => return Err(moved()),
+            (None, _) => None,
+            (Some(findings), None) => Some(findings.into_iter().map(|it| it.entry).collect()),
+            (Some(findings), Some((next, further))) => {
+                let lead = findings.into_iter().find_map(|it| it.lead.filter(|_| it.entry.share.id == *next));
+                self.inquire(question, Route { first: lead.ok_or_else(unknown)?, further: further.to_vec() })
+                    .await?
+            }
+        };
+        data::encode(&Bytes::from(records::to_bytes(&answer)))
+    }
+}
+
+/// For a question about a grant that a call came through.
+pub(super) fn ended_meanwhile(error: Error) -> Error {
+    match has_ended(&error) {
+        true => Error::new(ErrorKind::Revoked, "a grant that this access came through has ended"),
+        false => error,
+    }
+}
