@@ -41,3 +41,8 @@ pub fn moving() -> Error {
 pub fn timed_out() -> Error {
     Error::new(ErrorKind::TimedOut, "no answer came in time")
 }
+
+/// For a one-way message that would keep a stop or a move from ending.
+pub fn catching_up() -> Error {
+    Error::overloaded("a stop or a move is waiting for earlier messages; `ready` waits too")
+}

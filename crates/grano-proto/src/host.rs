@@ -134,6 +134,10 @@ pub trait Host: Gatekeeper + Sized {
         session: &Self::Session,
         message: Incoming<Self::Cap>,
     ) -> Result<(), (Receipt, Error)>;
+    /// Whether this object's reference is behind a gate that the session's other node has made.
+    fn is_behind_gate_of(object: &Self::Cap, session: &Self::Session) -> bool;
+    /// The session's own peer keeps a stop or a move from ending, by one-way messages on promises. Refuse more.
+    fn refuse_promised_sends(&mut self, session: &Self::Session, until: Time);
     /// A sender who has a ration, for one object or for all the others, says how many such messages it has yet to send.
     fn waits_at_sender(&mut self, session: &Self::Session, object: Option<ObjectId>, messages: u32);
     /// An object of the peer `host` passes from the first of these hands to the second. If the giver `has_sent`

@@ -379,6 +379,14 @@ impl Host for Tables {
         Ok(())
     }
 
+    fn is_behind_gate_of(object: &Cap, session: &Arc<Session>) -> bool {
+        object.gates().iter().any(|gate| gate.name.get().is_some_and(|(name, _)| name.maker == session.node))
+    }
+
+    fn refuse_promised_sends(&mut self, session: &Arc<Session>, until: Time) {
+        session.local.owed.promised_sends_resume.store(until.0, Relaxed);
+    }
+
     fn waits_at_sender(&mut self, session: &Arc<Session>, object: Option<ObjectId>, messages: u32) {
         self.tenant(session.local.id).mailbox.backlogs.note_unsent(session.id, object, messages);
     }

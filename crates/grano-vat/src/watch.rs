@@ -169,6 +169,12 @@ impl Cap {
                 (Kind::Promise(promise), _) if promise.is_congested() => {
                     promise.until(|| promise.resolution().is_some()).await;
                 }
+                (Kind::Promise(_), _)
+                    if let Some(vat) =
+                        cap.account(turn::peer().as_ref()).and_then(|it| it.0.refusing_promised_sends()) =>
+                {
+                    vat.timers.until(vat.now() + TICK).await;
+                }
                 (Kind::Remote(remote), _) => {
                     if cap.inherited_gates().needs_lease() {
                         remote.session.local.unstalled().await;

@@ -4,7 +4,6 @@ mod stage;
 
 mod cases {
     pub mod cycle_through_shared_state;
-    pub mod drain_under_promised_sends;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
     pub mod late_answers_pass_budget;
@@ -23,7 +22,6 @@ use tokio::runtime::{Builder, Runtime};
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
-        "drain_under_promised_sends" => finish(real_time()?, drain_under_promised_sends::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),

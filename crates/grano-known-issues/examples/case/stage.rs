@@ -95,8 +95,3 @@ pub fn member_of(index: u8, builder: NodeBuilder) -> NodeBuilder {
         _ => builder.keeps_for([contact(0)]),
     }
 }
-
-/// Starts a home and its two keepers.
-pub async fn members(builder: impl Fn() -> NodeBuilder) -> Result<(Node, [Node; 2])> {
-    Ok((member(0, builder()).await?, [member(1, builder()).await?, member(2, builder()).await?]))
-}

@@ -21,3 +21,4 @@ pub mod rounds;
 pub mod rows;
 pub mod state;
 pub mod uploads;
+pub mod warnings;

@@ -26,6 +26,7 @@ use crate::link::relayed::Relayed;
 use crate::link::ring::Ring;
 use crate::link::rows::Rows;
 use crate::link::uploads::Uploads;
+use crate::link::warnings::Warnings;
 use crate::rules::Rule;
 use crate::session::Parties;
 use crate::session::answers::Answer;
@@ -181,8 +182,7 @@ pub struct Link<H: Host> {
     pub lap: Lap,
     /// What is left of our rations, for one object or for all the others, and when each lapses.
     pub allowances: Sorted<(SessionId, Option<ObjectId>), (Allowance, Time)>,
-    /// Sessions whose host has said that it is behind, and until when.
-    pub behind: Map<u32, Time>,
+    pub warnings: Warnings,
 
     pub parked: Lines<H>,
     pub backlogs: Sorted<Lane, Backlog>,
@@ -192,8 +192,6 @@ pub struct Link<H: Host> {
     pub undelivered_sends: usize,
     /// The highest number among their messages that have been given to the host.
     pub last_queued: u64,
-    /// Whom we have told since the last tick that we are behind.
-    pub warned: BTreeSet<u32>,
     pub unsent_replies: Map<Lane, usize>,
     pub unsent_reply_bytes: usize,
     /// Peers with calls that wait for their session's replies to leave.
@@ -274,14 +272,13 @@ impl<H: Host> Link<H> {
             waiters: 0,
             rotations: Sorted::default(),
             lap: Lap::default(),
-            behind: map(hasher),
+            warnings: Warnings::default(),
             parked: Lines::new(hasher),
             backlogs: Sorted::default(),
             allowances: Sorted::default(),
             undelivered: 0,
             undelivered_sends: 0,
             last_queued: 0,
-            warned: BTreeSet::new(),
             unsent_replies: map(hasher),
             unsent_reply_bytes: 0,
             choked: BTreeSet::new(),

@@ -179,7 +179,8 @@ impl<H: Host> Endpoint<H> {
     pub fn has_room(&self, import: Import) -> bool {
         let Some(s) = self.sessions.find(import.session.0) else { return true };
         let (session, lane) = (&self.sessions[s], Lane { session: s, object: import.object });
-        let flows = !self.queue(lane).is_some_and(Queue::is_waiting) && !self.is_warned_off(s);
+        let flows = !self.queue(lane).is_some_and(Queue::is_waiting)
+            && !self.links[session.link].warnings.refuses(lane);
         // Each of many lanes may have just one message waiting. The last quarter is for senders that wake together.
         let rotation = self.links[session.link].rotations.get(&s);
         let has_spare = session.waiting <= self.config.quotas.waiting_bytes_per_session / 4 * 3

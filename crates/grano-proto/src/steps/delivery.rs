@@ -150,6 +150,7 @@ impl<H: Host> Endpoint<H> {
         let target = target.map(|(cap, _)| cap);
         if let (Target::Export(export), None, Some(target)) = (call.target, call.asked, &target) {
             self.tell_if_dead(l, export, target);
+            self.tell_if_gated(Lane { session: s, object }, target);
         }
         self.line_up(l, line, call.after, Arrived { target, payload, receipt });
         Ok(ControlFlow::Continue(()))

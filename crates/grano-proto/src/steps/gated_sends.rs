@@ -1,21 +1,17 @@
 //! Learning that the one-way messages have started which may be waiting behind a gate that this node has lent.
 //!
 //! Their host would refuse them once that gate had closed. A sender cannot tell which of its imports are behind one,
-//! so this covers every session with a node that holds any.
+//! so this covers every session with a node that holds any. While that node keeps it waiting, it names those that get more.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use grano_wire::Frame;
+use grano_wire::{Frame, ObjectId};
 
 use crate::endpoint::Endpoint;
 use crate::host::Host;
-use crate::ids::{LinkId, PeerId, SessionId};
+use crate::ids::{Lane, LinkId, PeerId, SessionId};
 use crate::link::log::Urgency;
 use crate::session::Parties;
-
-/// How long a host's word that it is behind stands.
-const BEHIND: Duration = Duration::from_millis(200);
 
 /// The sessions that may still have such messages, each with whether its last Flush covered them all.
 #[derive(Default)]
@@ -51,12 +47,25 @@ impl<H: Host> Endpoint<H> {
         GatedSends(sessions.into_iter().map(|s| (self.session_id(s), false)).collect())
     }
 
-    /// Refuses the session's new one-way messages for a moment, as if its host had said that it was behind. Returns
-    /// whether it is live.
+    /// For a moment, refuses the session's new one-way messages that would keep a stop or a move waiting. Those are
+    /// the ones behind a gate, unless they all wait for the path. Returns whether it is live.
     pub fn hold_back(&mut self, session: SessionId) -> bool {
         let Some(s) = self.live_session(session) else { return false };
-        self.on_behind(self.sessions[s].link, self.sessions[s].parties);
+        let (now, warnings) = (self.host.now(), &mut self.links[self.sessions[s].link].warnings);
+        warnings.warn_gated(s, now);
+        if self.sessions[s].waiting > 0 {
+            warnings.warn(s, now);
+        }
         true
+    }
+
+    /// For a one-way message that has arrived.
+    #[inline]
+    pub(crate) fn tell_if_gated(&mut self, lane: Lane, target: &H::Cap) {
+        let session = &self.sessions[lane.session];
+        if session.asked_after > 0 && H::is_behind_gate_of(target, &session.shared) {
+            self.say_behind(lane.session, Some(lane.object));
+        }
     }
 
     /// The local peer of a live session.
@@ -67,24 +76,26 @@ impl<H: Host> Endpoint<H> {
     /// Tells every sender to this peer to refuse new one-way messages. It must be repeated each tick.
     pub fn warn_off_all(&mut self, peer: PeerId) {
         let sessions = self.sessions_of[peer.0 as usize].slots(|s| self.sessions[s].place);
-        for s in sessions.collect::<Vec<_>>() {
-            let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
-            if self.links[l].warned.insert(s) {
-                self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Behind { session });
-            }
+        sessions.collect::<Vec<_>>().into_iter().for_each(|s| self.say_behind(s, None));
+    }
+
+    fn say_behind(&mut self, s: u32, object: Option<ObjectId>) {
+        let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
+        if self.links[l].warnings.given.insert((s, object)) {
+            self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Behind { session, object });
         }
     }
 
-    pub(crate) fn on_behind(&mut self, l: u32, parties: Parties) {
-        if let Some(s) = self.named_session(l, parties) {
-            self.links[l].behind.insert(s, self.host.now() + BEHIND);
+    pub(crate) fn on_behind(&mut self, l: u32, parties: Parties, object: Option<ObjectId>) {
+        let Some(s) = self.named_session(l, parties) else { return };
+        let (now, warnings) = (self.host.now(), &mut self.links[l].warnings);
+        match object {
+            Some(object) => warnings.note_gated(Lane { session: s, object }, now),
+            None => warnings.warn(s, now),
         }
-    }
-
-    #[inline]
-    pub(crate) fn is_warned_off(&self, s: u32) -> bool {
-        let behind = &self.links[self.sessions[s].link].behind;
-        !behind.is_empty() && behind.contains_key(&s)
+        if let Some(until) = warnings.leaks_until(s) {
+            self.host.refuse_promised_sends(&self.sessions[s].shared, until);
+        }
     }
 
     /// Asks after them. Returns whether each has started, or never will.

@@ -369,7 +369,7 @@ impl<H: Host> Endpoint<H> {
             Frame::Backlog { session, object, change } => {
                 self.on_backlog(l, parties(session)?, object, change)
             }
-            Frame::Behind { session } => self.on_behind(l, parties(session)?),
+            Frame::Behind { session, object } => self.on_behind(l, parties(session)?, object),
             Frame::Chunk { upload, first, bytes } => self.on_chunk(l, upload, first, bytes)?,
             Frame::Watch { export } => self.on_watch(l, export),
             Frame::Gone { session, export, object, fault } => {

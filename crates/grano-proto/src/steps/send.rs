@@ -10,7 +10,7 @@ use grano_wire::{
 use crate::accounts::Resource;
 use crate::duty::{Duty, Reason, Stake};
 use crate::endpoint::Endpoint;
-use crate::errors::{cancelled, moving, shutting_down, timed_out};
+use crate::errors::{cancelled, catching_up, moving, shutting_down, timed_out};
 use crate::host::{Declined, Described, Host, Message};
 use crate::ids::{Import, Lane, PeerId, SessionId};
 use crate::link::lanes::Outgoing;
@@ -91,11 +91,11 @@ impl<H: Host> Endpoint<H> {
         let lane = Lane { session: s, object: to.object };
         if duty.stake.is_unheard() && !duty.is_accepted {
             self.admit_one_way(s, to)?;
-            if self.is_warned_off(s) && duty.may_refuse(Reason::Pace) {
-                return Err(Error::overloaded(
-                    "a stop or a move is waiting for earlier messages; `ready` waits too",
-                ));
+            if self.links[self.sessions[s].link].warnings.refuses(lane) && duty.may_refuse(Reason::Pace) {
+                return Err(catching_up());
             }
+        } else if duty.stake.is_unheard() {
+            self.links[self.sessions[s].link].warnings.note_accepted(s);
         }
         if let Some(held) = held {
             duty.check(Reason::Backlog, || self.admit_waiting(s, payload.cost(), held))?;
@@ -125,6 +125,9 @@ impl<H: Host> Endpoint<H> {
             && self.take_ration(Lane { session: s, object: ObjectId::ROOT }, payload, is_urgent).is_ok();
         if !is_admitted || !self.sessions[s].is_live() {
             return Err(message);
+        }
+        if duty.stake.is_unheard() {
+            self.links[l].warnings.note_accepted(s);
         }
         let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
         let (from, stake, message) = (message.from, message.duty.stake, self.number(s, unknown, message));

@@ -72,9 +72,8 @@ impl<H: Host> Endpoint<H> {
         link.imports.ripen();
         link.log.tick();
         link.wants_prompt |= link.log.pace.rounds.tick(link.log.acknowledged);
-        link.warned.clear();
         link.exempt.retain(|lane, _| sessions.get(lane.session).is_some_and(|it| it.undelivered > 0));
-        for (s, _) in link.behind.extract_if(|_, until| *until <= now) {
+        for s in link.warnings.expire(now) {
             sessions.get(s).into_iter().for_each(|session| self.host.has_room(&session.shared));
         }
         if is_new_second {

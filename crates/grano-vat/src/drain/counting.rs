@@ -1,5 +1,6 @@
 //! Where a message gets its [`Token`].
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -26,7 +27,14 @@ impl Reach {
 
 impl Account {
     pub fn new(vat: Weak<Vat>, peer: Option<PeerId>, rounds: Arc<Rounds>) -> Arc<Account> {
-        Arc::new(Account { vat, peer, tokens: Tokens::new(rounds) })
+        Arc::new(Account { vat, peer, tokens: Tokens::new(rounds), promised_sends_resume: 0.into() })
+    }
+
+    /// Its node, if that is refusing its one-way messages on promises.
+    #[inline]
+    pub fn refusing_promised_sends(&self) -> Option<Arc<Vat>> {
+        let resume = Some(self.promised_sends_resume.load(Relaxed)).filter(|&it| it > 0)?;
+        self.vat.upgrade().filter(|vat| vat.now().0 < resume)
     }
 }
 
@@ -45,7 +53,7 @@ impl Cap {
     }
 
     /// Whose work a message to this is.
-    pub(super) fn account(&self, sender: Option<&Arc<Peer>>) -> Option<(Arc<Account>, Reach)> {
+    pub(crate) fn account(&self, sender: Option<&Arc<Peer>>) -> Option<(Arc<Account>, Reach)> {
         Some(match &self.end().0 {
             Kind::Remote(remote) => (remote.session.local.owed.clone(), Reach::Nobody),
             Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::Promise),

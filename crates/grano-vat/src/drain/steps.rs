@@ -28,7 +28,7 @@ pub struct Drain {
     sends: GatedSends,
     /// When those were listed, if they are all that the work has sent.
     all_listed: Option<Duration>,
-    /// The sessions that have stayed behind take no new one-way messages.
+    /// The sessions that have stayed behind take no new one-way messages through this node's gates.
     slow_sessions: BTreeSet<SessionId>,
     /// The last two rounds that a long stop has begun to see who else stays behind, and when it began the later.
     probes: (u32, u32, Duration),
@@ -327,7 +327,7 @@ impl Drain {
             self.all_listed = Some(now);
             self.list_sends(state);
         }
-        if !is_working && state.have_started(&mut self.sends) {
+        if state.have_started(&mut self.sends) && !is_working {
             return self.cut(state);
         }
         // A list that is made as the time runs out still gets its round trip.

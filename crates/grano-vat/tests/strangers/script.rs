@@ -171,7 +171,7 @@ pub enum Step<'a> {
     Release(Recent, u8),
     Credit(Session, u32),
     Backlog(Session, Own, i32),
-    Behind(Session),
+    Behind(Session, Option<Own>),
     Pace(Session, Option<Own>, Option<(u32, u32, bool)>),
     Waiting(Session, Option<Own>, u32),
     Flush(Session),
@@ -536,7 +536,9 @@ impl Play<'_> {
             Step::Backlog(session, own, change) => {
                 Frame::Backlog { session: session.pair(), object: own.object(), change: change.into() }
             }
-            Step::Behind(session) => Frame::Behind { session: session.pair() },
+            Step::Behind(session, own) => {
+                Frame::Behind { session: session.pair(), object: own.map(Own::object) }
+            }
             Step::Pace(session, own, ration) => Frame::Pace {
                 session: session.pair(),
                 object: own.map(Own::object),

@@ -1108,3 +1108,70 @@ async fn a_stream_of_long_jobs_does_not_shut_a_moving_ledger_again_and_again() -
     };
     tokio::join!(finish_work(), meanwhile).1
 }
+
+#[tokio::test]
+async fn a_move_that_waits_for_a_neighbours_session_refuses_none_of_its_sends_that_are_behind_no_gate()
+-> Result<()> {
+    let (bank, wallet) = (Bank::new().await?, Wallet::default());
+    let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
+    let slow = alice.host(Wallet::default());
+    alice.open::<Account>(&bank.ticket).set_payee(&slow).await?;
+    let (share, dave) = (carol.mint::<Account>("savings").outright().await?, bank.nodes[0].transient_peer());
+    let payee = dave.open::<Account>(share.ticket()).payee().await?.expect("it is set");
+    let direct = give(&alice, &alice.host(wallet.clone()), &dave).await?;
+    payee.credit(Bytes::new()).await?;
+    let closed = slow.as_cap().pause();
+    payee.oneway().credit(Bytes::new())?;
+    let meanwhile = async {
+        for _ in 0..30 {
+            direct.oneway().credit(Bytes::new())?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        drop(closed);
+        Ref::flush(&direct).await
+    };
+    tokio::try_join!(bank.nodes[0].drain(), meanwhile)?;
+    assert_eq!(wallet.0.load(SeqCst), 30);
+    Ok(())
+}
+
+struct Dawdler(Wallet);
+
+#[grano::object]
+impl Dawdler {
+    pub async fn work(&self) {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        self.0.0.fetch_add(1, SeqCst);
+    }
+
+    pub async fn find(&self, other: Ref<Dawdler>) -> Ref<Dawdler> {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        other
+    }
+}
+
+/// The methods overlap, so there is no backlog, and no moment with none running.
+#[tokio::test(start_paused = true)]
+async fn a_move_ends_and_loses_nothing_though_another_node_keeps_sending_on_promises() -> Result<()> {
+    let (network, done) = (Network::new(), Wallet::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let (guest, finish_work) = guest_of(&node);
+    let worker = give(&guest, &guest.host(Dawdler(done.clone())), &alice).await?;
+    let (directory, sent) = (alice.host(Dawdler(Wallet::default())), Cell::new(0));
+    let sending = async {
+        loop {
+            let _ = directory.find(&worker).oneway().work().inspect(|()| sent.set(sent.get() + 1));
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let moving = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        tokio::time::timeout(Duration::from_secs(20), finish_work()).await
+    };
+    tokio::select! {
+        () = sending => {}
+        moved = moving => moved.expect("the move ends"),
+    }
+    assert_eq!(done.0.load(SeqCst), sent.get());
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! Where a stop or a move, at either end of a link, wants no new one-way messages.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use grano_wire::{ObjectId, Time};
+
+use crate::effort::Sorted;
+use crate::ids::Lane;
+
+/// How long a warning stands.
+const STANDS: Duration = Duration::from_millis(200);
+/// How long it is kept in mind that an object is behind one of this node's gates. A move asks after a second.
+const KNOWN: Duration = Duration::from_secs(3);
+/// A host can make up any number of objects.
+const MOST_KNOWN: usize = 4096;
+/// What was accepted on promises before a warning has mostly left after this long. So many more show a stream.
+const STRAGGLERS: (Duration, u32) = (Duration::from_secs(1), 8);
+
+struct Warning {
+    since: Time,
+    until: Time,
+    /// Messages that have gone in spite of it, since they had been accepted on a promise.
+    leaks: u32,
+}
+
+struct Gated {
+    is_refused: bool,
+    until: Time,
+}
+
+#[derive(Default)]
+pub struct Warnings {
+    sessions: Sorted<u32, Warning>,
+    /// Lanes that their host has said are behind one of our gates.
+    gated: Sorted<Lane, Gated>,
+    /// What we have told the other side since the last tick.
+    pub given: BTreeSet<(u32, Option<ObjectId>)>,
+}
+
+impl Warnings {
+    #[inline]
+    pub fn refuses(&self, lane: Lane) -> bool {
+        !self.sessions.is_empty() && self.sessions.contains_key(&lane.session)
+            || !self.gated.is_empty() && self.gated.get(&lane).is_some_and(|it| it.is_refused)
+    }
+
+    pub fn warn(&mut self, session: u32, now: Time) {
+        self.sessions.entry(session).or_insert(Warning { since: now, until: now, leaks: 0 }).until =
+            now + STANDS;
+    }
+
+    pub fn note_gated(&mut self, lane: Lane, now: Time) {
+        if self.gated.len() < MOST_KNOWN {
+            self.gated.entry(lane).or_insert(Gated { is_refused: false, until: now + KNOWN });
+        }
+    }
+
+    /// Like [`Self::warn`], but only for the lanes that are known to be behind a gate.
+    pub fn warn_gated(&mut self, session: u32, now: Time) {
+        let [first, last] = [0, u64::MAX].map(|it| Lane { session, object: ObjectId(it) });
+        for (_, gated) in self.gated.range_mut(first..=last) {
+            *gated = Gated { is_refused: true, until: now + STANDS };
+        }
+    }
+
+    /// Counts a one-way message that can no longer be refused.
+    pub fn note_accepted(&mut self, session: u32) {
+        if let Some(warning) = self.sessions.get_mut(&session).filter(|it| it.until - it.since > STRAGGLERS.0)
+        {
+            warning.leaks = warning.leaks.saturating_add(1);
+        }
+    }
+
+    /// If such messages keep coming despite a warning, when that ends.
+    pub fn leaks_until(&self, session: u32) -> Option<Time> {
+        self.sessions.get(&session).filter(|it| it.leaks > STRAGGLERS.1).map(|it| it.until)
+    }
+
+    /// Call it every tick. Returns the sessions in which a warning has ended.
+    pub fn expire(&mut self, now: Time) -> impl Iterator<Item = u32> {
+        self.given.clear();
+        let sessions = self.sessions.extract_if(.., move |_, it| it.until <= now).map(|(session, _)| session);
+        sessions.chain(self.gated.extract_if(.., move |_, it| it.until <= now).map(|(lane, _)| lane.session))
+    }
+}

@@ -1,0 +1,26 @@
+# Whom a move refuses
+
+**The problem.** The full audit had 120, 76 and 4 needless `Overloaded` in three seeds of four, on an idle machine. Overload and a move's warnings had one error text, so nobody could tell which it was.
+With a text of their own, a short audit on crowded cores showed 69 from moves beside 67 from overload.
+
+**Cause.** A move must wait for its node's one-way messages that wait elsewhere behind its gates. A sender cannot see which imports those are, so it flushes whole sessions, and refused all new one-way messages of a session whose Flush took a second.
+Any message can make it take that long, such as one that waits for a dead third node's gate. So a tenant that was not moving had sends refused on references that had nothing to do with the move.
+[The first patch](fresh-list-is-not-slow.md) only moved the start of that second. A hold also judged by a list that it had stopped polling, so sessions that had long since answered counted as slow.
+
+| Option | Why not, or the outcome |
+|---|---|
+| Refuse nothing, now that rations bound a backlog | 64 slow messages are no overload, and a steady sender could keep those there for ever. |
+| Refuse only a session that is slow twice | The same guess, made more rarely. |
+| Mark each export that is behind its holder's own gate | Every export would pay for something that only a move needs. |
+| **The host names the object,** when a one-way message comes through such a gate while a Flush waits | Chosen. It costs one comparison for each one-way message. |
+
+The whole session is still refused if its messages wait for the path, since the host then sees no Flush that waits.
+
+## 4.47: sends on promises
+
+A one-way message on a promise is accepted before anybody knows its host, so a warning could not refuse it, and a stream of them kept a tenant at work for ever.
+To hold them at the sender until the cut was the short cure. But it would lose messages that are delivered today.
+So the sender counts those that leave more than a second into a warning. After eight, that peer's new one-way messages on promises are refused before their send returns, until the warning ends.
+The cost is that this meets its promises for other hosts too.
+
+**Tests.** `a_move_that_waits_for_a_neighbours_session_refuses_none_of_its_sends_that_are_behind_no_gate` and `a_move_ends_and_loses_nothing_though_another_node_keeps_sending_on_promises`.
