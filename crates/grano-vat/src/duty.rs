@@ -72,17 +72,13 @@ impl Message {
 }
 
 impl Upstream {
-    /// For a message from this node, which was sent on `via` if that is a neighbour's.
+    /// For a message that a facet on this node has forwarded, or a party has sent.
     #[inline]
-    pub fn of_local(
-        responder: &Responder,
-        slip: Option<&Slip>,
-        via: Option<&Arc<Gated>>,
-    ) -> Option<Upstream> {
+    pub fn of_local(responder: &Responder, slip: Option<&Slip>) -> Option<Upstream> {
         let of_facet = responder.passing().and_then(|it| it.trail.clone()).map(Upstream::Facet);
-        let of_party =
-            || slip.map(Slip::party_and_number).map(|(party, number)| Upstream::Party(party, number));
-        of_facet.or_else(of_party).or_else(|| via.map(|via| Upstream::Neighbour(Arc::downgrade(via))))
+        of_facet.or_else(|| {
+            slip.map(Slip::party_and_number).map(|(party, number)| Upstream::Party(party, number))
+        })
     }
 
     /// A call that may have been passing its message on has been refused.

@@ -64,7 +64,7 @@ impl Turn {
 
     /// Takes in such a message. Returns its responder, which lets the result out.
     #[inline]
-    pub fn admit(&mut self, payload: &mut Payload, responder: Responder) -> Responder {
+    pub fn admit(&self, payload: &mut Payload, responder: Responder) -> Responder {
         if !payload.caps.is_empty() && self.target.gates().has_membrane() {
             self.let_in(&mut payload.caps);
         }
@@ -82,13 +82,14 @@ impl Turn {
             peer: peer.clone(),
             is_local: matches!(self.origin, Origin::Local(..)),
             caller,
-            call: self.tally.await_exit(),
+            call: self.tally.number(),
             judgement: None,
             responder,
         })))
     }
 
-    fn let_in(&mut self, arguments: &mut [Cap]) {
+    #[inline(never)]
+    fn let_in(&self, arguments: &mut [Cap]) {
         let membrane = Membrane::of(&self.target).expect("it is hosted");
         for cap in arguments {
             let is_undecided = membrane.is_undecided(cap);

@@ -27,15 +27,29 @@ impl Section {
     pub fn locked() -> Section {
         Section::enter(MAX_DEPTH)
     }
+
+    #[inline(always)]
+    fn leave(&self) {
+        if self.0 == 0 && HAS_POSTPONED.get() {
+            run_postponed();
+        }
+        DEPTH.set(self.0);
+    }
+
+    /// Leaves a [locked](Section::locked) section for as long as `work` runs.
+    #[inline(always)]
+    pub fn outside<R>(&mut self, work: impl FnOnce() -> R) -> R {
+        self.leave();
+        let result = work();
+        DEPTH.set(self.0 + MAX_DEPTH);
+        result
+    }
 }
 
 impl Drop for Section {
     #[inline(always)]
     fn drop(&mut self) {
-        if self.0 == 0 && HAS_POSTPONED.get() {
-            run_postponed();
-        }
-        DEPTH.set(self.0);
+        self.leave();
     }
 }
 

@@ -102,6 +102,12 @@ impl Cap {
         }
     }
 
+    /// This reference, which has no guard or promise, if a neighbour of its host holds it.
+    #[inline]
+    pub(crate) fn as_held(&self) -> Option<&Arc<Gated>> {
+        if let Kind::Gated(gated) = &self.0 { gated.holder.as_ref().map(|_| gated) } else { None }
+    }
+
     /// Why it is broken for its holder, though its object may be well.
     pub(crate) fn holders_break(&self) -> Option<Error> {
         let Kind::Gated(gated) = &self.end().0 else { return None };

@@ -5,15 +5,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::ready;
 
-use grano_proto::{Duty, Reason, Resource};
-use grano_wire::{Error, ErrorKind, Result};
+use grano_proto::{Duty, PeerId, Reason, Resource, Start};
+use grano_wire::{CallOptions, Error, ErrorKind, Result};
 
 use crate::flat::contain_panic;
+use crate::gate::OnItsWay;
 use crate::hollow::WITNESS;
-use crate::mailbox::Cleared;
-use crate::model::{Call, Command, Method, Object, Peer, State};
+use crate::model::{
+    Call, Cap, Command, Delivery, Kind, Method, Object, Peer, Recipient, Responder, Source, State, Upstream,
+};
 use crate::object::{BACKLOGGED, FORWARDS, READ};
-use crate::turn::{Context, Origin, Turn};
+use crate::turn::{Context, Origin, Tally, Turn};
 use crate::vat::Links;
 
 /// State beyond this many bytes is charged separately.
@@ -49,7 +51,7 @@ impl Peer {
     }
 
     /// Locks the vat, if a method that would go on after its turn may start.
-    fn admit_method(&self, turn: &Turn, wants_reply: bool) -> Result<Links<'_>> {
+    fn admit_method(&self, turn: &Turn) -> Result<Links<'_>> {
         let mut state = self.vat.lock();
         // Methods that have just ended may still be counted.
         state.obey(&self.vat);
@@ -63,7 +65,7 @@ impl Peer {
             (Err(_), Origin::Local(..)) if !Duty::accepted(turn.tally.stake).may_refuse(Reason::Calls) => {
                 Ok(state)
             }
-            (Err(error), Origin::Remote(session, ..)) if !wants_reply => {
+            (Err(error), Origin::Remote(session, ..)) if !turn.tally.wants_reply => {
                 let why = "a one-way message found the host at its quota of running methods";
                 state.break_session(session.id, why);
                 Err(error)
@@ -88,86 +90,174 @@ impl Peer {
     }
 }
 
-impl Cleared {
-    /// Runs the turn. Returns its object, unless an async method goes on holding that.
-    #[inline]
-    pub fn start(self) -> Option<Arc<Object>> {
-        let Cleared { mut turn, mut payload, mut responder, _entered, .. } = self;
-        let object = turn.target.object().expect("only local objects have turns").clone();
-        if let Origin::Local(_, Some(control), _) = &turn.origin
-            && let Err(error) = control.begin(object.owner().expect("it is hosted").vat.env.instant())
-        {
-            contain_panic(|| responder.reply(Err(error)));
-            return Some(object);
+/// Takes a message that has been cleared off its peer's account, and makes its turn.
+#[inline(always)]
+pub(crate) fn open(state: &mut State, peer: PeerId, delivery: Delivery) -> (Turn, Call, Underway) {
+    let Delivery { target, payload, source, token, handed, number, .. } = delivery;
+    let mut tally = Tally::new(source.duty().stake, payload.cost(), handed, number);
+    let (responder, origin, options, underway) = match source {
+        Source::Remote(session, mut receipt) => {
+            let (start, question) = (state.begin_start(&receipt), receipt.is_call.then_some(receipt.number));
+            let options = receipt.options.take();
+            state.consume(receipt);
+            // Another node's call may be a long poll, and is owed only its start.
+            tally.token = token.filter(|_| question.is_none());
+            tally.is_for_share = options.as_ref().is_some_and(|it| it.is_for_share);
+            let recipient =
+                question.map_or(Recipient::Nobody, |question| Recipient::Remote(session.clone(), question));
+            (
+                Responder(recipient),
+                Origin::Remote(session, question, Default::default()),
+                options,
+                Underway::Remote(start),
+            )
         }
-        let is_facet = object.has(FORWARDS);
-        if is_facet && let Err(error) = turn.check_trail() {
-            contain_panic(|| responder.reply(Err(error)));
-            return Some(object);
-        }
-        // Nothing else holds the lock for long, except async `&self` methods.
-        let mut writer = if object.has(READ) { None } else { Some(object.servant.write()) };
-        let reader = writer.is_none().then(|| object.servant.read());
-        object.touch();
-        let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
-        let name = payload.split_call().map(|(name, _)| name);
-        if name == Some(WITNESS) {
-            drop((writer, reader));
-            contain_panic(|| turn.flush(responder));
-            return Some(object);
-        }
-        let Some(method) = servant.zip(name).and_then(|(servant, name)| servant.method(name)) else {
-            let (name, kind) = (name.unwrap_or_default(), servant.map_or("the object", |it| it.type_name()));
-            let error = Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"));
-            drop((writer, reader));
-            contain_panic(|| responder.reply(Err(error)));
-            return Some(object);
-        };
-        if is_facet && method.exclusive {
-            turn.target.note_change();
-        }
-        let answers_later = !method.is_async && servant.is_some_and(|it| it.answers_later(method.index));
-        let is_detached = method.is_async && servant.is_some_and(|it| it.is_detached(method.index));
-        // Before the exit is put on, where a refusal could wait for a lease while the next message starts.
-        let running = (answers_later || method.is_async).then(|| {
-            let peer = object.owner().expect("it is hosted");
-            let mut state = peer.admit_method(&turn, responder.wants_reply())?;
-            let held = (!is_detached).then(|| (object.clone(), method));
-            let count = || peer.count_method(&mut state, payload.cost(), held);
-            Ok(method.is_async.then(count))
-        });
-        let running = match running.unwrap_or(Ok(None)) {
-            Ok(running) => running,
-            Err(error) => {
-                drop((writer, reader));
-                contain_panic(|| responder.reply(Err(error)));
-                return Some(object);
+        Source::Local { responder, relay, trace, is_for_share, from, on_its_way, slip, .. } => {
+            state.accounts.sub(peer, Resource::InboxBytes, payload.cost());
+            (tally.token, tally.is_for_share, tally.from) = (token, is_for_share, from);
+            let caller =
+                if let Recipient::Peer(caller) = &responder.0 { Some(caller.0.clone()) } else { None };
+            let mut control = None;
+            if slip.is_some() || !responder.is_plain() {
+                tally.upstream = responder.passing().and_then(|it| it.upstream.clone());
+                tally.came_by = Upstream::of_local(&responder, slip.as_deref());
+                (tally.inherited, control) = (responder.served_through(), responder.control().cloned());
             }
-        };
-        (turn.tally.inherited, turn.tally.wants_reply) =
-            (responder.served_through(), responder.wants_reply());
-        turn.tally.cost = payload.cost() as u32;
-        if turn.has_exit() {
-            responder = turn.admit(&mut payload, responder);
+            let options =
+                trace.map(|it| Box::new(CallOptions { trace: Some(*it), ..CallOptions::default() }));
+            (responder, Origin::Local(caller, control, relay), options, Underway::Local(on_its_way))
         }
-        let (context, call) = (Context::Turn(turn), Call { method: method.index, payload, responder });
-        if let Some(running) = running {
-            drop((writer, reader));
-            contain_panic(|| start_async(context, &object, method, call, running));
-            // Its task keeps the object to itself, until `running` is dropped.
-            return (!method.exclusive).then_some(object);
+    };
+    tally.wants_reply = responder.wants_reply();
+    (Turn { target, origin, options, tally }, Call { method: 0, payload, responder }, underway)
+}
+
+/// What keeps a turn's sender from hearing of a break until its synchronous part has run.
+pub(crate) enum Underway {
+    Remote(Start),
+    Local(OnItsWay),
+}
+
+impl Underway {
+    /// Returns what must be ended under the vat's lock.
+    #[inline]
+    pub fn end(self) -> Option<Start> {
+        match self {
+            Underway::Remote(start) => Some(start),
+            Underway::Local(_on_its_way) => None,
         }
-        contain_panic(|| {
-            context.enter(|| match (writer.as_deref_mut(), reader.as_deref()) {
-                (Some(Some(servant)), _) if method.exclusive => servant.call_mut(call),
-                (Some(Some(servant)), _) => servant.call(call),
-                (_, Some(Some(servant))) => servant.call(call),
-                _ => {}
-            })
-        });
-        drop((writer, reader));
-        Some(object)
     }
+}
+
+/// A turn whose synchronous part has run. It has its target, unless an async method goes on holding that.
+pub(crate) type Started = Option<Cap>;
+
+impl Turn {
+    #[inline]
+    fn object(&self) -> &Arc<Object> {
+        self.target.object().expect("only local objects have turns")
+    }
+
+    /// The last moment at which a caller on this node can withdraw a call, or a facet's reference can have broken.
+    #[inline]
+    fn begin(&self) -> Result<()> {
+        if let Origin::Local(_, Some(control), _) = &self.origin {
+            control.begin(self.object().owner().expect("it is hosted").vat.env.instant())?;
+        }
+        if self.object().has(FORWARDS) { self.check_trail() } else { Ok(()) }
+    }
+
+    /// For a method that goes on after its turn. An async one is counted from here on.
+    #[inline(never)]
+    fn admit_lasting(&self, method: Method, is_detached: bool) -> Result<Option<Running>> {
+        let (object, peer) = self.target.hosted().expect("it is hosted");
+        let mut state = peer.admit_method(self)?;
+        let held = (!is_detached).then(|| (object.clone(), method));
+        Ok(method.is_async.then(|| peer.count_method(&mut state, self.tally.cost as usize, held)))
+    }
+
+    /// For a message that names none of the methods of a servant of this type.
+    #[cold]
+    fn answer_for(&self, kind: &str, Call { payload, responder, .. }: Call) {
+        contain_panic(|| match payload.split_call().map_or("", |(name, _)| name) {
+            WITNESS => self.flush(responder),
+            name => responder
+                .reply(Err(Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}")))),
+        });
+    }
+}
+
+#[cold]
+fn refuse(call: Call, why: Error) {
+    contain_panic(|| call.responder.reply(Err(why)));
+}
+
+/// Runs a turn, without the vat's lock.
+#[inline(always)]
+pub(crate) fn start(turn: Turn, call: Call) -> Started {
+    let context = Context::Turn(turn);
+    if let Some((call, method, running)) = start_unless_async(&context, call) {
+        let object = context.turn()?.object().clone();
+        contain_panic(|| start_async(context, &object, method, call, running));
+        // Its task keeps the object to itself, until `running` is dropped.
+        return (!method.exclusive).then_some(Cap(Kind::Object(object)));
+    }
+    let Context::Turn(Turn { target, .. }) = context else { unreachable!("it was made above") };
+    Some(target)
+}
+
+#[inline(always)]
+fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method, Running)> {
+    let turn = context.turn()?;
+    let object = turn.object();
+    if let Err(why) = turn.begin() {
+        refuse(call, why);
+        return None;
+    }
+    // Nothing else holds the lock for long, except async `&self` methods.
+    let mut writer = if object.has(READ) { None } else { Some(object.servant.write()) };
+    let reader = writer.is_none().then(|| object.servant.read());
+    object.touch();
+    let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
+    let name = call.payload.split_call().map(|(name, _)| name).filter(|&name| name != WITNESS);
+    let Some((servant, method)) = servant.zip(name).and_then(|(it, name)| Some((it, it.method(name)?)))
+    else {
+        let kind = servant.map_or("the object", |it| it.type_name());
+        drop((writer, reader));
+        turn.answer_for(kind, call);
+        return None;
+    };
+    if method.exclusive && object.has(FORWARDS) {
+        turn.target.note_change();
+    }
+    // Before the exit is put on, where a refusal could wait for a lease while the next message starts.
+    let mut running = None;
+    if method.is_async || servant.answers_later(method.index) {
+        match turn.admit_lasting(method, method.is_async && servant.is_detached(method.index)) {
+            Ok(admitted) => running = admitted,
+            Err(why) => {
+                drop((writer, reader));
+                refuse(call, why);
+                return None;
+            }
+        }
+    }
+    call.method = method.index;
+    if turn.has_exit() {
+        call.responder = turn.admit(&mut call.payload, call.responder);
+    }
+    if let Some(running) = running {
+        return Some((call, method, running));
+    }
+    contain_panic(|| {
+        context.enter(|| match (writer.as_deref_mut(), reader.as_deref()) {
+            (Some(Some(servant)), _) if method.exclusive => servant.call_mut(call),
+            (Some(Some(servant)), _) => servant.call(call),
+            (_, Some(Some(servant))) => servant.call(call),
+            _ => {}
+        })
+    });
+    None
 }
 
 /// Polls an async method once.
@@ -175,6 +265,7 @@ impl Cleared {
     clippy::await_holding_lock,
     reason = "the object's flags keep other turns from waiting for this lock"
 )]
+#[inline(never)]
 fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Call, running: Running) {
     let peer = object.owner().expect("it is hosted");
     // A method that has its object to itself holds back the next one's start anyway.

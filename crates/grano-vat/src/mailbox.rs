@@ -8,51 +8,29 @@ use std::time::Duration;
 
 use grano_proto::effort::touch;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{Duty, PeerId, Reason, Resource, Start, Verdict, WINDOW, absent};
-use grano_wire::{CallOptions, Error, ObjectId, Result, Time};
+use grano_proto::{Duty, PeerId, Reason, Resource, Verdict, WINDOW, absent};
+use grano_wire::{Error, ObjectId, Result, Time};
 
 use crate::backlogs::SLICE;
 use crate::drain::Intake;
-use crate::gate::{Entered, OnItsWay};
-use crate::model::{
-    Cap, Delivery, Effect, Mailbox, Metered, Object, Payload, Recipient, Responder, Sender, Source, State,
-    Tables, Upstream,
-};
-use crate::object::{BACKLOGGED, BUSY, FORWARDS, PAUSED, READ};
+use crate::gate::Entered;
+use crate::model::{Cap, Delivery, Effect, Mailbox, Metered, Object, Payload, Sender, Source, State, Tables};
+use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::owed::{Token, count_down};
 use crate::party::Slip;
 use crate::relay::Screen;
-use crate::turn::{Origin, Tally, Turn};
 use crate::wait::notify_all;
 
 const SPARE_QUEUES: usize = 64;
 /// A peer is behind once a message has waited this long.
 const MOMENT: Duration = Duration::from_millis(5);
 
-/// A message that has been cleared to start. Its object is [`BUSY`].
-pub(crate) struct Cleared {
-    pub turn: Turn,
-    pub payload: Payload,
-    pub responder: Responder,
-    pub _entered: (Entered, OnItsWay),
-    /// Present if it came from another node.
-    pub start: Option<Start>,
-}
-
 impl Source {
     #[inline]
-    fn duty(&self) -> Duty {
+    pub(crate) fn duty(&self) -> Duty {
         match self {
             Source::Remote(_, receipt) => Duty::accepted(receipt.stake),
             Source::Local { duty, .. } => *duty,
-        }
-    }
-
-    #[inline]
-    fn is_for_share(&self) -> bool {
-        match self {
-            Source::Remote(_, receipt) => receipt.options.as_ref().is_some_and(|it| it.is_for_share),
-            Source::Local { is_for_share, .. } => *is_for_share,
         }
     }
 }
@@ -269,26 +247,20 @@ impl Tables {
 /// The steps that need the protocol's tables as well as the mailbox.
 pub(crate) trait Deliver {
     /// Looks at a peer's next message. The moment of delivery is here: all that could forbid a turn is checked.
-    fn clear_next(&mut self, peer: PeerId, is_urgent: bool, now: Time) -> Option<Cleared>;
-    /// Takes a message off its peer's account, and returns whom to answer.
-    fn open(
-        &mut self,
-        peer: PeerId,
-        source: Source,
-        cost: usize,
-    ) -> (Responder, Origin, Option<Box<CallOptions>>);
+    /// One that is returned must start, and its object is [`BUSY`].
+    fn clear_next(&mut self, peer: PeerId, is_urgent: bool, now: Time) -> Option<(Delivery, Entered)>;
     fn refuse(&mut self, peer: PeerId, delivery: Delivery, error: Option<Error>);
     /// Refuses a slice of the messages of a peer that is ending. Returns whether that was all of them.
     fn empty_mailbox(&mut self, peer: PeerId) -> bool;
 }
 
 impl Deliver for State {
-    #[inline]
-    fn clear_next(&mut self, peer: PeerId, is_urgent: bool, now: Time) -> Option<Cleared> {
+    #[inline(always)]
+    fn clear_next(&mut self, peer: PeerId, is_urgent: bool, now: Time) -> Option<(Delivery, Entered)> {
         let mut delivery = next_free(self, peer, is_urgent)?;
-        let (object, awake) = (delivery.object().clone(), self.host.awake);
+        let (object, awake) = (delivery.object().id(), self.host.awake);
         let mailbox = &mut self.host.tenant(peer).mailbox;
-        if mailbox.wants_room && mailbox.has_room(object.id()) {
+        if mailbox.wants_room && mailbox.has_room(object) {
             self.host.offer_room(peer);
         }
 
@@ -307,30 +279,8 @@ impl Deliver for State {
                 if delivery.metered != Metered::No {
                     self.host.tenant(peer).mailbox.backlogs.count(&mut delivery, Metered::No, awake);
                 }
-                object.set(BUSY, true);
-                let Delivery { target, payload, mut source, token, handed, number, .. } = delivery;
-                let mut tally = Tally::new(source.is_for_share(), source.duty().stake, handed, number);
-                // Another node's call may be a long poll, and is owed only its start.
-                tally.token = token.filter(|_| !matches!(&source, Source::Remote(_, it) if it.is_call));
-                let (start, on_its_way) = match &mut source {
-                    Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), OnItsWay::default()),
-                    Source::Local { on_its_way, responder, slip, duty, from, via, .. } => {
-                        if duty.stake.is_for_one_way() || object.has(FORWARDS) {
-                            tally.upstream = responder.passing().and_then(|it| it.upstream.clone());
-                            tally.came_by = Upstream::of_local(responder, slip.as_deref(), via.as_ref());
-                        }
-                        tally.from = *from;
-                        (None, std::mem::take(on_its_way))
-                    }
-                };
-                let (responder, origin, options) = self.open(peer, source, payload.cost());
-                return Some(Cleared {
-                    turn: Turn { target, origin, options, tally },
-                    payload,
-                    responder,
-                    _entered: (entered, on_its_way),
-                    start,
-                });
+                delivery.object().set(BUSY, true);
+                return Some((delivery, entered));
             }
             Ok(false) => {
                 // Only a wait for the peer's other work is a sign that the host is behind.
@@ -349,54 +299,26 @@ impl Deliver for State {
         None
     }
 
-    #[inline]
-    fn open(
-        &mut self,
-        peer: PeerId,
-        source: Source,
-        cost: usize,
-    ) -> (Responder, Origin, Option<Box<CallOptions>>) {
-        match source {
-            Source::Remote(session, mut receipt) => {
-                let question = receipt.is_call.then_some(receipt.number);
-                let options = receipt.options.take();
-                self.consume(receipt);
-                let recipient = question.map(|question| Recipient::Remote(session.clone(), question));
-                (
-                    Responder(recipient.unwrap_or_default()),
-                    Origin::Remote(session, question, Default::default()),
-                    options,
-                )
-            }
-            Source::Local { responder, relay, trace, .. } => {
-                self.accounts.sub(peer, Resource::InboxBytes, cost);
-                let caller = match &responder.0 {
-                    Recipient::Peer(caller) => Some(caller.0.clone()),
-                    _ => None,
-                };
-                let origin = Origin::Local(caller, responder.control().cloned(), relay);
-                (
-                    responder,
-                    origin,
-                    trace.map(|it| Box::new(CallOptions { trace: Some(*it), ..CallOptions::default() })),
-                )
-            }
-        }
-    }
-
     fn refuse(&mut self, peer: PeerId, mut delivery: Delivery, error: Option<Error>) {
         if delivery.metered != Metered::No {
             let awake = self.host.awake;
             self.host.tenant(peer).mailbox.backlogs.count(&mut delivery, Metered::No, awake);
         }
         delivery.note_refused();
-        let (mut responder, ..) = self.open(peer, delivery.source, delivery.payload.cost());
-        match (std::mem::take(&mut responder.0), error) {
-            (Recipient::Nobody, _) | (_, None) => {}
-            (Recipient::Remote(session, question), Some(error)) => {
-                self.answer(session.id, question, Err(error))
+        match delivery.source {
+            Source::Remote(session, receipt) => {
+                let question = receipt.is_call.then_some(receipt.number);
+                self.consume(receipt);
+                if let Some((question, error)) = question.zip(error) {
+                    self.answer(session.id, question, Err(error));
+                }
             }
-            (local, Some(error)) => self.host.push(Effect::Complete(Responder(local), Err(error), None)),
+            Source::Local { responder, .. } => {
+                self.accounts.sub(peer, Resource::InboxBytes, delivery.payload.cost());
+                if let Some(error) = error.filter(|_| responder.wants_reply()) {
+                    self.host.push(Effect::Complete(responder, Err(error), None));
+                }
+            }
         }
     }
 
@@ -413,7 +335,7 @@ impl Deliver for State {
 }
 
 /// The next message, if its object is free. `is_urgent` asks for a step of a hand-off, or what is ahead of one.
-#[inline]
+#[inline(always)]
 fn next_free(state: &mut State, peer: PeerId, is_urgent: bool) -> Option<Delivery> {
     let awake = state.host.awake;
     let mailbox = &mut state.host.tenant(peer).mailbox;
@@ -534,8 +456,8 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
             }
             verdict => verdict == Verdict::Run,
         },
-        Source::Local { slip, via, .. } => {
-            via.as_ref().and_then(|via| via.gap()).map_or(Ok(()), Err)?;
+        Source::Local { slip, .. } => {
+            delivery.target.as_held().and_then(|via| via.gap()).map_or(Ok(()), Err)?;
             slip.as_ref().map_or(Ok(()), |slip| slip.admit())?;
             // A relay's own messages to its proxies count on passing no party's.
             let is_relayed = || delivery.target.keepsake::<Screen>().is_some();

@@ -53,6 +53,13 @@ impl Responder {
         !matches!(self.0, Recipient::Nobody)
     }
 
+    /// Whether it has no promise, control, guard or mark, so that nothing need look for one.
+    #[inline]
+    pub(crate) fn is_plain(&self) -> bool {
+        let inner = if let Recipient::Peer(peer) = &self.0 { &peer.1 } else { self };
+        matches!(inner.0, Recipient::Nobody | Recipient::Future(_))
+    }
+
     /// Answers the call.
     pub fn reply(self, result: Result<Payload>) {
         if held::is_holding() || result.as_ref().is_ok_and(|payload| !payload.caps.is_empty()) {

@@ -1,20 +1,14 @@
-//! Choosing the next job, fairly between peers, and running it without the lock.
+//! Choosing the next job, fairly between peers.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use async_task::Runnable;
-use grano_proto::{Check, PeerId, Resource, Start, TICK};
+use grano_proto::{Check, PeerId, TICK};
 use grano_wire::Time;
 
-use crate::flat::contain_panic;
-use crate::mailbox::{Cleared, Deliver};
-use crate::model::{Command, Effect, Object, State, Tables, Tenant, Vat};
-use crate::object::{BUSY, PAUSED, READ};
-use crate::sweep::sweep;
-use crate::vat::Links;
+use crate::model::{Cap, Effect, State, Tables, Tenant};
+use crate::object::BUSY;
 
-const URGENT: usize = 0;
+pub(crate) const URGENT: usize = 0;
 const ALL: usize = 1;
 const FREEING: usize = 2;
 /// How long one peer keeps the front of the line.
@@ -27,28 +21,22 @@ const MOST_VISITS: usize = 8;
 const AHEAD_OF_OWN_PEER: usize = 4;
 /// After a job this long, the peer's next one is expected to be slow too.
 const SLOW: Duration = Duration::from_millis(2);
-const EFFECTS_PER_JOB: usize = 16;
-const REMAINS_PER_JOB: usize = 64;
-/// Each method that can go on does so before the next begins, or under overload none would end. This bounds that.
-const POLLS_PER_MESSAGE: usize = 256;
-const COMMANDS_PER_STEP: usize = 256;
+pub(crate) const REMAINS_PER_JOB: usize = 64;
 /// However busy a node is, slow work gets a job after this many others, and one for each [`SLOW_JOB_GAP`].
 const STEPS_PER_SLOW_JOB: usize = 128;
 const SLOW_JOB_GAP: Duration = Duration::from_millis(1);
 /// How far those may be made up for after a long job.
 const SLOW_JOB_ARREARS: Duration = Duration::from_millis(50);
-/// What a signature or a slice counts as in a budget, so that a run of them does not keep output waiting.
-const HEAVY_JOB: usize = 8;
 
-#[expect(clippy::large_enum_variant, reason = "a box would cost each message an allocation")]
-enum Work {
-    Turn(Cleared),
-    Task(Runnable),
-    Dispose(Box<dyn Send>),
+/// A kind of work that a peer has. It is taken from the peer only as it starts, since a message is dear to move.
+#[derive(Clone, Copy)]
+pub(crate) enum Work {
+    Turn { is_urgent: bool },
+    Task,
+    Dispose,
 }
 
-#[allow(clippy::large_enum_variant, reason = "nearly every job is a turn, and a box would cost each one")]
-enum Job {
+pub(crate) enum Job {
     Tenant(PeerId, Work),
     Effects,
     Check(Box<Check>),
@@ -58,169 +46,23 @@ enum Job {
     Slice,
 }
 
-/// What a job leaves for the next hold of the lock.
-enum Finished {
-    /// For a turn, with its object unless an async method goes on holding it.
-    Tenant {
-        peer: PeerId,
-        began: Time,
-        turn: Option<Option<Arc<Object>>>,
-        start: Option<Start>,
-    },
-    Check(Box<Check>, bool),
-}
-
-impl Vat {
-    /// Runs about `max_jobs` deliveries, polls and chores, and returns how many. Fewer means that none is left
-    /// which could start now. Any number of threads may do this at once.
-    pub fn run(&self, max_jobs: usize) -> usize {
-        self.run_jobs(|done, _| done < max_jobs, next_job)
-    }
-
-    /// The same until `end`. A thread that is short of CPU still runs one.
-    pub fn run_until(&self, end: Time) -> usize {
-        self.run_jobs(|done, now| done == 0 || now < end, next_job)
-    }
-
-    /// Like [`Vat::run`], but only for the protocol's own work, which keeps links alive and cannot block.
-    pub fn run_protocol(&self, max_jobs: usize) -> usize {
-        self.run_jobs(
-            |done, _| done < max_jobs,
-            |state, now| next_check(state).or_else(|| next_slow_job(state, now)),
-        )
-    }
-
-    /// Whether it may have anything to do.
-    pub fn has_protocol_jobs(&self) -> bool {
-        has_protocol_jobs(&self.state.lock())
-    }
-
-    /// Like [`Vat::run`], but only for the steps of hand-offs.
-    pub fn run_urgent(&self, max_jobs: usize) -> usize {
-        self.run_jobs(|done, _| done < max_jobs, next_urgent_job)
-    }
-
-    /// Whether [`Vat::run`] may have anything to do.
-    pub fn has_jobs(&self) -> bool {
-        if !self.commands.is_empty() {
-            return true;
-        }
-        let state = self.state.lock();
-        let Tables { runnable, effects, next_wake, .. } = &state.host;
-        runnable.iter().any(|peers| !peers.is_empty())
-            || !effects.is_empty()
-            || has_protocol_jobs(&state)
-            || *next_wake != Time::NEVER && self.now() >= *next_wake
-    }
-
-    /// Whether [`Vat::run_urgent`] may.
-    pub fn has_urgent_jobs(&self) -> bool {
-        let state = self.state.lock();
-        state.has_checks() || !state.host.runnable[URGENT].is_empty()
-    }
-
-    fn run_jobs(
-        &self,
-        goes_on: impl Fn(usize, Time) -> bool,
-        next: impl Fn(&mut State, Time) -> Option<Job>,
-    ) -> usize {
-        let (mut done, mut finished, mut effects) = (0, None, Vec::new());
-        loop {
-            let mut state = self.lock();
-            // Read under the lock, so that no lease is judged by a time from before a wait for it.
-            let now = self.now();
-            state.host.advance(now);
-            match finished.take() {
-                Some(Finished::Tenant { peer, began, turn, start }) => {
-                    state.host.finish(peer, now - began, turn);
-                    start.into_iter().for_each(|start| state.end_start(start));
-                }
-                Some(Finished::Check(check, is_signed)) => state.checked(*check, is_signed),
-                None => {}
-            }
-            let has_more = state.obey(self);
-            if now >= state.host.next_wake {
-                state.host.wake_sleepers(false);
-            }
-            let job = if goes_on(done, now) { next(&mut state, now) } else { return done };
-            let Some(job) = job.or(has_more.then_some(Job::Done)) else { return done };
-            done += 1;
-            match job {
-                Job::Done => {}
-                Job::Slice => done += HEAVY_JOB,
-                Job::Tenant(peer, work) => {
-                    let was_slow = state.host.tenant(peer).was_slow;
-                    drop(state);
-                    if was_slow {
-                        self.env.expect_slow_job();
-                    }
-                    let start = if let Work::Turn(cleared) = &work { cleared.start } else { None };
-                    finished = Some(Finished::Tenant { peer, began: now, turn: work.run(self, peer), start });
-                }
-                Job::Effects => {
-                    let count = state.host.effects.len().min(EFFECTS_PER_JOB);
-                    effects.extend(state.host.effects.drain(..count));
-                    drop(state);
-                    done += count - 1;
-                    effects.drain(..).for_each(Effect::run);
-                }
-                Job::Check(check) => {
-                    drop(state);
-                    let is_signed = check.key.verify(check.domain(), &check.message, &check.signature);
-                    (done, finished) = (done + HEAVY_JOB, Some(Finished::Check(check, is_signed)));
-                }
-            }
-        }
-    }
-}
-
-impl Work {
-    #[inline]
-    fn run(self, vat: &Vat, peer: PeerId) -> Option<Option<Arc<Object>>> {
-        match self {
-            Work::Turn(cleared) => return Some(cleared.start()),
-            Work::Task(task) => contain_panic(|| vat.env.poll(task)),
-            // One at a time, so that other threads can take the rest if one is slow.
-            Work::Dispose(first) => {
-                let rest = std::iter::from_fn(|| vat.lock().host.tenant(peer).remains.pop());
-                std::iter::once(first)
-                    .chain(rest)
-                    .take(REMAINS_PER_JOB)
-                    .for_each(|it| contain_panic(|| drop(it)));
-            }
-        }
-        None
-    }
-}
-
-impl Effect {
-    #[inline]
-    pub(crate) fn run(self) {
-        contain_panic(|| match self {
-            Effect::Complete(responder, result, declined) => responder.complete(result, declined),
-            Effect::Tell(notice) => notice.run(),
-            Effect::Chore(work) => work(),
-        });
-    }
-}
-
-fn has_protocol_jobs(state: &State) -> bool {
+pub(crate) fn has_protocol_jobs(state: &State) -> bool {
     state.has_checks() || state.has_chores() || state.has_slow_checks()
 }
 
 #[inline]
-fn next_check(state: &mut State) -> Option<Job> {
+pub(crate) fn next_check(state: &mut State) -> Option<Job> {
     state.has_checks().then(|| state.next_check().map(Box::new).map_or(Job::Done, Job::Check))
 }
 
 #[inline]
-fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
+pub(crate) fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
     next_check(state).or_else(|| next_tenant_job(state, URGENT, now))
 }
 
 /// Hand-offs go first, but every kind of work gets its share of the steps.
 #[inline]
-fn next_job(state: &mut State, now: Time) -> Option<Job> {
+pub(crate) fn next_job(state: &mut State, now: Time) -> Option<Job> {
     state.host.step += 1;
     let step = state.host.step;
     let effects = |state: &mut State| (!state.host.effects.is_empty()).then_some(Job::Effects);
@@ -250,7 +92,7 @@ fn is_slow_job_due(state: &mut State, now: Time) -> bool {
 }
 
 /// Work that grows with the data. It is done when there is no other, and now and then even if there is.
-fn next_slow_job(state: &mut State, now: Time) -> Option<Job> {
+pub(crate) fn next_slow_job(state: &mut State, now: Time) -> Option<Job> {
     state.host.step %= 4;
     let owed_since = |due: Time| Time(now.0 - (now - due).min(SLOW_JOB_ARREARS).as_nanos() as u64);
     let has_any = state.has_chores() || state.has_slow_checks();
@@ -266,8 +108,12 @@ fn next_slow_job(state: &mut State, now: Time) -> Option<Job> {
     })
 }
 
-#[inline]
+#[inline(always)]
 fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
+    if state.host.runnable[line].is_empty() { None } else { next_in_line(state, line, now) }
+}
+
+fn next_in_line(state: &mut State, line: usize, now: Time) -> Option<Job> {
     loop {
         let tables = &mut state.host;
         let peer = *tables.runnable[line].front()?;
@@ -313,37 +159,13 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
         if line != FREEING {
             tenant.rotation = kind;
         }
-        let work = match kind {
-            0 => {
-                // As a job by itself it could take every visit, once a round of the peers lasts for a tick.
-                if tenant.mailbox.is_sweep_due {
-                    sweep(state, peer, now);
-                }
-                let Some(cleared) = state.clear_next(peer, line == URGENT, now) else {
-                    return Some(Job::Done);
-                };
-                let methods = state.accounts.used(peer, Resource::RunningMethods);
-                let tenant = state.host.tenant(peer);
-                tenant.polls_due = tenant.tasks.len().min(methods).min(POLLS_PER_MESSAGE);
-                tenant.starting += 1;
-                tenant.mailbox.delivered += 1;
-                tenant.mailbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
-                Work::Turn(cleared)
-            }
-            1 => {
-                tenant.polls_due = tenant.polls_due.saturating_sub(1);
-                Work::Task(tenant.tasks.pop_front().expect("just seen"))
-            }
-            _ => Work::Dispose(tenant.remains.pop().expect("just seen")),
-        };
-        state.host.tenant(peer).running += 1;
-        state.host.running += 1;
-        return Some(Job::Tenant(peer, work));
+        let work = [Work::Turn { is_urgent: line == URGENT }, Work::Task, Work::Dispose];
+        return Some(Job::Tenant(peer, work[usize::from(kind)]));
     }
 }
 
 /// Frees the number of a dropped peer, once its last objects have been disposed of.
-fn forget_if_done(state: &mut State, peer: PeerId) {
+pub(crate) fn forget_if_done(state: &mut State, peer: PeerId) {
     let tenant = state.host.tenant(peer);
     if tenant.is_dropped && tenant.running == 0 && tenant.is_listed == [false; 3] && tenant.remains.is_empty()
     {
@@ -361,7 +183,7 @@ impl Tables {
     }
 
     #[inline]
-    fn advance(&mut self, now: Time) {
+    pub(crate) fn advance(&mut self, now: Time) {
         self.awake += (now - std::mem::replace(&mut self.last_seen, now)).min(2 * TICK);
     }
 
@@ -408,13 +230,18 @@ impl Tables {
     }
 
     #[inline]
-    fn finish(&mut self, peer: PeerId, took: Duration, turn: Option<Option<Arc<Object>>>) {
+    pub(crate) fn finish(&mut self, peer: PeerId, began: Time, turn: Option<Option<Cap>>) {
         self.running -= 1;
+        let is_slow = self.last_seen >= began + SLOW;
         let tenant = self.tenant(peer);
-        (tenant.running, tenant.was_slow) = (tenant.running - 1, took >= SLOW);
-        if let Some(object) = turn {
+        (tenant.running, tenant.was_slow) = (tenant.running - 1, is_slow);
+        if let Some(target) = turn {
             tenant.starting -= 1;
-            object.into_iter().for_each(|object| tenant.mailbox.release(&object, BUSY));
+            target
+                .as_ref()
+                .and_then(Cap::object)
+                .into_iter()
+                .for_each(|object| tenant.mailbox.release(object, BUSY));
         }
         let has_work = tenant.mailbox.has_work() || !tenant.tasks.is_empty() || !tenant.remains.is_empty();
         if has_work || tenant.is_dropped || tenant.mailbox.has_yielded {
@@ -457,62 +284,6 @@ impl Tables {
                 self.sleepers.insert(peer);
                 self.list(peer);
             }
-        }
-    }
-}
-
-impl Links<'_> {
-    /// Carries out some of the commands that wait. Returns whether there are more.
-    #[inline]
-    pub(crate) fn obey(&mut self, vat: &Vat) -> bool {
-        for _ in 0..COMMANDS_PER_STEP {
-            let Some(command) = vat.commands.pop() else { return false };
-            match command {
-                Command::DropImport(import) => self.drop_import(import),
-                Command::Unwatch(watch) => self.unwatch(watch),
-                Command::Chore(work) => self.host.push(Effect::Chore(work)),
-                Command::Unhold(hold) => self.unhold(hold),
-                Command::Task(None, task) => self.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
-                Command::Task(Some(peer), task) if vat.tasks.are_cancelled() => {
-                    self.host.tenant(peer).remains.push(Box::new(task));
-                    self.host.list(peer);
-                }
-                Command::Task(Some(peer), task) => {
-                    self.host.tenant(peer).tasks.push_back(task);
-                    self.host.list(peer);
-                }
-                Command::Dispose(peer, remains) => {
-                    self.host.tenant(peer).remains.push(remains);
-                    self.host.list(peer);
-                }
-                Command::MethodEnded(peer, bytes, method) => {
-                    self.accounts.sub(peer.id, Resource::RunningMethods, 1);
-                    self.accounts.sub(peer.id, Resource::RunningBytes, bytes);
-                    if let Some((object, method)) = method {
-                        self.host.release(&object, if method.exclusive { BUSY } else { READ });
-                    }
-                }
-                Command::Charge(peer, resource, count) => self.accounts.add(peer.id, resource, count),
-                Command::Refund(peer, resource, count) => self.accounts.sub(peer.id, resource, count),
-                Command::Unpause(object) => self.host.release(&object, PAUSED),
-                Command::ForgetPeer(peer) => {
-                    self.unlist_peer(peer);
-                    self.host.tenant(peer).is_dropped = true;
-                    forget_if_done(self, peer);
-                }
-            }
-        }
-        true
-    }
-}
-
-impl Tables {
-    fn release(&mut self, object: &Object, flag: u64) {
-        let peer = object.owner().expect("only a hosted object has flags").id;
-        let mailbox = &mut self.tenant(peer).mailbox;
-        mailbox.release(object, flag);
-        if mailbox.has_work() {
-            self.list(peer);
         }
     }
 }

@@ -40,6 +40,7 @@ pub(super) struct Serving<'a> {
 }
 
 pub(crate) struct Turn {
+    /// See [`Delivery::target`](crate::model::Delivery::target).
     pub target: Cap,
     pub origin: Origin,
     pub options: Option<Box<CallOptions>>,
@@ -51,7 +52,10 @@ impl Turn {
     pub fn came_by(&self) -> Option<Upstream> {
         match &self.origin {
             Origin::Remote(session, ..) => Some(Upstream::Remote(session.clone())),
-            Origin::Local(..) => self.tally.came_by.clone(),
+            Origin::Local(..) => {
+                let of_neighbour = || self.target.as_held().map(|it| Upstream::Neighbour(Arc::downgrade(it)));
+                self.tally.came_by.clone().or_else(of_neighbour)
+            }
         }
     }
 }
@@ -231,7 +235,7 @@ pub(crate) fn is_peer_removed() -> bool {
 
 /// The object whose method is running, with the gates that the message came through.
 pub fn this() -> Option<Cap> {
-    with_turn(|turn| Some(turn.target.clone()))
+    with_turn(|turn| Some(turn.target.held_by(None)))
 }
 
 /// The gates that the call being served came through.

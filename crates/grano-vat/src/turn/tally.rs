@@ -33,15 +33,13 @@ pub(crate) struct Tally {
     pub from: ObjectId,
     /// [`Delivery::number`](crate::model::Delivery::number).
     pub posted: u64,
-    /// See [`Turn::came_by`]. Only a message from this node has it, and only if it may be needed.
+    /// See [`Turn::came_by`]. It is here if it is a facet or a party.
     pub came_by: Option<Upstream>,
     /// Where the one-way message came from that a method on this node passes on with it.
     pub upstream: Option<Upstream>,
     pub(super) rare: OnceArc<Mutex<Rare>>,
     /// Zero until it is needed.
     pub(super) number: AtomicU64,
-    /// Its result will be judged by its gates.
-    has_exit: bool,
     pub wants_reply: bool,
     /// Its synchronous part is over.
     pub(super) is_late: AtomicBool,
@@ -81,8 +79,8 @@ fn next_call_number() -> u64 {
 
 impl Tally {
     #[inline]
-    pub fn new(is_for_share: bool, stake: Stake, handed: u32, posted: u64) -> Tally {
-        Tally { is_for_share, stake, handed, posted, ..Tally::default() }
+    pub fn new(stake: Stake, cost: usize, handed: u32, posted: u64) -> Tally {
+        Tally { stake, cost: cost as u32, handed, posted, ..Tally::default() }
     }
 
     /// Whether another of its calls may be the one that passes its message on. A flood of its own can still be refused.
@@ -93,21 +91,14 @@ impl Tally {
     }
 
     #[inline]
-    pub(super) fn number(&self) -> u64 {
+    pub fn number(&self) -> u64 {
         if self.number.load(Relaxed) == 0 {
             self.number.store(next_call_number(), Relaxed);
         }
         self.number.load(Relaxed)
     }
 
-    /// Returns the number by which the exit knows this call.
-    #[inline]
-    pub fn await_exit(&mut self) -> u64 {
-        self.has_exit = true;
-        self.number()
-    }
-
-    pub fn note_undecided(&mut self, given: &Cap, membrane: &Membrane, original: Cap) {
+    pub fn note_undecided(&self, given: &Cap, membrane: &Membrane, original: Cap) {
         let Kind::Promise(promise) = &given.0 else { return };
         let undecided = || Undecided { membrane: membrane.clone(), arguments: BTreeMap::new() };
         let mut rare = self.rare().lock();
@@ -143,7 +134,6 @@ impl Tally {
             upstream,
             rare,
             number: self.number.load(Relaxed).into(),
-            has_exit: self.has_exit,
             wants_reply: self.wants_reply,
             is_late: true.into(),
             token: self.token.clone(),

@@ -1,0 +1,69 @@
+//! Carrying out what was asked of the vat where its lock could not be taken.
+
+use grano_proto::Resource;
+
+use crate::model::{Command, Effect, Object, Tables, Vat};
+use crate::object::{BUSY, PAUSED, READ};
+use crate::schedule::forget_if_done;
+use crate::vat::Links;
+
+const COMMANDS_PER_STEP: usize = 256;
+
+impl Links<'_> {
+    /// Carries out some of the commands that wait. Returns whether there are more.
+    #[inline]
+    pub(crate) fn obey(&mut self, vat: &Vat) -> bool {
+        // Popping an empty queue would take a fence.
+        !vat.commands.is_empty() && self.obey_some(vat)
+    }
+
+    #[inline(never)]
+    fn obey_some(&mut self, vat: &Vat) -> bool {
+        for _ in 0..COMMANDS_PER_STEP {
+            let Some(command) = vat.commands.pop() else { return false };
+            match command {
+                Command::DropImport(import) => self.drop_import(import),
+                Command::Unwatch(watch) => self.unwatch(watch),
+                Command::Chore(work) => self.host.push(Effect::Chore(work)),
+                Command::Unhold(hold) => self.unhold(hold),
+                Command::Task(None, task) => self.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
+                Command::Task(Some(peer), task) if vat.tasks.are_cancelled() => {
+                    self.host.tenant(peer).remains.push(Box::new(task));
+                    self.host.list(peer);
+                }
+                Command::Task(Some(peer), task) => self.host.queue_task(peer, task),
+                Command::Dispose(peer, remains) => {
+                    self.host.tenant(peer).remains.push(remains);
+                    self.host.list(peer);
+                }
+                Command::MethodEnded(peer, bytes, method) => {
+                    self.accounts.sub(peer.id, Resource::RunningMethods, 1);
+                    self.accounts.sub(peer.id, Resource::RunningBytes, bytes);
+                    if let Some((object, method)) = method {
+                        self.host.release(&object, if method.exclusive { BUSY } else { READ });
+                    }
+                }
+                Command::Charge(peer, resource, count) => self.accounts.add(peer.id, resource, count),
+                Command::Refund(peer, resource, count) => self.accounts.sub(peer.id, resource, count),
+                Command::Unpause(object) => self.host.release(&object, PAUSED),
+                Command::ForgetPeer(peer) => {
+                    self.unlist_peer(peer);
+                    self.host.tenant(peer).is_dropped = true;
+                    forget_if_done(self, peer);
+                }
+            }
+        }
+        true
+    }
+}
+
+impl Tables {
+    fn release(&mut self, object: &Object, flag: u64) {
+        let peer = object.owner().expect("only a hosted object has flags").id;
+        let mailbox = &mut self.tenant(peer).mailbox;
+        mailbox.release(object, flag);
+        if mailbox.has_work() {
+            self.list(peer);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Running jobs, with the lock held only between them.
+
+use grano_proto::{PeerId, Resource};
+use grano_wire::Time;
+
+use crate::flat::contain_panic;
+use crate::invoke::{self};
+use crate::mailbox::Deliver;
+use crate::model::{Effect, State, Tables, Vat};
+use crate::schedule::{
+    Job, REMAINS_PER_JOB, URGENT, Work, has_protocol_jobs, next_check, next_job, next_slow_job,
+    next_urgent_job,
+};
+use crate::sweep::sweep;
+use crate::vat::Links;
+
+const EFFECTS_PER_JOB: usize = 16;
+/// Each method that can go on does so before the next begins, or under overload none would end. This bounds that.
+const POLLS_PER_MESSAGE: usize = 256;
+/// What a signature or a slice counts as in a budget, so that a run of them does not keep output waiting.
+const HEAVY_JOB: usize = 8;
+
+impl Vat {
+    /// Runs about `max_jobs` deliveries, polls and chores, and returns how many. Fewer means that none is left
+    /// which could start now. Any number of threads may do this at once.
+    pub fn run(&self, max_jobs: usize) -> usize {
+        self.run_jobs(|done, _| done < max_jobs, next_job)
+    }
+
+    /// The same until `end`. A thread that is short of CPU still runs one.
+    pub fn run_until(&self, end: Time) -> usize {
+        self.run_jobs(|done, now| done == 0 || now < end, next_job)
+    }
+
+    /// Like [`Vat::run`], but only for the protocol's own work, which keeps links alive and cannot block.
+    pub fn run_protocol(&self, max_jobs: usize) -> usize {
+        self.run_jobs(
+            |done, _| done < max_jobs,
+            |state, now| next_check(state).or_else(|| next_slow_job(state, now)),
+        )
+    }
+
+    /// Whether it may have anything to do.
+    pub fn has_protocol_jobs(&self) -> bool {
+        has_protocol_jobs(&self.state.lock())
+    }
+
+    /// Like [`Vat::run`], but only for the steps of hand-offs.
+    pub fn run_urgent(&self, max_jobs: usize) -> usize {
+        self.run_jobs(|done, _| done < max_jobs, next_urgent_job)
+    }
+
+    /// Whether [`Vat::run`] may have anything to do.
+    pub fn has_jobs(&self) -> bool {
+        if !self.commands.is_empty() {
+            return true;
+        }
+        let state = self.state.lock();
+        let Tables { runnable, effects, next_wake, .. } = &state.host;
+        runnable.iter().any(|peers| !peers.is_empty())
+            || !effects.is_empty()
+            || has_protocol_jobs(&state)
+            || *next_wake != Time::NEVER && self.now() >= *next_wake
+    }
+
+    /// Whether [`Vat::run_urgent`] may.
+    pub fn has_urgent_jobs(&self) -> bool {
+        let state = self.state.lock();
+        state.has_checks() || !state.host.runnable[URGENT].is_empty()
+    }
+
+    fn run_jobs(
+        &self,
+        goes_on: impl Fn(usize, Time) -> bool,
+        next: impl Fn(&mut State, Time) -> Option<Job>,
+    ) -> usize {
+        let (mut done, mut effects, mut state) = (0, Vec::new(), self.links());
+        loop {
+            let (now, has_more) = (state.host.last_seen, state.obey(self));
+            if now >= state.host.next_wake {
+                state.host.wake_sleepers(false);
+            }
+            let job = if goes_on(done, now) { next(&mut state, now) } else { return done };
+            let Some(job) = job.or(has_more.then_some(Job::Done)) else { return done };
+            done += if matches!(job, Job::Slice | Job::Check(_)) { 1 + HEAVY_JOB } else { 1 };
+            match job {
+                Job::Done | Job::Slice => state.unlocked(|| ()),
+                Job::Tenant(peer, Work::Turn { is_urgent }) => self.run_turn(&mut state, peer, is_urgent),
+                Job::Tenant(peer, Work::Task) => self.run_task(&mut state, peer),
+                Job::Tenant(peer, Work::Dispose) => self.dispose(&mut state, peer),
+                Job::Effects => {
+                    let count = state.host.effects.len().min(EFFECTS_PER_JOB);
+                    effects.extend(state.host.effects.drain(..count));
+                    done += count - 1;
+                    state.unlocked(|| effects.drain(..).for_each(Effect::run));
+                }
+                Job::Check(check) => {
+                    let is_signed =
+                        state.unlocked(|| check.key.verify(check.domain(), &check.message, &check.signature));
+                    state.checked(*check, is_signed);
+                }
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn run_turn(&self, state: &mut Links<'_>, peer: PeerId, is_urgent: bool) {
+        let now = state.host.last_seen;
+        // As a job by itself it could take every visit, once a round of the peers lasts for a tick.
+        if state.host.tenant(peer).mailbox.is_sweep_due {
+            sweep(state, peer, now);
+        }
+        let Some((delivery, entered)) = state.clear_next(peer, is_urgent, now) else {
+            return state.unlocked(|| ());
+        };
+        let (turn, call, underway) = invoke::open(state, peer, delivery);
+        let methods = state.accounts.used(peer, Resource::RunningMethods);
+        let tenant = state.host.tenant(peer);
+        tenant.polls_due = tenant.tasks.len().min(methods).min(POLLS_PER_MESSAGE);
+        tenant.starting += 1;
+        tenant.mailbox.delivered += 1;
+        tenant.mailbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
+        let (target, start) = self.as_job(
+            state,
+            peer,
+            #[inline(always)]
+            || {
+                let target = invoke::start(turn, call);
+                drop(entered);
+                (target, underway.end())
+            },
+        );
+        state.host.finish(peer, now, Some(target));
+        start.into_iter().for_each(|start| state.end_start(start));
+    }
+
+    #[inline(never)]
+    fn run_task(&self, state: &mut Links<'_>, peer: PeerId) {
+        let (now, tenant) = (state.host.last_seen, state.host.tenant(peer));
+        let task = tenant.tasks.pop_front().expect("it has one");
+        tenant.polls_due = tenant.polls_due.saturating_sub(1);
+        self.as_job(state, peer, || contain_panic(|| self.env.poll(task)));
+        state.host.finish(peer, now, None);
+    }
+
+    #[inline(never)]
+    fn dispose(&self, state: &mut Links<'_>, peer: PeerId) {
+        let (now, first) = (state.host.last_seen, state.host.tenant(peer).remains.pop());
+        // One at a time, so that other threads can take the rest if one is slow.
+        let rest = std::iter::from_fn(|| self.lock().host.tenant(peer).remains.pop());
+        let some = first.into_iter().chain(rest).take(REMAINS_PER_JOB);
+        self.as_job(state, peer, || some.for_each(|it| contain_panic(|| drop(it))));
+        state.host.finish(peer, now, None);
+    }
+
+    /// Runs a peer's code. [`Tables::finish`] must follow.
+    #[inline(always)]
+    fn as_job<R>(&self, state: &mut Links<'_>, peer: PeerId, job: impl FnOnce() -> R) -> R {
+        state.host.running += 1;
+        let tenant = state.host.tenant(peer);
+        tenant.running += 1;
+        let is_slow = tenant.was_slow;
+        state.unlocked(
+            #[inline(always)]
+            || {
+                if is_slow {
+                    self.env.expect_slow_job();
+                }
+                job()
+            },
+        )
+    }
+}
+
+impl Effect {
+    #[inline]
+    pub(crate) fn run(self) {
+        contain_panic(|| match self {
+            Effect::Complete(responder, result, declined) => responder.complete(result, declined),
+            Effect::Tell(notice) => notice.run(),
+            Effect::Chore(work) => work(),
+        });
+    }
+}
