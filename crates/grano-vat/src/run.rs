@@ -1,5 +1,7 @@
 //! Running jobs, with the lock held only between them.
 
+use std::time::Duration;
+
 use grano_proto::{PeerId, Resource};
 use grano_wire::Time;
 
@@ -14,6 +16,9 @@ use crate::schedule::{
 use crate::sweep::sweep;
 use crate::vat::Links;
 
+/// A slice may overrun until it has had this many jobs, so that their output shares packets and ledger entries.
+const FEW_JOBS: usize = 64;
+const OVERRUN: Duration = Duration::from_micros(250);
 const EFFECTS_PER_JOB: usize = 16;
 /// Each method that can go on does so before the next begins, or under overload none would end. This bounds that.
 const POLLS_PER_MESSAGE: usize = 256;
@@ -27,9 +32,10 @@ impl Vat {
         self.run_jobs(|done, _| done < max_jobs, next_job)
     }
 
-    /// The same until `end`. A thread that is short of CPU still runs one.
+    /// The same until about `end`. A thread that is short of CPU still runs one.
     pub fn run_until(&self, end: Time) -> usize {
-        self.run_jobs(|done, now| done == 0 || now < end, next_job)
+        let latest = end + OVERRUN;
+        self.run_jobs(|done, now| done == 0 || now < end || done < FEW_JOBS && now < latest, next_job)
     }
 
     /// Like [`Vat::run`], but only for the protocol's own work, which keeps links alive and cannot block.
