@@ -10,10 +10,11 @@ function setting(name: string): string {
 }
 
 export const CHECKOUT = setting('CHECKOUT');
+export const GRANO = setting('GRANO');
 
 /** Runs a command. The event loop stands still meanwhile. */
 export function grano(...words: string[]): string {
-  return execFileSync(setting('GRANO'), words, { encoding: 'utf8' });
+  return execFileSync(GRANO, words, { encoding: 'utf8' });
 }
 
 export async function startCluster(): Promise<Site & AsyncDisposable> {

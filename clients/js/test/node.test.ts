@@ -4,8 +4,10 @@ import { readFileSync, writeFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { promisify } from 'node:util';
 import { broken, connect, NotDelivered, Refused } from 'grano';
-import { CHECKOUT, grano, startCluster } from './cluster.js';
+import { CHECKOUT, GRANO, grano, startCluster } from './cluster.js';
 import { checks, fails, followTakeover, run } from './scenario.js';
+
+const exec = promisify(execFile);
 
 test('in Node', { concurrency: true }, async (all) => {
   await using site = await startCluster();
@@ -22,13 +24,35 @@ test('in Node', { concurrency: true }, async (all) => {
       await fails(me.open(site.carol), NotDelivered, 'dial policy');
     }),
 
+    all.test('the types that describe writes are precise', async () => {
+      for (const name of ['carol', 'plan'] as const) {
+        const { stdout } = await exec(GRANO, ['describe', site[name], '--types', 'typescript']);
+        writeFileSync(`${name}.ts`, stdout);
+      }
+      writeFileSync(
+        'user.ts',
+        `import { connect } from 'grano';
+        import type { Desk } from './carol.js';
+        import type { Document } from './plan.js';
+        await using me = await connect();
+        const plan = me.open<Document>('');
+        (await me.open<Desk>('').itself().fetch(1)) satisfies Uint8Array;
+        me.open<Desk>('').put('plan', plan);
+        plan.read_only().anything();
+        // @ts-expect-error
+        plan.append(1);`,
+      );
+      const options = '--strict --noEmit --target es2022 --module nodenext user.ts';
+      await exec(`${CHECKOUT}/clients/js/node_modules/.bin/tsc`, options.split(' '));
+    }),
+
     all.test("the manual's example runs", async () => {
       const [, example = ''] =
         /```js\n(.*?)```/s.exec(readFileSync(`${CHECKOUT}/docs/clients.md`, 'utf8')) ?? [];
       writeFileSync('review.mjs', example);
       writeFileSync('plan.ticket', `${site.plan}\n`);
       writeFileSync('bot.ticket', `${site.bot}\n`);
-      const { stdout } = await promisify(execFile)(process.execPath, ['review.mjs']);
+      const { stdout } = await exec(process.execPath, ['review.mjs']);
       assert.equal(stdout, 'Reviewed: lines 1, words 3.\n');
     }),
   ]);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::parser::ValueSource;
-use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use grano::Contact;
 
 use crate::config::{Address, parse_contact};
@@ -146,6 +146,12 @@ pub(crate) struct ClusterUp {
     pub no_keepers: bool,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+pub(crate) enum Language {
+    Typescript,
+    Python,
+}
+
 /// Commands that need a ticket and nothing else.
 #[derive(Subcommand)]
 pub(crate) enum ShellCommand {
@@ -153,6 +159,9 @@ pub(crate) enum ShellCommand {
     Describe {
         /// A ticket, a file that holds one, or - for standard input
         ticket: String,
+        /// Print them as a type for the JavaScript or the Python package
+        #[arg(long, value_name = "LANGUAGE")]
+        types: Option<Language>,
     },
     /// Call a method of the object behind a ticket
     #[command(after_help = "\
