@@ -1,14 +1,16 @@
 // Compiles grano's core to WebAssembly, and puts it beside the rest of the package.
-import { execFileSync } from 'node:child_process';
+import { spawnSync } from 'node:child_process';
 import { copyFileSync } from 'node:fs';
 
 const build =
   'rustc --locked -p grano-client --crate-type cdylib --profile wasm --target wasm32-unknown-unknown';
-const report = execFileSync('cargo', [...build.split(' '), '--message-format=json-render-diagnostics'], {
+const cargo = spawnSync('cargo', [...build.split(' '), '--message-format=json-render-diagnostics'], {
   encoding: 'utf8',
   stdio: ['ignore', 'pipe', 'inherit'],
 });
-const files = report
+if (cargo.error) throw cargo.error;
+if (cargo.status !== 0) process.exit(1);
+const files = cargo.stdout
   .trim()
   .split('\n')
   .flatMap((line) => JSON.parse(line).filenames ?? []);
