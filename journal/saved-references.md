@@ -34,6 +34,12 @@ A save keeps a handle until it is queued. A deletion leaves its index entries, w
 
 The live reference is cached by the tenant and dropped after 30 s unasked. In the handle it would have kept every document of a loaded folder in memory, and two objects that had saved each other for ever.
 
+## A host that never answers (10.20)
+
+Its rows stayed for ever, and nothing bounded them. A quota alone would let a guest fill her host's for good, by putting her own objects into a folder and going silent. A quota for each host is no better, since keys cost nothing.
+So there is one for the tenant, of which unanswered rows may take half, for 30 days. Beyond that they go untold, and an honest host that was away so long keeps hidden grants, under its own quota.
+A round also stops asking after a minute, and takes its rows in a random order, so that many silent hosts cannot keep an answering one from its turn.
+
 ## What it costs
 
 Unoptimised, two nodes in one process with ledgers in memory, on shared cores. Each figure is the mean of 500 in turn, for three rounds. They show only that the two are of one order.

@@ -122,6 +122,8 @@ pub struct Quotas {
     pub waiting_bytes_per_session: usize,
     /// Its tickets and saved references that descend from one root grant.
     pub descendants: usize,
+    /// The saved references that it holds, with dropped ones whose hosts have yet to hear of that.
+    pub saved_refs: usize,
     /// For how long one sender's backlog may grow. After that she is refused whatever the peer cannot start soon.
     pub queue_delay: Duration,
 }
@@ -139,6 +141,7 @@ impl Default for Quotas {
             waiting_bytes: 1 << 30,
             waiting_bytes_per_session: 128 << 20,
             descendants: 100_000,
+            saved_refs: 1_000_000,
             queue_delay: Duration::from_millis(500),
         }
     }

@@ -61,6 +61,7 @@ impl Vat {
 
     /// Starts a pass if one is due.
     pub(crate) fn collect_cycles(self: &Arc<Self>) {
+        self.find_dead_references();
         let mut books = self.books.lock();
         if books.listed.is_empty() || self.now() < books.next_pass {
             return;
@@ -90,6 +91,29 @@ impl Object {
     #[inline]
     pub(crate) fn touch(self: &Arc<Self>) -> bool {
         self.standing() < DORMANT || self.wake()
+    }
+
+    pub(crate) fn is_collected(&self) -> bool {
+        let is_final = |host: &Arc<Peer>| (host.vat.books.lock(), self.standing()).1 == COLLECTED;
+        self.standing() == COLLECTED && self.owner().is_some_and(is_final)
+    }
+
+    /// Takes its state out if it has just this many holders, none of which can use it. Returns whether it is collected.
+    pub(crate) fn collect_if_held_only(self: &Arc<Self>, holders: usize) -> bool {
+        let Some(host) = self.owner().filter(|_| Arc::strong_count(self) == holders) else {
+            return self.standing() == COLLECTED;
+        };
+        // Either an upgrade's touch sees this, and waits for the lock, or this sees the upgrade's count.
+        let (books, before) = (host.vat.books.lock(), self.standing.swap(COLLECTED, SeqCst));
+        fence(SeqCst);
+        if Arc::strong_count(self) != holders {
+            self.standing.store(before, SeqCst);
+            return false;
+        }
+        drop(books);
+        let servant = self.servant.write().take();
+        self.remains(servant).into_iter().for_each(|it| host.vat.command(Command::Dispose(host.id, it)));
+        true
     }
 
     fn wake(self: &Arc<Self>) -> bool {

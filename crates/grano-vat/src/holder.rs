@@ -128,7 +128,11 @@ impl Cap {
         match (self.object(), holder) {
             (Some(object), Some(holder)) => {
                 let (object, gates, past) = (object.clone(), self.gates().clone(), self.past().clone());
-                Cap(Kind::Gated(Arc::new(Gated { object, gates, past, holder: Some(holder.clone()) })))
+                let reference = Arc::new(Gated { object, gates, past, holder: Some(holder.clone()) });
+                if !reference.gates.is_empty() {
+                    holder.vat.books.lock().neighbourly.add(&reference);
+                }
+                Cap(Kind::Gated(reference))
             }
             (Some(object), None) if self.holder().is_some() => {
                 Cap::behind(object, self.past().clone(), self.gates().clone())

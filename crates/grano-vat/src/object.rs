@@ -189,9 +189,9 @@ impl Peer {
 pub struct WeakCap(pub(crate) Weak<Object>);
 
 impl WeakCap {
-    /// Whether the object still exists. Unlike an upgrade, asking does not put off the cycle collector.
+    /// Whether the object still exists. Unlike an upgrade, asking does not touch it.
     pub fn is_alive(&self) -> bool {
-        self.0.strong_count() > 0
+        self.0.upgrade().is_some_and(|object| !object.is_collected())
     }
 
     /// A reference with no gates, if the object is still alive.

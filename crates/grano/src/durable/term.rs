@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::admission::{Admission, Budget, Place};
+use super::counts::Counts;
 use super::foundations::Facets;
 use super::grant_gates::GrantGates;
 use super::grants::Shares;
@@ -84,6 +85,7 @@ pub(super) struct Memory {
     pub objects: Slots<records::ObjectName, Option<Loaded>>,
     pub facets: Facets,
     pub shares: Shares,
+    pub counts: Counts,
     pub saved_refs: SavedRefs,
     pub ringers: Ringers,
     budget: Budget,
@@ -91,8 +93,8 @@ pub(super) struct Memory {
 
 impl Default for Memory {
     fn default() -> Self {
-        let (grants, objects, facets, shares, saved_refs, ringers) = Default::default();
-        Self { grants, objects, facets, shares, saved_refs, ringers, budget: Budget::of_a_tenant() }
+        let (grants, objects, facets, shares, counts, saved_refs, ringers) = Default::default();
+        Self { grants, objects, facets, shares, counts, saved_refs, ringers, budget: Budget::of_a_tenant() }
     }
 }
 
@@ -235,6 +237,7 @@ impl LeaderTerm {
             memory.objects.sweep(Loaded::age).await;
             memory.facets.sweep();
             memory.shares.sweep().await;
+            memory.counts.sweep().await;
             memory.saved_refs.sweep();
         }
         self.gates.sweep();

@@ -265,3 +265,48 @@ async fn a_promise_passed_within_a_node_outlives_its_giver() {
     sleep(MINUTE).await;
     assert_eq!(bot.first().append("after").await.unwrap(), 2);
 }
+
+mod neighbours {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use grano::testing::{Network, give};
+    use grano::{ErrorKind, Node, Ref, Result};
+
+    struct Session {
+        _resource: Arc<()>,
+    }
+
+    #[grano::object]
+    impl Session {
+        pub fn ping(&self) {}
+
+        pub fn itself(&self) -> Ref<Session> {
+            grano::this()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_neighbours_dead_references_keep_no_object_and_a_live_one_does() -> Result<()> {
+        let (network, resource) = (Network::new(), Arc::new(()));
+        let node = network.node(Node::builder()).await?;
+        let [carol, alice, bob] = [(); 3].map(|()| node.transient_peer());
+        let session = carol.host(Session { _resource: resource.clone() });
+        let (share, revoker) = session.revocable()?;
+        let (hers, his) =
+            (give(&carol, &share, &alice).await?, give(&carol, &session.revocable()?.0, &bob).await?);
+        let returned = hers.itself().into_ref();
+        returned.ping().await?;
+        revoker.revoke().await;
+        drop((session, share));
+
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        his.ping().await?;
+        drop(his);
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        assert_eq!(Arc::strong_count(&resource), 1);
+        assert_eq!(Ref::identity(&hers).await?, Ref::identity(&returned).await?);
+        assert_eq!(hers.ping().await.unwrap_err().kind(), ErrorKind::Revoked);
+        Ok(())
+    }
+}

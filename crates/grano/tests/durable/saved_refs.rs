@@ -574,3 +574,34 @@ async fn drawers_within_drawers_add_no_gates_however_deep() -> Result<()> {
     assert_kind(plan.edit().await, ErrorKind::Revoked);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_never_answers_a_release_keeps_half_of_the_quota_for_a_month() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let node = network.node(site.builder().quotas(Quotas { saved_refs: 4, ..Quotas::default() })).await?;
+    let (carol, dave) = (node.peer("carol").await?, Home::new(&network).await?);
+    let own = carol.create("own", Paper(0)).await?;
+    let room = async || {
+        let mut saved = Vec::new();
+        while saved.len() < 10 {
+            match Ref::save(&own).await {
+                Ok(reference) => saved.push(reference),
+                refused => return (assert_kind(refused, ErrorKind::Overloaded), saved.len()).1,
+            }
+        }
+        saved.len()
+    };
+    let mut his = Vec::new();
+    for key in ["one", "two", "three", "four"] {
+        his.push(Ref::save(&carol.open::<Paper>(&dave.paper(key).await?)).await?);
+    }
+    assert_eq!(room().await, 0);
+    dave.node.close().await;
+    drop(his);
+    sleep(10 * A_ROUND).await;
+    assert_eq!(room().await, 2);
+    network.set_date(&node, network.date(&node) + Duration::from_secs(31 * 86_400));
+    sleep(10 * A_ROUND).await;
+    assert_eq!(room().await, 4);
+    Ok(())
+}

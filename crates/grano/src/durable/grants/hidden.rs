@@ -42,6 +42,9 @@ pub(in crate::durable) async fn offer_of_host(holder: &Peer, reference: Cap, row
         saver.call(Payload { caps: vec![reference], ..request(OFFER, &[row.to_string().as_bytes()]) }).await;
     let mut offer = offer.map_err(|error| if error.message() == NO_ROOT { not_savable() } else { error })?;
     let unwritten = offer.caps.pop().ok_or_else(not_savable)?;
+    if offer.bytes.len() > MAX_VOUCHER_BYTES {
+        return Err(Error::failed("the ticket that this reference's host has offered is too long"));
+    }
     Ok(Offer { ticket: data::decode::<String>(offer)?.parse()?, unwritten })
 }
 

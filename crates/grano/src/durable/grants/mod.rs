@@ -41,7 +41,6 @@ use crate::GrantId;
 #[derive(Default)]
 pub(super) struct Shares {
     held: remote::HeldParents,
-    descendants: quota::Descendants,
     /// Each hidden grant that has been offered and not yet written holds its lock.
     offers: Slots<GrantId, ()>,
 }
@@ -49,7 +48,6 @@ pub(super) struct Shares {
 impl Shares {
     pub async fn sweep(&self) {
         self.held.sweep();
-        self.descendants.sweep().await;
         self.offers.sweep(|()| false).await;
     }
 }

@@ -82,6 +82,13 @@ async fn save(tenant: Arc<Tenant>, reference: Cap) -> Result<Handle> {
     tenant.services().check_may_save()?;
     let Parts { unguarded, guard, inherited } = reference.to_keep()?;
     let term = tenant.serving().await?;
+    let limit = term.core.config().quotas.saved_refs;
+    let full = || {
+        Error::overloaded(format_args!(
+            "this peer has {limit} saved references, which is its quota of `saved_refs`"
+        ))
+    };
+    let room = tenant.room_under(&term, tenant.space.saved_refs(), limit).await?.ok_or_else(full)?;
     let guard = tenant.parents_among(&term, &guard).await?;
     let inherited = tenant.parents_among(&term, &inherited).await?;
     let id = rand::random();
@@ -89,10 +96,16 @@ async fn save(tenant: Arc<Tenant>, reference: Cap) -> Result<Handle> {
 
     // Before the host writes, so that no crash leaves a grant that nobody will release.
     let (handle, mut batch) = (Handle::new(&term, tenant.space, id), Batch::new());
-    let row = Row { holder: tenant.key, ticket: offer.ticket.to_string(), guard, inherited };
+    let row = Row {
+        holder: tenant.key,
+        ticket: offer.ticket.to_string(),
+        guard,
+        inherited,
+        unanswered_since: None,
+    };
     batch.put(&tenant.space.saved_ref(&handle.pin.id), &records::to_bytes(&row));
-    let writing = async move { term.write_in_turn(handle.space, batch).await.map(|()| handle) };
-    let handle = tenant.services().finish(writing).await?;
+    let writing = async move { term.write_in_turn(handle.space, batch).await.map(|()| (handle, room)) };
+    let (handle, _) = tenant.services().finish(writing).await?;
     offer.accept().await?;
     Ok(handle)
 }
@@ -119,7 +132,8 @@ impl Handle {
 
     fn row(&self) -> Result<Row> {
         let released = || Error::new(ErrorKind::Revoked, "this saved reference has been released");
-        self.term.read(&self.space.saved_ref(&self.pin.id))?.ok_or_else(released)
+        let row = self.term.read::<Row>(&self.space.saved_ref(&self.pin.id))?;
+        row.filter(|row| row.unanswered_since.is_none()).ok_or_else(released)
     }
 
     pub fn ticket(&self) -> Result<Ticket> {

@@ -9,6 +9,7 @@ mod uses;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use grano_vat::{Cap, PublicKey, Result};
 use parking_lot::Mutex;
@@ -35,6 +36,8 @@ struct Row {
     guard: Parents,
     /// Those that guarded it at earlier holders. Its host checks them too, but may be the one that is revoked.
     inherited: Parents,
+    /// When its host first failed to answer its release.
+    unanswered_since: Option<SystemTime>,
 }
 
 impl Row {

@@ -1,4 +1,7 @@
-//! Telling hosts to forget the saved references that nothing uses. A row goes only once its host has answered.
+//! Telling hosts to forget the saved references that nothing uses. A row goes once its host has answered.
+//!
+//! A host may never do so, and anybody who may put a reference into a folder can be one. So after a long time, or if
+//! such rows take half of the quota, they are dropped untold. The host's own quota bounds what that leaves there.
 
 use std::collections::{HashMap, HashSet};
 use std::mem::take;
@@ -9,7 +12,9 @@ use futures_util::{StreamExt, stream};
 use grano_ledger::Batch;
 use grano_vat::{ErrorKind, PublicKey, Result};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::Row;
 use crate::durable::group::{Group, Tenant};
@@ -20,6 +25,11 @@ use crate::durable::term::{LeaderTerm, PAGE};
 use crate::tickets::requests::RELEASE;
 
 const EVERY: Duration = Duration::from_secs(5);
+
+const GIVE_UP_AFTER: Duration = Duration::from_secs(30 * 86_400);
+
+/// For how long one round asks hosts. Each that is silent can take a good part of that.
+const ASKING: Duration = Duration::from_secs(60);
 
 /// How many of a tenant's rows are released at once.
 const AT_ONCE: usize = 64;
@@ -76,25 +86,35 @@ async fn look_at_rows(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>, is_all: bool
     ids.extend(take(&mut handles.lock().dropped));
     ids.sort_unstable();
     ids.dedup();
+    // So that each has its turn, however many rounds run out of time.
+    ids.shuffle(&mut rand::rng());
     // What is left at an error, or for a host that is silent, is looked at again.
     let mut left = scopeguard::guard((ids, Vec::new()), |(ids, again)| {
         handles.lock().dropped.extend(ids.into_iter().chain(again));
     });
     // So that every save that their handles were in can be read.
     tenant.services().patiently(term.settle()).await?;
-    let silent = Mutex::default();
+    let (silent, end) = (Mutex::default(), Instant::now() + ASKING);
     while !left.0.is_empty() {
         let (rest, reader) = (left.0.len().saturating_sub(PAGE), term.clone());
         let page = left.0[rest..].to_vec();
         let unused = tenant.services().blocking(move || unused(&reader, space, page)).await?;
         let release = |(id, row)| {
             let silent = &silent;
-            async move { (id, release(tenant, row, silent).await) }
+            async move { (id, release(tenant, &row, silent, end).await, row) }
         };
         let outcomes: Vec<_> = stream::iter(unused).map(release).buffer_unordered(AT_ONCE).collect().await;
         let mut batch = Batch::new();
-        for (id, is_released) in outcomes {
-            if !is_released {
+        let (now, most_kept) = (term.core.date(), term.core.config().quotas.saved_refs / 2);
+        for (id, is_released, row) in outcomes {
+            let has_hope = row.unanswered_since.is_none_or(|since| now < since + GIVE_UP_AFTER);
+            if !is_released && has_hope && left.1.len() < most_kept {
+                if row.unanswered_since.is_none() {
+                    // It will not be opened again.
+                    let (guard, inherited) = Default::default();
+                    let row = Row { guard, inherited, unanswered_since: Some(now), ..row };
+                    batch.put(&space.saved_ref(&id), &records::to_bytes(&row));
+                }
                 left.1.push(id);
                 continue;
             }
@@ -140,9 +160,9 @@ fn unused(term: &LeaderTerm, space: Space, ids: Vec<SavedId>) -> Result<Vec<(Sav
 }
 
 /// Returns whether its host has forgotten it. One that does not answer is not asked about others in this round.
-async fn release(tenant: &Tenant, row: Row, silent: &Mutex<HashSet<PublicKey>>) -> bool {
+async fn release(tenant: &Tenant, row: &Row, silent: &Mutex<HashSet<PublicKey>>, end: Instant) -> bool {
     let (Ok(ticket), Ok(peer)) = (row.ticket(), tenant.peer()) else { return false };
-    if silent.lock().contains(&ticket.host()) {
+    if Instant::now() > end || silent.lock().contains(&ticket.host()) {
         return false;
     }
     let host = ticket.host();
