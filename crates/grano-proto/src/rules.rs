@@ -154,6 +154,10 @@ rules! {
     PassInTurn,
     /// A new session's frames go behind the end of the last one between the same peers.
     FollowBreak,
+    /// However far behind a node says that it is, output waits for a small part of the lease.
+    BoundHold,
+    /// So does a probe.
+    BoundPatience,
     /// A stamp counts only once every earlier batch has arrived.
     StampsInOrder,
     /// A name is repeated in each batch that uses it, until it is acknowledged.

@@ -1,24 +1,27 @@
-//! The rule for output. A quiet node sends at once. A busy one lets output gather for a tick, which stretches
-//! while the machine cannot keep up. Hand-offs go first, and wait for no tick.
+//! The rule for output. A quiet node sends at once. A busy one lets output gather for a moment, and for longer
+//! while either end of a link is behind. Hand-offs go first, and never wait.
 //!
 //! A packet rate cannot say whether a node is busy: one caller who waits for each reply makes more packets
 //! than a loaded host, and holding them saves none. So only *overlapping* output counts: output on a link
 //! that has heard nothing since it last sent. That caller never has any, and nor has the host that answers
-//! it. Their link waits for no tick even on a busy node, unless the machine cannot keep up.
+//! it. Their link does not wait even on a busy node, unless an end is behind.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::hash::Hash;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use grano_transport::Protection;
-use grano_vat::{TICK, Time, Urgency};
+use grano_transport::Path;
+use grano_vat::{Time, Urgency};
 
-/// How often a busy node reads its sockets. A share waits for up to four readings.
-const POLL_INTERVAL: Duration = Duration::from_micros(240);
-/// How long ordinary output waits on a busy node. Each link counts from its own first frame, so most leaves
-/// with a hand-off and needs no packet of its own.
-const BUSY_TICK: Duration = Duration::from_millis(2);
+/// How often a busy node wakes to read, run and send. A share waits for up to four of these.
+pub const BUSY_TICK: Duration = Duration::from_micros(240);
+/// How long ordinary output waits on a busy node, unless a hand-off takes it along.
+const BUSY_WAIT: Duration = Duration::from_millis(2);
+/// On a long path it waits for this part of the round trip instead, up to a limit.
+const WAITS_IN_ROUND_TRIP: u32 = 10;
+const LONGEST_PATH_WAIT: Duration = Duration::from_millis(10);
 /// A node is busy while overlaps come more often than this.
 const OVERLAP_GAP: Duration = Duration::from_micros(500);
 /// A link's overlaps count no more often than this, so it takes three links. Output on fewer merges unaided.
@@ -27,61 +30,38 @@ const LINK_OVERLAP_GAP: Duration = Duration::from_millis(1);
 const BUSY_LEAD: Duration = Duration::from_millis(10);
 const LONGEST_LEAD: Duration = Duration::from_millis(30);
 
-/// A review this late means that the machine is short of CPU. Our own CPU time would not show it, because
-/// much of a packet's cost falls in the kernel or a hypervisor.
-const LATE: Duration = Duration::from_millis(3);
-const SHORTEST_STRETCH: Duration = Duration::from_millis(2);
-/// Beyond this, acknowledgements leave in packets of their own.
-const SWAMPED_STRETCH: Duration = Duration::from_millis(32);
-/// With fewer ordinary packets or links than these between reviews, packets are not what slows the machine.
-const MANY_PACKETS: u32 = 150;
-const MANY_LINKS: u32 = 20;
+/// A link that has had no output for this many waits is unlikely to get company, and does not wait.
+const SILENT_WAITS: u32 = 4;
 
 /// Decides when each link's output leaves. It has no clock or sockets of its own.
 pub struct OutputRule<Link> {
     links: HashMap<Link, LinkState>,
     urgent: VecDeque<Link>,
-    /// Links whose ordinary output need not wait.
-    due: VecDeque<Link>,
-    /// Links whose output waits, and since when, oldest first. One that has sent meanwhile is passed over.
-    waiting: VecDeque<(Time, Link)>,
-    is_turn_of_waiting: bool,
+    /// Links with ordinary output, by when it should leave. One that has sent meanwhile is passed over.
+    ordinary: BinaryHeap<Reverse<(Time, u64, Link)>>,
+    /// Keeps links that are due at one time in the order of their offers.
+    offers: u64,
     /// Each overlap moves this ahead of the present.
     overlaps_until: Time,
-    stretch: Duration,
-    reviews: u64,
-    /// Ordinary packets since the last review, and the links that they were on.
-    packets: u32,
-    active_links: u32,
 }
 
 #[derive(Default)]
 struct LinkState {
     /// It has sent since it last heard.
     is_unanswered: bool,
-    waiting_since: Option<Time>,
+    leave_by: Option<Time>,
+    last_offer: Option<Time>,
     last_overlap: Option<Time>,
-    active_until_review: u64,
 }
 
-impl<Link> Default for OutputRule<Link> {
+impl<Link: Ord> Default for OutputRule<Link> {
     fn default() -> Self {
-        Self {
-            links: HashMap::default(),
-            urgent: VecDeque::new(),
-            due: VecDeque::new(),
-            waiting: VecDeque::new(),
-            is_turn_of_waiting: false,
-            overlaps_until: Time(0),
-            stretch: Duration::ZERO,
-            reviews: 0,
-            packets: 0,
-            active_links: 0,
-        }
+        let (links, urgent, ordinary) = Default::default();
+        Self { links, urgent, ordinary, offers: 0, overlaps_until: Time(0) }
     }
 }
 
-impl<Link: Copy + Eq + Hash> OutputRule<Link> {
+impl<Link: Copy + Ord + Hash> OutputRule<Link> {
     /// Notes that a packet arrived on `link`.
     pub fn heard(&mut self, link: Link) {
         if let Some(state) = self.links.get_mut(&link) {
@@ -90,23 +70,31 @@ impl<Link: Copy + Eq + Hash> OutputRule<Link> {
     }
 
     /// Notes that `link` has new or more urgent output.
-    pub fn offer(&mut self, now: Time, link: Link, urgency: Urgency) {
+    pub fn offer(&mut self, now: Time, link: Link, urgency: Urgency, path: Path) {
+        let Path { hold, round_trip } = path;
         let state = self.links.entry(link).or_default();
-        if state.is_unanswered && state.last_overlap.is_none_or(|last| now >= last + LINK_OVERLAP_GAP) {
+        let overlaps = state.is_unanswered && urgency > Urgency::Upkeep;
+        if overlaps && state.last_overlap.is_none_or(|last| now >= last + LINK_OVERLAP_GAP) {
             state.last_overlap = Some(now);
             self.overlaps_until = (self.overlaps_until.max(now) + OVERLAP_GAP).min(now + LONGEST_LEAD);
         }
-        if urgency == Urgency::Urgent {
-            return self.urgent.push_back(link);
-        }
-        self.packets += 1;
-        self.active_links += u32::from(state.active_until_review <= self.reviews);
-        state.active_until_review = self.reviews + 1;
-        let overlaps = state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD);
-        if urgency == Urgency::Normal && (overlaps || !self.stretch.is_zero()) {
-            self.waiting.push_back((*state.waiting_since.get_or_insert(now), link));
-        } else {
-            self.due.push_back(link);
+        let last_offer = state.last_offer.replace(now);
+        let wait = match urgency {
+            Urgency::Urgent => return self.urgent.push_back(link),
+            Urgency::Plenty => Duration::ZERO,
+            Urgency::Normal | Urgency::Upkeep => {
+                let is_busy = self.overlaps_until > now + BUSY_LEAD;
+                let is_streaming = is_busy && state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD);
+                let is_active = last_offer.is_some_and(|last| now < last + SILENT_WAITS * hold);
+                let busy_wait = (round_trip / WAITS_IN_ROUND_TRIP).clamp(BUSY_WAIT, LONGEST_PATH_WAIT);
+                [(is_streaming, busy_wait), (is_active, hold)]
+                    .into_iter()
+                    .fold(Duration::ZERO, |wait, (applies, span)| if applies { wait.max(span) } else { wait })
+            }
+        };
+        if state.leave_by.is_none_or(|leave_by| now + wait < leave_by) {
+            (state.leave_by, self.offers) = (Some(now + wait), self.offers + 1);
+            self.ordinary.push(Reverse((now + wait, self.offers, link)));
         }
     }
 
@@ -120,88 +108,42 @@ impl<Link: Copy + Eq + Hash> OutputRule<Link> {
         self.urgent.pop_front().inspect(|link| self.sent(link))
     }
 
-    /// The next link whose ordinary output may leave.
+    /// The next link whose ordinary output may leave: the one that has been due longest.
     pub fn next_ordinary(&mut self, now: Time) -> Option<Link> {
-        // They take turns, since links with large bodies are always due.
-        self.is_turn_of_waiting ^= true;
-        let waited = if self.is_turn_of_waiting { self.next_waiting(now) } else { None };
-        let next = waited.or_else(|| self.due.pop_front()).or_else(|| self.next_waiting(now));
-        next.inspect(|link| self.sent(link))
+        self.pass_over_sent();
+        self.deadline().filter(|&due| due <= now)?;
+        self.ordinary.pop().map(|Reverse((.., link))| link).inspect(|link| self.sent(link))
     }
 
-    fn next_waiting(&mut self, now: Time) -> Option<Link> {
-        let (tick, mut next) = (self.tick(now), None);
-        while next.is_none() {
-            let &(since, link) = self.waiting.front()?;
-            next = self.links.get(&link).filter(|state| state.waiting_since == Some(since)).map(|_| link);
-            self.waiting.pop_front_if(|_| next.is_none() || now >= since + tick)?;
+    fn pass_over_sent(&mut self) {
+        while let Some(&Reverse((time, _, link))) = self.ordinary.peek()
+            && self.links.get(&link).is_none_or(|state| state.leave_by != Some(time))
+        {
+            self.ordinary.pop();
         }
-        next
     }
 
     fn sent(&mut self, link: &Link) {
         if let Some(state) = self.links.get_mut(link) {
-            (state.is_unanswered, state.waiting_since) = (true, None);
+            (state.is_unanswered, state.leave_by) = (true, None);
         }
     }
 
     /// By when to ask for ordinary output again, if any is left.
     pub fn deadline(&self) -> Option<Time> {
-        self.due.front().map(|_| Time(0)).or(self.waiting.front().map(|&(since, _)| since + self.tick(since)))
+        self.ordinary.peek().map(|Reverse((time, ..))| *time)
     }
 
-    fn tick(&self, now: Time) -> Duration {
-        self.stretch.max(if self.is_busy(now) { BUSY_TICK } else { Duration::ZERO })
-    }
-
-    fn is_busy(&self, now: Time) -> bool {
+    /// Whether the node should wake every `BUSY_TICK`, and not for each packet.
+    pub fn is_busy(&self, now: Time) -> bool {
         self.overlaps_until > now + BUSY_LEAD
-    }
-
-    /// How often to read the sockets, or `None` if every packet should wake the node.
-    pub fn poll_interval(&self, now: Time) -> Option<Duration> {
-        self.is_busy(now).then_some(POLL_INTERVAL)
-    }
-
-    /// The length of the tick while the machine cannot keep up, and otherwise zero.
-    pub fn stretch(&self) -> Duration {
-        self.stretch
-    }
-
-    /// How much parity the machine can afford.
-    pub fn protection(&self) -> Protection {
-        match self.stretch {
-            Duration::ZERO => Protection::Everything,
-            _ if self.is_swamped() => Protection::Nothing,
-            _ => Protection::HandOffs,
-        }
-    }
-
-    fn is_swamped(&self) -> bool {
-        self.stretch > SWAMPED_STRETCH
-    }
-
-    /// Adjusts the stretch. Call it every [`TICK`], with how late that call is.
-    pub fn review(&mut self, lateness: Duration) {
-        // A long tick leaves few packets, so they are counted as if it were shorter.
-        let packets = f64::from(self.packets) * self.stretch.div_duration_f64(SWAMPED_STRETCH / 2).max(1.0);
-        let is_loaded = self.active_links >= MANY_LINKS && packets >= f64::from(MANY_PACKETS);
-        let stretch = match is_loaded {
-            true if lateness >= LATE.max(self.stretch / 4) => {
-                (2 * self.stretch).clamp(SHORTEST_STRETCH, TICK)
-            }
-            // Half after seven seconds, or after one and a half while swamped.
-            true => self.stretch.mul_f64(if self.is_swamped() { 0.95 } else { 0.99 }),
-            // Callers who wait for replies slow down as the tick grows, and this lets go of them quickly.
-            false => self.stretch / 2,
-        };
-        self.stretch = if stretch < SHORTEST_STRETCH / 2 { Duration::ZERO } else { stretch };
-        (self.reviews, self.packets, self.active_links) = (self.reviews + 1, 0, 0);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use grano_vat::TICK;
+
     use super::*;
 
     const STEP: Duration = Duration::from_micros(20);
@@ -213,14 +155,24 @@ mod tests {
         now: Time,
         /// Links that have output waiting.
         ready: Vec<u32>,
+        path: Path,
     }
 
     impl Model {
+        /// Its links have this round trip.
+        fn at(millis: u64) -> Self {
+            Self::on(Path { round_trip: Duration::from_millis(millis), ..Path::default() })
+        }
+
+        fn on(path: Path) -> Self {
+            Self { path, ..Self::default() }
+        }
+
         /// Makes output on `link` and lets a step pass. Returns the links that sent a packet.
         fn step(&mut self, link: u32, urgency: Urgency) -> Vec<u32> {
             self.now = self.now + STEP;
             if !self.ready.contains(&link) || urgency > Urgency::Normal {
-                self.rule.offer(self.now, link, urgency);
+                self.rule.offer(self.now, link, urgency, self.path);
                 self.ready.push(link);
             }
             let next = || self.rule.next_urgent().or_else(|| self.rule.next_ordinary(self.now));
@@ -244,15 +196,6 @@ mod tests {
                 has_left
             })
         }
-
-        /// The stretch after some reviews that are each this late.
-        fn after(&mut self, reviews: usize, links: u32, late_ms: u64) -> Duration {
-            for _ in 0..reviews {
-                self.stream(links);
-                self.rule.review(Duration::from_millis(late_ms));
-            }
-            self.rule.stretch()
-        }
     }
 
     #[test]
@@ -260,27 +203,39 @@ mod tests {
         let mut node = Model::default();
         assert!(node.calls_leave_at_once(100..101, 0));
         assert!(node.calls_leave_at_once(100..150, 0), "nor one who visits nodes in turn");
-        assert_eq!(node.rule.poll_interval(node.now), None);
+        assert!(!node.rule.is_busy(node.now));
 
         node.stream(9);
         assert!(node.calls_leave_at_once(100..101, 9), "nor one on a busy node");
-        assert!(node.rule.poll_interval(node.now).is_some());
+        assert!(node.rule.is_busy(node.now));
     }
 
     #[test]
     fn streams_on_several_links_leave_on_the_tick_until_they_end() {
-        let mut node = Model::default();
+        let mut node = Model::at(20);
         node.stream(9);
-        let ticks = TICK.div_duration_f64(BUSY_TICK).ceil() as usize;
+        let ticks = TICK.div_duration_f64(node.path.round_trip / 10).ceil() as usize;
         assert!((8 * ticks..=9 * ticks).contains(&node.stream(9)));
         node.now = node.now + LONGEST_LEAD;
-        assert_eq!(node.rule.poll_interval(node.now), None);
+        assert!(!node.rule.is_busy(node.now));
         assert!(node.step(0, Urgency::Normal).contains(&0));
     }
 
     #[test]
+    fn streams_wait_a_tenth_of_the_round_trip_within_limits_and_lone_callers_do_not() {
+        for (round_trip, wait) in [(0, BUSY_WAIT), (50, TICK / 20), (600, LONGEST_PATH_WAIT)] {
+            let mut node = Model::at(round_trip);
+            node.stream(30);
+            // A link's next frame comes within thirty steps.
+            let [fewest, most] = [wait + 30 * STEP, wait].map(|gap| 30.0 * TICK.div_duration_f64(gap));
+            assert!((fewest - 30.0..=most + 30.0).contains(&(node.stream(30) as f64)));
+            assert!(node.calls_leave_at_once(100..101, 9));
+        }
+    }
+
+    #[test]
     fn output_that_hand_offs_take_along_needs_no_packets() {
-        let mut node = Model::default();
+        let mut node = Model::at(20);
         node.stream(9);
         let urgency = |step| if step / 9 % 5 == 0 { Urgency::Urgent } else { Urgency::Normal };
         let mut packets = || (0..4500).map(|step| node.step(step % 9, urgency(step)).len()).sum::<usize>();
@@ -290,10 +245,10 @@ mod tests {
     #[test]
     fn links_that_are_always_due_do_not_starve_one_that_has_waited() {
         let (mut rule, now) = (OutputRule::default(), Time(1));
-        rule.offer(now, 0, Urgency::Urgent);
+        rule.offer(now, 0, Urgency::Urgent, Path::default());
         assert_eq!(rule.next_urgent(), Some(0));
-        rule.offer(now, 0, Urgency::Normal);
-        (1..100).for_each(|link| rule.offer(now, link, Urgency::Plenty));
+        rule.offer(now, 0, Urgency::Normal, Path::default());
+        (1..100).for_each(|link| rule.offer(now, link, Urgency::Plenty, Path::default()));
         assert!([rule.next_ordinary(now), rule.next_ordinary(now)].contains(&Some(0)));
     }
 
@@ -305,31 +260,18 @@ mod tests {
 
     #[test]
     fn hand_offs_go_first_and_neither_they_nor_full_packets_wait() {
-        let mut node = Model::default();
-        node.after(10, 99, 40);
-        node.rule.offer(node.now, 1, Urgency::Plenty);
+        let mut node = Model::on(Path { hold: TICK, ..Path::default() });
+        node.stream(99);
+        node.rule.offer(node.now, 1, Urgency::Plenty, node.path);
         assert_eq!(node.step(2, Urgency::Urgent)[..2], [2, 1]);
     }
 
     #[test]
-    fn it_takes_late_reviews_and_many_links_to_stretch_the_tick() {
-        assert_eq!(Model::default().after(20, 99, 0), Duration::ZERO);
-        assert_eq!(Model::default().after(20, 9, 40), Duration::ZERO);
-        let mut node = Model::default();
-        assert!((4 * LATE..=8 * LATE).contains(&node.after(20, 99, 3)));
-        assert!(!node.rule.is_swamped());
-        assert!(node.after(20, 99, 40) > TICK / 2);
-        assert!(node.rule.is_swamped());
+    fn while_an_end_is_behind_active_links_wait_and_silent_ones_do_not() {
+        let mut node = Model::on(Path { hold: TICK / 2, ..Path::default() });
+        node.stream(99);
         assert!(node.stream(99) <= 2 * 99);
-    }
-
-    #[test]
-    fn the_stretch_eases_slowly_under_load_and_at_once_without() {
-        let mut node = Model::default();
-        let stretch = node.after(10, 99, 3);
-        assert!(node.after(10, 99, 0) > stretch / 2);
-        assert_eq!(node.after(400, 99, 0), Duration::ZERO);
-        node.after(10, 99, 40);
-        assert_eq!(node.after(8, 1, 40), Duration::ZERO);
+        assert!(node.step(100, Urgency::Normal).contains(&100));
+        assert!(!node.step(100, Urgency::Normal).contains(&100));
     }
 }

@@ -12,15 +12,20 @@ use mio::{Events, Interest, Poll};
 use crate::alarm::{Alarm, Interval};
 use crate::env::SystemEnv;
 use crate::network::Network;
-use crate::output::OutputRule;
+use crate::output::{BUSY_TICK, OutputRule};
 use crate::pool::PATIENCE;
 use crate::spin::Spin;
 use crate::stats::Counters;
+use crate::strain::{Lap, Strain};
 use crate::wakeup::WAKE;
 
 const EVENTS_PER_TURN: usize = 64;
-/// Hand-offs that arrive meanwhile need not wait for more packets than this.
-const ORDINARY_LINKS_PER_TURN: usize = 32;
+/// Hand-offs that arrive meanwhile wait no longer than this for ordinary output, or half as long as reading took.
+const SENDING_TIME: Duration = Duration::from_micros(300);
+/// A wait that is shorter found something waiting.
+const LEAST_SLEEP: Duration = Duration::from_micros(20);
+/// An alarm that is early by less than this is left, since moving it costs a system call.
+const ALARM_SLACK: Duration = Duration::from_millis(1);
 
 pub(crate) struct Shard {
     vat: Arc<Vat>,
@@ -34,7 +39,14 @@ pub(crate) struct Shard {
     alarm_at: Instant,
     interval: Interval,
     next_upkeep: Instant,
-    last_sleep: Duration,
+    /// About how long a sleep has lately lasted.
+    usual_sleep: Duration,
+    strain: Strain,
+    /// When the last turn ended, how long its reading took, and when no input was last waiting.
+    last_turn: Instant,
+    last_reading: Duration,
+    drained_at: Instant,
+    sent_between_turns: Duration,
     spin: Spin,
 }
 
@@ -42,8 +54,8 @@ pub(crate) struct Shard {
 pub(crate) struct Turn {
     /// The time that it took, apart from waiting.
     pub(crate) worked: Duration,
-    /// See [`OutputRule::stretch`].
-    pub(crate) stretch: Duration,
+    /// See [`Strain::hold`].
+    pub(crate) hold: Duration,
 }
 
 impl Shard {
@@ -68,7 +80,12 @@ impl Shard {
             alarm_at: now,
             interval: Interval::new()?,
             next_upkeep: now,
-            last_sleep: Duration::ZERO,
+            usual_sleep: Duration::ZERO,
+            strain: Strain::default(),
+            last_turn: now,
+            last_reading: Duration::ZERO,
+            drained_at: now,
+            sent_between_turns: Duration::ZERO,
             spin: Spin::default(),
         })
     }
@@ -77,22 +94,52 @@ impl Shard {
     pub(crate) fn turn(&mut self) -> Turn {
         let start = Instant::now();
         self.env.wakeup.clear();
-        self.send();
+        let time = self.vat.now();
+        let overdue = self.flush(time);
         self.network.finish_turn();
         let sent = Instant::now();
-        self.wait(sent);
+        let has_rested = self.wait(sent);
         let woken = Instant::now();
-        self.receive(woken);
-        Turn { worked: (sent - start) + woken.elapsed(), stretch: self.output.stretch() }
+        let events = self.events.iter().filter(|event| event.token() != WAKE);
+        self.network.receive(events, |link| self.output.heard(link));
+        let now = Instant::now();
+
+        self.last_reading = now - woken;
+        let (idle, input_since) =
+            if has_rested { (woken - sent, woken) } else { (Duration::ZERO, self.drained_at) };
+        self.drained_at = if self.network.has_input() { input_since } else { now };
+        let worked = (sent - start) + self.last_reading;
+        self.strain.record(Lap {
+            length: now - std::mem::replace(&mut self.last_turn, now),
+            at_sockets: worked + std::mem::take(&mut self.sent_between_turns),
+            idle,
+            queue: overdue.max(now - input_since),
+        });
+        if self.next_upkeep <= now {
+            self.next_upkeep = now + TICK;
+            self.strain.review(&self.counters.snapshot());
+            self.vat.tick();
+            self.network.tick(now, self.strain.lag());
+        }
+        Turn { worked, hold: self.strain.hold() }
     }
 
-    /// Flushes the links whose output should not wait.
+    /// Sends what urgent jobs have said, ahead of the other jobs.
     pub(crate) fn send(&mut self) {
-        let now = self.vat.now();
+        let start = Instant::now();
+        self.flush(self.vat.now());
+        self.sent_between_turns += start.elapsed();
+    }
+
+    /// Flushes the links whose output should not wait. Returns how long the first that is left has been due.
+    fn flush(&mut self, now: Time) -> Duration {
         let (mut links, mut unconnected) = (self.vat.links(), Vec::new());
         while let Some(link) = links.next_ready_link() {
             match links.status(link).filter(|status| status.is_bound && !status.is_closed) {
-                Some(status) => _ = status.urgency.map(|urgency| self.output.offer(now, link, urgency)),
+                Some(status) => {
+                    let path = self.network.path(now, link);
+                    status.urgency.inspect(|&urgency| self.output.offer(now, link, urgency, path));
+                }
                 None => unconnected.push(link),
             }
         }
@@ -104,66 +151,76 @@ impl Shard {
             self.output.forget(link);
             self.network.maintain(link);
         }
-        for link in std::iter::from_fn(|| self.output.next_ordinary(now)).take(ORDINARY_LINKS_PER_TURN) {
+        let end = now + SENDING_TIME.max(self.last_reading / 2);
+        while let Some(link) = self.output.next_ordinary(now) {
             self.network.flush(link, false);
+            if self.vat.now() >= end {
+                break;
+            }
         }
+        self.output.deadline().map_or(Duration::ZERO, |due| now - due)
     }
 
-    fn wait(&mut self, now: Instant) {
-        let Self { vat, env, poll, events, output, network, .. } = self;
-        let mut poll = |events: &mut Events, block: bool| match poll
-            .poll(events, (!block).then_some(Duration::ZERO))
-        {
-            Err(error) if error.kind() != ErrorKind::Interrupted => panic!("cannot poll sockets: {error}"),
-            _ => {}
-        };
-        let time = vat.now();
-        let due = network.deadline().min(output.deadline().unwrap_or(Time::NEVER));
-        let deadlines = [env.timers.first_deadline(), Some(now + (due - time).min(TICK))];
+    /// When output or the network next needs a turn.
+    fn due(&mut self) -> Time {
+        self.network.deadline().min(self.output.deadline().unwrap_or(Time::NEVER))
+    }
+
+    fn has_work(&self) -> bool {
+        let Self { vat, env, network, .. } = self;
+        network.has_work() || if env.pool.has_room() { vat.has_jobs() } else { vat.has_protocol_jobs() }
+    }
+
+    /// Waits for a packet, a job or a timer. Returns whether there was nothing to do.
+    fn wait(&mut self, now: Instant) -> bool {
+        let (due, time) = (self.due(), self.vat.now());
+        let deadlines = [self.env.timers.first_deadline(), Some(now + (due - time).min(TICK))];
         let deadline = deadlines.into_iter().flatten().fold(self.next_upkeep, Instant::min);
-        let has_jobs = || if env.pool.has_room() { vat.has_jobs() } else { vat.has_protocol_jobs() };
-        if deadline <= now || network.has_work() || has_jobs() {
-            return poll(events, false);
+        if deadline <= now || self.has_work() {
+            poll(&mut self.poll, &mut self.events, false);
+            return false;
         }
-        if let Some(period) = output.poll_interval(time) {
+        let Self { env, poll: sockets, events, .. } = self;
+        if self.output.is_busy(time) {
             // What arrived during a turn should not wait for the end of a sleep.
-            poll(events, false);
-            if events.is_empty() && !env.wakeup.is_pending() {
+            poll(sockets, events, false);
+            let is_idle = events.is_empty() && !env.wakeup.is_pending();
+            if is_idle {
                 self.counters.wakeups.add(1);
-                self.interval.wait(period);
-                poll(events, false);
+                self.interval.wait(BUSY_TICK);
+                poll(sockets, events, false);
             }
-            return;
+            return is_idle;
         }
         let spin_until = deadline.min(now + self.spin.limit());
         while spin_until > now && Instant::now() < spin_until {
-            poll(events, false);
+            poll(sockets, events, false);
             if !events.is_empty() || env.wakeup.is_pending() {
-                return self.spin.record(now.elapsed());
+                self.spin.record(now.elapsed());
+                return true;
             }
         }
-        if deadline < self.alarm_at || self.alarm_at <= now {
+        if deadline < self.alarm_at || self.alarm_at <= now || self.alarm_at + ALARM_SLACK < deadline {
             self.alarm.set(deadline - now);
             self.alarm_at = deadline;
         }
-        if self.last_sleep > PATIENCE {
+        if self.usual_sleep > PATIENCE / 4 {
             env.pool.clear_watchdog();
         }
         env.wakeup.sleep(|block| {
             self.counters.wakeups.add(block.into());
-            poll(events, block && !env.pool.has_stopped());
+            poll(sockets, events, block && !env.pool.has_stopped());
         });
-        self.last_sleep = now.elapsed();
-        self.spin.record(self.last_sleep);
+        let sleep = now.elapsed();
+        self.usual_sleep = (7 * self.usual_sleep + sleep.min(4 * PATIENCE)) / 8;
+        self.spin.record(sleep);
+        sleep >= LEAST_SLEEP
     }
+}
 
-    fn receive(&mut self, now: Instant) {
-        let events = self.events.iter().filter(|event| event.token() != WAKE);
-        self.network.receive(events, |link| self.output.heard(link));
-        if self.next_upkeep <= now {
-            self.output.review(now - std::mem::replace(&mut self.next_upkeep, now + TICK));
-            self.vat.tick();
-            self.network.tick(now, self.output.protection());
-        }
+fn poll(sockets: &mut Poll, events: &mut Events, block: bool) {
+    match sockets.poll(events, (!block).then_some(Duration::ZERO)) {
+        Err(error) if error.kind() != ErrorKind::Interrupted => panic!("cannot poll sockets: {error}"),
+        _ => {}
     }
 }

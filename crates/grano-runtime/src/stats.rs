@@ -76,6 +76,8 @@ counters! {
     packets_lost,
     /// Datagrams of parity, from which a lost one can be rebuilt.
     repeats,
+    /// Tenths of a second in which the node had more packets than it could carry, and told others so.
+    ticks_behind,
     /// Outgoing connections started.
     dials,
     /// Connections, either way, that came to carry a link.

@@ -101,7 +101,7 @@ impl Work for Worker<'_> {
         let Some(turn) = shard.lock().as_mut().map(Shard::turn) else { return Role::Owner };
         let read = Instant::now();
         let timers_fired = env.timers.fire(read);
-        let stretch = turn.stretch.min(LONGEST_STRETCHED_SLICE);
+        let stretch = turn.hold.min(LONGEST_STRETCHED_SLICE);
         // A thread that is held up only for want of a core is not worth replacing.
         let patience = |stretch| PATIENCE.max(4 * stretch);
 
@@ -121,9 +121,9 @@ impl Work for Worker<'_> {
         }
         // A backlog gets half of each turn, however long packets and hand-offs take.
         let others = if self.backlog.is_some() { turn.worked + read.elapsed() } else { Duration::ZERO };
-        let stretch = stretch.max(others.min(LONGEST_STRETCHED_SLICE));
-        let slice = (2 * turn.worked).clamp(SHORTEST_SLICE, LONGEST_SLICE).max(stretch);
-        env.pool.run_as_owner(me, patience(stretch), || {
+        let others = others.min(LONGEST_STRETCHED_SLICE);
+        let slice = (2 * turn.worked).clamp(SHORTEST_SLICE, LONGEST_SLICE.max(stretch)).max(others);
+        env.pool.run_as_owner(me, patience(stretch.max(others)), || {
             if self.run_slice(slice) == Some(true) {
                 env.pool.call_helper();
             }

@@ -123,7 +123,13 @@ fn draw_carrier(rng: &mut Rng) -> Carrier {
         let loss = [0.0, 0.001, 0.01, 0.03, 0.1][rng.usize(..5)];
         let (burst, jitter) =
             ([0, 0, 2, 15][rng.usize(..4)], Duration::from_millis([0, 0, 2, 20][rng.usize(..4)]));
-        return Carrier::Datagrams(Climate { loss, burst, jitter, duplicates: [0.0, 0.05][rng.usize(..2)] });
+        return Carrier::Datagrams(Climate {
+            loss,
+            burst,
+            jitter,
+            strain: 0.25,
+            duplicates: [0.0, 0.05][rng.usize(..2)],
+        });
     }
     let mut chance = |low, high| [0.0, 0.0, low, high][rng.usize(..4)];
     Carrier::Batches(Weather {

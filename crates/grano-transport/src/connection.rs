@@ -70,8 +70,12 @@ impl Connection {
         let Self { sender, receiver, candidates, address, .. } = self;
         let (now, is_latest, mut has_data) = (context.now, plain.number > receiver.received.highest, false);
         let length = plain.body.len();
+        sender.lag.own = context.shared.lag;
+        receiver.received.hold = sender.lag.hold(now);
         receiver.take(link, now, plain, &mut |signal| match signal {
             Signal::Ack(number, ack) => sender.acknowledge(now, number, &ack, context.shared),
+            Signal::Lag(millis) => sender.lag.hear(now, millis),
+            Signal::Probe => sender.take_probe(now),
             Signal::Challenge(token) => sender.notice = Some(Item::Proof(token)),
             Signal::Proof(token) => {
                 if let Some(&(new, ..)) = candidates.iter().find(|(_, expected, _)| *expected == token) {
@@ -128,7 +132,7 @@ impl Connection {
 
     /// Sends the acknowledgement that it owes, and no more.
     pub fn settle(&mut self, context: &mut Context<'_>) {
-        if self.receiver.received.ack_due != Time::NEVER {
+        if self.receiver.received.owes_ack() {
             let mut turn = turn(context, self.address, &mut self.receiver);
             self.sender.write_notice(&mut turn, 0, Kind::Data);
             turn.train.depart();

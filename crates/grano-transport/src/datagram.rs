@@ -6,6 +6,8 @@ use grano_vat::PublicKey;
 use grano_vat::wire::{Bytes, Pulse, each};
 use serde::{Deserialize, Serialize};
 
+use crate::haste::Haste;
+
 /// What every path must carry: the payload of IPv6's smallest packet. A handshake is padded to it.
 pub const BASE_SIZE: usize = 1232;
 /// The bytes in front of a sealed datagram's body, and behind it.
@@ -79,10 +81,12 @@ pub enum Body<'a> {
         group: Option<u8>,
         /// How far back the oldest datagram is that the sender still cares about.
         floor: u32,
-        /// The sender is waiting for the acknowledgement.
-        is_prompt: bool,
+        haste: Haste,
+        /// How many milliseconds behind its sender is.
+        lag: u16,
+        /// Absent if a later datagram of the same train will have it.
         #[serde(borrow)]
-        ack: Ack<'a>,
+        ack: Option<Ack<'a>>,
     },
     /// The XOR of some bodies follows it.
     Parity {

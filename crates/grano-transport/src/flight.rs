@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use grano_vat::Time;
+use grano_vat::{Purpose, Time};
 use smallvec::SmallVec;
 
 use crate::datagram::Ack;
+use crate::haste::Haste;
 use crate::outbox::{Piece, Span};
 use crate::rtt::Rtt;
 
@@ -16,6 +17,8 @@ const GRANULARITY: Duration = Duration::from_millis(1);
 const REORDERING: Duration = Duration::from_millis(40);
 /// Probes slow down no further, so that a link comes back promptly after an outage.
 const LONGEST_PROBE_GAP: Duration = Duration::from_millis(250);
+/// With this many datagrams in flight a link is not quiet, and no more are acknowledged lazily.
+const FEW: usize = 16;
 
 pub struct Sent {
     pub number: u32,
@@ -26,10 +29,18 @@ pub struct Sent {
     pub pieces: SmallVec<[Piece; 1]>,
     /// The pieces that it has given up to a probe. It may have carried them all the same.
     pub lent: Vec<Span>,
+    pub haste: Haste,
     /// How long its acknowledgement may be held, and how long it may wait to be rebuilt.
     pub ack_delay: Duration,
     pub parity_delay: Duration,
     pub kind: Kind,
+}
+
+impl Sent {
+    /// When its acknowledgement is due, less the round trip.
+    fn due(&self) -> Time {
+        self.at + self.ack_delay + self.parity_delay
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +67,8 @@ pub struct Flight {
     last_probe: Time,
     /// See [`crate::lag::Lag::patience`].
     pub patience: Duration,
+    /// See [`crate::queue::Queue::least_silence`].
+    pub least_silence: Duration,
 }
 
 impl Flight {
@@ -70,6 +83,52 @@ impl Flight {
     /// The first datagram that is waiting for its acknowledgement.
     pub fn oldest(&self) -> Option<&Sent> {
         self.sent.iter().find(|sent| sent.kind != Kind::MtuProbe)
+    }
+
+    pub fn has_few(&self) -> bool {
+        self.sent.len() < FEW
+    }
+
+    /// When an acknowledgement is first due, less the round trip, and the place of its datagram.
+    pub fn first_due(&self) -> Option<(Time, usize)> {
+        let mut first = None;
+        for (place, sent) in
+            self.sent.iter().enumerate().filter(|it| it.1.kind != Kind::MtuProbe).take(FEW + 1)
+        {
+            if first.is_some_and(|(due, _)| due <= sent.at) {
+                break;
+            }
+            first = first.filter(|(due, _)| *due <= sent.due()).or(Some((sent.due(), place)));
+        }
+        first
+    }
+
+    /// The other end has spoken without acknowledging these, which should have reached it if they left by `then`.
+    pub fn miss_unhurried(&mut self, then: Time) {
+        let patience = self.patience.max(self.least_silence);
+        let old = self.sent.iter().take(FEW).filter(|sent| sent.kind != Kind::MtuProbe);
+        let old = old.take_while(|sent| sent.at + patience <= then);
+        // If an awaited one is missing too, this may be a queue, which only its round trip can show.
+        if let Some(last) = old.take_while(|sent| !sent.haste.is_awaited()).last() {
+            self.highest_arrived = self.highest_arrived.max(last.number + 1);
+        }
+    }
+
+    /// Gives up the pieces that left since `then` with no parity, the latest first, as far as they fit in `room`.
+    pub fn recall_uncovered(&mut self, then: Time, mut room: usize) -> SmallVec<[Piece; 1]> {
+        let recent = self.sent.iter_mut().rev().take(FEW).take_while(|sent| sent.at >= then);
+        let uncovered = recent.filter(|sent| sent.parity_delay.is_zero());
+        let mut fits = |piece: &mut Piece| {
+            let left = room.checked_sub(piece.len()).filter(|_| piece.purpose > Purpose::Upkeep);
+            left.map(|left| room = left).is_some()
+        };
+        let mut pieces = SmallVec::new();
+        for sent in uncovered {
+            for mut piece in std::mem::take(&mut sent.pieces) {
+                if fits(&mut piece) { &mut pieces } else { &mut sent.pieces }.push(piece);
+            }
+        }
+        pieces
     }
 
     /// The lowest number whose arrival would still be news.
@@ -113,10 +172,12 @@ impl Flight {
 
     /// When to stop waiting in silence, and send something that must be acknowledged.
     fn probe_time(&self, rtt: &Rtt) -> Option<Time> {
-        let wait = (rtt.smoothed + (4 * rtt.variation).max(2 * GRANULARITY)).max(self.patience);
+        let usual = rtt.smoothed + (4 * rtt.variation).max(2 * GRANULARITY);
+        let wait = (usual + self.patience).max(self.least_silence);
+        let longest = (LONGEST_PROBE_GAP.max(usual) + self.patience / 2).max(self.least_silence);
         Some(match self.probes {
-            0 => self.oldest().map(|oldest| oldest.at + wait + oldest.ack_delay + oldest.parity_delay)?,
-            probes => self.last_probe + (wait * (1 << probes.min(8))).min(LONGEST_PROBE_GAP.max(wait)),
+            0 => self.first_due()?.0 + wait,
+            probes => self.last_probe + (wait * (1 << probes.min(8))).min(longest),
         })
     }
 
@@ -124,7 +185,9 @@ impl Flight {
     pub fn start_probe(&mut self, now: Time, rtt: &Rtt) -> Option<SmallVec<[Piece; 1]>> {
         self.probe_time(rtt).filter(|&time| time <= now && self.loss_time(rtt).is_none())?;
         (self.probes, self.last_probe) = (self.probes + 1, now);
-        let first = self.sent.iter_mut().filter(|sent| !sent.pieces.is_empty());
+        // Earlier ones that were in no hurry have probably arrived.
+        let overdue = self.first_due().filter(|_| self.probes == 1).map_or(0, |(_, place)| place);
+        let first = self.sent.iter_mut().skip(overdue).filter(|sent| !sent.pieces.is_empty());
         let first = first.min_by_key(|sent| sent.pieces.iter().map(Piece::order).min());
         let Some(first) = first else { return Some(SmallVec::new()) };
         first.lent = first.pieces.iter().map(Piece::span).collect();

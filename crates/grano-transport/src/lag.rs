@@ -1,68 +1,63 @@
-//! How far behind the other end is with its datagrams, and what follows from that.
+//! How far behind the two ends of a connection are, and what follows from that.
 //!
-//! A node that is short of CPU pays for each datagram, however short, and a window of bytes admits hundreds of those.
-//! Its silence would pass for loss, and be answered with more. So once round trips show a long queue, output
-//! gathers for about that long, and probes wait longer. Each link then sends less as the queue grows.
+//! Silence usually means loss, and is answered with more packets. From a node that is behind it means a queue,
+//! which those would lengthen. So each datagram says how far behind its sender is.
 
 use std::time::Duration;
 
 use grano_vat::Time;
+use grano_vat::rules::Rule;
 
-/// A shorter queue is left to the window.
-const BEHIND: Duration = Duration::from_millis(100);
-/// A queue that lasts comes to pass for a part of the path, but only up to this.
-const LONGEST_PATH: Duration = Duration::from_millis(400);
-/// A queue may have grown this many times over since it was measured.
-const GROWTH: u32 = 3;
+use crate::loss::Protection;
+
+/// The longest that ordinary output waits for company.
+pub const LONGEST_HOLD: Duration = Duration::from_millis(256);
+/// A queue can grow this many times over before its node is heard from again.
+const GROWTH: u32 = 4;
+/// Output is held for this long after the other end last said that it was behind.
+const FRESH: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub struct Lag {
-    /// What the latest round trip spent in queues, or zero if that was little.
-    queue: Duration,
-    /// When that was first seen, and whether a datagram sent since has met a queue too. Otherwise it may be a pause.
-    since: Time,
-    is_lasting: bool,
-    /// When output last ran dry.
-    drained: Time,
-    /// The longest that it delays anything.
-    most: Duration,
+    pub own: Duration,
+    /// What the other end last said, and when.
+    other: (Duration, Time),
+    /// The period of the link's heartbeats. Holds and patience stay small beside it, so that no lease runs out.
+    pub heartbeat: Duration,
 }
 
 impl Lag {
-    /// Its delays stay small beside the link's `heartbeat`, so that they make no lease run out.
-    pub fn new(heartbeat: Duration) -> Self {
-        Self { most: heartbeat * 2 / 5, ..Self::default() }
+    /// This node's, as a datagram gives it.
+    pub fn own_millis(&self) -> u16 {
+        self.own.as_micros().div_ceil(1000).try_into().unwrap_or(u16::MAX)
     }
 
-    pub fn record(&mut self, now: Time, round_trip: Duration, least: Duration) {
-        let mut queue = round_trip.saturating_sub(least.min(LONGEST_PATH));
-        if !self.is_behind() {
-            (self.since, self.is_lasting) = (now, false);
-        } else if self.is_lasting {
-            // Letting go at once would bring the queue straight back.
-            queue = queue.max(self.queue.min(self.most) * 7 / 8);
-        } else {
-            self.is_lasting = queue >= BEHIND && now >= self.since + round_trip;
-        }
-        self.queue = if queue < BEHIND { Duration::ZERO } else { queue };
+    pub fn hear(&mut self, now: Time, millis: u16) {
+        self.other = (Duration::from_millis(millis.into()), now);
     }
 
-    pub fn is_behind(&self) -> bool {
-        !self.queue.is_zero()
+    /// How long ordinary output and acknowledgements wait for company.
+    pub fn hold(&self, now: Time) -> Duration {
+        let lag = if now < self.other.1 + FRESH { self.worse() } else { self.own };
+        if Rule::BoundHold.holds() { lag.min(LONGEST_HOLD).min(self.heartbeat / 8) } else { lag }
     }
 
-    /// Notes that a datagram has taken all the output that there was.
-    pub fn drain(&mut self, now: Time) {
-        self.drained = now;
+    fn worse(&self) -> Duration {
+        self.own.max(self.other.0)
     }
 
-    /// Until when new output gathers.
-    pub fn held_until(&self) -> Time {
-        self.drained + self.queue.min(self.most)
-    }
-
-    /// The shortest silence that is worth a probe.
+    /// How much longer a silence must last before it means anything.
     pub fn patience(&self) -> Duration {
-        (GROWTH * self.queue).min(self.most)
+        let patience = GROWTH * self.worse();
+        if Rule::BoundPatience.holds() { patience.min(self.heartbeat * 2 / 5) } else { patience }
+    }
+
+    /// Hand-offs keep their parity until holding has no more to give.
+    pub fn protection(&self) -> Protection {
+        match self.worse() {
+            Duration::ZERO => Protection::Everything,
+            lag if lag <= LONGEST_HOLD => Protection::HandOffs,
+            _ => Protection::Nothing,
+        }
     }
 }

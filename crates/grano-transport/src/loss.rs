@@ -19,10 +19,9 @@ const SPAN: f32 = 512.0;
 const LOSS_IN_GROUP: f32 = 0.04;
 const LARGEST_GROUP: f32 = 16.0;
 
-/// What a node can afford to send parity for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What the two ends can afford to send parity for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Protection {
-    #[default]
     Everything,
     HandOffs,
     Nothing,

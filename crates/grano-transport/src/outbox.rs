@@ -12,6 +12,8 @@ use crate::secret::Secret;
 
 /// A hand-off's batch that is larger than this has mostly other things in it.
 const SMALL_BATCH: usize = 8 << 10;
+/// About the most that one datagram holds.
+const PIECES_IN_DATAGRAM: usize = 16;
 
 pub struct Piece {
     /// It gets its version when the batch is first cut.
@@ -49,6 +51,10 @@ impl Piece {
     /// The link needs the lowest first, and its goodbye last.
     pub fn order(&self) -> (u64, u32) {
         (self.place.batch.wrapping_sub(1), self.place.offset)
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len()
     }
 
     pub fn cause(&self) -> PacketCause {
@@ -110,8 +116,14 @@ impl Outbox {
         !self.queues[0].is_empty()
     }
 
-    pub fn has_messages(&self) -> bool {
-        self.queues.iter().flatten().any(|piece| !matches!(piece.purpose, Purpose::Upkeep | Purpose::Notice))
+    /// What the next datagram may be for.
+    pub fn purpose(&self) -> Purpose {
+        let first = self.queues.iter().flat_map(|queue| queue.iter().take(PIECES_IN_DATAGRAM));
+        first.map(|piece| piece.purpose).max().unwrap_or_default()
+    }
+
+    pub fn has_repairs(&self) -> bool {
+        self.queues.iter().filter_map(VecDeque::front).any(|piece| piece.losses.0 > 0)
     }
 
     /// The queues take turns at starting a datagram. Later batches wait for earlier ones, so none may starve.

@@ -8,10 +8,8 @@ use grano_vat::wire::put;
 use smallvec::SmallVec;
 
 use crate::datagram::Ack;
+use crate::haste::Haste;
 
-/// How long an acknowledgement waits for a datagram to ride on: usually, and when its sender is waiting for it.
-pub const ACK_DELAY: Duration = Duration::from_millis(40);
-pub const PROMPT_ACK_DELAY: Duration = Duration::from_millis(1);
 /// The runs that are remembered, and those that one acknowledgement lists.
 const MAX_RUNS: usize = 1024;
 const LISTED_RUNS: usize = 32;
@@ -26,8 +24,14 @@ pub struct Received {
     pub highest: u32,
     /// The highest that must be acknowledged, and when it arrived.
     latest: (u32, Time),
+    /// The highest that has been.
+    acknowledged: u32,
     pub rebuilt: u8,
     pub ack_due: Time,
+    /// The other end will soon ask again unless it gets the next acknowledgement.
+    pub is_awaited: bool,
+    /// See [`crate::lag::Lag::hold`].
+    pub hold: Duration,
     prompt_bytes: usize,
     listed: Vec<u8>,
 }
@@ -39,8 +43,11 @@ impl Default for Received {
             floor: 1,
             highest: 0,
             latest: (0, Time(0)),
+            acknowledged: 0,
             rebuilt: 0,
             ack_due: Time::NEVER,
+            is_awaited: false,
+            hold: Duration::ZERO,
             prompt_bytes: 0,
             listed: Vec::new(),
         }
@@ -76,20 +83,32 @@ impl Received {
     }
 
     /// Notes a datagram that must be acknowledged.
-    pub fn owe_ack(&mut self, now: Time, number: u32, bytes: usize, is_prompt: bool) {
+    pub fn owe_ack(&mut self, now: Time, number: u32, bytes: usize, haste: Haste) {
         self.latest = self.latest.max((number, now));
-        self.prompt_bytes += if is_prompt { bytes } else { 0 };
-        let delay = match is_prompt {
-            true if self.prompt_bytes >= PLENTY => Duration::ZERO,
-            true => PROMPT_ACK_DELAY,
-            false => ACK_DELAY,
-        };
-        self.ack_due = self.ack_due.min(now + delay);
+        self.is_awaited |= haste.is_awaited();
+        self.prompt_bytes += if haste == Haste::Prompt { bytes } else { 0 };
+        self.hurry(now, haste);
+    }
+
+    /// Has the next acknowledgement leave as soon as `haste` says.
+    pub fn hurry(&mut self, now: Time, haste: Haste) {
+        let delay = haste.delay().map(|delay| match haste {
+            Haste::Prompt if self.prompt_bytes >= PLENTY => Duration::ZERO,
+            Haste::Prompt => delay,
+            _ => delay + self.hold,
+        });
+        self.ack_due = self.ack_due.min(delay.map_or(Time::NEVER, |delay| now + delay));
+    }
+
+    /// Whether a datagram that must be acknowledged has not been yet.
+    pub fn owes_ack(&self) -> bool {
+        self.ack_due != Time::NEVER || self.latest.0 > self.acknowledged
     }
 
     /// The acknowledgement for a datagram that is leaving.
     pub fn ack(&mut self, now: Time) -> Ack<'_> {
-        (self.ack_due, self.prompt_bytes) = (Time::NEVER, 0);
+        (self.ack_due, self.is_awaited, self.prompt_bytes) = (Time::NEVER, false, 0);
+        self.acknowledged = self.highest;
         let (mut counts, mut above) = (SmallVec::<[u32; 2 * LISTED_RUNS]>::new(), None);
         for &(first, last) in self.runs.iter().rev().take(LISTED_RUNS) {
             counts.extend(above.replace(first).map(|above| above - last - 1));

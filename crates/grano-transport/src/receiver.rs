@@ -3,6 +3,7 @@
 use grano_vat::Time;
 
 use crate::datagram::{Ack, Body, Header, Item, Plain, items, split};
+use crate::haste::Haste;
 use crate::link::Link;
 use crate::noise::Key;
 use crate::parity::Rebuilder;
@@ -13,6 +14,10 @@ use crate::received::Received;
 pub enum Signal<'a> {
     /// With the number of the datagram that brought it.
     Ack(u32, Ack<'a>),
+    /// How many milliseconds behind the other end is.
+    Lag(u16),
+    /// The other end is waiting in silence.
+    Probe,
     Challenge([u8; 8]),
     Proof([u8; 8]),
     /// It had pieces.
@@ -74,8 +79,11 @@ impl Receiver {
         body: &[u8],
         signal: &mut impl FnMut(Signal<'_>),
     ) -> Option<u8> {
-        let (Body::Data { group, floor, is_prompt, ack }, rest) = split(body)? else { return None };
-        signal(Signal::Ack(number, ack));
+        let (Body::Data { group, floor, haste, lag, ack }, rest) = split(body)? else { return None };
+        if number > self.received.highest {
+            signal(Signal::Lag(lag));
+        }
+        ack.into_iter().for_each(|ack| signal(Signal::Ack(number, ack)));
         let (mut is_kept, mut needs_ack) = (true, false);
         for item in items(rest) {
             needs_ack = true;
@@ -90,7 +98,8 @@ impl Receiver {
                 }
                 Item::Proof(token) => signal(Signal::Proof(token)),
                 Item::Pulse(pulse) => link.take_pulse(pulse, self.reassembly.oldest()),
-                Item::Ping | Item::End => {}
+                Item::Ping => signal(Signal::Probe),
+                Item::End => {}
             }
         }
         let floor = number.saturating_sub(floor);
@@ -98,8 +107,11 @@ impl Receiver {
         if is_kept {
             let is_after_gap = !self.received.insert(number) && floor < number;
             if needs_ack {
-                // Parity will probably fill the gap, and the sender need not hear of it.
-                self.received.owe_ack(now, number, body.len(), is_prompt || is_after_gap && group.is_none());
+                self.received.owe_ack(now, number, body.len(), haste);
+            }
+            // What is missing may be a reply, whose sender would not notice. Parity will probably fill a group's gap.
+            if is_after_gap && (needs_ack || number == self.received.highest) {
+                self.received.hurry(now, if group.is_some() { Haste::Usual } else { Haste::Prompt });
             }
         }
         self.received.raise_floor(floor);

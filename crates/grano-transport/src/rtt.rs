@@ -69,6 +69,11 @@ impl Rtt {
         self.least[0].min(self.least[1])
     }
 
+    /// The round trip without queues, once that is known.
+    pub fn path(&self) -> Option<Duration> {
+        Some(self.least()).filter(|&least| least < Duration::MAX)
+    }
+
     /// How long datagrams are waiting somewhere on the path.
     pub fn queue(&self) -> Duration {
         self.recent.into_iter().fold(Duration::MAX, Duration::min).saturating_sub(self.least())

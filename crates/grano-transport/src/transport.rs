@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use grano_vat::{Cursor, LinkId, SecretKey, Time, Vat};
+use grano_vat::{Cursor, LinkId, SecretKey, TICK, Time, Vat};
 use smallvec::SmallVec;
 use tracing::debug;
 
@@ -16,8 +16,6 @@ use crate::census::Census;
 use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, HEADER, Header, TAG, split};
 use crate::handshakes::{Handshakes, Opened};
-use crate::lag::Lag;
-use crate::loss::Protection;
 use crate::reassembly::Reassembly;
 use crate::sender::Shared;
 use crate::socket::{Address, Socket, send_plain};
@@ -35,6 +33,8 @@ const WORN_OUT: u32 = u32::MAX - (1 << 28);
 /// It also asks once its keys are this old. The end that did not dial waits longer, since it may be unable to.
 pub const KEY_LIFETIME: Duration = Duration::from_secs(180);
 const RESPONDER_GRACE: Duration = Duration::from_secs(60);
+/// A node that is behind serves this many timers between two readings, so that hand-offs wait for no more.
+const DUE_WHILE_BEHIND: usize = 4;
 const RESET_GAP: Duration = Duration::from_micros(200);
 const RESET_BURST: u32 = 1024;
 
@@ -51,6 +51,15 @@ pub struct Totals {
     pub lost: u64,
     /// Datagrams, but for those that make connections.
     pub sent: Census<u64>,
+}
+
+/// What bears on how long a link's ordinary output waits for company.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Path {
+    /// How long either end, being behind, wants it to wait.
+    pub hold: Duration,
+    /// Without queues. It is zero until datagrams have measured it.
+    pub round_trip: Duration,
 }
 
 struct Entry {
@@ -111,9 +120,18 @@ impl Transport {
         }
     }
 
-    /// Says how much parity the node can afford.
-    pub fn set_protection(&mut self, protection: Protection) {
-        self.shared.protection = protection;
+    /// Says how far behind the node is, which every datagram then tells the other end.
+    pub fn set_lag(&mut self, lag: Duration) {
+        self.shared.lag = lag;
+    }
+
+    pub fn path(&self, now: Time, link: LinkId) -> Path {
+        let carrier = self.links.get(&link).and_then(|ids| ids.last()).map(|id| &self.entries[id]);
+        let sender = carrier.map(|it| &it.connection.sender);
+        Path {
+            hold: sender.map_or(self.shared.lag.min(TICK), |it| it.lag.hold(now)),
+            round_trip: sender.and_then(|it| it.rtt.path()).unwrap_or_default(),
+        }
     }
 
     pub fn totals(&self) -> Totals {
@@ -279,7 +297,7 @@ impl Transport {
         let id = connection.sender.header().from;
         let status = self.vat.links().status(link);
         let remote = status.map(|status| status.remote);
-        connection.sender.lag = status.map(|status| Lag::new(status.heartbeat)).unwrap_or_default();
+        connection.sender.set_heartbeat(status.map(|status| status.heartbeat).unwrap_or_default());
         debug!(node = ?remote, address = %connection.address.remote, "connected");
         // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
         let follows = remote.is_some_and(|remote| remote.0 < self.vat.key().0);
@@ -359,7 +377,7 @@ impl Transport {
     /// Sends whatever has become due: answers, acknowledgements, parity, repairs and output that was waiting.
     pub fn send(&mut self, socket: &mut dyn Socket, now: Time) {
         let mut due = SmallVec::<[ConnectionId; 16]>::new();
-        while self.first_timer() <= now {
+        while self.first_timer() <= now && (self.shared.lag.is_zero() || due.len() < DUE_WHILE_BEHIND) {
             due.extend(self.timers.pop().map(|Reverse((_, id))| id));
             due.last()
                 .and_then(|id| self.entries.get_mut(id))

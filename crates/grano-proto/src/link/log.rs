@@ -299,9 +299,13 @@ impl Log {
         true
     }
 
-    /// Notes that a hand-off waits for a batch. Returns whether that has yet to be sealed.
+    /// Notes that a hand-off waits for a batch. Returns whether that has yet to leave, or may need repeating.
     pub fn mark_hand_off(&mut self, number: u64) -> bool {
-        self.serve(number, Purpose::HandOff)
+        let index = number.checked_sub(self.acknowledged + 1);
+        match index.and_then(|index| self.unacknowledged.get_mut(index as usize)) {
+            Some((sent, _)) => std::mem::replace(&mut sent.purpose, Purpose::HandOff) < Purpose::HandOff,
+            None => self.serve(number, Purpose::HandOff),
+        }
     }
 
     /// What a frame that is written in batch `number` must say, to follow one that was written at `last`. If it

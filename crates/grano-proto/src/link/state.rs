@@ -361,9 +361,9 @@ impl<H: Host> Link<H> {
         Some((Lane { session, object: H::object_id(&cap)? }, cap))
     }
 
-    /// The longest silence that heartbeats explain.
+    /// The longest silence that heartbeats explain, if one of them is lost and has to be missed.
     pub fn patience(&self, our_lease: Duration) -> Duration {
-        self.heartbeat(our_lease) * 7 / 5
+        self.heartbeat(our_lease) * 9 / 5
     }
 
     #[inline]

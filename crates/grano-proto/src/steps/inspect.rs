@@ -37,6 +37,13 @@ pub struct LinkStatus {
     pub heartbeat: Duration,
 }
 
+impl LinkStatus {
+    /// Whether a heartbeat is missing. It may only have been lost, so this comes before the link is overdue.
+    pub fn has_missed_a_heartbeat(&self) -> bool {
+        self.silence >= self.heartbeat * 7 / 5
+    }
+}
+
 /// One reference that a peer on another node holds to an object here.
 #[derive(Clone, Debug)]
 pub struct Holding<C> {

@@ -13,6 +13,9 @@ use crate::steps::chores::{Slice, Unfinished};
 
 /// Ticks that a release and its like wait for a batch that is going anyway.
 const LAZY_TICKS: u8 = 3;
+/// With more links than this they wait for a heartbeat, unless they would fill a packet.
+const FEW_LINKS: usize = 16;
+const MANY_RELEASES: usize = 256;
 const SLOTS_PER_SWEEP: u32 = 2048;
 /// A link is never ended for holding less than this.
 const MODEST_ROWS: usize = 1 << 20;
@@ -176,11 +179,12 @@ impl<H: Host> Endpoint<H> {
 
     fn keep_alive(&mut self, l: u32, now: Time) {
         self.part_if_idle(l, now);
-        let link = &mut self.links[l];
+        let (has_few_links, link) = (self.links.len() <= FEW_LINKS, &mut self.links[l]);
         link.lazy_ticks =
             link.lazy_ticks.saturating_add((link.log.has_unsealed() || link.imports.ripe() > 0).into());
         let heartbeat = link.lease.next_heartbeat(link.heartbeat(self.config.lease));
-        if link.lazy_ticks >= LAZY_TICKS || now >= heartbeat {
+        let is_worth_a_packet = has_few_links || link.imports.ripe() >= MANY_RELEASES;
+        if link.lazy_ticks >= LAZY_TICKS && is_worth_a_packet || now >= heartbeat {
             self.want_flush(l, Urgency::Upkeep);
         }
         self.tick_leaving(l, now);

@@ -10,7 +10,7 @@ use super::relay::Relay;
 use crate::{DialPolicy, Driver, NetConfig};
 
 /// Long enough that only a hang reaches it.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Node {
     pub driver: Driver,

@@ -10,6 +10,7 @@ mod knocks;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use grano_transport::Address;
 use grano_vat::Time;
@@ -30,6 +31,8 @@ use crate::websocket::{self, WebSockets};
 const TURN_BYTES: usize = 512 << 10;
 const READ_COST: usize = 16 << 10;
 const SHARED_READ_COST: usize = 64 << 10;
+/// Where packets are dear, the hand-offs that have been read must not wait for all that.
+const TURN_TIME: Duration = Duration::from_millis(2);
 /// A sender whose datagrams are this large has more behind them.
 const HEAVY_BYTES: usize = 1200;
 
@@ -106,10 +109,14 @@ impl UdpSockets {
     }
 
     fn read_shared(&mut self, now: Time, index: usize, inbox: &mut Inbox, take: &mut impl Take) {
-        let mut cost = 0;
+        let (mut cost, mut end) = (0, None);
         while cost < TURN_BYTES
             && let Some(bound) = self.shared[index].as_mut().filter(|bound| bound.may_have_input)
         {
+            let time = Instant::now();
+            if time > *end.get_or_insert(time + TURN_TIME) {
+                return;
+            }
             let bytes = bound.read(inbox);
             // Only a large read is worth the system call.
             if (bound.may_have_input || bytes >= SHARED_READ_COST) && bound.has_overflowed() {

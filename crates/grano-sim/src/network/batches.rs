@@ -249,7 +249,7 @@ impl Network for Batches {
 
     fn flush(&mut self, node: usize, machines: &[Machine], now: Duration) {
         let Ready { unconnected, urgent, ordinary } =
-            Ready::take(&machines[node].vat, &mut self.ports[node].output);
+            Ready::take(&machines[node].vat, &mut self.ports[node].output, |_| Default::default());
         unconnected.iter().for_each(|&link| self.dial(node, link, machines, now));
         let due = [unconnected, urgent, ordinary].concat();
         self.ports[node].is_blocked = false;
@@ -283,7 +283,6 @@ impl Network for Batches {
         if self.weather.is_disorderly() {
             self.rewind_stalled(node, &machines[node]);
         }
-        self.ports[node].output.review(Duration::ZERO);
         let links = machines[node].vat.links().link_ids();
         links.into_iter().for_each(|link| self.dial(node, link, machines, now));
     }

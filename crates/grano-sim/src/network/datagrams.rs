@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use grano_runtime::OutputRule;
-use grano_transport::{Protection, Socket, Transport};
+use grano_transport::{Socket, Transport};
 use grano_vat::{LinkId, TICK, Vat};
 
 use super::medium::{Climate, Medium, listener};
@@ -16,6 +16,8 @@ use crate::machine::{Machine, key};
 const REDIAL: Duration = Duration::from_millis(150);
 /// How long a new connection has to prove itself.
 const PROBATION: Duration = Duration::from_secs(1);
+/// The last is more than any honest node says for long.
+const LAGS_MS: [u64; 5] = [0, 4, 60, 300, 100_000];
 
 pub struct Datagrams {
     medium: Medium,
@@ -30,6 +32,8 @@ struct Station {
     routes: BTreeMap<LinkId, Route>,
     /// When the transport's timer is due.
     due: Duration,
+    /// It says that it is behind, by an amount that keeps changing.
+    is_strained: bool,
 }
 
 #[derive(Default)]
@@ -40,13 +44,12 @@ struct Route {
 }
 
 impl Station {
-    fn new(node: usize, machine: &Machine, rng: &mut Rng) -> Station {
+    fn new(node: usize, machine: &Machine, climate: Climate, rng: &mut Rng) -> Station {
         let random = std::array::from_fn(|_| rng.u8(..));
-        let mut transport = Transport::new(machine.vat.clone(), &key(node, None), random);
-        // As on a machine that cannot keep up with its packets.
-        let reduced = [Protection::HandOffs, Protection::Nothing].get(rng.usize(..8)).copied();
-        transport.set_protection(reduced.unwrap_or_default());
-        Station { transport, output: OutputRule::default(), routes: BTreeMap::new(), due: Duration::ZERO }
+        let transport = Transport::new(machine.vat.clone(), &key(node, None), random);
+        let (output, routes, is_strained) =
+            (OutputRule::default(), BTreeMap::new(), rng.f64() < climate.strain);
+        Station { transport, output, routes, due: Duration::ZERO, is_strained }
     }
 
     /// Dials for a link that needs it, or closes one that has ended.
@@ -113,7 +116,7 @@ impl Network for Datagrams {
         let station = self.stations[node].get_or_insert_with(|| {
             // Nobody was listening.
             while self.medium.read(node, now).is_some() {}
-            Station::new(node, &machines[node], &mut self.rng)
+            Station::new(node, &machines[node], self.medium.climate, &mut self.rng)
         });
         let mut is_active = now >= station.due;
         while let Some((address, mut bytes)) = self.medium.read(node, now) {
@@ -133,7 +136,8 @@ impl Network for Datagrams {
     fn flush(&mut self, node: usize, machines: &[Machine], now: Duration) {
         let Some(station) = &mut self.stations[node] else { return };
         let (vat, socket) = (&*machines[node].vat, &mut self.medium.socket(node, now));
-        let Ready { unconnected, urgent, ordinary } = Ready::take(vat, &mut station.output);
+        let Ready { unconnected, urgent, ordinary } =
+            Ready::take(vat, &mut station.output, |link| station.transport.path(vat.now(), link));
         urgent.into_iter().for_each(|link| station.transport.flush(socket, vat.now(), link, true));
         unconnected.into_iter().for_each(|link| station.look_after(link, (vat, machines), socket, now));
         ordinary.into_iter().for_each(|link| station.transport.flush(socket, vat.now(), link, false));
@@ -151,7 +155,9 @@ impl Network for Datagrams {
 
     fn maintain(&mut self, node: usize, machines: &[Machine], now: Duration) {
         let Some(station) = &mut self.stations[node] else { return };
-        station.output.review(Duration::ZERO);
+        if station.is_strained && self.rng.usize(..8) == 0 {
+            station.transport.set_lag(Duration::from_millis(LAGS_MS[self.rng.usize(..LAGS_MS.len())]));
+        }
         for link in station.routes.keys().copied().collect::<Vec<_>>() {
             station.look_after(
                 link,

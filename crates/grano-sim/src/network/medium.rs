@@ -28,6 +28,8 @@ pub struct Climate {
     pub duplicates: f64,
     /// Each is delayed by up to this much more, so that later ones may pass it.
     pub jitter: Duration,
+    /// A node keeps saying that it is behind.
+    pub strain: f64,
 }
 
 #[derive(Default)]
@@ -66,7 +68,7 @@ struct Host {
 pub struct Medium {
     pub paths: Paths,
     pub eavesdropper: Eavesdropper,
-    climate: Climate,
+    pub climate: Climate,
     directions: BTreeMap<(usize, usize), Direction>,
     hosts: Vec<Host>,
     packets: u64,

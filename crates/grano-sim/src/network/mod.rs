@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use grano_runtime::OutputRule;
+use grano_transport::Path;
 use grano_vat::{LinkId, Vat};
 
 pub use self::medium::Climate;
@@ -75,11 +76,13 @@ struct Ready {
 }
 
 impl Ready {
-    fn take(vat: &Vat, output: &mut OutputRule<LinkId>) -> Ready {
+    fn take(vat: &Vat, output: &mut OutputRule<LinkId>, path: impl Fn(LinkId) -> Path) -> Ready {
         let mut ready = Ready::default();
         while let Some(link) = { vat.links().next_ready_link() } {
             match { vat.links().status(link) }.filter(|status| status.is_bound && !status.is_closed) {
-                Some(status) => status.urgency.into_iter().for_each(|it| output.offer(vat.now(), link, it)),
+                Some(status) => {
+                    status.urgency.into_iter().for_each(|it| output.offer(vat.now(), link, it, path(link)))
+                }
                 None => {
                     output.forget(link);
                     ready.unconnected.push(link);

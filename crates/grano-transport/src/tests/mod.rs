@@ -5,6 +5,7 @@ mod copies;
 mod lifetimes;
 mod nodes;
 mod path;
+mod quiet;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,7 +14,6 @@ use grano_vat::{MAX_BATCH, Time};
 
 use self::path::{Conditions, Pair};
 use crate::PacketCause::Parity;
-use crate::Protection;
 use crate::datagram::{BASE_SIZE, Place};
 use crate::link::Link;
 use crate::reassembly::{Held, Reassembly};
@@ -48,9 +48,9 @@ fn every_batch_arrives_whole_on_any_path() {
 }
 
 /// The delays of 10,000 batches beyond the path's own, sorted. The window has opened before the first.
-fn excess(conditions: Conditions, protection: Protection, gap: Duration, is_hand_off: bool) -> Vec<Duration> {
+fn excess(conditions: Conditions, lag: Duration, gap: Duration, is_hand_off: bool) -> Vec<Duration> {
     let mut pair = Pair::new(1, conditions);
-    pair.ends[0].shared.protection = protection;
+    pair.ends[0].shared.lag = lag;
     for _ in 0..10_500 {
         pair.offer(0, 400, is_hand_off);
         pair.run(gap);
@@ -63,11 +63,11 @@ fn excess(conditions: Conditions, protection: Protection, gap: Duration, is_hand
 
 #[test]
 fn parity_repairs_a_loss_without_a_round_trip() {
-    assert_eq!(excess(LOSSY, Protection::Everything, ms(100), true)[9990], ms(0));
-    assert!(excess(LOSSY, Protection::Everything, ms(1) / 2, true)[9990] <= ms(1));
-    assert!(excess(LOSSY, Protection::Everything, ms(1), false)[9990] <= ms(4));
-    assert_eq!(excess(LOSSY, Protection::HandOffs, ms(100), true)[9990], ms(0));
-    assert!(excess(LOSSY, Protection::HandOffs, ms(100), false)[9990] >= ms(40));
+    assert_eq!(excess(LOSSY, ms(0), ms(100), true)[9990], ms(0));
+    assert!(excess(LOSSY, ms(0), ms(1) / 2, true)[9990] <= ms(1));
+    assert!(excess(LOSSY, ms(0), ms(1), false)[9990] <= ms(4));
+    assert_eq!(excess(LOSSY, ms(2), ms(100), true)[9990], ms(0));
+    assert!(excess(LOSSY, ms(2), ms(100), false)[9990] >= ms(40));
 }
 
 #[test]
@@ -201,7 +201,7 @@ fn the_oldest_batch_gets_through_a_queue_that_drops_every_probe() {
     };
     for wait in [500, 750, 1000, 1250] {
         let mut pair = Pair::new(1, CLEAN);
-        pair.ends[0].shared.protection = Protection::Nothing;
+        pair.ends[0].shared.lag = ms(2);
         (0..2).for_each(|_| pair.offer(0, 100, false));
         let second = sent_within(&mut pair, wait).swap_remove(1);
         pair.deliver(1, second);

@@ -10,7 +10,6 @@ use rand::{Rng, SeedableRng};
 
 use crate::connection::{Connection, Context};
 use crate::datagram::{Datagram, Header, split};
-use crate::lag::Lag;
 use crate::link::Link;
 use crate::noise::Keys;
 use crate::sender::Shared;
@@ -110,25 +109,41 @@ impl Pair {
                 (Keys::new([end; 32], [1 - end; 32]), Header { to: [0; 4], from: [0; 4], number: 0 });
             let mut connection = Connection::new(keys, header, address, conditions.rtt, now);
             connection.sender.carry(Some(Cursor::default()));
-            connection.sender.lag = Lag::new(Duration::from_millis(2500));
+            connection.sender.set_heartbeat(Duration::from_millis(2500));
             End { connection, link: Batches::default(), shared: Shared::new([end; 32]), busy_until: now }
         });
         let (random, travelling) = (StdRng::seed_from_u64(seed), BTreeMap::new());
         Self { ends, conditions, now, random, travelling, sent: 0, dropped: 0, last_sizes: Vec::new() }
     }
 
-    fn batch(&mut self, end: usize, length: usize, is_hand_off: bool) -> Transmit {
+    fn batch(&mut self, end: usize, length: usize, purpose: Purpose) -> Transmit {
         let offered = &mut self.ends[end].link.offered;
         offered.push((length, self.now));
         let number = offered.len() as u64;
-        let purpose = if is_hand_off { Purpose::HandOff } else { Purpose::Call };
         Transmit { number, bytes: content(number, length).into(), purpose }
     }
 
     pub fn offer(&mut self, end: usize, length: usize, is_hand_off: bool) {
-        let batch = self.batch(end, length, is_hand_off);
+        self.offer_for(end, length, if is_hand_off { Purpose::HandOff } else { Purpose::Call });
+    }
+
+    /// Returns the batch's number.
+    pub fn offer_for(&mut self, end: usize, length: usize, purpose: Purpose) -> u64 {
+        let batch @ Transmit { number, .. } = self.batch(end, length, purpose);
         self.ends[end].link.unsent.push_back(batch);
-        self.flush(end, is_hand_off);
+        self.flush(end, purpose == Purpose::HandOff);
+        number
+    }
+
+    /// Loses one of the datagrams that are on their way.
+    pub fn lose(&mut self, nth: usize) {
+        let key = *self.travelling.keys().nth(nth).expect("so many are on their way");
+        self.travelling.remove(&key);
+    }
+
+    /// How long one of `end`'s batches took to arrive.
+    pub fn delay(&self, end: usize, number: u64) -> Duration {
+        self.ends[1 - end].link.arrived[&number].1 - self.ends[end].link.offered[number as usize - 1].1
     }
 
     /// Tells `end` that the other has moved to another host.
@@ -136,15 +151,19 @@ impl Pair {
         self.ends[end].connection.sender.change_address(self.now, true);
     }
 
+    pub fn is_stalled(&self, end: usize) -> bool {
+        self.ends[end].connection.sender.is_stalled()
+    }
+
     pub fn offer_bytes(&mut self, end: usize, bytes: Vec<u8>) {
-        let batch = Transmit { bytes: bytes.into(), ..self.batch(end, 0, false) };
+        let batch = Transmit { bytes: bytes.into(), ..self.batch(end, 0, Purpose::Call) };
         self.ends[end].link.unsent.push_back(batch);
         self.flush(end, false);
     }
 
     /// Offers a hand-off as a link does, ahead of an upload's chunks.
     pub fn offer_ahead(&mut self, end: usize, length: usize) {
-        let batch = self.batch(end, length, true);
+        let batch = self.batch(end, length, Purpose::HandOff);
         self.ends[end].link.unsent.push_front(batch);
         self.flush(end, true);
     }

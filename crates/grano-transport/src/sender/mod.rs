@@ -1,24 +1,28 @@
 //! The half of a connection that sends: what goes into each datagram, and when.
 
+mod precautions;
+
 use std::time::Duration;
 
 use grano_vat::wire::put;
-use grano_vat::{Cursor, Time};
+use grano_vat::{Cursor, TICK, Time};
 use smallvec::SmallVec;
 
 use crate::census::{Census, PacketCause};
 use crate::congestion::Congestion;
 use crate::datagram::{Ack, BASE_SIZE, Body, Header, Item, PARITY_OVERHEAD, PIECE_OVERHEAD, Seal};
 use crate::flight::{Flight, Kind, Sent};
+use crate::haste::Haste;
 use crate::lag::Lag;
 use crate::link::Link;
-use crate::loss::{Loss, Pool, Protection};
+use crate::loss::{Loss, Pool};
 use crate::mtu::Mtu;
 use crate::noise::Key;
 use crate::outbox::{Outbox, Piece};
 use crate::parity::Group;
+use crate::queue::Queue;
 use crate::reassembly::Held;
-use crate::received::{ACK_DELAY, PROMPT_ACK_DELAY, Received};
+use crate::received::Received;
 use crate::rtt::Rtt;
 use crate::secret::Secret;
 use crate::socket::Train;
@@ -27,6 +31,10 @@ use crate::stall::Stall;
 /// How long parity waits for more datagrams to cover: after a hand-off's, and after any other.
 const URGENT_PARITY_DELAY: Duration = Duration::from_millis(1);
 const PARITY_DELAY: Duration = Duration::from_millis(4);
+/// For more than these at once, parity costs little and a loss is likely.
+const FEW_DATAGRAMS: usize = 3;
+/// What a hand-off's datagram may repeat of earlier ones.
+const RECALL_BYTES: usize = 600;
 /// What hand-offs may have in flight beyond the window.
 const EXPRESS_BYTES: usize = 16 << 10;
 /// What is taken from the link at once. The rest waits there, where small frames can pass large ones.
@@ -34,6 +42,8 @@ const PULL_BYTES: usize = 64 << 10;
 const CHUNKS_IN_WINDOW: usize = 8;
 /// What one connection may send before the others get their turn.
 const TURN_BYTES: usize = 256 << 10;
+/// Room for all that a datagram on a quiet link has besides its pieces.
+const HEADROOM: usize = 160;
 /// A datagram with less room than this is full.
 const SCRAP: usize = 64;
 /// How often a sender that is behind with its link's batches adds a pulse to them.
@@ -46,7 +56,8 @@ pub struct Shared {
     pub secret: Secret,
     /// For the versions of batches, which the other node sees.
     versions: Secret,
-    pub protection: Protection,
+    /// How far behind this node is.
+    pub lag: Duration,
     pub pool: Pool,
     pub held: Held,
     pub lost: u64,
@@ -56,10 +67,10 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(random: [u8; 32]) -> Self {
-        let (protection, pool, held) = Default::default();
+        let (lag, pool, held) = Default::default();
         let secret = Secret::new(random);
         let versions = secret.fork();
-        Self { secret, versions, protection, pool, held, lost: 0, sent: Census::default() }
+        Self { secret, versions, lag, pool, held, lost: 0, sent: Census::default() }
     }
 }
 
@@ -79,18 +90,21 @@ pub struct Sender {
     cursor: Option<Cursor>,
     /// The link may have batches to give.
     has_more: bool,
+    /// A hand-off has been flushed since the last turn.
+    has_hand_off: bool,
     next_pulse: Time,
     outbox: Outbox,
     /// What the next datagram must say.
     pub notice: Option<Item<'static>>,
     flight: Flight,
     express: usize,
-    rtt: Rtt,
+    pub rtt: Rtt,
     congestion: Congestion,
     mtu: Mtu,
     loss: Loss,
     stall: Stall,
     pub lag: Lag,
+    queue: Queue,
     /// The other end's count of datagrams that it rebuilt, and the acknowledgement that gave it.
     rebuilt: (u8, u32),
     /// The losses of datagrams sent before this were an outage's.
@@ -99,6 +113,8 @@ pub struct Sender {
     group: Option<(Group, Time)>,
     /// The usual time between two turns that send data, and the last of them.
     gap: (Duration, Time),
+    /// The last turn that had over [`FEW_DATAGRAMS`] to send.
+    last_burst: Time,
     /// The last datagram that is known to have arrived, and when it was sent.
     pub proven: (u32, Time),
 }
@@ -110,6 +126,7 @@ impl Sender {
             header,
             cursor: None,
             has_more: false,
+            has_hand_off: false,
             next_pulse: now + PULSE_GAP,
             outbox: Outbox::default(),
             notice: None,
@@ -121,10 +138,12 @@ impl Sender {
             loss: Loss::new(now),
             stall: Stall::default(),
             lag: Lag::default(),
+            queue: Queue::default(),
             rebuilt: (0, 0),
             outage_ended: Time(0),
             group: None,
-            gap: (2 * PARITY_DELAY, now),
+            gap: (4 * PARITY_DELAY, now),
+            last_burst: Time(0),
             proven: (0, Time(0)),
         }
     }
@@ -136,6 +155,11 @@ impl Sender {
                 (last.rtt.clone(), last.loss.clone(), last.congestion.clone());
             (self.congestion.in_flight, self.mtu.size) = (0, last.mtu.size);
         }
+    }
+
+    /// Every wait is kept small beside the period of the link's heartbeats.
+    pub fn set_heartbeat(&mut self, heartbeat: Duration) {
+        (self.lag.heartbeat, self.queue) = (heartbeat, Queue::new(heartbeat));
     }
 
     pub fn header(&self) -> Header {
@@ -153,7 +177,7 @@ impl Sender {
 
     /// Notes that the link has output. A hand-off is taken at once, so that it can pass what is waiting.
     pub fn flush(&mut self, link: &mut impl Link, now: Time, is_urgent: bool) {
-        self.has_more = true;
+        (self.has_more, self.has_hand_off) = (true, is_urgent);
         let would_wait = || self.has_backlog() || !self.congestion.may_send(now, self.mtu.size, &self.rtt);
         if is_urgent && would_wait() && self.outbox.bytes < 4 * PULL_BYTES {
             self.pull(link, now, 1);
@@ -203,6 +227,11 @@ impl Sender {
         }
     }
 
+    /// The other end has waited a round trip for something, which may be a reply that it lacks.
+    pub fn take_probe(&mut self, now: Time) {
+        self.flight.miss_unhurried(earlier(now, self.rtt.smoothed * 3 / 4));
+    }
+
     /// `number` is that of the datagram that brought `ack`.
     pub fn acknowledge(&mut self, now: Time, number: u32, ack: &Ack<'_>, shared: &mut Shared) {
         if ack.highest > self.header.number {
@@ -221,13 +250,16 @@ impl Sender {
             self.mtu.arrived(sent.number, sent.size);
             (datagrams, bytes) = (datagrams + 1, bytes + sent.charge);
         });
+        self.flight.patience = self.lag.patience();
+        self.flight
+            .miss_unhurried(earlier(now, 2 * self.rtt.smoothed + 4 * self.rtt.variation + 10 * PARITY_DELAY));
         let Some((last, sent)) = latest else { return };
         if last > self.proven.0 {
             let delay = Duration::from_micros(ack.delay.into());
             if let Some(sample) = (now - sent).checked_sub(delay) {
                 self.rtt.record(sample, now);
-                self.lag.record(now, sample, self.rtt.least());
-                self.flight.patience = self.lag.patience();
+                self.queue.record(now, sample, self.rtt.least());
+                self.flight.least_silence = self.queue.least_silence();
             }
         }
         if !lent.is_empty() {
@@ -274,19 +306,21 @@ impl Sender {
         let is_waiting = (self.has_more || self.outbox.bytes > 0) && self.congestion.room() > 0;
         let data = match is_waiting {
             _ if self.notice.is_some() || self.may_express() => Time(0),
-            true => self.congestion.next_burst(self.mtu.size, &self.rtt).max(self.lag.held_until()),
+            true => self.congestion.next_burst(self.mtu.size, &self.rtt).max(self.queue.held_until()),
             false => Time::NEVER,
         };
         data.min(self.flight.deadline(&self.rtt)).min(self.group.as_ref().map_or(Time::NEVER, |it| it.1))
     }
 
     fn may_express(&self) -> bool {
-        self.outbox.has_urgent() && self.express < EXPRESS_BYTES && !self.lag.is_behind()
+        self.outbox.has_urgent() && self.express < EXPRESS_BYTES && !self.queue.is_long()
     }
 
     /// Sends whatever is due.
     pub fn send(&mut self, link: &mut impl Link, turn: &mut Turn<'_>) {
         let now = turn.now;
+        self.lag.own = turn.shared.lag;
+        self.flight.patience = self.lag.patience();
         while let Some(mut sent) = self.flight.next_lost(now, &self.rtt) {
             release(&sent, &mut self.congestion, &mut self.express);
             if sent.kind == Kind::MtuProbe {
@@ -298,7 +332,7 @@ impl Sender {
             for Piece { losses: (count, since), .. } in &mut sent.pieces {
                 (*count, *since) = (*count + 1, sent.at.min(*since));
                 if *count >= OUTAGE {
-                    self.stall.keeps_failing(now, *since);
+                    self.stall.keeps_failing(now, *since + self.flight.patience);
                 }
             }
             self.requeue(sent.pieces);
@@ -309,8 +343,17 @@ impl Sender {
             // The silence may mean that the path has shrunk.
             self.write_data(link, turn, Kind::Probe, BASE_SIZE);
         }
-        if let Some(oldest) = self.flight.oldest().filter(|_| self.is_in_outage()) {
-            self.stall.keeps_failing(now, oldest.at);
+        if self.is_in_outage()
+            && let Some((due, _)) = self.flight.first_due()
+        {
+            self.stall.keeps_failing(now, due + self.flight.patience);
+        }
+        // A hand-off may have to wait for what went before it, so it takes a copy of that along.
+        if std::mem::take(&mut self.has_hand_off) && self.wants_parity(turn) && !self.has_backlog() {
+            let slowest = self.rtt.smoothed + Haste::Slow.delay().unwrap_or_default();
+            let pieces = self.flight.recall_uncovered(earlier(now, slowest), RECALL_BYTES);
+            self.requeue(pieces);
+            self.pull(link, now, 1);
         }
         // Output that was waiting for company takes the acknowledgement along.
         self.has_more |= turn.received.ack_due <= now;
@@ -338,12 +381,15 @@ impl Sender {
 
     fn write_batches(&mut self, link: &mut impl Link, turn: &mut Turn<'_>) -> usize {
         let mut bytes = 0;
-        while bytes < TURN_BYTES && turn.now >= self.lag.held_until() {
+        while bytes < TURN_BYTES && turn.now >= self.queue.held_until() {
             let may_send = self.congestion.may_send(turn.now, self.mtu.size, &self.rtt);
             if may_send && self.has_more && self.outbox.bytes < self.mtu.size {
                 // Each short datagram that arrives would otherwise make room for just one more.
-                let least = if self.lag.is_behind() { self.mtu.size } else { 0 };
+                let least = if self.queue.is_long() { self.mtu.size } else { 0 };
                 self.pull(link, turn.now, self.congestion.room().min(PULL_BYTES).max(least));
+            }
+            if self.outbox.bytes > FEW_DATAGRAMS * self.mtu.size {
+                self.last_burst = turn.now;
             }
             let kind = match may_send && self.outbox.bytes > 0 {
                 true => Kind::Data,
@@ -353,35 +399,13 @@ impl Sender {
             bytes += self.write_data(link, turn, kind, self.mtu.size);
         }
         if bytes > 0 && !self.has_more && !self.has_backlog() {
-            self.lag.drain(turn.now);
+            self.queue.drain(turn.now);
         }
         bytes
     }
 
-    /// How long the next datagram may wait for its parity, if it gets any, and whether it may well need a repair.
-    fn protection(&self, turn: &Turn<'_>) -> (Option<Duration>, bool) {
-        if !self.loss.is_lossy(turn.now, &turn.shared.pool)
-            || !self.outbox.has_messages()
-            || self.lag.is_behind()
-        {
-            return (None, false);
-        }
-        let delay = match turn.shared.protection {
-            _ if self.congestion.is_congested(turn.now) || self.is_in_outage() => None,
-            Protection::Everything | Protection::HandOffs if self.outbox.has_urgent() => {
-                Some(URGENT_PARITY_DELAY)
-            }
-            Protection::Everything => Some(PARITY_DELAY),
-            _ => None,
-        };
-        (
-            delay,
-            turn.shared.protection == Protection::Everything && (delay.is_none() || self.loss.is_severe()),
-        )
-    }
-
     /// Starts a datagram, and returns its number.
-    fn begin(&mut self, turn: &mut Turn<'_>, is_protected: bool, is_prompt: bool) -> u32 {
+    fn begin(&mut self, turn: &mut Turn<'_>, is_protected: bool, haste: Haste, has_ack: bool) -> u32 {
         if self.group.as_ref().is_some_and(|(group, _)| !group.has_room_for(self.header.number + 1)) {
             self.write_parity(turn);
         }
@@ -391,7 +415,8 @@ impl Sender {
         let group = group.map(|(group, _)| (number - group.first) as u8);
         let floor = number - self.flight.floor().unwrap_or(number);
         turn.train.begin(self.header);
-        put(&Body::Data { group, floor, is_prompt, ack: turn.received.ack(turn.now) }, turn.train.bytes);
+        let (lag, ack) = (self.lag.own_millis(), has_ack.then(|| turn.received.ack(turn.now)));
+        put(&Body::Data { group, floor, haste, lag, ack }, turn.train.bytes);
         self.notice.take().inspect(|notice| put(notice, turn.train.bytes));
         number
     }
@@ -399,9 +424,12 @@ impl Sender {
     /// Writes a datagram of pieces, and returns its size.
     fn write_data(&mut self, link: &mut impl Link, turn: &mut Turn<'_>, kind: Kind, limit: usize) -> usize {
         let is_probe = kind == Kind::Probe;
-        let (parity_delay, is_at_risk) = self.protection(turn);
-        let is_prompt = is_probe || is_at_risk || self.congestion.is_half_full();
-        let number = self.begin(turn, parity_delay.is_some(), is_prompt);
+        let purpose = self.outbox.purpose();
+        let parity_delay = self.parity_delay(turn, purpose);
+        let haste = if is_probe { Haste::Prompt } else { self.haste(turn, purpose, parity_delay.is_some()) };
+        // The other end asks again only while it lacks the acknowledgement, so that goes with the end of a reply.
+        let has_ack = haste != Haste::Lazy || self.outbox.bytes + HEADROOM <= limit;
+        let number = self.begin(turn, parity_delay.is_some(), haste, has_ack);
         // Behind a policer, only a late probe may pass.
         if turn.now >= self.next_pulse || self.is_in_outage() {
             self.next_pulse = turn.now + PULSE_GAP;
@@ -434,7 +462,8 @@ impl Sender {
         if let (Some(_), Some((group, _))) = (parity_delay, &mut self.group) {
             group.seals ^= seal;
         }
-        let ack_delay = if is_prompt { PROMPT_ACK_DELAY } else { ACK_DELAY };
+        // An echo leaves on the other end's tick, which may be late.
+        let ack_delay = haste.delay().unwrap_or(self.lag.heartbeat / 2 + 2 * TICK);
         let parity_delay = parity_delay.unwrap_or_default();
         self.flight.push(Sent {
             number,
@@ -443,6 +472,7 @@ impl Sender {
             charge: size,
             pieces,
             lent: Vec::new(),
+            haste,
             ack_delay,
             parity_delay,
             kind,
@@ -465,12 +495,14 @@ impl Sender {
     /// Writes a datagram with the acknowledgement and the notice, if any, but no pieces.
     pub fn write_notice(&mut self, turn: &mut Turn<'_>, at_least: usize, kind: Kind) {
         let is_tracked = matches!(self.notice, Some(Item::Ping));
-        let number = self.begin(turn, false, is_tracked);
+        let haste = if is_tracked { Haste::Prompt } else { Haste::Usual };
+        let number = self.begin(turn, false, haste, true);
         let (size, _) = turn.train.finish(&self.key, at_least.max(self.least_size()));
         let cause = if is_tracked { PacketCause::Repair } else { PacketCause::Acknowledgement };
         turn.shared.sent[cause as usize] += 1;
         if is_tracked {
-            let (pieces, ack_delay, parity_delay) = (SmallVec::new(), PROMPT_ACK_DELAY, Duration::ZERO);
+            let (pieces, ack_delay, parity_delay) =
+                (SmallVec::new(), haste.delay().unwrap_or_default(), Duration::ZERO);
             self.flight.push(Sent {
                 number,
                 at: turn.now,
@@ -478,6 +510,7 @@ impl Sender {
                 charge: 0,
                 pieces,
                 lent: Vec::new(),
+                haste,
                 ack_delay,
                 parity_delay,
                 kind,
@@ -507,6 +540,10 @@ impl Sender {
             self.congestion.sent(turn.now, size, &self.rtt);
         }
     }
+}
+
+fn earlier(time: Time, by: Duration) -> Time {
+    Time(time.0.saturating_sub(by.as_nanos() as u64))
 }
 
 fn release(sent: &Sent, congestion: &mut Congestion, express: &mut usize) {

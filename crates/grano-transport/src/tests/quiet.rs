@@ -1,0 +1,115 @@
+//! What a quiet link sends besides its messages, and what a node that is behind is spared.
+
+use std::time::Duration;
+
+use grano_vat::Purpose;
+
+use super::path::Pair;
+use super::{CLEAN, ms};
+use crate::PacketCause;
+
+/// A pair whose path has lost a datagram lately, and whose round trip is well known.
+fn acquainted() -> Pair {
+    let mut pair = Pair::new(1, CLEAN);
+    for loss in [1.0].into_iter().chain([0.0; 30]) {
+        pair.conditions.loss = loss;
+        (0..2).for_each(|end| pair.offer(end, 100, false));
+        pair.conditions.loss = 0.0;
+        pair.run(ms(300));
+    }
+    pair
+}
+
+/// Makes a call whose reply has `length` bytes, and loses the reply's datagram `lost`. Returns how long it took.
+fn call(pair: &mut Pair, length: usize, lost: Option<usize>) -> Duration {
+    pair.offer_for(0, 100, Purpose::Call);
+    pair.run(CLEAN.rtt / 2);
+    let reply = pair.offer_for(1, length, Purpose::Reply);
+    lost.into_iter().for_each(|nth| pair.lose(nth));
+    pair.run(ms(500));
+    CLEAN.rtt / 2 + pair.delay(1, reply)
+}
+
+#[test]
+fn a_call_and_its_reply_are_two_packets() {
+    let mut pair = acquainted();
+    let before = pair.sent;
+    (0..100).for_each(|_| assert_eq!(call(&mut pair, 100, None), CLEAN.rtt));
+    assert_eq!(pair.sent - before, 200);
+}
+
+#[test]
+fn any_lost_part_of_a_reply_costs_about_one_round_trip() {
+    for (length, lost) in [(100, 0), (2000, 0), (2000, 1), (3000, 1), (3000, 2)] {
+        let took = call(&mut acquainted(), length, Some(lost));
+        assert!(
+            took > CLEAN.rtt && took < 2 * CLEAN.rtt + ms(15),
+            "{took:?} without part {lost} of {length}"
+        );
+    }
+}
+
+#[test]
+fn a_long_reply_has_parity_even_on_a_quiet_link() {
+    for lost in 0..6 {
+        assert_eq!(call(&mut acquainted(), 6000, Some(lost)), CLEAN.rtt, "without part {lost}");
+    }
+}
+
+#[test]
+fn a_lost_reply_is_missed_even_if_a_later_datagram_acknowledges_its_call() {
+    let mut pair = acquainted();
+    pair.offer_for(0, 100, Purpose::Call);
+    pair.run(CLEAN.rtt / 2);
+    let reply = pair.offer_for(1, 100, Purpose::Reply);
+    pair.lose(0);
+    pair.offer_for(1, 50, Purpose::Upkeep);
+    pair.run(ms(500));
+    assert!(pair.delay(1, reply) < 2 * CLEAN.rtt);
+}
+
+#[test]
+fn heartbeats_acknowledge_each_other_and_a_lost_one_is_repeated() {
+    let mut pair = acquainted();
+    let before = pair.sent;
+    for beat in 0..20 {
+        pair.offer_for(beat % 2, 50, Purpose::Upkeep);
+        pair.run(ms(1300));
+    }
+    assert_eq!(pair.sent - before, 20);
+    let beat = pair.offer_for(0, 50, Purpose::Upkeep);
+    pair.lose(0);
+    pair.run(ms(2000));
+    assert!(pair.delay(0, beat) < ms(1600));
+}
+
+#[test]
+fn a_hand_off_takes_along_a_copy_of_the_message_before_it() {
+    let mut pair = acquainted();
+    let write = pair.offer_for(0, 200, Purpose::OneWay);
+    pair.lose(0);
+    pair.run(ms(5));
+    pair.offer_for(0, 400, Purpose::HandOff);
+    pair.run(ms(100));
+    assert_eq!(pair.delay(0, write), CLEAN.rtt / 2 + ms(5));
+}
+
+#[test]
+fn silence_from_a_node_that_said_it_was_behind_draws_few_probes_and_no_stall() {
+    let [(usual, has_stalled), (patient, has_stalled_anyway)] = [0, 60_000].map(|lag| {
+        let mut pair = acquainted();
+        pair.ends[1].shared.lag = ms(lag);
+        call(&mut pair, 100, None);
+        let before = pair.ends[0].shared.sent[PacketCause::Repair as usize];
+        pair.conditions.loss = 1.0;
+        pair.offer_for(0, 100, Purpose::Call);
+        pair.run(ms(2000));
+        let seen = (pair.ends[0].shared.sent[PacketCause::Repair as usize] - before, pair.is_stalled(0));
+        pair.run(ms(2000));
+        assert!(pair.is_stalled(0), "no lag explains any silence");
+        assert!(pair.ends[0].shared.lag.is_zero(), "it slows only its own link");
+        seen
+    });
+    assert!(usual >= 8 && has_stalled, "{usual}");
+    assert!((1..=2).contains(&patient) && !has_stalled_anyway, "{patient}");
+}
