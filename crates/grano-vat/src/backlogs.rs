@@ -125,7 +125,9 @@ impl Backlogs {
         });
         // A long ring that doubled would take more than its messages are charged.
         if backlog.messages.len() == backlog.messages.capacity() {
-            backlog.messages.reserve_exact(4.max(backlog.messages.len() / 4));
+            backlog
+                .messages
+                .reserve_exact(backlog.messages.len().clamp(4, 256).max(backlog.messages.len() / 4));
         }
         backlog.was_paused |= object.has(PAUSED);
         backlog.bytes += delivery.payload.cost();

@@ -3,17 +3,19 @@
 //! A recipient never overtakes his giver's messages. So when one of those must wait, his wait too, and so do those of
 //! whomever he has passed the object on to. Its other holders go on.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 
 use grano_proto::rules::mark;
 use grano_proto::{Hand, PeerId};
 use grano_wire::ObjectId;
 
 use crate::model::{Handed, Mailbox, Sender, Tables, Tenant};
-use crate::owed::count_down;
 
 /// A message that has waited through more than this holds up everybody, since its followers are no longer known.
 const REMEMBERED: usize = 1024;
+/// An idle peer keeps room for this many, since every method that returns an object adds one.
+const SPARE: usize = 4;
 
 impl From<Hand> for Sender {
     #[inline]
@@ -29,12 +31,24 @@ impl Handed {
     fn push(&mut self, object: ObjectId, giver: Sender, recipient: Sender) {
         if self.latest.len() == REMEMBERED
             && let Some((object, _, recipient)) = self.latest.pop_front()
+            && let Entry::Occupied(mut count) = self.recipients.entry((recipient, object))
         {
-            count_down(&mut self.recipients, (recipient, object));
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
         }
         self.latest.push_back((object, giver, recipient));
         *self.recipients.entry((recipient, object)).or_default() += 1;
         self.count = self.count.wrapping_add(1);
+    }
+
+    fn forget(&mut self) {
+        if self.latest.len() > SPARE {
+            (self.latest, self.recipients) = Default::default();
+        }
+        self.latest.clear();
+        self.recipients.clear();
     }
 
     /// Those who have got the object from `giver`, through any hands, since the count was `since`.
@@ -89,7 +103,7 @@ impl Tables {
         // A method that is starting may be about to park her message.
         let Tenant { mailbox, starting, .. } = self.tenant(host);
         if mailbox.is_empty() && *starting == 0 {
-            (mailbox.handed.latest, mailbox.handed.recipients) = (VecDeque::new(), BTreeMap::new());
+            mailbox.handed.forget();
             return false;
         }
         let [is_held, was_held] = [giver, recipient].map(|it| mailbox.aside_lanes.contains(&(it, object)));
