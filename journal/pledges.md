@@ -30,3 +30,5 @@ An election after 3 s of silence and the wait of 2.6 s for the old lease ran in 
 | **Count it from the home's last call to any keeper** | Chosen. Only the home changes members, so its lease always comes from a keeper of today. Other takeovers wait as before. |
 
 The keeper serves after 4.85 s of that silence and a round trip. The price is slack: an idle home has 0.25 s to be heard after an outage of 4 s, which is the transport's longest gap between probes. A write used to put the next heartbeat off to 0.75 s, and now to 0.6. The keeper's last call is repeated every 50 ms. `HearEveryKeeper` shows that the winner's own silence is not enough.
+
+With real processes on a loaded machine, 36 outages of 4 s at an idle home caused no takeover, and 12 of 5.2 s caused 12.

@@ -7,7 +7,7 @@ use clap::parser::ValueSource;
 use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use grano::Contact;
 
-use crate::config::{Address, parse_contact};
+use crate::config::{Address, Hint, parse_contact};
 
 const DEMO_HELP: &str = "  grano demo                     see a hand-off, a restart and a revocation\n";
 const EXIT_CODES: &str = "\
@@ -37,7 +37,12 @@ pub(crate) struct Arguments {
 impl Arguments {
     /// Reads this process's arguments. Of `--config` and `--admin`, the command line's beats the environment's.
     pub(crate) fn read() -> Result<Self, clap::Error> {
-        let matches = Self::command().try_get_matches()?;
+        // That is how `VARIABLE=${VARIABLE}` leaves one that is not set.
+        let is_blank = |arg: &clap::Arg| {
+            arg.get_env().and_then(|name| std::env::var(name).ok()).is_some_and(|it| it.trim().is_empty())
+        };
+        let command = Self::command().mut_args(|arg| if is_blank(&arg) { arg.env(None) } else { arg });
+        let matches = command.try_get_matches()?;
         let mut arguments = Self::from_arg_matches(&matches)?;
         let (config, admin) = (matches.value_source("config"), matches.value_source("admin"));
         if config == Some(ValueSource::CommandLine) && admin == Some(ValueSource::EnvVariable) {
@@ -67,6 +72,9 @@ pub(crate) struct Target {
     /// Administer the node that this admin file names, without reading a configuration
     #[arg(long, global = true, env = "GRANO_ADMIN", hide_env_values = true, value_name = "FILE")]
     pub admin: Option<PathBuf>,
+    /// A node to ask if a ticket's host has left its addresses. Separate several with spaces
+    #[arg(long = "seed", global = true, env = "GRANO_SEEDS", value_delimiter = ' ', value_parser = parse_contact, value_name = "KEY@HOST:PORT")]
+    pub seeds: Vec<Contact>,
 }
 
 #[derive(Subcommand)]
@@ -227,6 +235,15 @@ pub(crate) enum AdminCommand {
     Drain,
     /// Take the node's tenants back after a drain
     Undrain,
+    /// Move the node to another address. It updates its file and restarts itself, and tickets follow it
+    Readdress {
+        /// Where others will reach it
+        #[arg(required = true, value_name = "HOST:PORT", value_delimiter = ',')]
+        advertise: Vec<Hint>,
+        /// What to bind [default: that address, or its port if the node listens on every interface]
+        #[arg(long, value_name = "HOST:PORT")]
+        listen: Option<String>,
+    },
     /// Replace a keeper, or go on without those that are gone
     #[command(subcommand)]
     Keeper(KeeperCommand),

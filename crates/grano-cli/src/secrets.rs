@@ -2,10 +2,11 @@
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
 use grano::SecretKey;
+use rustix::process::{Gid, getegid, getgroups};
 
 use crate::failure::{Exit, Failure, Outcome};
 
@@ -81,11 +82,14 @@ pub(crate) fn check_absent(path: &Path) -> Outcome {
     Ok(())
 }
 
-/// Reads a secret, and refuses one that other users could have read too.
+/// Reads a secret, and refuses one that users outside this process's groups could have read too.
 pub(crate) fn read_private(path: &Path) -> Outcome<String> {
     let file = File::open(path).map_err(Failure::io("read", path))?;
-    let mode = file.metadata().map_err(Failure::io("read", path))?.permissions().mode();
-    if mode & 0o077 != 0 {
+    let metadata = file.metadata().map_err(Failure::io("read", path))?;
+    let (mode, group) = (metadata.mode(), Gid::from_raw(metadata.gid()));
+    // A container platform gives each file of a volume to a group of the node's, at every mount.
+    let is_own_group = group == getegid() || getgroups().map_err(io::Error::from)?.contains(&group);
+    if mode & if is_own_group { 0o007 } else { 0o077 } != 0 {
         let message = format!(
             "{} holds a secret, but its mode {:03o} opens it to other users. Fix: chmod 600 {}",
             path.display(),

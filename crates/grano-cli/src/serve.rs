@@ -1,6 +1,7 @@
 //! `grano node`: one node, from its start to its hand-over.
 
 use std::io::{IsTerminal, Write};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::task::JoinSet;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::admin::{self, Admin, Host};
@@ -25,6 +27,7 @@ use crate::secrets;
 
 /// A node that does not serve after this long says why.
 const SLOW_START: Duration = Duration::from_secs(5);
+const READ_FLEET: Duration = Duration::from_secs(5);
 /// How many lines may wait for standard error.
 const LOG_BACKLOG: usize = 10_000;
 
@@ -33,6 +36,8 @@ const LOG_BACKLOG: usize = 10_000;
 pub(crate) enum Stop {
     /// The others go on, so a keeper should take the tenants first.
     HandOver,
+    /// The same, and then it starts again.
+    Restart,
     Now,
 }
 
@@ -54,7 +59,7 @@ impl Signals {
     }
 }
 
-pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, output: Output) -> Outcome {
+pub(crate) async fn run(mut config: NodeConfig, kinds: Kinds, supervised: bool, output: Output) -> Outcome {
     let mut signals = Signals::listen()?;
     // Its default is to end the process, which systemd takes for a clean exit and does not restart.
     let mut hangups = signal(SignalKind::hangup())?;
@@ -67,11 +72,28 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     // Each link is a socket, and the usual soft limit is 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?;
+    let kinds = Arc::new(kinds);
+    while run_once(config.clone(), kinds.clone(), &mut signals, supervised, output).await? == Stop::Restart {
+        config = NodeConfig::load(&config.path)?;
+    }
+    Ok(())
+}
+
+async fn run_once(
+    config: NodeConfig,
+    kinds: Arc<Kinds>,
+    signals: &mut Signals,
+    supervised: bool,
+    output: Output,
+) -> Outcome<Stop> {
     crate::stock::limit_objects_to(config.object_bytes);
     check_data_is_there(&config)?;
     let key = node_key(&config)?;
     check_the_rest_can_start(&config)?;
-    let listening = kinds.register(builder(&config, key.clone())).listen(config.listen.to_string()).await;
+    let listening = kinds
+        .register(builder(&config, key.clone()).fleet(config.fleet()?))
+        .listen(config.listen.to_string())
+        .await;
     let node = listening.map_err(|error| {
         let is_io = error.message().starts_with("cannot listen on") || error.message().contains("(os error ");
         let failure = if is_io { Failure::new(Exit::Io, error) } else { error.into() };
@@ -87,32 +109,58 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
         monitor,
         ocapn,
         replacing: Default::default(),
+        restart: Default::default(),
         making: Default::default(),
     });
 
-    let stop = tokio::select! {
-        failure = serve(&host, &key, output) => Err(failure),
+    let mut tasks = JoinSet::new();
+    tasks.spawn(follow_fleet_file(host.clone()));
+    let mut stop = tokio::select! {
+        failure = serve(&host, &key, &mut tasks, output) => Err(failure),
+        () = host.restart.notified() => Ok(Stop::Restart),
         error = host.node.ledger_failure() => Err(Failure::new(Exit::Io, error)),
         stop = signals.next() => Ok(stop),
         () = supervisor_gone(), if supervised => Ok(Stop::Now),
     };
-    tracing::info!(hand_over = matches!(stop, Ok(Stop::HandOver)), "stopping");
+    let hand_over = matches!(stop, Ok(Stop::HandOver | Stop::Restart));
+    tracing::info!(hand_over, "stopping");
     host.monitor.set_stopping();
-    let closing = async {
-        match stop {
-            Ok(Stop::HandOver) => host.node.shutdown().await,
-            _ => host.node.close().await,
+    let mut closing =
+        pin!(async { if hand_over { host.node.shutdown().await } else { host.node.close().await } });
+    loop {
+        tokio::select! {
+            _ = &mut closing => break tracing::info!("stopped"),
+            signal = signals.next() => match stop {
+                Ok(Stop::Restart) => stop = Ok(signal),
+                _ => return Err(Failure::new(Exit::Failed, "stopped by a second signal, before closing cleanly")),
+            },
         }
-    };
-    tokio::select! {
-        _ = closing => tracing::info!("stopped"),
-        _ = signals.next() => return Err(Failure::new(Exit::Failed, "stopped by a second signal, before closing cleanly")),
     }
-    stop.map(drop)
+    // The next start needs their ports.
+    tasks.shutdown().await;
+    if let (Some(ocapn), Ok(Stop::Restart)) = (&host.ocapn, &stop) {
+        ocapn.shutdown().await;
+    }
+    stop
+}
+
+async fn follow_fleet_file(host: Arc<Host>) {
+    let mut has_warned = false;
+    loop {
+        tokio::time::sleep(READ_FLEET).await;
+        match host.config.fleet() {
+            Ok(fleet) => {
+                host.node.set_fleet(fleet);
+                has_warned = false;
+            }
+            Err(_) if std::mem::replace(&mut has_warned, true) => {}
+            Err(failure) => tracing::warn!(why = failure.message, "going on with the fleet as it was"),
+        }
+    }
 }
 
 /// Opens the node to its operator, and returns only if that fails.
-async fn serve(host: &Arc<Host>, key: &SecretKey, output: Output) -> Failure {
+async fn serve(host: &Arc<Host>, key: &SecretKey, tasks: &mut JoinSet<()>, output: Output) -> Failure {
     let open = async {
         let Host { node, config, monitor, .. } = &**host;
         let binding = config.metrics.as_ref().map(|address| TcpListener::bind(address.to_string()));
@@ -123,7 +171,7 @@ async fn serve(host: &Arc<Host>, key: &SecretKey, output: Output) -> Failure {
         let mut metrics = None;
         if let Some(listener) = listener {
             metrics = Some(listener.local_addr()?.to_string());
-            tokio::spawn(monitor::serve_http(listener, monitor.clone()));
+            tasks.spawn(monitor::serve_http(listener, monitor.clone()));
         }
         let id = format_contact(&node.contact());
         tracing::info!(
@@ -173,6 +221,9 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
     builder = builder.memory_budget(config.memory_budget).quotas(config.quotas.clone());
     for address in &config.advertise {
         builder = builder.advertise(address.to_string());
+    }
+    if config.advertise.is_empty() && config.listen.port != 0 {
+        builder = builder.advertise(&config.listen);
     }
     if let Some(takeover) = config.takeover {
         builder = builder.takeover(takeover);
@@ -239,9 +290,12 @@ async fn supervisor_gone() {
 
 fn start_logging(config: &NodeConfig, output: Output) -> WorkerGuard {
     // Libraries report each retry of what grano reports once, so only grano's own events are on by default.
-    let filter = tracing_subscriber::EnvFilter::try_from_env("GRANO_LOG").unwrap_or_else(|_| {
-        format!("{},openraft=off,grano={}", config.log.min(tracing::Level::WARN.into()), config.log).into()
-    });
+    let given = std::env::var("GRANO_LOG").ok().filter(|text| !text.trim().is_empty());
+    let filter =
+        given.and_then(|text| tracing_subscriber::EnvFilter::try_new(text).ok()).unwrap_or_else(|| {
+            format!("{},openraft=off,grano={}", config.log.min(tracing::Level::WARN.into()), config.log)
+                .into()
+        });
     // Events are logged under the node's locks, so a log that blocks or fails must lose lines instead.
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(LOG_BACKLOG).lossy(true).finish(Redacted);

@@ -68,8 +68,14 @@ impl Folder {
         let missing: Vec<_> = path.ancestors().take_while(|it| *it != "" && !it.exists()).collect();
         DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(failed)?;
         missing.into_iter().try_for_each(sync_parent).map_err(failed)?;
-        if fs::metadata(&path).map_err(failed)?.permissions().mode() & STICKY != 0 {
+        let (found, user) = (fs::metadata(&path).map_err(failed)?, rustix::process::geteuid());
+        if found.mode() & STICKY != 0 {
             return Err(refuse("it is shared between users; name a folder inside it"));
+        }
+        if !user.is_root() && found.uid() != user.as_raw() {
+            return Err(refuse(
+                "it has another owner, so it cannot be made private; chown it, or name a new folder inside it",
+            ));
         }
         let lock = private_file().create(true).truncate(false).open(path.join(LOCK)).map_err(failed)?;
         lock.try_lock().map_err(|error| match error {

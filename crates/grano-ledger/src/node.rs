@@ -156,11 +156,18 @@ impl Node {
             if held.iter().any(|group| group.is_finishing()) {
                 since = self.host.now();
             }
-            let (timeout, why) = match held.iter().any(|group| group.is_making_way()) {
+            let is_late = self.host.now() >= since + DRAIN_TIMEOUT;
+            let under_way = held.iter().filter(|group| is_late && group.is_making_way());
+            let has_successor =
+                join_all(under_way.map(|group| group.may_have_successor())).await.contains(&true);
+            if !first.is_held() {
+                continue;
+            }
+            let (timeout, why) = match has_successor {
                 true => (HAND_OVER_TIMEOUT, "this node's disk or its successor is too slow"),
                 false => (DRAIN_TIMEOUT, "no other member is ready"),
             };
-            if self.host.now() >= since + timeout {
+            if is_late && self.host.now() >= since + timeout {
                 return refusal(first, why);
             }
             tokio::time::sleep(BUSY_TICK).await;

@@ -22,11 +22,13 @@ const KEEPER_PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) struct Host {
     pub node: Node,
     pub config: NodeConfig,
-    pub kinds: Kinds,
+    pub kinds: Arc<Kinds>,
     pub monitor: Arc<Monitor>,
     pub ocapn: Option<grano_ocapn::Ocapn>,
     /// Held from the start of a change of keepers until the file says so.
     pub replacing: tokio::sync::Mutex<()>,
+    /// Has the node stop, and start again from its configuration file.
+    pub restart: tokio::sync::Notify,
     /// Read-locked while an object or a grant is being made, so that a removal can count it first.
     pub making: tokio::sync::RwLock<()>,
 }

@@ -1,16 +1,20 @@
 //! Commands for the care of a node's ledger.
 
 use std::path::Path;
+use std::time::Duration;
 
 use grano::{BackupFile, Contact, Ref};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use crate::admin::Admin;
-use crate::config::{NodeConfig, format_contact};
+use crate::admin::{Admin, AdminCapability};
+use crate::config::{Hint, NodeConfig, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, progress, short};
 use crate::secrets;
+
+/// How long a node that has stopped gets to start again.
+const RESTART: Duration = Duration::from_secs(60);
 
 pub(super) async fn drain(admin: &Ref<Admin>, output: Output) -> Outcome {
     progress("Handing the tenants to a keeper", admin.drain()).await??;
@@ -23,6 +27,36 @@ pub(super) async fn drain(admin: &Ref<Admin>, output: Output) -> Outcome {
 pub(super) async fn undrain(admin: &Ref<Admin>, output: Output) -> Outcome {
     progress("Taking the tenants back", admin.undrain()).await??;
     output.show(&json!({ "drained": false }), |_| "The node serves its tenants.".to_owned())
+}
+
+pub(super) async fn readdress(
+    admin: &Ref<Admin>,
+    admin_file: &Path,
+    advertise: &[Hint],
+    listen: Option<String>,
+    output: Output,
+) -> Outcome {
+    let mut capability = AdminCapability::read(admin_file)?;
+    capability.node.hints = advertise.iter().map(Hint::to_string).collect();
+    let listen = admin.readdress(capability.node.hints.clone(), listen).await??;
+    let id = format_contact(&capability.node);
+    progress("Handing the tenants to a keeper", admin.broken()).await;
+    // A new client has no link, so it shows that the address works.
+    let is_back = super::as_client(&[], async |client| {
+        loop {
+            match capability.open(client).await {
+                Ok(admin) => return admin.undrain().await?,
+                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
+    });
+    progress("Starting at the new address", tokio::time::timeout(RESTART, is_back)).await.map_err(|_| {
+        let message = format!("the file has the new address, but from here the node does not serve as {id}. See its log, or `grano readdress` again");
+        Failure::new(Exit::Failed, message)
+    })??;
+    output.show(&json!({ "id": id, "listen": listen }), |_| {
+        format!("Serving as {id}. Tickets follow, and no other node needs a change. Copy the admin file again if you use it elsewhere.")
+    })
 }
 
 pub(super) async fn replace_keeper(

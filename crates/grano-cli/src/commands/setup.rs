@@ -9,10 +9,10 @@ use serde_json::json;
 
 use crate::args::Arguments;
 use crate::config::layout::{self, Site};
-use crate::config::{Address, NodeConfig, format_contact};
+use crate::config::{Address, NodeConfig, fleet, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{self, Output, shell_word, table};
-use crate::secrets;
+use crate::secrets::{self, PrivateFile};
 
 #[derive(Serialize)]
 struct NewNode {
@@ -46,7 +46,12 @@ pub(super) fn init(folder: &Path, addresses: Vec<Address>, output: Output) -> Ou
     };
     let site = |(index, address)| Site { folder: folder_of(index), address, metrics: metrics(index) };
     let sites: Vec<_> = addresses.into_iter().enumerate().map(site).collect();
-    let contacts = layout::write(&sites, several, "")?;
+    let names_fleet = format!("\n# The list of all your nodes.\nfleet = \"{}\"\n", fleet::FILE_NAME);
+    let contacts = layout::write(&sites, several, if several { &names_fleet } else { "" })?;
+    for site in sites.iter().filter(|_| several) {
+        PrivateFile::stage(&site.folder.join(fleet::FILE_NAME))?
+            .create(fleet::render(&contacts).as_bytes())?;
+    }
 
     let written = |(site, contact): (&Site, _)| NewNode {
         folder: site.folder.display().to_string(),

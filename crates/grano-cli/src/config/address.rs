@@ -18,6 +18,17 @@ impl Address {
         Self { host: "127.0.0.1".to_owned(), port }
     }
 
+    pub(crate) fn with_port(&self, port: u16) -> Self {
+        Self { host: self.host.clone(), port }
+    }
+
+    /// Also reads `*:PORT`, as every address that this machine has.
+    pub(crate) fn parse_listen(text: &str) -> Result<Self, String> {
+        let Some(port) = text.trim().strip_prefix("*:") else { return text.parse() };
+        let has_ipv6 = std::net::UdpSocket::bind("[::1]:0").is_ok();
+        format!("{}:{port}", if has_ipv6 { "[::]" } else { "0.0.0.0" }).parse()
+    }
+
     fn ip(&self) -> Option<IpAddr> {
         self.host.trim_matches(['[', ']']).parse().ok()
     }
@@ -33,7 +44,8 @@ impl Address {
             Some(ip) if ip.is_loopback() => &self.host,
             None if self.host == "localhost" => &self.host,
             Some(IpAddr::V6(_)) => "[::]",
-            _ => "0.0.0.0",
+            Some(IpAddr::V4(_)) => "0.0.0.0",
+            None => "*",
         };
         Self { host: host.to_owned(), port: self.port }
     }

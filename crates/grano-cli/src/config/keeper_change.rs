@@ -27,7 +27,7 @@ impl KeeperChange {
         let configured = NodeConfig::load(path)?.keepers;
         let keys = configured.iter().chain(&keepers).map(|keeper| keeper.key);
         let leaving: BTreeSet<_> = keys.filter(|key| key.to_string().starts_with(&start)).collect();
-        if leaving.is_empty() && configured.contains(new) && keepers.contains(new) {
+        if leaving.is_empty() && configured.contains(new) && keepers.iter().any(|it| it.key == new.key) {
             return Ok(None);
         }
         let (Some(&old), 1) = (leaving.first(), leaving.len()) else {

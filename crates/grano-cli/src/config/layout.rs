@@ -69,7 +69,7 @@ fn render(site: &Site, keepers: &[Contact], wards: &[Contact]) -> String {
     text + &list("keeps_for", wards)
 }
 
-fn list(key: &str, nodes: &[Contact]) -> String {
+pub(super) fn list(key: &str, nodes: &[Contact]) -> String {
     let lines: String = nodes.iter().map(|node| format!("\n  \"{}\",", format_contact(node))).collect();
     let end = if lines.is_empty() { "" } else { "\n" };
     format!("{key} = [{lines}{end}]\n")
@@ -93,7 +93,7 @@ mod tests {
         let configs: Vec<_> = sites.iter().map(|site| NodeConfig::load(&site.folder).unwrap()).collect();
         for (home, config) in contacts.iter().zip(&configs) {
             config.check_against(home.key).unwrap();
-            assert_eq!(config.listen.to_string(), "0.0.0.0:7100");
+            assert!(config.listen.is_wildcard() && config.listen.port == 7100);
             assert_eq!(config.keepers.len(), 2);
             for keeper in &config.keepers {
                 let index = contacts.iter().position(|contact| contact == keeper).unwrap();

@@ -1,8 +1,10 @@
 //! Runs the real `grano` binary as its users do.
 
+mod addresses;
 mod admin;
 mod arguments;
 mod cluster;
+mod containers;
 mod copies;
 mod deadlines;
 mod keepers;

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use grano::{Node, Reconnecting, Ref, Ticket};
+use grano::{Connection, Node, Reconnecting, Ref, Ticket};
 use grano_cli::stock::Document;
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use tokio::task::block_in_place;
 
 use crate::site::{Site, eventually};
@@ -59,4 +59,35 @@ fn a_member_that_is_killed_beside_a_dead_keeper_comes_back() {
         println!("node {node} was back beside a dead keeper in {:.2?}", killed.elapsed());
     }
     assert_eq!(site.run("call plan.ticket read").text().trim(), "line0\nline1\nline2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_follows_a_takeover_before_its_old_reference_has_broken() {
+    let mut site = Site::running(3);
+    let (_client, mut kept) = holder(&site).await;
+    let Ok(Connection::Opened(old)) = kept.next().await else { panic!("it did not open") };
+    let killed = Instant::now();
+    site.stop(0, Signal::KILL);
+    assert!(matches!(kept.next().await, Ok(Connection::Broke(_))));
+    Ref::flush(&kept.get().await.unwrap()).await.unwrap();
+    println!("the holder was at a keeper in {:.2?}", killed.elapsed());
+    assert_eq!(Ref::failure(&old), None);
+}
+
+#[test]
+fn three_nodes_that_are_told_to_stop_together_wait_for_no_hand_over() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    for skew in [0, 3, 10, 30, 100] {
+        let began = Instant::now();
+        for node in 0..3 {
+            kill_process(site.pid(node), Signal::TERM).unwrap();
+            std::thread::sleep(Duration::from_millis(skew));
+        }
+        (0..3).for_each(|node| assert_eq!(site.await_exit(node).code, 0));
+        println!("three nodes stopped in {:.2?}", began.elapsed());
+        assert!(began.elapsed() < Duration::from_secs(8), "{:?}", began.elapsed());
+        (0..3).for_each(|node| site.start(node));
+        (0..3).for_each(|node| site.await_ready(node));
+    }
 }

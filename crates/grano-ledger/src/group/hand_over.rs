@@ -72,6 +72,16 @@ impl Group {
         self.leading_term().is_some_and(|term| self.state.lock().making_way_in == Some(term))
     }
 
+    /// False once every other member has said that it has stopped or will not lead, as when all stop together.
+    pub(crate) async fn may_have_successor(&self) -> bool {
+        let mut others = self.members();
+        others.retain(|it| it.id != self.me() && !self.state.lock().runs.stopped.contains_key(&it.id));
+        let reports = self.survey(others.clone()).await;
+        others
+            .iter()
+            .any(|other| reports.get(&other.id).is_none_or(|it| it.running.is_some_and(|it| it.willing)))
+    }
+
     /// Whether any other member should rather lead. A keeper with damaged records can neither serve nor copy them all.
     pub(super) fn is_stepping_aside(&self) -> bool {
         self.host.is_draining() || (!self.is_home() && self.host.store.is_damaged())

@@ -18,6 +18,7 @@ use super::term::{LeaderTerm, moved};
 use super::{PATIENCE, PeerEvent, Services, bootstrap, contact, stays, within};
 use crate::Peer;
 use crate::tickets::GrantId;
+use crate::tickets::address::{Address, Notice};
 
 pub(super) struct Group {
     pub services: Arc<Services>,
@@ -51,6 +52,7 @@ pub(super) struct Tenant {
     /// outlast terms.
     pub unrestorable: Slots<ObjectName, Option<Loaded>>,
     peer: Weak<grano_vat::Peer>,
+    secret: SecretKey,
 }
 
 impl Tenant {
@@ -72,6 +74,11 @@ impl Tenant {
 
     pub fn grant_key(&self, id: GrantId) -> GrantKey {
         GrantKey { host: self.key, id }
+    }
+
+    /// Its word that it is to be found there. No tenant has left a home yet.
+    pub fn sign(&self, address: Address) -> Vec<u8> {
+        Notice::sign(&self.secret, 0, address)
     }
 
     pub fn services(&self) -> &Services {
@@ -225,7 +232,7 @@ impl Group {
         if let Some(peer) = peers.get(&name) {
             return Ok(peer.clone());
         }
-        let raw = self.services.core.add_peer(key);
+        let raw = self.services.core.add_peer(key.clone());
         if !self.is_own() {
             raw.keep_for(term.tenure.clone());
         }
@@ -236,6 +243,7 @@ impl Group {
             group: self.clone(),
             unrestorable: Slots::default(),
             peer: Arc::downgrade(&raw),
+            secret: key,
         });
         raw.extension().get_or_init(|| Box::new(tenant.clone()));
         bootstrap::install(&raw, tenant);

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 
 use super::group::Group;
 use super::term::LeaderTerm;
-use super::{grants, hand_over, stays, sweep};
+use super::{fleet, grants, hand_over, stays, sweep};
 
 pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     let mut serving = JoinSet::new();
@@ -60,6 +60,10 @@ async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
     let notice = leadership.ask_for_notice();
     group.install(term.clone())?;
     tracing::info!(home = %group.home, term = leadership.term(), "serving a ledger");
-    tokio::join!(sweep::run(group, &term), hand_over::prepare(group, &term, notice));
+    tokio::join!(
+        sweep::run(group, &term),
+        hand_over::prepare(group, &term, notice),
+        fleet::seeds::announce(group, &term)
+    );
     Ok(())
 }

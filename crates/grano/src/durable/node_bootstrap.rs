@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use grano_ledger::{Ledger, Member, MemberId, Phase, Transport};
 use grano_vat::wire::GateId;
@@ -10,11 +11,15 @@ use grano_vat::{
     BoxFuture, Call, Cap, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
 };
 
+use super::fleet::Directory;
+use super::fleet::greetings::{self, GREET};
+use super::fleet::seeds::{self, ANNOUNCE};
 use super::group::Group;
 use super::hand_over::{PUT_OFF, hear_put_off};
 use super::quorum::OUTLOOK;
-use super::{contact, grants, peers, removal, stays};
+use super::{contact, grants, peers, removal, stays, within};
 use crate::data;
+use crate::tickets::follow::WHERE_IS;
 use crate::tickets::requests::{IS_CHANGING_HANDS, IS_REMOVED, SERVED_BY, request};
 
 const LEDGER: &str = "ledger";
@@ -24,7 +29,10 @@ const FORGET: &str = "forget";
 const RENEW: &str = "renew";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 12] = [
+const METHODS: [&str; 15] = [
+    GREET,
+    ANNOUNCE,
+    WHERE_IS,
     LEDGER,
     IS_CHANGING_HANDS,
     IS_REMOVED,
@@ -42,6 +50,9 @@ const METHODS: [&str; 12] = [
 /// A longer message of the ledger goes to a second object. Messages to one object keep their order,
 /// so a heartbeat would wait behind it if the path had just become slow.
 const LONGEST_AT_ROOT: usize = 16 << 10;
+
+/// How long a member that is about to serve keeps an opener waiting, so that it need not poll.
+const ABOUT_TO_SERVE: Duration = Duration::from_secs(1);
 
 pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     let host =
@@ -129,8 +140,31 @@ impl NodeBootstrap {
     }
 
     fn put_off(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
-        let ([why], own) = (arguments(call)?, self.groups.values().find(|group| group.is_own()));
-        data::encode(&hear_put_off(own.expect("a node has a ledger"), from, why)?)
+        let [why] = arguments(call)?;
+        data::encode(&hear_put_off(self.own(), from, why)?)
+    }
+
+    fn own(&self) -> &Arc<Group> {
+        self.groups.values().find(|group| group.is_own()).expect("a node has a ledger")
+    }
+
+    async fn greet(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let [entries] = arguments(&call)?;
+        greetings::answer(&self.own().services, from, entries).await
+    }
+
+    async fn announce(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let [notices] = arguments(&call)?;
+        seeds::keep(self.own(), from, notices).await
+    }
+
+    fn where_is(&self, call: &Payload) -> Result<Payload> {
+        let [home, host] = arguments(call)?;
+        seeds::where_is(&self.own().services, PublicKey(fixed(home)?), PublicKey(fixed(host)?))
+    }
+
+    fn hints_of(&self, member: Member) -> Vec<String> {
+        self.own().services.directory.locate(contact(member)).hints
     }
 
     fn outlook(&self, from: Option<PublicKey>) -> Result<Payload> {
@@ -151,13 +185,18 @@ impl NodeBootstrap {
         data::encode(&removed)
     }
 
-    fn served_by(&self, call: &Payload) -> Result<Payload> {
-        let [home] = arguments(call)?;
+    async fn served_by(&self, call: Payload) -> Result<Payload> {
+        let [home] = arguments(&call)?;
         let home = MemberId(fixed(home)?);
-        let group = self.ledger.status().into_iter().find(|group| group.home == home);
+        let status = || self.ledger.status().into_iter().find(|group| group.home == home);
+        if let Some(group) = self.groups.get(&PublicKey(home.0))
+            && status().and_then(|status| status.leader).is_some_and(|it| it.0 == group.services.key.0)
+        {
+            within(&group.services.runtime, ABOUT_TO_SERVE, group.serving()).await;
+        }
         let server =
-            group.and_then(|group| group.members.into_iter().find(|it| Some(it.id) == group.serving));
-        data::encode(&server.map(|server| (server.id.0, server.hints)))
+            status().and_then(|group| group.members.into_iter().find(|it| Some(it.id) == group.serving));
+        data::encode(&server.map(|server| (server.id.0, self.hints_of(server))))
     }
 
     /// Whether its last server has let the ledger go, or this node leads a majority and is about to serve.
@@ -177,7 +216,7 @@ impl NodeBootstrap {
         let [key] = arguments(call)?;
         let id = MemberId(fixed(key)?);
         let mut members = self.ledger.status().into_iter().flat_map(|group| group.members);
-        data::encode(&members.find(|member| member.id == id).unwrap_or_default().hints)
+        data::encode(&members.find(|member| member.id == id).map(|it| self.hints_of(it)).unwrap_or_default())
     }
 }
 
@@ -202,7 +241,10 @@ impl Servant for NodeBootstrap {
                 IS_CHANGING_HANDS => self.is_changing_hands(&call.payload),
                 ADDRESSES => self.addresses(&call.payload),
                 BULK => self.bulk.clone().map(Payload::of_cap).ok_or_else(malformed),
-                SERVED_BY => self.served_by(&call.payload),
+                SERVED_BY => self.served_by(call.payload).await,
+                GREET => self.greet(from, call.payload).await,
+                ANNOUNCE => self.announce(from, call.payload).await,
+                WHERE_IS => self.where_is(&call.payload),
                 _ => self.is_removed(&call.payload),
             });
         })
@@ -214,7 +256,7 @@ impl Servant for NodeBootstrap {
 }
 
 /// Sends the ledger's messages over the node's links.
-pub(super) struct Links(pub Arc<Peer>);
+pub(super) struct Links(pub Arc<Peer>, pub Arc<Directory>);
 
 impl Transport for Links {
     fn call(
@@ -222,7 +264,7 @@ impl Transport for Links {
         to: &Member,
         message: Vec<u8>,
     ) -> grano_ledger::BoxFuture<'static, Result<Vec<u8>, String>> {
-        let node = contact(to.clone());
+        let node = self.1.to_dial(contact(to.clone()));
         let root = self.0.root_of(&node, node.key);
         let target =
             if message.len() > LONGEST_AT_ROOT { root.call_for_cap(request(BULK, &[])) } else { root };
@@ -308,7 +350,8 @@ mod tests {
         let (home, keeper) = (network.peer().await, network.peer().await);
         let vat = keeper.raw().vat();
         vat.peer(&vat.key()).unwrap().set_root(keeper.host(Keeper).into_cap());
-        let send = |length| Links(home.raw().clone()).call(&member(vat.contact()), vec![0; length]);
+        let links = Links(home.raw().clone(), Arc::new(Directory::load(&Default::default(), home.key())));
+        let send = |length| links.call(&member(vat.contact()), vec![0; length]);
         send(1).await.unwrap();
         tokio::try_join!(send(256 << 10), send(2)).unwrap();
         assert_eq!(*ARRIVED.lock(), [1, 2, 256 << 10]);

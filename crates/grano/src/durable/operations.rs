@@ -67,7 +67,11 @@ impl Durable {
                 term: status.term,
                 applied: status.applied,
                 peers: group.map_or(0, |group| group.peers().len()),
-                members: status.members.into_iter().map(contact).collect(),
+                members: status
+                    .members
+                    .into_iter()
+                    .map(|it| self.services.directory.locate(contact(it)))
+                    .collect(),
             }
         };
         let mut all: Vec<_> = self.services.ledger.status().into_iter().map(describe).collect();
@@ -122,6 +126,10 @@ impl Durable {
             outcome
         };
         self.spawn(draining).await
+    }
+
+    pub fn set_fleet(&self, fleet: super::Fleet) {
+        self.services.directory.fleet.send_replace(fleet);
     }
 
     pub fn undrain(&self) {

@@ -22,6 +22,7 @@
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
 //! | `k` | nothing: a keeper may still host the peers |
 //! | `K` | nothing: so may one that is no longer a member |
+//! | `W` any tenant's public key | at a seed: that tenant's signed address |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
 //! | `c` | [`Closing`]: which grants the latest closing closed |
 
@@ -41,6 +42,7 @@ pub(super) const INDEXED: &[u8] = b"i";
 pub(super) const LENT: &[u8] = b"l";
 pub(super) const KEPT: &[u8] = b"k";
 pub(super) const DROPPED: &[u8] = b"K";
+pub(super) const NOTICES: &[u8] = b"W";
 pub(super) const GENERATION: &[u8] = b"n";
 pub(super) const CLOSING: &[u8] = b"c";
 

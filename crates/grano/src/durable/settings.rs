@@ -25,6 +25,9 @@ pub(crate) struct Settings {
     pub witness: Option<PathBuf>,
     pub keepers: Vec<Contact>,
     pub keeps_for: Vec<Contact>,
+    pub fleet: super::Fleet,
+    /// The addresses that the program has given for this node.
+    pub advertised: Vec<String>,
     pub takeover: Option<bool>,
     pub(super) kinds: Kinds,
 }
@@ -59,6 +62,10 @@ impl Settings {
 
     pub fn set_restore_timeout(&mut self, limit: Duration) {
         self.kinds.restore_timeout = limit;
+    }
+
+    pub fn advertising(self, hints: &[String]) -> Self {
+        Self { advertised: hints.to_vec(), ..self }
     }
 
     pub fn data_dir(&self) -> Option<&Path> {

@@ -85,6 +85,11 @@ impl Node {
         self.durable().replace_keeper(old, new).await
     }
 
+    /// Replaces the node's [fleet](crate::NodeBuilder::fleet), as when a node has joined it.
+    pub fn set_fleet(&self, fleet: crate::Fleet) {
+        self.durable().set_fleet(fleet);
+    }
+
     /// Makes the ledger of `home` go on without the members that do not answer.
     ///
     /// They may have held revocations that this node lacks, in which case every grant is closed

@@ -90,6 +90,7 @@ pub struct NodeBuilder {
     key: Option<SecretKey>,
     config: Config,
     net: NetConfig,
+    seeds: Vec<Contact>,
     #[cfg(feature = "ledger")]
     durable: Settings,
 }
@@ -148,8 +149,16 @@ impl NodeBuilder {
     }
 
     /// Adds a `host:port` at which others can reach this node. The default is the address it listens on.
+    ///
+    /// The node tells this to its keepers and seeds when it starts, so it can change while their settings stay.
     pub fn advertise(mut self, address: impl fmt::Display) -> Self {
         self.net.advertise.push(address.to_string());
+        self
+    }
+
+    /// Adds nodes to ask when a ticket's host is not where the ticket says. They are never shown a secret.
+    pub fn seeds(mut self, seeds: impl IntoIterator<Item = Contact>) -> Self {
+        self.seeds.extend(seeds);
         self
     }
 
@@ -187,6 +196,7 @@ impl NodeBuilder {
         self.durable.refuse_twin(self.key.as_ref(), &self.net).await?;
         #[cfg(feature = "ledger")]
         let saved_port = port::SavedPort::of(&self.durable, &self.net);
+        let policy = self.net.dial_policy;
         let node = self.start_on(|net, config, key| {
             #[cfg(feature = "ledger")]
             let net = match &saved_port {
@@ -197,6 +207,7 @@ impl NodeBuilder {
             Ok(Transport::Sockets(driver))
         });
         let node = node.await?;
+        node.install_identifier(policy);
         #[cfg(feature = "ledger")]
         saved_port.map_or(Ok(()), |port| port.save(node.local_addr().port()))?;
         Ok(node)
@@ -216,13 +227,16 @@ impl NodeBuilder {
         let (lock, process) = (folder.lock().into(), folder.process());
         #[cfg(not(feature = "ledger"))]
         let process = None;
+        #[cfg(feature = "ledger")]
+        let settings = self.durable.advertising(&self.net.advertise);
         let transport = transport(self.net, Config { process, ..self.config }, key.clone())?;
         let system = transport.vat().add_peer(key);
         system.set_the_nodes();
         tickets::install_routes(&system);
+        *tickets::Routes::of(system.vat()).given_seeds.write() = self.seeds;
         Ok(Node(Arc::new(Running {
             #[cfg(feature = "ledger")]
-            durable: Durable::start(self.durable, folder, system.clone()).await?,
+            durable: Durable::start(settings, folder, system.clone()).await?,
             system,
             transport,
             #[cfg(feature = "ledger")]
@@ -300,6 +314,17 @@ impl Node {
                 None => tokio::time::sleep_until(deadline.into()).await,
             }
         }
+    }
+
+    /// Lets its opens ask whoever has inherited an address.
+    fn install_identifier(&self, policy: DialPolicy) {
+        let own = self.contact().hints;
+        let identifier = grano_runtime::Identifier::new(move |ip| policy.filter(&own)(ip));
+        let _ = tickets::Routes::of(self.raw()).identify.set(Box::new(move |hint| {
+            let (found, key) = tokio::sync::oneshot::channel();
+            identifier.identify(hint.to_owned(), |key| _ = found.send(key));
+            Box::pin(async { key.await.ok() })
+        }));
     }
 
     /// The node in the untyped runtime.

@@ -39,6 +39,13 @@ impl NodeBuilder {
         self
     }
 
+    /// Names the operator's other nodes. This node tells their seeds where its peers are, and its tickets name two
+    /// of those, so that they open even after every other address in them has changed.
+    pub fn fleet(mut self, fleet: crate::Fleet) -> Self {
+        self.durable.fleet = fleet;
+        self
+    }
+
     /// Whether a keeper serves this node's peers while it is down. On by default.
     ///
     /// The price is that this node stops serving tickets while it hears from neither keeper.

@@ -25,7 +25,8 @@ const SEARCH: Duration = Duration::from_secs(3);
 impl Settings {
     /// Looks for this node at its own addresses, and wherever the members of its ledgers know it.
     pub(super) async fn refuse_twin(&self, key: Option<&SecretKey>, net: &NetConfig) -> Result<()> {
-        let mut neighbours: Vec<_> = self.keepers.iter().chain(&self.keeps_for).collect();
+        let mut neighbours: Vec<_> =
+            self.keepers.iter().chain(&self.keeps_for).chain(&self.fleet.seeds).collect();
         neighbours.sort_by_key(|neighbour| neighbour.key);
         neighbours.dedup();
         let Some(data_dir) = self.data_dir().filter(|_| !neighbours.is_empty()) else { return Ok(()) };
@@ -40,7 +41,7 @@ impl Settings {
         let Ok(Some(address)) = found else { return Ok(()) };
         Err(Error::failed(format!(
             "this node is already running at {address:?}, and a second would take its tenants. Stop that \
-             one first. To try out a backup or a copy, give it no `keepers` and no `keeps_for`"
+             one first. To try out a backup or a copy, give it no `keepers`, `keeps_for` or `fleet`"
         )))
     }
 }

@@ -2,18 +2,16 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
 
 use data_encoding::{BASE32_NOPAD_NOCASE, HEXLOWER_PERMISSIVE};
 use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::address::{Address, Written, written};
+
 const SCHEME: &str = "grano";
 const VERSION: char = '1';
 const CHECKSUM_LEN: usize = 5;
-
-/// Bounds the dialling that a stranger's ticket can cause.
-const MAX_NODES: usize = 8;
 
 /// A persistent reference: whoever knows this text can open the object, until it is revoked.
 ///
@@ -23,20 +21,22 @@ const MAX_NODES: usize = 8;
 pub struct Ticket {
     host: PublicKey,
     secret: Secret,
-    /// The host's home node, then its keepers. Never empty.
-    nodes: Arc<[Contact]>,
+    address: Address,
 }
 
 impl Ticket {
-    #[cfg(any(test, feature = "ledger"))]
+    pub(crate) fn at(address: Address, host: PublicKey, secret: Secret) -> Self {
+        Self { host, secret, address }
+    }
+
+    #[cfg(test)]
     pub(crate) fn new(
         host: PublicKey,
         secret: Secret,
         home: Contact,
         keepers: impl Iterator<Item = Contact>,
     ) -> Self {
-        let nodes = std::iter::once(home).chain(keepers).take(MAX_NODES).collect();
-        Self { host, secret, nodes }
+        Self::at(Address::new(home, keepers, Vec::new()), host, secret)
     }
 
     /// The peer that minted this ticket and hosts its object.
@@ -46,7 +46,16 @@ impl Ticket {
 
     /// Where to look for the host: its home node first, then that node's keepers.
     pub fn nodes(&self) -> &[Contact] {
-        &self.nodes
+        &self.address.nodes
+    }
+
+    /// Up to two more nodes, which know where the host has gone. They are never shown the secret.
+    pub fn seeds(&self) -> &[Contact] {
+        &self.address.seeds
+    }
+
+    pub(crate) fn address(&self) -> &Address {
+        &self.address
     }
 
     /// The name under which the host lists and revokes this ticket.
@@ -64,9 +73,12 @@ impl Ticket {
     }
 
     fn to_bytes(&self) -> Vec<u8> {
-        let nodes = self.nodes.iter().map(|node| (node.key.0, node.hints.clone())).collect();
-        let body = Body { host: self.host.0, secret: self.secret.0, nodes };
+        let body = Body { host: self.host.0, secret: self.secret.0, nodes: written(self.nodes()) };
         let mut bytes = postcard::to_stdvec(&body).expect("arrays and strings always encode");
+        if !self.seeds().is_empty() {
+            bytes =
+                postcard::to_extend(&written(self.seeds()), bytes).expect("arrays and strings always encode");
+        }
         bytes.extend(checksum(&bytes));
         bytes
     }
@@ -76,14 +88,13 @@ impl Ticket {
         if checksum(body) != *sum {
             return None;
         }
-        let (Body { host, secret, nodes }, []) = postcard::take_from_bytes(body).ok()? else {
-            return None;
+        let (Body { host, secret, nodes }, rest) = postcard::take_from_bytes(body).ok()?;
+        let seeds = match postcard::take_from_bytes::<Vec<Written>>(rest) {
+            _ if rest.is_empty() => Vec::new(),
+            Ok((seeds, [])) if !seeds.is_empty() => seeds,
+            _ => return None,
         };
-        (1..=MAX_NODES).contains(&nodes.len()).then(|| Self {
-            host: PublicKey(host),
-            secret: Secret(secret),
-            nodes: nodes.into_iter().map(|(key, hints)| Contact { key: PublicKey(key), hints }).collect(),
-        })
+        Some(Self::at(Address::read(nodes, seeds)?, PublicKey(host), Secret(secret)))
     }
 }
 
@@ -91,7 +102,7 @@ impl Ticket {
 struct Body {
     host: [u8; 32],
     secret: [u8; 32],
-    nodes: Vec<([u8; 32], Vec<String>)>,
+    nodes: Vec<Written>,
 }
 
 fn checksum(body: &[u8]) -> [u8; CHECKSUM_LEN] {
@@ -146,7 +157,7 @@ impl FromStr for Ticket {
             .ok_or_else(|| {
                 invalid("the ticket is damaged: part of it is missing or changed, or other text follows it, so copy it again")
             })?;
-        if ticket.host.is_weak() || ticket.nodes.iter().any(|node| node.key.is_weak()) {
+        if ticket.host.is_weak() || ticket.address.everyone().any(|node| node.key.is_weak()) {
             return Err(invalid("the ticket names a key that anyone can sign for, so no grano node made it"));
         }
         Ok(ticket)
@@ -239,9 +250,9 @@ mod tests {
             (any::<[u8; 32]>(), vec(".{0,30}", 0..3))
                 .prop_map(|(key, hints)| Contact { key: PublicKey(key), hints })
         };
-        (any::<([u8; 32], [u8; 32])>(), contact(), vec(contact(), 0..3)).prop_map(
-            |((host, secret), home, keepers)| {
-                Ticket::new(PublicKey(host), Secret(secret), home, keepers.into_iter())
+        (any::<([u8; 32], [u8; 32])>(), contact(), vec(contact(), 0..3), vec(contact(), 0..3)).prop_map(
+            |((host, secret), home, keepers, seeds)| {
+                Ticket::at(Address::new(home, keepers.into_iter(), seeds), PublicKey(host), Secret(secret))
             },
         )
     }

@@ -149,8 +149,8 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
     let mut batch = Batch::new();
     record.put(tenant.grant_key(id), &mut batch);
     record.index(tenant.grant_key(id), &mut batch);
-    let (home, keepers) = tenant.addresses(&term)?;
-    let mut reply = data::encode(&Ticket::new(tenant.key, secret, home, keepers.into_iter()).to_string())?;
+    let address = tenant.services().address(&term)?;
+    let mut reply = data::encode(&Ticket::at(address, tenant.key, secret).to_string())?;
 
     // A release waits for this, or it could pass an acceptance that is on its way.
     let offered = term.memory(tenant.space).shares.offers.lock(id).await;

@@ -9,10 +9,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
-use grano_vat::{Cap, Contact, Error, ErrorKind, Gates, Result, turn};
+use grano_vat::{Cap, Error, ErrorKind, Gates, Result, turn};
 
 use super::Access;
-use crate::durable::contact;
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
 use crate::durable::kinds::Kind;
@@ -232,26 +231,7 @@ impl Request {
             .finish(async move { writer.write_in_turn(space, batch).await.map(|()| drop(place)) })
             .await?;
 
-        let (home, keepers) = tenant.addresses(&term)?;
-        Ok(Grant { id, ticket: Ticket::new(tenant.key, secret, home, keepers.into_iter()) })
-    }
-}
-
-impl Tenant {
-    /// Where to look for this tenant from now on: its home, and that node's keepers.
-    pub(super) fn addresses(&self, term: &LeaderTerm) -> Result<(Contact, Vec<Contact>)> {
-        let (services, mut members) = (self.services(), term.leadership.members());
-        // A ticket will outlast the wait for keepers that have yet to join.
-        if members.len() == 1 {
-            members.extend(services.ledger.keepers());
-        }
-        // The ledger's hints for this node may date from an earlier start.
-        let mut nodes = members.into_iter().map(contact).map(|node| match node.key == services.key {
-            true => services.core.contact(),
-            false => node,
-        });
-        let home = nodes.next().ok_or_else(|| Error::failed("the ledger has no members"))?;
-        Ok((home, nodes.collect()))
+        Ok(Grant { id, ticket: Ticket::at(tenant.services().address(&term)?, tenant.key, secret) })
     }
 }
 

@@ -23,6 +23,7 @@ use crate::durable::node_bootstrap::vouch_call;
 use crate::durable::slots::shrink;
 use crate::durable::term::{LeaderTerm, moved};
 use crate::durable::{PATIENCE, records, task_error, within};
+use crate::tickets::address::Address;
 use crate::tickets::requests::{NO_PARENT, PARENT, request};
 use crate::tickets::{GrantId, Secret, Ticket};
 use crate::{Peer, data};
@@ -43,11 +44,8 @@ pub(in crate::durable) struct RemoteParent {
     id: [u8; 16],
     /// An id is public, and whoever holds a gate can delay its revocation. This shows that it was held before.
     seal: [u8; 16],
-    home: Address,
-    keepers: Vec<Address>,
+    address: Address,
 }
-
-type Address = (PublicKey, Vec<String>);
 
 impl RemoteParent {
     pub fn id(&self) -> GrantId {
@@ -61,8 +59,7 @@ impl RemoteParent {
     /// It opens nothing. It only lets the search for a ticket's host find this one's.
     pub fn ticket(&self) -> Ticket {
         let secret = Secret([self.id, self.seal].as_flattened().try_into().expect("two halves"));
-        let contact = |(key, hints): &Address| Contact { key: *key, hints: hints.clone() };
-        Ticket::new(self.host, secret, contact(&self.home), self.keepers.iter().map(contact))
+        Ticket::at(self.address.clone(), self.host, secret)
     }
 }
 
@@ -193,10 +190,8 @@ impl Tenant {
     }
 
     fn voucher(&self, term: &LeaderTerm, id: GrantId) -> Result<RemoteParent> {
-        let (home, keepers) = self.addresses(term)?;
-        let address = |node: Contact| (node.key, node.hints);
-        let (home, keepers) = (address(home), keepers.into_iter().map(address).collect());
-        Ok(RemoteParent { host: self.key, id: id.0, seal: seal(&self.peer()?, id), home, keepers })
+        let address = self.services().address(term)?;
+        Ok(RemoteParent { host: self.key, id: id.0, seal: seal(&self.peer()?, id), address })
     }
 
     /// The id in the secret of such a ticket.

@@ -1,0 +1,48 @@
+//! Writes a node's new address into its configuration file.
+
+use std::net::{TcpListener, UdpSocket};
+
+use super::{Address, Hint, NodeConfig};
+use crate::failure::{Exit, Failure, Outcome};
+use crate::secrets::PrivateFile;
+
+impl NodeConfig {
+    /// For the configuration of a running node. It changes nothing unless the node could start from the result.
+    /// Returns where that will listen.
+    pub(crate) fn save_address(&self, advertise: &[Hint], listen: Option<Address>) -> Outcome<Address> {
+        let listen = listen.or_else(|| self.listen_for(advertise)).unwrap_or_else(|| self.listen.clone());
+        // Renaming over a symbolic link would leave the real file as it was.
+        let path = self.path.canonicalize().map_err(Failure::io("read", &self.path))?;
+        let text = std::fs::read_to_string(&path).map_err(Failure::io("read", &path))?;
+        let mut document: toml_edit::DocumentMut =
+            text.parse().map_err(|error| Failure::new(Exit::Config, error))?;
+        document["advertise"] =
+            toml_edit::value(toml_edit::Array::from_iter(advertise.iter().map(Hint::to_string)));
+        if listen != self.listen {
+            document["listen"] = toml_edit::value(listen.to_string());
+            // Its default follows `listen`, and whatever watches the node does not.
+            if let Some(metrics) = &self.metrics {
+                document.entry("metrics").or_insert(toml_edit::value(metrics.to_string()));
+            }
+        }
+        Self::parse(&self.path, &document.to_string())?.fleet()?;
+        // The node has its present port itself.
+        let trial =
+            listen.with_port(if listen.port == self.listen.port { 0 } else { listen.port }).to_string();
+        TcpListener::bind(&trial).and_then(|_| UdpSocket::bind(&trial)).map_err(|error| {
+            let message =
+                format!("cannot listen on {listen}: {error}. Nothing was changed. Fix: give --listen");
+            Failure::new(Exit::Io, message)
+        })?;
+        PrivateFile::stage(&path)?.replace(document.to_string().as_bytes())?;
+        Ok(listen)
+    }
+
+    fn listen_for(&self, advertise: &[Hint]) -> Option<Address> {
+        let new = advertise.iter().find_map(Hint::direct)?;
+        // A router may lead that port to another.
+        let keeps_port = self.advertise.iter().filter_map(Hint::direct).any(|old| old.port == new.port);
+        let host = if self.listen.is_wildcard() { &self.listen } else { new };
+        Some(host.with_port(if keeps_port { self.listen.port } else { new.port }))
+    }
+}

@@ -1,0 +1,119 @@
+//! The addresses that a node's neighbours advertise now, which its configuration and its ledgers may not have.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
+
+use data_encoding::HEXLOWER;
+use grano_vat::{Contact, PublicKey};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::Fleet;
+use crate::durable::{Settings, write_line};
+
+const FILE: &str = "addresses";
+const MAX_HINTS: usize = 8;
+const MAX_HINT_BYTES: usize = 260;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Entry {
+    /// The higher is the later. Only the node that it is about raises it.
+    serial: u64,
+    /// Empty if the node advertises none.
+    hints: Vec<String>,
+}
+
+pub(super) type Entries = BTreeMap<PublicKey, Entry>;
+
+pub(in crate::durable) struct Directory {
+    own: PublicKey,
+    pub fleet: watch::Sender<Fleet>,
+    entries: RwLock<Entries>,
+    /// Locked while it is written.
+    file: Option<Mutex<PathBuf>>,
+}
+
+impl Entry {
+    fn is_sound(&self) -> bool {
+        let fits = |hint: &String| {
+            (1..=MAX_HINT_BYTES).contains(&hint.len()) && hint.bytes().all(|it| it.is_ascii_graphic())
+        };
+        self.hints.len() <= MAX_HINTS && self.hints.iter().all(fits)
+    }
+}
+
+fn parse(line: &str) -> Option<(PublicKey, Entry)> {
+    let mut words = line.split_whitespace();
+    let key = PublicKey(HEXLOWER.decode(words.next()?.as_bytes()).ok()?.try_into().ok()?);
+    Some((key, Entry { serial: words.next()?.parse().ok()?, hints: words.map(String::from).collect() }))
+}
+
+impl Directory {
+    /// What the file lacks, the neighbours tell again.
+    pub fn load(settings: &Settings, own: PublicKey) -> Self {
+        let file = settings.data_dir().map(|folder| folder.join(FILE));
+        let text = file.as_ref().and_then(|file| std::fs::read_to_string(file).ok()).unwrap_or_default();
+        let mut entries: Entries = text.lines().filter_map(parse).collect();
+        let serial = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+        if entries.get(&own).is_none_or(|entry| entry.hints != settings.advertised) {
+            entries.insert(own, Entry { serial, hints: settings.advertised.clone() });
+        }
+        let fleet = watch::Sender::new(settings.fleet.clone());
+        Self { own, fleet, entries: entries.into(), file: file.map(Mutex::new) }
+    }
+
+    /// The node with the addresses that it advertises, if those are known.
+    pub fn locate(&self, node: Contact) -> Contact {
+        match self.entries.read().get(&node.key).filter(|entry| !entry.hints.is_empty()) {
+            Some(entry) => Contact { key: node.key, hints: entry.hints.clone() },
+            None => node,
+        }
+    }
+
+    /// The same after its given addresses, which may lead over a private network.
+    pub fn to_dial(&self, mut node: Contact) -> Contact {
+        for hint in self.entries.read().get(&node.key).iter().flat_map(|entry| &entry.hints) {
+            if !node.hints.contains(hint) {
+                node.hints.push(hint.clone());
+            }
+        }
+        node
+    }
+
+    pub fn seeds(&self) -> Vec<Contact> {
+        self.fleet.borrow().seeds.iter().map(|seed| self.locate(seed.clone())).collect()
+    }
+
+    pub(super) fn about(&self, nodes: &[PublicKey]) -> Entries {
+        let entries = self.entries.read();
+        nodes.iter().filter_map(|key| Some((*key, entries.get(key)?.clone()))).collect()
+    }
+
+    /// Returns whether any of it was news.
+    pub(super) fn learn(&self, told: Entries) -> bool {
+        let (mut entries, mut has_changed) = (self.entries.write(), false);
+        for (key, entry) in told.into_iter().filter(|(_, entry)| entry.is_sound()) {
+            match entries.get_mut(&key) {
+                Some(known) if known.serial >= entry.serial => continue,
+                // Its clock has been set back since it last moved.
+                Some(known) if key == self.own => known.serial = entry.serial.saturating_add(1),
+                _ => drop(entries.insert(key, entry)),
+            }
+            has_changed = true;
+        }
+        has_changed
+    }
+
+    /// It blocks.
+    pub(super) fn save(&self) {
+        let Some(file) = self.file.as_ref().map(Mutex::lock) else { return };
+        let line =
+            |(key, entry): (&PublicKey, &Entry)| format!("{key} {} {}", entry.serial, entry.hints.join(" "));
+        let lines: Vec<_> = self.entries.read().iter().map(line).collect();
+        if let Err(error) = write_line(&file, lines.join("\n")) {
+            tracing::warn!(%error, file = ?*file, "cannot save the other nodes' addresses");
+        }
+    }
+}

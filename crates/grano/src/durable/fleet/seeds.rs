@@ -1,0 +1,148 @@
+//! Whoever serves a tenant tells the seeds its signed address. They keep that in their ledgers, and give it to anybody.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use grano_ledger::Batch;
+use grano_vat::{Contact, Error, ErrorKind, Payload, PublicKey, Result};
+use tokio::time::{sleep, timeout};
+
+use crate::durable::group::{Group, Tenant};
+use crate::durable::term::LeaderTerm;
+use crate::durable::{Services, contact, ledger_error, records};
+use crate::tickets::address::{Address, Notice, written};
+use crate::tickets::follow::Whereabouts;
+use crate::tickets::requests::request;
+use crate::{Peer, data};
+
+/// To a seed's root, with signed notices. Replies once it has saved them.
+pub(in crate::durable) const ANNOUNCE: &str = "announce";
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const TRY_AGAIN: Duration = Duration::from_secs(5);
+/// A seed may have lost its disk.
+const REPEAT: Duration = Duration::from_secs(3600);
+/// Checking this many takes a few milliseconds of the seed's worker.
+const AT_ONCE: usize = 64;
+const MAX_NOTICE_BYTES: usize = 8192;
+
+impl Services {
+    /// Where to look for this ledger's tenants from now on.
+    pub fn address(&self, term: &LeaderTerm) -> Result<Address> {
+        let mut members = term.leadership.members();
+        // A ticket will outlast the wait for keepers that have yet to join.
+        if members.len() == 1 {
+            members.extend(self.ledger.keepers());
+        }
+        let mut nodes = members.into_iter().map(|member| self.directory.locate(contact(member)));
+        let home = nodes.next().ok_or_else(|| Error::failed("the ledger has no members"))?;
+        Ok(Address::new(home, nodes, self.directory.seeds()))
+    }
+}
+
+/// Keeps every seed told, for as long as the term lasts.
+pub(in crate::durable) async fn announce(group: &Group, term: &LeaderTerm) {
+    let services = &group.services;
+    let news = || (services.directory.seeds(), services.address(term).ok());
+    loop {
+        drop(services.directory.fleet.subscribe().wait_for(|fleet| !fleet.seeds.is_empty()).await);
+        let told = news();
+        let others = || told.0.iter().filter(|seed| seed.key != services.key);
+        let telling =
+            told.1.iter().flat_map(|address| others().map(move |seed| tell(group, term, seed, address)));
+        let telling = join_all(telling);
+        let until_outdated = async {
+            while news() == told {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            _ = telling => sleep(LOOK_EVERY).await,
+            _ = timeout(REPEAT, until_outdated) => {}
+        }
+    }
+}
+
+/// Tells one seed of each tenant once. It never returns.
+async fn tell(group: &Group, term: &LeaderTerm, seed: &Contact, address: &Address) {
+    let (mut told, mut failures) = (HashSet::new(), 0u64);
+    loop {
+        let mut peers = group.peers();
+        peers.retain(|peer| !told.contains(&peer.key()));
+        for some in peers.chunks(AT_ONCE).take_while(|_| group.is_leased(term)) {
+            let notices: Vec<_> =
+                some.iter().filter_map(Tenant::find).map(|it| it.sign(address.clone())).collect();
+            let call = request(ANNOUNCE, &[&records::to_bytes(&notices)]);
+            if let Err(error) = group.services.call_node(seed, call).await {
+                failures += 1;
+                // Nodes start in any order, so one failure is usual.
+                if failures == if error.kind() == ErrorKind::Refused { 1 } else { 3 } {
+                    tracing::warn!(seed = %seed.key, error = ?error.message(), "cannot tell a seed where tenants are yet");
+                }
+                sleep(TRY_AGAIN).await;
+                break;
+            }
+            failures = 0;
+            told.extend(some.iter().map(Peer::key));
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// At a seed, whose own ledger this is.
+pub(in crate::durable) async fn keep(
+    own: &Group,
+    from: Option<PublicKey>,
+    notices: &[u8],
+) -> Result<Payload> {
+    if !from.is_some_and(|from| own.services.directory.fleet.borrow().has(from)) {
+        return Err(Error::new(ErrorKind::Refused, "this seed's fleet does not list the caller"));
+    }
+    let invalid =
+        || Error::new(ErrorKind::Invalid, "those are not a few addresses that their tenants have signed");
+    let notices = Some(records::from_bytes::<Vec<Vec<u8>>>(notices)?).filter(|it| it.len() <= AT_ONCE);
+    let term =
+        own.leased().ok_or_else(|| Error::failed("this seed does not serve its own ledger just now"))?;
+    let mut batch = Batch::new();
+    for signed in notices.ok_or_else(invalid)? {
+        let notice =
+            Notice::check(&signed).filter(|_| signed.len() <= MAX_NOTICE_BYTES).ok_or_else(invalid)?;
+        let kept = kept(&own.services, notice.host)?;
+        if kept.is_none_or(|kept| {
+            kept != signed && Notice::check(&kept).is_none_or(|it| it.moves <= notice.moves)
+        }) {
+            batch.put(&record_key(notice.host), &signed);
+        }
+    }
+    if !batch.is_empty() {
+        term.write(batch)?.await?;
+    }
+    data::encode(&())
+}
+
+fn record_key(host: [u8; 32]) -> Vec<u8> {
+    [records::NOTICES, &host].concat()
+}
+
+fn kept(services: &Services, host: [u8; 32]) -> Result<Option<Vec<u8>>> {
+    services.ledger.peek(&record_key(host)).map_err(ledger_error)
+}
+
+/// Answers anybody who has a ticket that names this home and this host.
+pub(in crate::durable) fn where_is(services: &Services, home: PublicKey, host: PublicKey) -> Result<Payload> {
+    let served_here = || {
+        let tenant = Tenant::of(&Peer::from_raw(services.core.peer(&host)?)).ok()?;
+        Some(tenant.sign(services.address(&*tenant.group.leased()?).ok()?))
+    };
+    let signed = served_here().or_else(|| kept(services, host.0).ok()?);
+    // A home whose records are from before its keepers knows those only from its configuration.
+    let mut members = if home == services.key { services.ledger.keepers() } else { Vec::new() };
+    members.extend(
+        services.ledger.status().into_iter().filter(|it| it.home.0 == home.0).flat_map(|it| it.members),
+    );
+    let members = members.into_iter().map(|member| services.directory.locate(contact(member)));
+    let others: Vec<_> = members.chain(services.directory.seeds()).collect();
+    let whereabouts: Whereabouts = (signed.map(Into::into), written(&others));
+    data::encode(&whereabouts)
+}

@@ -1,0 +1,74 @@
+//! Asking around for a host that is not where its ticket says.
+//!
+//! Anybody may be asked, since the question holds no secret and only the host's own signature is believed.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use grano_vat::Contact;
+
+use super::address::{Address, Notice, Written, contacts};
+use super::requests::request;
+use super::routes::is_silent;
+use super::{Routes, Ticket};
+use crate::{Peer, data};
+
+/// To a node's root, with a ticket's home and host. Replies [`Whereabouts`].
+pub(crate) const WHERE_IS: &str = "where_is";
+/// The host's signed notice if the node has one, and other nodes that may.
+pub(crate) type Whereabouts = (Option<Bytes>, Vec<Written>);
+
+/// Bounds the dialling that strangers' answers can cause.
+const MAX_ASKED: usize = 16;
+const FOR_ANSWER: Duration = Duration::from_secs(3);
+
+/// Asks once around, and passes on each address that the host has signed.
+pub(super) async fn ask_around(peer: &Peer, ticket: &Ticket, known: Vec<Address>, found: impl Fn(Address)) {
+    let vat = peer.raw().vat();
+    let routes = Routes::of(vat);
+    let answers = |node: &&Contact| {
+        let link = vat.links().open_link(&node.key);
+        node.key == vat.key() || link.is_some_and(|link| !is_silent(vat, link))
+    };
+    // The search is dialling the rest of its nodes already.
+    let mut next: Vec<_> =
+        known.iter().flat_map(|it| it.nodes.iter().filter(answers).chain(&*it.seeds)).cloned().collect();
+    next.extend(routes.seeds());
+
+    let (mut asked, mut asking) = (HashSet::new(), FuturesUnordered::new());
+    let silent = known.iter().flat_map(Address::everyone).filter(|node| !answers(node));
+    let hints = silent.flat_map(|node| node.hints.iter().map(|hint| (node.key, hint.clone())));
+    for (former, hint) in hints.take(MAX_ASKED).collect::<Vec<_>>() {
+        let Some(identity) = routes.who_answers_at(&hint, vat.now()) else { continue };
+        let heir = move |key: Option<_>| {
+            Some(vec![Contact { key: key.filter(|it| *it != former)?, hints: vec![hint] }])
+        };
+        asking.push(identity.map(heir).left_future());
+    }
+    loop {
+        for node in next {
+            if asked.len() < MAX_ASKED && asked.insert(node.clone()) {
+                asking.push(ask(peer, ticket, node, &found).right_future());
+            }
+        }
+        let Some(referrals) = asking.next().await else { return };
+        next = referrals.unwrap_or_default();
+    }
+}
+
+/// Returns whom else to ask.
+async fn ask(peer: &Peer, ticket: &Ticket, node: Contact, found: &impl Fn(Address)) -> Option<Vec<Contact>> {
+    let question = request(WHERE_IS, &[&ticket.nodes()[0].key.0, &ticket.host().0]);
+    let answer = tokio::select! {
+        answer = peer.raw().root_of(&node, node.key).call(question) => answer,
+        () = peer.sleep(FOR_ANSWER) => return None,
+    };
+    let (signed, others): Whereabouts = answer.and_then(data::decode).ok()?;
+    if let Some(notice) = signed.and_then(|it| Notice::check(&it)).filter(|it| it.host == ticket.host().0) {
+        found(notice.address);
+    }
+    Some(contacts(others).collect())
+}
