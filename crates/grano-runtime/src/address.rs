@@ -76,9 +76,9 @@ fn scope_of_hint(
     }
     match widest(resolve(host)) {
         Some(Scope::Loopback) if is_localhost => Some(Scope::Loopback),
-        // Many systems map their own name to loopback.
-        Some(Scope::Loopback | Scope::LinkLocal) => widest(interfaces()).max(Some(Scope::Private)),
-        scope => scope.or(Some(Scope::Public)),
+        // Many systems map their own name to loopback, and a container's may be published only after it starts.
+        None | Some(Scope::Loopback | Scope::LinkLocal) => widest(interfaces()).max(Some(Scope::Private)),
+        scope => scope,
     }
 }
 
@@ -211,6 +211,7 @@ mod tests {
     fn an_inside_name_stays_inside() {
         for name in ["a", "a.internal", "A.Local."] {
             assert_eq!(scope(name, &["127.0.1.1"], "10.0.0.1"), Scope::Private, "{name}");
+            assert_eq!(scope(name, &[], "10.0.0.1"), Scope::Private, "{name}");
             assert_eq!(scope(name, &["fe80::1"], "fe80::1"), Scope::Private, "{name}");
         }
         assert_eq!(scope("a.internal", &["10.0.0.1", "127.0.1.1"], "203.0.113.7"), Scope::Private);
