@@ -73,7 +73,7 @@ pub(crate) struct Target {
     #[arg(long, global = true, env = "GRANO_ADMIN", hide_env_values = true, value_name = "FILE")]
     pub admin: Option<PathBuf>,
     /// A node to ask if a ticket's host has left its addresses. Separate several with spaces
-    #[arg(long = "seed", global = true, env = "GRANO_SEEDS", value_delimiter = ' ', value_parser = parse_contact, value_name = "KEY@HOST:PORT")]
+    #[arg(id = "ask", long = "ask", global = true, env = "GRANO_SEEDS", value_delimiter = ' ', value_parser = parse_contact, value_name = "KEY@HOST:PORT")]
     pub seeds: Vec<Contact>,
 }
 

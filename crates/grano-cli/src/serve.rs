@@ -91,7 +91,7 @@ async fn run_once(
     let key = node_key(&config)?;
     check_the_rest_can_start(&config)?;
     let listening = kinds
-        .register(builder(&config, key.clone()).fleet(config.fleet()?))
+        .register(builder(&config, key.clone()).fleet(config.fleet_if_present()?))
         .listen(config.listen.to_string())
         .await;
     let node = listening.map_err(|error| {

@@ -25,7 +25,7 @@ impl NodeConfig {
                 document.entry("metrics").or_insert(toml_edit::value(metrics.to_string()));
             }
         }
-        Self::parse(&self.path, &document.to_string())?.fleet()?;
+        Self::parse(&self.path, &document.to_string())?.fleet_if_present()?;
         // The node has its present port itself.
         let trial =
             listen.with_port(if listen.port == self.listen.port { 0 } else { listen.port }).to_string();

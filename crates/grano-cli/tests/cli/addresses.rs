@@ -79,7 +79,7 @@ fn a_ticket_with_no_seed_follows_by_a_given_seed_or_by_the_heir_of_its_address()
     site.await_ready(1);
     site.set(0, "fleet", "\"../fleet.toml\"");
     readdress(&site, 0, 10);
-    let by_seed = format!("call plan.ticket read --seed {}", id(&site, 1));
+    let by_seed = format!("call plan.ticket read --ask {}", id(&site, 1));
     site.run(&by_seed).fails(69, "cannot be reached");
     assert!(site.read("node0.log").contains("fleet does not list"));
 
