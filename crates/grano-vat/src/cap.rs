@@ -251,20 +251,33 @@ impl Cap {
     }
 
     /// The gates that this local reference came through.
-    #[inline]
+    #[inline(always)]
     pub fn gates(&self) -> &Gates {
-        match &self.end().0 {
+        match &self.0 {
             Kind::Gated(gated) => &gated.gates,
+            Kind::Promise(_) | Kind::Wrapped(_) => self.local_end().1,
             _ => Gates::NONE,
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn object(&self) -> Option<&Arc<Object>> {
-        match &self.end().0 {
+        match &self.0 {
             Kind::Object(object) => Some(object),
             Kind::Gated(gated) => Some(&gated.object),
+            Kind::Promise(_) | Kind::Wrapped(_) => self.local_end().0,
             _ => None,
+        }
+    }
+
+    /// A turn asks for these dozens of times, and its target is never a promise or guarded.
+    #[cold]
+    #[inline(never)]
+    fn local_end(&self) -> (Option<&Arc<Object>>, &Gates) {
+        match &self.end().0 {
+            Kind::Object(object) => (Some(object), Gates::NONE),
+            Kind::Gated(gated) => (Some(&gated.object), &gated.gates),
+            _ => (None, Gates::NONE),
         }
     }
 }

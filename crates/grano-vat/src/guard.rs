@@ -219,8 +219,14 @@ impl Cap {
 
     /// [`Cap::end`], and all the guards on the way there as one. A promise can resolve at any moment, so whoever
     /// acts on the end must get both from one walk.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn unwrap(&self) -> Result<(&Cap, Option<Cow<'_, Membrane>>)> {
+        let cap = self.shortest();
+        if matches!(cap.0, Kind::Wrapped(_)) { cap.unwrap_guards() } else { Ok((cap, None)) }
+    }
+
+    #[inline(never)]
+    fn unwrap_guards(&self) -> Result<(&Cap, Option<Cow<'_, Membrane>>)> {
         let (mut cap, mut guard) = (self.shortest(), None::<Cow<'_, Membrane>>);
         while let Kind::Wrapped(wrapped) = &cap.0 {
             if let Role::Guard { membrane, .. } = &wrapped.role {

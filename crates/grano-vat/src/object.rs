@@ -80,9 +80,9 @@ impl Object {
         self.owner.get().expect("just set")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn keepsake<T: Any + Clone>(&self) -> Option<T> {
-        self.owner().filter(|_| self.has(KEEPSAKES))?.keepsake(self.id())
+        if self.has(KEEPSAKES) { self.owner()?.keepsake(self.id()) } else { None }
     }
 
     /// Where the servant is, as a hint for the cache.
@@ -179,6 +179,7 @@ impl Cap {
 }
 
 impl Peer {
+    #[inline(never)]
     pub(crate) fn keepsake<T: Any + Clone>(&self, object: ObjectId) -> Option<T> {
         self.keepsakes.lock().get(&object)?.iter().rev().find_map(|it| it.downcast_ref()).cloned()
     }

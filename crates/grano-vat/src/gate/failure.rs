@@ -36,15 +36,12 @@ impl Gates {
     #[inline]
     pub fn failure(&self, now: Time) -> Option<Error> {
         let row = self.row()?;
-        let why = if row.is_closed() {
-            return row.reason.get().cloned();
-        } else if row.expires.has_passed(now) {
-            expired()
-        } else {
-            let lapse = || row.terms.iter().find_map(|term| term.failure(now));
-            row.tenures().find_map(|tenure| tenure.failure()).or_else(lapse)?
-        };
-        Some(row.reason.get_or_init(|| why).clone())
+        let has_ended = |tenure: &Arc<Tenure>| tenure.is_ended() || !row.other_tenures.is_empty();
+        let may_fail = row.is_closed()
+            || row.expires.has_passed(now)
+            || row.tenure.as_ref().is_some_and(has_ended)
+            || !row.terms.is_empty();
+        if may_fail { row.failure(now) } else { None }
     }
 
     /// That failure, if one of the gates has been closed.
@@ -88,6 +85,7 @@ impl Gates {
 
     /// The failure that holders may be told of. A break waits for the turns that are starting, because
     /// nothing may begin after it. Meanwhile new messages queue behind those turns, and fail there.
+    #[inline]
     pub(crate) fn visible_failure(&self, now: Time) -> Option<Error> {
         self.failure(now).filter(|error| !error.is_broken() || self.row().is_some_and(Row::is_quiet))
     }
@@ -138,5 +136,20 @@ impl Gates {
             let leases = row.tenures().map(|it| &it.changed).chain(row.terms.iter().map(|it| &it.changed));
             leases.chain([&row.changed]).map(Event::listen)
         })
+    }
+}
+
+impl Row {
+    #[inline(never)]
+    fn failure(&self, now: Time) -> Option<Error> {
+        let why = if self.is_closed() {
+            return self.reason.get().cloned();
+        } else if self.expires.has_passed(now) {
+            expired()
+        } else {
+            let lapse = || self.terms.iter().find_map(|term| term.failure(now));
+            self.tenures().find_map(|tenure| tenure.failure()).or_else(lapse)?
+        };
+        Some(self.reason.get_or_init(|| why).clone())
     }
 }
