@@ -50,14 +50,18 @@ pub(crate) fn has_protocol_jobs(state: &State) -> bool {
     state.has_checks() || state.has_chores() || state.has_slow_checks()
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn next_check(state: &mut State) -> Option<Job> {
-    state.has_checks().then(|| state.next_check().map(Box::new).map_or(Job::Done, Job::Check))
+    #[inline(never)]
+    fn take(state: &mut State) -> Job {
+        state.next_check().map(Box::new).map_or(Job::Done, Job::Check)
+    }
+    state.has_checks().then(|| take(state))
 }
 
 #[inline]
 pub(crate) fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
-    next_check(state).or_else(|| next_tenant_job(state, URGENT, now))
+    next_check(state).or_else(|| next_tenant_job::<URGENT>(state, now))
 }
 
 /// Hand-offs go first, but every kind of work gets its share of the steps.
@@ -66,14 +70,14 @@ pub(crate) fn next_job(state: &mut State, now: Time) -> Option<Job> {
     state.host.step += 1;
     let step = state.host.step;
     let effects = |state: &mut State| (!state.host.effects.is_empty()).then_some(Job::Effects);
-    let tenants = |state: &mut State| next_tenant_job(state, ALL, now);
+    let tenants = |state: &mut State| next_tenant_job::<ALL>(state, now);
     let urgent = |state: &mut State| next_urgent_job(state, now);
     let job = match step % 4 {
         0 => effects(state).or_else(|| tenants(state)).or_else(|| urgent(state)),
         // On a slow machine one is due every time, so it takes a step from the kind that has two.
         1 if is_slow_job_due(state, now) => next_slow_job(state, now),
         2 => tenants(state).or_else(|| urgent(state)).or_else(|| effects(state)),
-        3 if !state.host.runnable[FREEING].is_empty() => next_tenant_job(state, FREEING, now)
+        3 if !state.host.runnable[FREEING].is_empty() => next_tenant_job::<FREEING>(state, now)
             .or_else(|| urgent(state))
             .or_else(|| tenants(state))
             .or_else(|| effects(state)),
@@ -109,29 +113,31 @@ pub(crate) fn next_slow_job(state: &mut State, now: Time) -> Option<Job> {
 }
 
 #[inline(always)]
-fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
-    if state.host.runnable[line].is_empty() { None } else { next_in_line(state, line, now) }
+fn next_tenant_job<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> {
+    if state.host.runnable[LINE].is_empty() { None } else { next_in_line::<LINE>(state, now) }
 }
 
-fn next_in_line(state: &mut State, line: usize, now: Time) -> Option<Job> {
+fn next_in_line<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> {
     loop {
         let tables = &mut state.host;
-        let peer = *tables.runnable[line].front()?;
-        let visit_end = tables.visit_ends[line].unwrap_or_else(|| {
-            let senders = if line == ALL { tables.tenant(peer).mailbox.backlogs.rotation.len() } else { 1 };
+        let peer = *tables.runnable[LINE].front()?;
+        let visit_end = tables.visit_ends[LINE].unwrap_or_else(|| {
+            let senders = if LINE == ALL { tables.tenant(peer).mailbox.backlogs.rotation.len() } else { 1 };
             now + VISIT * senders.clamp(1, MOST_VISITS) as u32
         });
-        if now >= *tables.visit_ends[line].insert(visit_end) {
-            tables.runnable[line].pop_front();
-            tables.line_up(line, peer);
-            tables.visit_ends[line] = None;
+        if now >= *tables.visit_ends[LINE].insert(visit_end) {
+            tables.runnable[LINE].pop_front();
+            tables.line_up(LINE, peer);
+            tables.visit_ends[LINE] = None;
             continue;
         }
-        let spare_threads = tables.env.max_threads().saturating_sub(tables.running);
+        // A peer takes a thread only while it has fewer than are spare. Its next job to end lists it again.
+        let running = tables.tenant(peer).running;
+        let may_run = running == 0 || running < tables.env.max_threads().saturating_sub(tables.running);
         let tenant = tables.tenant(peer);
         let throttled = tenant.mailbox.throttle.map(|(_, due)| due).filter(|&due| now < due);
         let has_mail = tenant.ending.is_none() && tenant.mailbox.has_work();
-        let is_ready = match line {
+        let is_ready = match LINE {
             URGENT => [has_mail && throttled.is_none() && tenant.mailbox.has_urgent_work(), false, false],
             FREEING => [false, false, tenant.remains.len() > REMAINS_PER_JOB],
             _ => {
@@ -140,26 +146,25 @@ fn next_in_line(state: &mut State, line: usize, now: Time) -> Option<Job> {
                 [has_mail && throttled.is_none() && !must_poll, has_tasks, !tenant.remains.is_empty()]
             }
         };
-        // A peer takes a thread only while it has fewer than are spare. Its next job to end lists it again.
-        let may_run = tenant.running == 0 || tenant.running < spare_threads;
-        let kind = (1..=3).map(|next| (tenant.rotation + next) % 3).find(|&kind| is_ready[usize::from(kind)]);
+        let order = [[1, 2, 0], [2, 0, 1], [0, 1, 2]][usize::from(tenant.rotation)];
+        let kind = order.into_iter().find(|&kind: &u8| is_ready[usize::from(kind)]);
         let Some(kind) = kind.filter(|_| may_run) else {
-            if line == ALL && tenant.mailbox.has_yielded && tenant.running == 0 {
+            if LINE == ALL && tenant.mailbox.has_yielded && tenant.running == 0 {
                 tenant.mailbox.idles = tenant.mailbox.idles.wrapping_add(1);
                 tenant.mailbox.put_back();
                 continue;
             }
-            tenant.is_listed[line] = false;
-            tables.runnable[line].pop_front();
-            tables.visit_ends[line] = None;
+            tenant.is_listed[LINE] = false;
+            tables.runnable[LINE].pop_front();
+            tables.visit_ends[LINE] = None;
             throttled.filter(|_| has_mail).into_iter().for_each(|due| tables.sleep(peer, due));
             forget_if_done(state, peer);
             continue;
         };
-        if line != FREEING {
+        if LINE != FREEING {
             tenant.rotation = kind;
         }
-        let work = [Work::Turn { is_urgent: line == URGENT }, Work::Task, Work::Dispose];
+        let work = [Work::Turn { is_urgent: LINE == URGENT }, Work::Task, Work::Dispose];
         return Some(Job::Tenant(peer, work[usize::from(kind)]));
     }
 }
@@ -176,6 +181,15 @@ pub(crate) fn forget_if_done(state: &mut State, peer: PeerId) {
     }
 }
 
+impl Tenant {
+    #[inline(always)]
+    fn is_in_its_lines(&self) -> bool {
+        self.is_listed[ALL]
+            && (self.is_listed[URGENT] || !self.mailbox.has_urgent_work())
+            && (self.is_listed[FREEING] || self.remains.len() <= REMAINS_PER_JOB)
+    }
+}
+
 impl Tables {
     #[inline]
     pub(crate) fn tenant(&mut self, peer: PeerId) -> &mut Tenant {
@@ -184,7 +198,8 @@ impl Tables {
 
     #[inline]
     pub(crate) fn advance(&mut self, now: Time) {
-        self.awake += (now - std::mem::replace(&mut self.last_seen, now)).min(2 * TICK);
+        let passed = now.0.saturating_sub(std::mem::replace(&mut self.last_seen, now).0);
+        self.awake += Duration::from_nanos(passed.min(2 * TICK.as_nanos() as u64));
     }
 
     /// Brings [`Tables::awake`] up to date.
@@ -208,6 +223,13 @@ impl Tables {
     /// Puts a peer in line. It stays there while its jobs run, in case one of them takes long.
     #[inline]
     pub(crate) fn list(&mut self, peer: PeerId) {
+        if !self.tenant(peer).is_in_its_lines() {
+            self.add_to_lines(peer);
+        }
+    }
+
+    #[inline(never)]
+    fn add_to_lines(&mut self, peer: PeerId) {
         let Tenant { mailbox, remains, .. } = self.tenant(peer);
         // One job in each round of a busy node would take minutes over what a dead holder leaves.
         let last = if remains.len() > REMAINS_PER_JOB { FREEING } else { ALL };
@@ -229,7 +251,7 @@ impl Tables {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn finish(&mut self, peer: PeerId, began: Time, turn: Option<Option<Cap>>) {
         self.running -= 1;
         let is_slow = self.last_seen >= began + SLOW;
@@ -243,14 +265,16 @@ impl Tables {
                 .into_iter()
                 .for_each(|object| tenant.mailbox.release(object, BUSY));
         }
-        let has_work = tenant.mailbox.has_work() || !tenant.tasks.is_empty() || !tenant.remains.is_empty();
-        if has_work || tenant.is_dropped || tenant.mailbox.has_yielded {
-            self.list(peer);
+        let is_ending = tenant.ending.is_some();
+        let has_work = || tenant.mailbox.has_work() || !tenant.tasks.is_empty() || !tenant.remains.is_empty();
+        if !tenant.is_in_its_lines() && (has_work() || tenant.is_dropped || tenant.mailbox.has_yielded) {
+            self.add_to_lines(peer);
         }
-        self.end_if_due(peer);
+        if is_ending {
+            self.end_if_due(peer);
+        }
     }
 
-    #[inline]
     pub(crate) fn end_if_due(&mut self, peer: PeerId) {
         let tenant = self.tenant(peer);
         if let Some(ending) = tenant.ending.as_mut().filter(|_| tenant.starting == 0).map(std::mem::take) {
