@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::ready;
 
 use grano_proto::{Duty, PeerId, Reason, Resource, Start};
-use grano_wire::{CallOptions, Error, ErrorKind, Result};
+use grano_wire::{CallOptions, Error, ErrorKind, ObjectId, Result};
 
 use crate::flat::contain_panic;
 use crate::gate::OnItsWay;
@@ -15,7 +15,8 @@ use crate::model::{
     Call, Cap, Command, Delivery, Kind, Method, Object, Peer, Recipient, Responder, Source, State, Upstream,
 };
 use crate::object::{BACKLOGGED, FORWARDS, READ};
-use crate::turn::{Context, Origin, Tally, Turn};
+use crate::party::Slip;
+use crate::turn::{Came, Context, Origin, Provenance, Tally, Turn};
 use crate::vat::Links;
 
 /// State beyond this many bytes is charged separately.
@@ -62,10 +63,12 @@ impl Peer {
         // and is trusted, so its message runs, as does a call that passes one on.
         match (admitted, &turn.origin) {
             (Ok(()), _) => Ok(state),
-            (Err(_), Origin::Local(..)) if !Duty::accepted(turn.tally.stake).may_refuse(Reason::Calls) => {
+            (Err(_), Origin::Local(..))
+                if !Duty::accepted(turn.tally.came.stake).may_refuse(Reason::Calls) =>
+            {
                 Ok(state)
             }
-            (Err(error), Origin::Remote(session, ..)) if !turn.tally.wants_reply => {
+            (Err(error), Origin::Remote(session, ..)) if !turn.tally.came.wants_reply => {
                 let why = "a one-way message found the host at its quota of running methods";
                 state.break_session(session.id, why);
                 Err(error)
@@ -90,46 +93,75 @@ impl Peer {
     }
 }
 
-/// Takes a message that has been cleared off its peer's account, and makes its turn.
+/// Takes a message that has been cleared off its peer's account, and gives its turn to `run`.
+///
+/// Both are large, and so stay where they are.
 #[inline(always)]
-pub(crate) fn open(state: &mut State, peer: PeerId, delivery: Delivery) -> (Turn, Call, Underway) {
-    let Delivery { target, payload, source, token, handed, number, .. } = delivery;
-    let mut tally = Tally::new(source.duty().stake, payload.cost(), handed, number);
-    let (responder, origin, options, underway) = match source {
+pub(crate) fn open<'a>(
+    state: &mut Links<'a>,
+    peer: PeerId,
+    delivery: Delivery,
+    run: impl FnOnce(&mut Links<'a>, &mut Option<Context>, Call, Underway),
+) {
+    let Delivery { target, payload, source, mut token, handed, number, .. } = delivery;
+    let (cost, mut from, mut provenance) = (payload.cost(), ObjectId::default(), None);
+    let (stake, is_for_share, responder, origin, options, underway);
+    match source {
         Source::Remote(session, mut receipt) => {
-            let (start, question) = (state.begin_start(&receipt), receipt.is_call.then_some(receipt.number));
-            let options = receipt.options.take();
+            let question = receipt.is_call.then_some(receipt.number);
+            underway = Underway::Remote(state.begin_start(&receipt));
+            (stake, options) = (receipt.stake, receipt.options.take());
             state.consume(receipt);
             // Another node's call may be a long poll, and is owed only its start.
-            tally.token = token.filter(|_| question.is_none());
-            tally.is_for_share = options.as_ref().is_some_and(|it| it.is_for_share);
-            let recipient =
-                question.map_or(Recipient::Nobody, |question| Recipient::Remote(session.clone(), question));
-            (
-                Responder(recipient),
-                Origin::Remote(session, question, Default::default()),
-                options,
-                Underway::Remote(start),
-            )
+            token = token.filter(|_| question.is_none());
+            is_for_share = options.as_ref().is_some_and(|it| it.is_for_share);
+            responder =
+                Responder(question.map(|it| Recipient::Remote(session.clone(), it)).unwrap_or_default());
+            origin = Origin::Remote(session, question, Default::default());
         }
-        Source::Local { responder, relay, trace, is_for_share, from, on_its_way, slip, .. } => {
-            state.accounts.sub(peer, Resource::InboxBytes, payload.cost());
-            (tally.token, tally.is_for_share, tally.from) = (token, is_for_share, from);
+        Source::Local {
+            responder: its,
+            relay,
+            trace,
+            is_for_share: flag,
+            duty,
+            from: sender,
+            on_its_way,
+            slip,
+            ..
+        } => {
+            state.accounts.sub(peer, Resource::InboxBytes, cost);
+            (responder, stake, is_for_share, from) = (its, duty.stake, flag, sender);
             let caller =
                 if let Recipient::Peer(caller) = &responder.0 { Some(caller.0.clone()) } else { None };
             let mut control = None;
             if slip.is_some() || !responder.is_plain() {
-                tally.upstream = responder.passing().and_then(|it| it.upstream.clone());
-                tally.came_by = Upstream::of_local(&responder, slip.as_deref());
-                (tally.inherited, control) = (responder.served_through(), responder.control().cloned());
+                (provenance, control) = (Provenance::of(&responder, slip), responder.control().cloned());
             }
-            let options =
-                trace.map(|it| Box::new(CallOptions { trace: Some(*it), ..CallOptions::default() }));
-            (responder, Origin::Local(caller, control, relay), options, Underway::Local(on_its_way))
+            options = trace.map(|it| Box::new(CallOptions { trace: Some(*it), ..CallOptions::default() }));
+            (origin, underway) = (Origin::Local(caller, control, relay), Underway::Local(on_its_way));
         }
-    };
-    tally.wants_reply = responder.wants_reply();
-    (Turn { target, origin, options, tally }, Call { method: 0, payload, responder }, underway)
+    }
+    let (wants_reply, cost) = (responder.wants_reply(), cost as u32);
+    let came = Came { stake, is_for_share, wants_reply, cost, handed, from, posted: number };
+    let context = &mut Some(Context::Turn(Turn {
+        target,
+        origin,
+        options,
+        tally: Tally::new(came, provenance, token),
+    }));
+    run(state, context, Call { method: 0, payload, responder }, underway);
+}
+
+impl Provenance {
+    #[inline(never)]
+    fn of(responder: &Responder, slip: Option<Box<Slip>>) -> Option<Box<Provenance>> {
+        Provenance::new(
+            responder.served_through(),
+            Upstream::of_local(responder, slip.as_deref()),
+            responder.passing().and_then(|it| it.upstream.clone()),
+        )
+    }
 }
 
 /// What keeps a turn's sender from hearing of a break until its synchronous part has run.
@@ -173,7 +205,7 @@ impl Turn {
         let (object, peer) = self.target.hosted().expect("it is hosted");
         let mut state = peer.admit_method(self)?;
         let held = (!is_detached).then(|| (object.clone(), method));
-        Ok(method.is_async.then(|| peer.count_method(&mut state, self.tally.cost as usize, held)))
+        Ok(method.is_async.then(|| peer.count_method(&mut state, self.tally.came.cost as usize, held)))
     }
 
     /// For a message that names none of the methods of a servant of this type.
@@ -194,15 +226,14 @@ fn refuse(call: Call, why: Error) {
 
 /// Runs a turn, without the vat's lock.
 #[inline(always)]
-pub(crate) fn start(turn: Turn, call: Call) -> Started {
-    let context = Context::Turn(turn);
-    if let Some((call, method, running)) = start_unless_async(&context, call) {
-        let object = context.turn()?.object().clone();
+pub(crate) fn start(context: &mut Option<Context>, call: Call) -> Started {
+    if let Some((call, method, running)) = start_unless_async(context.as_ref()?, call) {
+        let object = context.as_ref()?.turn()?.object().clone();
         contain_panic(|| start_async(context, &object, method, call, running));
         // Its task keeps the object to itself, until `running` is dropped.
         return (!method.exclusive).then_some(Cap(Kind::Object(object)));
     }
-    let Context::Turn(Turn { target, .. }) = context else { unreachable!("it was made above") };
+    let Some(Context::Turn(Turn { target, .. })) = context.take() else { unreachable!("it is a turn") };
     Some(target)
 }
 
@@ -266,8 +297,14 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
     reason = "the object's flags keep other turns from waiting for this lock"
 )]
 #[inline(never)]
-fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Call, running: Running) {
-    let peer = object.owner().expect("it is hosted");
+fn start_async(
+    context: &mut Option<Context>,
+    object: &Arc<Object>,
+    method: Method,
+    call: Call,
+    running: Running,
+) {
+    let (peer, context) = (object.owner().expect("it is hosted"), context.take().expect("it is starting"));
     // A method that has its object to itself holds back the next one's start anyway.
     let mut brake = context.brake().filter(|_| !method.exclusive);
     let object = object.clone();

@@ -149,10 +149,10 @@ impl Mailbox {
 
     #[inline]
     fn pop_queue(&mut self) -> Option<Delivery> {
-        let delivery = self.queue.pop_front()?;
+        let delivery = self.queue.front()?;
         self.queue_bytes -= delivery.payload.cost();
         self.urgent -= usize::from(delivery.is_urgent);
-        Some(delivery)
+        self.queue.pop_front()
     }
 
     /// Gives the messages that were set aside another chance. They are older than any others for their objects.
@@ -247,8 +247,14 @@ impl Tables {
 /// The steps that need the protocol's tables as well as the mailbox.
 pub(crate) trait Deliver {
     /// Looks at a peer's next message. The moment of delivery is here: all that could forbid a turn is checked.
-    /// One that is returned must start, and its object is [`BUSY`].
-    fn clear_next(&mut self, peer: PeerId, is_urgent: bool, now: Time) -> Option<(Delivery, Entered)>;
+    /// One that is left in `next` must start, and its object is [`BUSY`].
+    fn clear_next(
+        &mut self,
+        peer: PeerId,
+        is_urgent: bool,
+        now: Time,
+        next: &mut Option<Delivery>,
+    ) -> Option<Entered>;
     fn refuse(&mut self, peer: PeerId, delivery: Delivery, error: Option<Error>);
     /// Refuses a slice of the messages of a peer that is ending. Returns whether that was all of them.
     fn empty_mailbox(&mut self, peer: PeerId) -> bool;
@@ -256,8 +262,15 @@ pub(crate) trait Deliver {
 
 impl Deliver for State {
     #[inline(always)]
-    fn clear_next(&mut self, peer: PeerId, is_urgent: bool, now: Time) -> Option<(Delivery, Entered)> {
-        let mut delivery = next_free(self, peer, is_urgent)?;
+    fn clear_next(
+        &mut self,
+        peer: PeerId,
+        is_urgent: bool,
+        now: Time,
+        next: &mut Option<Delivery>,
+    ) -> Option<Entered> {
+        take_next_free(self, peer, is_urgent, next);
+        let delivery = next.as_mut()?;
         let (object, awake) = (delivery.object().id(), self.host.awake);
         let mailbox = &mut self.host.tenant(peer).mailbox;
         if mailbox.wants_room && mailbox.has_room(object) {
@@ -265,22 +278,22 @@ impl Deliver for State {
         }
 
         let entered = Entered::new(delivery.target.gates());
-        let is_behind_held = self.host.tenant(peer).mailbox.is_owed_behind_held(&delivery)
+        let is_behind_held = self.host.tenant(peer).mailbox.is_owed_behind_held(delivery)
             && self.host.intake(&delivery.target) != Intake::Cut;
-        match if is_behind_held { Ok(true) } else { judge(self, peer, &delivery, now) } {
-            Ok(true) if self.host.tenant(peer).mailbox.must_follow(&delivery) => {
-                move_to_object(self, peer, &mut delivery, Metered::AtObject);
-                self.host.tenant(peer).mailbox.follow_stopped(delivery);
+        match if is_behind_held { Ok(true) } else { judge(self, peer, delivery, now) } {
+            Ok(true) if self.host.tenant(peer).mailbox.must_follow(delivery) => {
+                move_to_object(self, peer, delivery, Metered::AtObject);
+                self.host.tenant(peer).mailbox.follow_stopped(next.take()?);
             }
             Ok(true) => {
                 if let Source::Remote(..) = &delivery.source {
-                    self.host.note_arguments(&delivery);
+                    self.host.note_arguments(delivery);
                 }
                 if delivery.metered != Metered::No {
-                    self.host.tenant(peer).mailbox.backlogs.count(&mut delivery, Metered::No, awake);
+                    self.host.tenant(peer).mailbox.backlogs.count(delivery, Metered::No, awake);
                 }
                 delivery.object().set(BUSY, true);
-                return Some((delivery, entered));
+                return Some(entered);
             }
             Ok(false) => {
                 // Only a wait for the peer's other work is a sign that the host is behind.
@@ -288,12 +301,12 @@ impl Deliver for State {
                 move_to_object(
                     self,
                     peer,
-                    &mut delivery,
+                    delivery,
                     if has_yielded { Metered::AtObject } else { Metered::Held },
                 );
-                self.host.tenant(peer).mailbox.aside.push_back(delivery);
+                self.host.tenant(peer).mailbox.aside.push_back(next.take()?);
             }
-            Err(error) => self.refuse(peer, delivery, error),
+            Err(error) => self.refuse(peer, next.take()?, error),
         }
         crate::flat::run(move || drop(entered));
         None
@@ -336,7 +349,7 @@ impl Deliver for State {
 
 /// The next message, if its object is free. `is_urgent` asks for a step of a hand-off, or what is ahead of one.
 #[inline(always)]
-fn next_free(state: &mut State, peer: PeerId, is_urgent: bool) -> Option<Delivery> {
+fn take_next_free(state: &mut State, peer: PeerId, is_urgent: bool, next: &mut Option<Delivery>) {
     let awake = state.host.awake;
     let mailbox = &mut state.host.tenant(peer).mailbox;
     let is_last = mailbox.queue.len() == 1;
@@ -345,13 +358,13 @@ fn next_free(state: &mut State, peer: PeerId, is_urgent: bool) -> Option<Deliver
     };
     if mailbox.is_putting_back || mailbox.backlogs.has_work() || !mailbox.queue.front().is_some_and(keeps_up)
     {
-        return next_in_backlogs(state, peer, is_urgent);
+        *next = next_in_backlogs(state, peer, is_urgent);
+        return;
     }
-    let delivery = mailbox.pop_queue();
+    *next = mailbox.pop_queue();
     if is_last {
         state.host.keep_spare(peer);
     }
-    delivery
 }
 
 #[inline(never)]

@@ -32,7 +32,7 @@ impl Hold {
             let ((_, peer), (sender, object)) = (turn.target.hosted()?, turn.lane());
             let awaited = target.object().filter(|_| sender == Sender::Here).map(|it| it.id());
             let (handed, from, target) =
-                (turn.tally.handed, turn.tally.from, target.object().map(|it| it.giver()));
+                (turn.tally.came.handed, turn.tally.came.from, target.object().map(|it| it.giver()));
             let mut state = peer.vat.lock();
             state.host.posted += 1;
             let key = (object, sender, state.host.posted);

@@ -6,14 +6,16 @@ use grano_proto::{PeerId, Resource};
 use grano_wire::Time;
 
 use crate::flat::contain_panic;
-use crate::invoke::{self};
+use crate::gate::Entered;
+use crate::invoke::{self, Underway};
 use crate::mailbox::Deliver;
-use crate::model::{Effect, State, Tables, Vat};
+use crate::model::{Call, Effect, State, Tables, Vat};
 use crate::schedule::{
     Job, REMAINS_PER_JOB, URGENT, Work, has_protocol_jobs, next_check, next_job, next_slow_job,
     next_urgent_job,
 };
 use crate::sweep::sweep;
+use crate::turn::Context;
 use crate::vat::Links;
 
 /// A slice may overrun until it has had this many jobs, so that their output shares packets and ledger entries.
@@ -116,10 +118,30 @@ impl Vat {
         if state.host.tenant(peer).mailbox.is_sweep_due {
             sweep(state, peer, now);
         }
-        let Some((delivery, entered)) = state.clear_next(peer, is_urgent, now) else {
+        let mut next = None;
+        let entered = state.clear_next(peer, is_urgent, now, &mut next);
+        let (Some(entered), Some(delivery)) = (entered, next) else {
             return state.unlocked(|| ());
         };
-        let (turn, call, underway) = invoke::open(state, peer, delivery);
+        invoke::open(
+            state,
+            peer,
+            delivery,
+            #[inline(always)]
+            |state, context, call, underway| self.start_turn(state, peer, context, call, (entered, underway)),
+        );
+    }
+
+    #[inline(always)]
+    fn start_turn(
+        &self,
+        state: &mut Links<'_>,
+        peer: PeerId,
+        context: &mut Option<Context>,
+        call: Call,
+        (entered, underway): (Entered, Underway),
+    ) {
+        let now = state.host.last_seen;
         let methods = state.accounts.used(peer, Resource::RunningMethods);
         let tenant = state.host.tenant(peer);
         tenant.polls_due = tenant.tasks.len().min(methods).min(POLLS_PER_MESSAGE);
@@ -131,7 +153,7 @@ impl Vat {
             peer,
             #[inline(always)]
             || {
-                let target = invoke::start(turn, call);
+                let target = invoke::start(context, call);
                 drop(entered);
                 (target, underway.end())
             },

@@ -116,7 +116,7 @@ impl Turn {
             came_by => self.target.trail(came_by.as_ref()),
         };
         let Some((loss, trail)) = trail.and_then(|it| Some((it.loss()?, it))) else { return Ok(()) };
-        if trail.state.lock().last_queued.is_some_and(|last| self.tally.posted > last) {
+        if trail.state.lock().last_queued.is_some_and(|last| self.tally.came.posted > last) {
             // It has come on a new export.
             trail.trails.all.lock().remove(&trail.key);
         } else if trail.came_by.is_some() || self.is_one_way() {

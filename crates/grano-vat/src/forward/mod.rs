@@ -104,7 +104,7 @@ impl Turn {
     /// Whether its message is one-way, or a forward of one. Another node does not say which of its calls are those.
     fn is_one_way(&self) -> bool {
         let is_forward = || matches!(self.came_by(), Some(Upstream::Remote(_) | Upstream::Facet(_)));
-        self.tally.stake.is_unheard() || self.tally.stake == Stake::PassedOn && is_forward()
+        self.tally.came.stake.is_unheard() || self.tally.came.stake == Stake::PassedOn && is_forward()
     }
 }
 
@@ -123,7 +123,7 @@ impl Forward {
         let trail = match turn.came_by() {
             _ if is_one_way => Some(Trail::begin(turn)),
             // It is not its peer's own, but that of a caller with no trail.
-            None if turn.tally.stake == Stake::Forwarded => None,
+            None if turn.tally.came.stake == Stake::Forwarded => None,
             came_by => turn.target.trail(came_by.as_ref()),
         };
         Forward {
@@ -132,8 +132,8 @@ impl Forward {
             target: target.clone(),
             gates: turn.target.gates().clone(),
             options: Options { deadline, is_binding, trace },
-            stake: if turn.tally.stake.is_for_one_way() { Stake::PassedOn } else { Stake::Forwarded },
-            is_for_other_share: turn.tally.is_for_share,
+            stake: if turn.tally.came.stake.is_for_one_way() { Stake::PassedOn } else { Stake::Forwarded },
+            is_for_other_share: turn.tally.came.is_for_share,
             lane: Lane(peer.clone(), turn.lane()),
             session: match &turn.origin {
                 Origin::Remote(session, ..) => Some(session.clone()),

@@ -27,9 +27,9 @@ pub fn membranes() -> Result<Gates> {
 }
 
 pub(super) fn known_membranes() -> Option<Result<Gates>> {
-    with_call(|Serving { gates, tally, .. }| match &tally.inherited {
+    with_call(|Serving { gates, tally, .. }| match tally.inherited() {
         Some(inherited) => Some(inherited.clone().and_then(|inherited| gates.membranes().union(&inherited))),
-        None if tally.is_for_share && Rule::FlagSharedCalls.holds() => None,
+        None if tally.came.is_for_share && Rule::FlagSharedCalls.holds() => None,
         None => Some(Ok(gates.membranes().clone())),
     })?
 }

@@ -40,7 +40,7 @@ pub fn break_session(why: &str) -> bool {
 /// For a one-way message, or outside a method, it never does.
 pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
     let lost = with_turn(|turn| {
-        (turn.tally.wants_reply && !turn.target.gates().is_empty())
+        (turn.tally.came.wants_reply && !turn.target.gates().is_empty())
             .then(|| Box::pin(access_lost(&turn.target, turn.tally.number())))
     });
     either(caller_left(), when_some(lost))
@@ -63,7 +63,7 @@ fn access_lost(target: &Cap, call: u64) -> impl Future<Output = Error> + Send + 
 fn caller_left() -> impl Future<Output = Error> + Send + use<> {
     when_some(with_turn(|turn| -> Option<Pin<Box<dyn Future<Output = Error> + Send>>> {
         Some(match &turn.origin {
-            _ if !turn.tally.wants_reply => return None,
+            _ if !turn.tally.came.wants_reply => return None,
             Origin::Remote(session, question, departure) => {
                 let question = (*question)?;
                 let departure = departure.get_or_init(|| Departure::watch(session, question)).clone();

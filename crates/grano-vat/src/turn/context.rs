@@ -54,7 +54,7 @@ impl Turn {
             Origin::Remote(session, ..) => Some(Upstream::Remote(session.clone())),
             Origin::Local(..) => {
                 let of_neighbour = || self.target.as_held().map(|it| Upstream::Neighbour(Arc::downgrade(it)));
-                self.tally.came_by.clone().or_else(of_neighbour)
+                self.tally.provenance.as_ref().and_then(|it| it.came_by.clone()).or_else(of_neighbour)
             }
         }
     }
@@ -148,8 +148,10 @@ impl Context {
     #[inline]
     pub(super) fn is_for_share(&self) -> bool {
         match self {
-            Context::Turn(Turn { target, tally, .. }) => tally.is_for_share || target.gates().has_membrane(),
-            Context::Late(Late { gates, tally, .. }) => tally.is_for_share || gates.has_membrane(),
+            Context::Turn(Turn { target, tally, .. }) => {
+                tally.came.is_for_share || target.gates().has_membrane()
+            }
+            Context::Late(Late { gates, tally, .. }) => tally.came.is_for_share || gates.has_membrane(),
             Context::Task(_) => false,
             Context::TaskForShare(_) => true,
         }
@@ -199,7 +201,7 @@ pub(crate) fn with_tally<R>(read: impl FnOnce(ObjectId, &Tally) -> R) -> Option<
 /// For the next call of the running code.
 #[inline]
 pub(crate) fn stake_of_call() -> Stake {
-    let stake = |Serving { tally, .. }: Serving<'_>| match tally.stake {
+    let stake = |Serving { tally, .. }: Serving<'_>| match tally.came.stake {
         Stake::Call | Stake::Fence => Stake::Call,
         served if served.is_for_one_way() && tally.take_place() => Stake::PassedOn,
         _ => Stake::Relayed,
@@ -209,16 +211,16 @@ pub(crate) fn stake_of_call() -> Stake {
 
 /// What the message being served cost.
 pub(crate) fn cost() -> usize {
-    with_call(|call| call.tally.cost as usize).unwrap_or_default()
+    with_call(|call| call.tally.came.cost as usize).unwrap_or_default()
 }
 
 /// Present if the message being served is a one-way message from outside its peer, or may be passing one on.
 pub(crate) fn upstream() -> Option<Upstream> {
     with(|context| match context? {
-        Context::Turn(turn) if turn.tally.stake.is_for_one_way() => {
-            turn.tally.upstream.clone().or_else(|| turn.came_by())
+        Context::Turn(turn) if turn.tally.came.stake.is_for_one_way() => {
+            turn.tally.upstream().or_else(|| turn.came_by())
         }
-        context => context.tally()?.upstream.clone(),
+        context => context.tally()?.upstream(),
     })
 }
 

@@ -19,6 +19,6 @@ pub use self::late::Scope;
 pub(crate) use self::late::as_late;
 pub use self::sending::{Options, with_options};
 pub(crate) use self::sending::{new_message, plain_message, prepare};
-pub(crate) use self::tally::Tally;
+pub(crate) use self::tally::{Came, Provenance, Tally};
 pub use crate::held::{LateAnswer, Output, WeakPromise, hold_output, spawn_late, take_output};
 pub use crate::model::Caller;

@@ -67,7 +67,7 @@ pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Ar
 #[inline(always)]
 pub(crate) fn plain_message(is_call: bool) -> Option<(Stake, bool)> {
     with(|context| {
-        let is_own = context.and_then(Context::tally).is_none_or(|tally| tally.stake == Stake::Call);
+        let is_own = context.and_then(Context::tally).is_none_or(|tally| tally.came.stake == Stake::Call);
         let is_plain =
             (is_own || !is_call) && context.and_then(Context::trace).is_none() && !OPTIONS.is_set();
         let stake = if is_call { Stake::Call } else { Stake::Send };

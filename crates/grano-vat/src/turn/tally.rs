@@ -19,33 +19,54 @@ use crate::owed::{Given, Streak, Token};
 /// One thread at a time changes it.
 #[derive(Default)]
 pub(crate) struct Tally {
-    /// The membranes of the call that its own peer was serving when it made this one.
-    pub inherited: Option<Result<Gates>>,
-    /// Whoever made it was working [for a share](is_for_share).
-    pub is_for_share: bool,
-    /// That of its message, and how many of its calls have taken that message's place.
-    pub stake: Stake,
+    pub came: Came,
+    pub provenance: Option<Box<Provenance>>,
+    /// How many of its calls have taken its message's place.
     places: AtomicU8,
-    /// What that message cost.
+    pub(super) rare: OnceArc<Mutex<Rare>>,
+    /// Zero until it is needed.
+    pub(super) number: AtomicU64,
+    /// Its synchronous part is over.
+    pub(super) is_late: AtomicBool,
+    /// Present if it is owed work. See `drain`.
+    pub token: Option<Token>,
+    pub streak: Streak,
+}
+
+/// What is kept of a call's message.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Came {
+    pub stake: Stake,
+    /// Whoever made it was working [for a share](super::is_for_share).
+    pub is_for_share: bool,
+    pub wants_reply: bool,
     pub cost: u32,
     /// See [`Parked`](crate::model::Parked).
     pub handed: u32,
     pub from: ObjectId,
     /// [`Delivery::number`](crate::model::Delivery::number).
     pub posted: u64,
-    /// See [`Turn::came_by`]. It is here if it is a facet or a party.
+}
+
+/// Whom a message from this node was sent for. Few have any.
+pub(crate) struct Provenance {
+    /// The membranes of the call that its own peer was serving when it made this one.
+    pub inherited: Option<Result<Gates>>,
+    /// The facet that forwarded it, or the party that sent it.
     pub came_by: Option<Upstream>,
-    /// Where the one-way message came from that a method on this node passes on with it.
+    /// Where the one-way message came from that a method passes on with it.
     pub upstream: Option<Upstream>,
-    pub(super) rare: OnceArc<Mutex<Rare>>,
-    /// Zero until it is needed.
-    pub(super) number: AtomicU64,
-    pub wants_reply: bool,
-    /// Its synchronous part is over.
-    pub(super) is_late: AtomicBool,
-    /// Present if it is owed work. See `drain`.
-    pub token: Option<Token>,
-    pub streak: Streak,
+}
+
+impl Provenance {
+    pub fn new(
+        inherited: Option<Result<Gates>>,
+        came_by: Option<Upstream>,
+        upstream: Option<Upstream>,
+    ) -> Option<Box<Provenance>> {
+        (inherited.is_some() || came_by.is_some() || upstream.is_some())
+            .then(|| Box::new(Provenance { inherited, came_by, upstream }))
+    }
 }
 
 /// What few calls have.
@@ -78,9 +99,18 @@ fn next_call_number() -> u64 {
 }
 
 impl Tally {
-    #[inline]
-    pub fn new(stake: Stake, cost: usize, handed: u32, posted: u64) -> Tally {
-        Tally { stake, cost: cost as u32, handed, posted, ..Tally::default() }
+    #[inline(always)]
+    pub fn new(came: Came, provenance: Option<Box<Provenance>>, token: Option<Token>) -> Tally {
+        let (places, rare, number, is_late, streak) = Default::default();
+        Tally { came, provenance, places, rare, number, is_late, token, streak }
+    }
+
+    pub fn inherited(&self) -> Option<&Result<Gates>> {
+        self.provenance.as_ref()?.inherited.as_ref()
+    }
+
+    pub fn upstream(&self) -> Option<Upstream> {
+        self.provenance.as_ref()?.upstream.clone()
     }
 
     /// Whether another of its calls may be the one that passes its message on. A flood of its own can still be refused.
@@ -122,19 +152,11 @@ impl Tally {
         let rare = OnceArc::default();
         self.rare.get().into_iter().for_each(|shared| _ = rare.set(shared));
         Tally {
-            inherited: self.inherited.clone(),
-            is_for_share: self.is_for_share,
-            stake: self.stake,
-            handed: self.handed,
-            from: self.from,
+            came: self.came,
+            provenance: Provenance::new(self.inherited().cloned(), None, upstream),
             places: self.places.load(Relaxed).into(),
-            cost: self.cost,
-            posted: self.posted,
-            came_by: None,
-            upstream,
             rare,
             number: self.number.load(Relaxed).into(),
-            wants_reply: self.wants_reply,
             is_late: true.into(),
             token: self.token.clone(),
             streak: Streak::default(),
