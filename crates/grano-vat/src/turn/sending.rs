@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Duty, Stake};
-use grano_wire::TraceContext;
+use grano_wire::{ObjectId, TraceContext};
 
 use super::access::known_membranes;
-use super::context::{Context, Serving, call_number, with, with_call};
-use crate::model::{Cap, Control, Message, Payload, Recipient, Responder};
+use super::context::{Context, Serving, call_number, is_for_share, trace, with, with_call};
+use crate::model::{Cap, Control, Message, Payload, Peer, Recipient, Responder};
+use crate::owed::Cause;
 use crate::owed::Token;
 
 /// For a payload that running code is giving out.
@@ -66,13 +67,29 @@ pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Ar
 /// A message's stake, and whether it is for a share, unless the running code adds anything else to it.
 #[inline(always)]
 pub(crate) fn plain_message(is_call: bool) -> Option<(Stake, bool)> {
-    with(|context| {
-        let is_own = context.and_then(Context::tally).is_none_or(|tally| tally.came.stake == Stake::Call);
-        let is_plain =
-            (is_own || !is_call) && context.and_then(Context::trace).is_none() && !OPTIONS.is_set();
-        let stake = if is_call { Stake::Call } else { Stake::Send };
-        is_plain.then(|| (stake, context.is_some_and(Context::is_for_share)))
-    })
+    with(
+        #[inline(always)]
+        |context| {
+            let is_own = context.and_then(Context::tally).is_none_or(|tally| tally.came.stake == Stake::Call);
+            let is_plain =
+                (is_own || !is_call) && context.and_then(Context::trace).is_none() && !OPTIONS.is_set();
+            let stake = if is_call { Stake::Call } else { Stake::Send };
+            is_plain.then(|| (stake, context.is_some_and(Context::is_for_share)))
+        },
+    )
+}
+
+/// A message's [`sender`](Message::sender) if that `is_needed`, its [`from`](Message::from) and its cause.
+#[inline(always)]
+pub(crate) fn sender(is_needed: bool) -> (Option<Arc<Peer>>, Option<ObjectId>, Option<Cause>) {
+    with(
+        #[inline(always)]
+        |context| {
+            let Some(context) = context else { return Default::default() };
+            let cause = context.tally().and_then(|tally| tally.token.as_ref()).map(Token::cause);
+            (if is_needed { context.peer().cloned() } else { None }, context.giver(), cause)
+        },
+    )
 }
 
 /// A message from whatever is running. `needs_sender` says whether it may end up at an object on this node.
@@ -82,14 +99,8 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
         prepare(&mut payload);
         note_callbacks(&payload);
     }
-    let (mut sender, mut from, mut trace, mut cause, mut is_for_share) = Default::default();
-    with(|context| {
-        let Some(context) = context else { return };
-        sender = if needs_sender { context.peer().cloned() } else { None };
-        trace = context.trace().copied().map(Box::new);
-        cause = context.tally().and_then(|tally| tally.token.as_ref()).map(Token::cause);
-        (from, is_for_share) = (context.giver(), context.is_for_share());
-    });
+    let ((sender, from, cause), mut trace, is_for_share) =
+        (sender(needs_sender), trace().map(Box::new), is_for_share());
     if OPTIONS.is_set() {
         OPTIONS.with(|(options, calls)| {
             trace = options.trace.map(Box::new).or(trace.take());
