@@ -80,7 +80,7 @@ impl Promise {
         }
     }
 
-    pub fn send(self: &Arc<Self>, message: Message) -> Result<()> {
+    pub fn send(self: &Arc<Self>, mut message: Message) -> Result<()> {
         self.take_offer();
         let _section = Section::locked();
         let mut pending = self.pending.lock();
@@ -101,8 +101,14 @@ impl Promise {
             pending.kept.get_or_insert_with(|| self.clone());
         }
         pending.count(&message, token);
-        pending.parked.push_back(message.accept());
-        pending.pipe(self);
+        message.duty.is_accepted = true;
+        if pending.parked.is_empty() {
+            // Most promises never park a message, and so need no queue.
+            pending.pipe_one(self, message);
+        } else {
+            pending.parked.push_back(message);
+            pending.pipe(self);
+        }
         let is_wanted = pending.parked.len() == 1;
         drop(pending);
         if is_wanted {
@@ -230,6 +236,9 @@ impl Pending {
 
     /// Takes out the calls that have been cancelled or have timed out: those at the ends, or all if the rest has doubled.
     pub(crate) fn sweep(&mut self) {
+        if self.parked.is_empty() {
+            return self.swept_bytes = 0;
+        }
         let is_dead = |it: &Message| it.responder.control().is_some_and(|it| it.withdrawal(None).is_some());
         let (parked, mut dead) = (&mut self.parked, Vec::new());
         let is_whole = self.parked_bytes >= WINDOW.max(2 * self.swept_bytes);
@@ -277,44 +286,53 @@ impl Pending {
 
     /// Sends parked messages ahead on the route, for as long as it takes them.
     fn pipe(&mut self, promise: &Arc<Promise>) {
+        while let Some(message) = self.parked.pop_front()
+            && self.pipe_one(promise, message)
+        {}
+    }
+
+    /// Sends the oldest message ahead on the route, or parks it in front. Returns whether it went.
+    fn pipe_one(&mut self, promise: &Arc<Promise>, mut message: Message) -> bool {
         let Pending { parked, parked_bytes, has_piped, stand_ins, route: Some(route), .. } = self else {
-            return;
+            self.parked.push_front(message);
+            return false;
         };
-        while let Some(mut message) = parked.pop_front() {
-            let Some(replaced) = route.take_arguments(&mut message, promise) else {
-                return parked.push_front(message);
-            };
-            let cost = message.payload.cost();
-            let sent = match route {
-                Route::Question(_, _, Some(guard)) if !guard.is_clear() => Err((message, ())),
-                Route::Question(session, question, guard) => {
-                    let message = match guard {
-                        Some(guard) => guard.carry_out(message, None),
-                        None => message,
-                    };
-                    stand_ins.extend(replaced.iter().filter_map(|(place, original)| {
-                        let sent = message.payload.caps[*place].own_promise()?;
-                        Some((Arc::as_ptr(sent).addr(), (sent.clone(), original.clone())))
-                    }));
-                    let pipe = |message| session.vat.lock().pipe(session.id, *question, message);
-                    session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
-                }
-                // What stays parked is bounded, and slows its sender.
-                Route::Object(via) if !via.has_room() => Err((message, ())),
-                Route::Object(via) => {
-                    let _ = via.dispatch(message);
-                    Ok(())
-                }
-            };
-            if let Err((mut unsent, ())) = sent {
-                for (place, original) in replaced {
-                    let stand_in = std::mem::replace(&mut unsent.payload.caps[place], original);
-                    stand_ins.remove(&stand_in.own_promise().map_or(0, |it| Arc::as_ptr(it).addr()));
-                }
-                return parked.push_front(unsent);
+        let Some(replaced) = route.take_arguments(&mut message, promise) else {
+            parked.push_front(message);
+            return false;
+        };
+        let cost = message.payload.cost();
+        let sent = match route {
+            Route::Question(_, _, Some(guard)) if !guard.is_clear() => Err((message, ())),
+            Route::Question(session, question, guard) => {
+                let message = match guard {
+                    Some(guard) => guard.carry_out(message, None),
+                    None => message,
+                };
+                stand_ins.extend(replaced.iter().filter_map(|(place, original)| {
+                    let sent = message.payload.caps[*place].own_promise()?;
+                    Some((Arc::as_ptr(sent).addr(), (sent.clone(), original.clone())))
+                }));
+                let pipe = |message| session.vat.lock().pipe(session.id, *question, message);
+                session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
             }
-            (*parked_bytes, *has_piped) = (*parked_bytes - cost, true);
+            // What stays parked is bounded, and slows its sender.
+            Route::Object(via) if !via.has_room() => Err((message, ())),
+            Route::Object(via) => {
+                let _ = via.dispatch(message);
+                Ok(())
+            }
+        };
+        if let Err((mut unsent, ())) = sent {
+            for (place, original) in replaced {
+                let stand_in = std::mem::replace(&mut unsent.payload.caps[place], original);
+                stand_ins.remove(&stand_in.own_promise().map_or(0, |it| Arc::as_ptr(it).addr()));
+            }
+            parked.push_front(unsent);
+            return false;
         }
+        (*parked_bytes, *has_piped) = (*parked_bytes - cost, true);
+        true
     }
 }
 
