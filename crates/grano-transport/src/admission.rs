@@ -50,6 +50,7 @@ pub struct Initiation {
     /// It tells copies from others.
     pub mac: Mac,
     pub noise: Vec<u8>,
+    pub part: Vec<u8>,
 }
 
 /// Whoever has one IPv6 address has its whole /64.
@@ -125,7 +126,8 @@ mod tests {
         for remote in (1..=10_000).map(crowd).chain([other]) {
             let address = Address { remote, local: None };
             let mut admit = |cookie| {
-                let initiation = Initiation { address, from: [0; 4], mac: [0; 16], noise: Vec::new() };
+                let (from, mac, noise, part) = Default::default();
+                let initiation = Initiation { address, from, mac, noise, part };
                 admission.admit(Time(1), &secret, initiation, cookie)
             };
             admit(Mac::default()).map(admit);

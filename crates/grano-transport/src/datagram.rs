@@ -3,13 +3,14 @@
 use std::ops::BitXorAssign;
 
 use grano_vat::PublicKey;
-use grano_vat::wire::{Bytes, Pulse, each};
+use grano_vat::wire::{Beacon, Bytes, Pulse, each};
 use serde::{Deserialize, Serialize};
 
 use crate::haste::Haste;
 
-/// What every path must carry: the payload of IPv6's smallest packet. A handshake is padded to it.
-pub const BASE_SIZE: usize = 1232;
+/// What every path must carry: the payload of IPv6's smallest packet, less 48 bytes in which a relay can name a
+/// node. A handshake is padded to it.
+pub const BASE_SIZE: usize = 1232 - 48;
 /// The bytes in front of a sealed datagram's body, and behind it.
 pub const HEADER: usize = 13;
 pub const TAG: usize = 16;
@@ -30,6 +31,9 @@ pub enum Datagram<'a> {
         mac: Mac,
         #[serde(borrow)]
         noise: Bytes<'a>,
+        /// A part of the first flight as a `Sealed` datagram, or nothing.
+        #[serde(borrow)]
+        part: Bytes<'a>,
     },
     Response {
         to: ConnectionId,
@@ -63,6 +67,9 @@ pub struct Greeting<'a> {
     pub key: PublicKey,
     #[serde(borrow)]
     pub hello: Bytes<'a>,
+    /// For a first flight: the responder's beacon, and a handshake with that.
+    #[serde(borrow)]
+    pub flight: Option<(Beacon, Bytes<'a>)>,
 }
 
 /// The payload of a response.

@@ -1,7 +1,8 @@
 //! Connections that are being made.
 //!
 //! An initiation may be a replay, so answering one changes no link. The first sealed datagram proves that the
-//! dialler is live and at its address, and can already carry frames.
+//! dialler is live and at its address, and can already carry frames. The exception is an initiation with a first
+//! flight: its beacon shows that it is recent, so it opens a connection at once.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -11,36 +12,50 @@ use grano_vat::{Cursor, LinkId, PublicKey, SecretKey, Time, Vat};
 use smallvec::SmallVec;
 
 use crate::admission::{Admission, Initiation};
+use crate::allowance::{Allowance, Unproven};
+use crate::beacons::Beacons;
 use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, Header, Mac};
-use crate::noise::{Identity, Initiator, Keys};
-use crate::secret::mac;
+use crate::dial::{Dial, initiation_mac};
+use crate::first_flight::{Arrival, MOST_PARTS};
+use crate::noise::{Greeted, Identity, Keys};
 use crate::socket::{Address, send_plain};
 
 /// A dial that is repeated after this long starts afresh, so that the clock in its hello is recent.
 const STALE: Duration = Duration::from_millis(500);
 /// How long either end waits for the other's next step.
 const DEADLINE: Duration = Duration::from_secs(5);
-
-struct Dial {
-    link: LinkId,
-    address: Address,
-    initiator: Initiator,
-    noise: Vec<u8>,
-    mac: Mac,
-    cookie: Mac,
-    started: Time,
-}
+/// The round trip of a first flight's path, until it has been measured.
+const UNKNOWN_RTT: Duration = Duration::from_millis(100);
 
 struct Answer {
+    /// The response's.
+    noise: Vec<u8>,
+    started: Time,
+    state: Answered,
+}
+
+enum Answered {
+    /// The connection opens when the dialler shows that it is live.
+    Offer(Box<Offer>),
+    /// It has opened, and further initiations may bring more of its flight.
+    Flight(Box<Arrival>),
+}
+
+struct Offer {
     address: Address,
     header: Header,
     keys: Keys,
     remote: PublicKey,
     hello: Vec<u8>,
     reply: Vec<u8>,
-    noise: Vec<u8>,
-    started: Time,
+}
+
+/// What answering an initiation has done to a connection.
+pub enum Outcome {
+    Opened(Box<Opened>),
+    /// One more has come for the first flight that opened this.
+    Repeated(ConnectionId),
 }
 
 /// A connection that has just come to carry a link.
@@ -48,6 +63,8 @@ pub struct Opened {
     pub link: LinkId,
     pub cursor: Cursor,
     pub connection: Connection,
+    /// Present if a first flight has opened it.
+    pub allowance: Option<Allowance>,
 }
 
 pub struct Handshakes {
@@ -56,24 +73,14 @@ pub struct Handshakes {
     dials: HashMap<ConnectionId, Dial>,
     dials_of: HashMap<LinkId, SmallVec<[ConnectionId; 2]>>,
     pub admission: Admission,
+    pub beacons: Beacons,
+    unproven: Unproven,
     answers: HashMap<ConnectionId, Answer>,
     /// The answer to each initiation, for its copies. One from another address gets its own keys, or else a
     /// proof from either address would count for the first.
     answered: HashMap<(Mac, SocketAddr), ConnectionId>,
     pub dialled: u64,
     pub failed: u64,
-}
-
-fn initiation_mac(responder: PublicKey, from: ConnectionId, noise: &[u8]) -> Mac {
-    mac(&responder.0, &[&from, noise].concat())
-}
-
-impl Dial {
-    fn send(&self, context: &mut Context<'_>, from: ConnectionId) {
-        let Self { cookie, mac, .. } = *self;
-        let initiation = Datagram::Initiation { from, cookie, mac, noise: self.noise[..].into() };
-        send_plain(context.socket, self.address, &initiation, BASE_SIZE);
-    }
 }
 
 impl Handshakes {
@@ -84,6 +91,8 @@ impl Handshakes {
             dials: HashMap::default(),
             dials_of: HashMap::default(),
             admission: Admission::default(),
+            beacons: Beacons::default(),
+            unproven: Unproven::default(),
             answers: HashMap::default(),
             answered: HashMap::default(),
             dialled: 0,
@@ -104,26 +113,39 @@ impl Handshakes {
         link: LinkId,
         address: Address,
     ) {
-        let mut earlier = self.dials_of.get(&link).into_iter().flatten().map(|id| (*id, &self.dials[id]));
-        let last = earlier.rfind(|(_, dial)| dial.address == address);
-        if let Some((id, dial)) = last.filter(|(_, dial)| context.now < dial.started + STALE) {
-            return dial.send(context, id);
+        let mut earlier = self.dials_of.get(&link).into_iter().flatten().map(|id| &self.dials[id]);
+        let last = earlier.rfind(|dial| dial.address == address);
+        if let Some(dial) = last.filter(|dial| context.now < dial.started + STALE) {
+            return dial.send(context.socket);
         }
-        let cookie = last.map_or(Mac::default(), |(_, dial)| dial.cookie);
-        let mut links = vat.links();
-        let (Some(status), Some(hello)) = (links.status(link), links.hello(link)) else { return };
-        drop(links);
-        let Some((initiator, noise)) = self.identity.initiate(status.remote, id, &hello) else { return };
-        let mac = initiation_mac(status.remote, id, &noise);
-        let dial = Dial { link, address, initiator, noise, mac, cookie, started: context.now };
-        dial.send(context, id);
+        // A stranger may have chosen the address, so one that has not answered is sent little.
+        let parts = if last.is_none() { MOST_PARTS } else { 1 };
+        let Some(mut dial) = Dial::new(&self.identity, vat, context.now, id, link, address, parts) else {
+            return;
+        };
+        dial.cookie = last.map_or(Mac::default(), |dial| dial.cookie);
+        dial.send(context.socket);
         if last.is_none() {
             // A first meeting cannot wait to find out that it was lost.
-            dial.send(context, id);
+            dial.send(context.socket);
         }
+        dial.flush(vat, context.socket);
         self.dials.insert(id, dial);
         self.dials_of.entry(link).or_default().push(id);
         self.dialled += 1;
+    }
+
+    /// Sends what may go of a link's new output before it has a connection.
+    pub fn flush(&mut self, vat: &Vat, context: &mut Context<'_>, link: LinkId) {
+        for id in self.dials_of.get(&link).into_iter().flatten() {
+            self.dials.get_mut(id).expect("a link's dials exist").flush(vat, context.socket);
+        }
+    }
+
+    /// Takes a sealed datagram for a connection that is not open. Returns whether it may yet open.
+    pub fn keep(&mut self, id: ConnectionId, datagram: &[u8]) -> bool {
+        self.dials.get_mut(&id).map(|dial| dial.keep(datagram)).is_some()
+            || self.answers.get(&id).is_some_and(|answer| matches!(answer.state, Answered::Offer(_)))
     }
 
     pub fn busy_at(&self, link: LinkId) -> Option<SocketAddr> {
@@ -139,19 +161,27 @@ impl Handshakes {
         let Some(dial) = self.dials.get_mut(&id) else { return };
         // Later cookies wait for the next repeat, so forged ones cannot make us send more.
         if std::mem::replace(&mut dial.cookie, cookie) == Mac::default() && cookie != Mac::default() {
-            dial.send(context, id);
+            dial.send(context.socket);
         }
     }
 
-    pub fn take_response(&mut self, vat: &Vat, now: Time, id: ConnectionId, noise: &[u8]) -> Option<Opened> {
+    /// Also returns the sealed datagrams that came before it.
+    pub fn take_response(
+        &mut self,
+        vat: &Vat,
+        now: Time,
+        id: ConnectionId,
+        noise: &[u8],
+    ) -> Option<(Opened, Vec<Vec<u8>>)> {
         let dial = self.dials.get_mut(&id)?;
         let (keys, to, reply) = dial.initiator.finish(noise)?;
+        let overtakers = std::mem::take(&mut dial.overtakers);
         let Dial { link, address, started, .. } = *dial;
-        self.stop_dialling(link);
-        let cursor = vat.links().confirm(link, &reply).inspect_err(|_| self.failed += 1).ok()?;
         let connection =
             Connection::new(keys, Header { to, from: id, number: 0 }, address, now - started, now);
-        Some(Opened { link, cursor, connection })
+        self.stop_dialling(link);
+        let cursor = vat.links().confirm(link, &reply).inspect_err(|_| self.failed += 1).ok()?;
+        Some((Opened { link, cursor, connection, allowance: None }, overtakers))
     }
 
     pub fn take_initiation(&mut self, context: &mut Context<'_>, initiation: Initiation, cookie: Mac) {
@@ -165,44 +195,76 @@ impl Handshakes {
     }
 
     /// Answers one new initiation, as `id`, and the copies of those that have been answered.
-    pub fn answer(&mut self, vat: &Vat, context: &mut Context<'_>, id: ConnectionId) {
+    pub fn answer(&mut self, vat: &Vat, context: &mut Context<'_>, id: ConnectionId) -> Vec<Outcome> {
         let (mut has_worked, name) = (false, |it: &Initiation| (it.mac, it.address.remote));
-        while let Some(initiation) =
+        let mut outcomes = Vec::new();
+        while let Some(mut initiation) =
             self.admission.next(context.now, !has_worked, |it| self.answered.contains_key(&name(it)))
         {
-            if !self.answered.contains_key(&name(&initiation)) {
+            let known = self.answered.get(&name(&initiation)).copied();
+            if known.is_none() {
                 has_worked = true;
-                let Some(answer) = self.make_answer(vat, context.now, id, &initiation) else {
+                let Some((answer, opened)) = self.make_answer(vat, context.now, id, &mut initiation) else {
                     self.failed += 1;
                     continue;
                 };
                 self.answers.insert(id, answer);
                 self.answered.insert(name(&initiation), id);
+                outcomes.extend(opened.map(|opened| Outcome::Opened(opened.into())));
             }
-            if let Some(answer) = self.answers.get(&self.answered[&name(&initiation)]) {
-                let response = Datagram::Response { to: initiation.from, noise: answer.noise[..].into() };
-                // So a connection opens only if full datagrams pass both ways.
-                send_plain(context.socket, initiation.address, &response, BASE_SIZE);
+            let Some(answer) = self.answers.get_mut(&known.unwrap_or(id)) else { continue };
+            let response = Datagram::Response { to: initiation.from, noise: answer.noise[..].into() };
+            // So a connection opens only if full datagrams pass both ways.
+            send_plain(context.socket, initiation.address, &response, BASE_SIZE);
+            if let (Some(id), Answered::Flight(arrival)) = (known, &mut answer.state) {
+                arrival.take(vat, &mut initiation.part);
+                outcomes.push(Outcome::Repeated(id));
             }
         }
+        outcomes
     }
 
-    fn make_answer(&self, vat: &Vat, now: Time, id: ConnectionId, initiation: &Initiation) -> Option<Answer> {
-        let (responder, remote, hello) = self.identity.read(initiation.from, &initiation.noise)?;
+    fn make_answer(
+        &self,
+        vat: &Vat,
+        now: Time,
+        id: ConnectionId,
+        initiation: &mut Initiation,
+    ) -> Option<(Answer, Option<Opened>)> {
+        let Initiation { address, from, .. } = *initiation;
+        let (responder, Greeted { remote, hello, flight }) =
+            self.identity.read(from, &initiation.noise, |beacon| self.beacons.secret(beacon))?;
+        let header = Header { to: from, from: id, number: 0 };
+        if let Some(((beacon, key), allowance)) = flight.zip(self.unproven.allow())
+            && let Some((link, cursor)) = { vat.links().take_flight(remote, &hello, beacon) }
+        {
+            let mut arrival = Arrival::new(link, key);
+            arrival.take(vat, &mut initiation.part);
+            let reply = vat.links().hello(link)?;
+            let (keys, noise) = responder.respond(id, &reply)?;
+            let connection = Connection::new(keys, header, address, UNKNOWN_RTT, now);
+            let answer = Answer { noise, started: now, state: Answered::Flight(arrival.into()) };
+            return Some((answer, Some(Opened { link, cursor, connection, allowance: Some(allowance) })));
+        }
         let reply = vat.links().offer(remote, &hello);
         let (keys, noise) = responder.respond(id, &reply)?;
-        let header = Header { to: initiation.from, from: id, number: 0 };
-        Some(Answer { address: initiation.address, header, keys, remote, hello, reply, noise, started: now })
+        let state = Answered::Offer(Offer { address, header, keys, remote, hello, reply }.into());
+        Some((Answer { noise, started: now, state }, None))
     }
 
-    /// Takes the first sealed datagram of a connection that was answered, and leaves it as it came.
+    /// Takes the first sealed datagram of a connection that was offered, and leaves it as it came.
     pub fn take_proof(&mut self, vat: &Vat, now: Time, id: ConnectionId, datagram: &[u8]) -> Option<Opened> {
-        self.answers.get(&id)?.keys.opening.open(&mut datagram.to_vec())?;
-        let Answer { address, header, keys, remote, hello, reply, started, .. } = self.answers.remove(&id)?;
+        let Answered::Offer(offer) = &self.answers.get(&id)?.state else { return None };
+        offer.keys.opening.open(&mut datagram.to_vec())?;
+        let Answer { state: Answered::Offer(offer), started, .. } = self.answers.remove(&id)? else {
+            return None;
+        };
+        let Offer { address, header, keys, remote, hello, reply } = *offer;
         let accepted = vat.links().accept_offer(remote, &hello, &reply);
         self.failed += u64::from(accepted.is_none());
         let (link, cursor) = accepted?;
-        Some(Opened { link, cursor, connection: Connection::new(keys, header, address, now - started, now) })
+        let connection = Connection::new(keys, header, address, now - started, now);
+        Some(Opened { link, cursor, connection, allowance: None })
     }
 
     pub fn expire(&mut self, now: Time) {
@@ -211,7 +273,8 @@ impl Handshakes {
             ids.retain(|id| self.dials.contains_key(id));
             !ids.is_empty()
         });
-        self.failed += self.answers.extract_if(|_, answer| now > answer.started + DEADLINE).count() as u64;
+        let over = self.answers.extract_if(|_, answer| now > answer.started + DEADLINE);
+        self.failed += over.filter(|(_, answer)| matches!(answer.state, Answered::Offer(_))).count() as u64;
         self.answered.retain(|_, id| self.answers.contains_key(id));
     }
 }

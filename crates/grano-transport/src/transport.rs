@@ -12,10 +12,11 @@ use smallvec::SmallVec;
 use tracing::debug;
 
 use crate::admission::{Initiation, Rate};
+use crate::allowance::{Allowance, Metered};
 use crate::census::Census;
 use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, HEADER, Header, TAG, split};
-use crate::handshakes::{Handshakes, Opened};
+use crate::handshakes::{Handshakes, Opened, Outcome};
 use crate::reassembly::Reassembly;
 use crate::sender::Shared;
 use crate::socket::{Address, Socket, send_plain};
@@ -77,6 +78,8 @@ struct Entry {
     closing: Option<Time>,
     /// It gives way to whichever connection the other end sends on.
     follows: bool,
+    /// Present if a first flight opened it, until a datagram has come on it.
+    allowance: Option<Allowance>,
 }
 
 /// Carries a vat's links in datagrams.
@@ -190,12 +193,14 @@ impl Transport {
         );
     }
 
-    /// Sends a link's new output, if it has a connection.
+    /// Sends a link's new output. With no connection, that is only what fits its first flight.
     pub fn flush(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId, is_urgent: bool) {
-        let Some(&id) = self.links.get(&link).and_then(|ids| ids.last()) else { return };
+        let Some(&id) = self.links.get(&link).and_then(|ids| ids.last()) else {
+            return self.handshakes.flush(&self.vat, context!(self, socket, now), link);
+        };
         let entry = self.entries.get_mut(&id).expect("a link's connections exist");
         entry.connection.sender.flush(&mut (&*self.vat, link), now, is_urgent);
-        entry.connection.send(&mut (&*self.vat, link), context!(self, socket, now));
+        entry.send(&self.vat, context!(self, socket, now));
         entry.set_timer(id, &mut self.timers);
     }
 
@@ -222,15 +227,20 @@ impl Transport {
                 return self.receive_sealed(socket, now, address, header, bytes);
             }
             // Its size makes sure that no answer is larger.
-            Datagram::Initiation { from, cookie, mac, noise }
+            Datagram::Initiation { from, cookie, mac, noise, part }
                 if bytes.len() == BASE_SIZE && address.local.is_some() =>
             {
-                let initiation = Initiation { address, from, mac, noise: noise.to_vec() };
+                let initiation =
+                    Initiation { address, from, mac, noise: noise.to_vec(), part: part.to_vec() };
                 self.handshakes.take_initiation(context!(self, socket, now), initiation, cookie);
             }
             Datagram::Response { to, noise } => {
-                let opened = self.handshakes.take_response(&self.vat, now, to, noise)?;
+                let (opened, overtakers) = self.handshakes.take_response(&self.vat, now, to, noise)?;
                 self.add(opened);
+                return overtakers
+                    .into_iter()
+                    .filter_map(|mut it| self.receive(socket, now, address, &mut it))
+                    .max();
             }
             Datagram::Cookie { to, cookie } => {
                 self.handshakes.take_cookie(context!(self, socket, now), to, cookie)
@@ -253,7 +263,7 @@ impl Transport {
             if let Some(opened) = self.handshakes.take_proof(&self.vat, now, id, bytes) {
                 self.add(opened);
                 return self.receive_sealed(socket, now, address, Header { to: id, from, number }, bytes);
-            } else if !self.handshakes.has(id) && self.resets.take(now) {
+            } else if !self.handshakes.keep(id, bytes) && self.resets.take(now) {
                 send_plain(socket, address, &Datagram::Reset { to: from, from: id }, 0);
             }
             return None;
@@ -264,6 +274,9 @@ impl Transport {
             return None;
         }
         let (link, plain) = (entry.link, entry.connection.open(number, bytes)?);
+        if let Some(allowance) = entry.allowance.take() {
+            allowance.end(context.socket, entry.connection.address);
+        }
         let has_data = entry.connection.receive(&mut (&*self.vat, link), context, address, plain);
         entry.is_reset = false;
         entry.is_stalled = entry.is_stalled && entry.connection.sender.is_stalled();
@@ -292,7 +305,7 @@ impl Transport {
         self.drop_if_done(socket, now, link);
     }
 
-    fn add(&mut self, Opened { link, cursor, mut connection }: Opened) {
+    fn add(&mut self, Opened { link, cursor, mut connection, allowance }: Opened) {
         connection.receiver.reassembly = Reassembly::new(self.shared.held.clone());
         let id = connection.sender.header().from;
         let status = self.vat.links().status(link);
@@ -314,6 +327,7 @@ impl Transport {
             is_stalled: false,
             closing: None,
             follows,
+            allowance,
         };
         self.entries.insert(id, entry.into());
         self.choose(link, id, cursor);
@@ -386,7 +400,7 @@ impl Transport {
         }
         for id in due {
             let entry = self.entries.get_mut(&id).expect("its timer was live");
-            entry.connection.send(&mut (&*self.vat, entry.link), context!(self, socket, now));
+            entry.send(&self.vat, context!(self, socket, now));
             if !entry.is_stalled && entry.connection.sender.is_stalled() {
                 entry.is_stalled = true;
                 self.changed.push_back(entry.link);
@@ -395,8 +409,16 @@ impl Transport {
         }
         if self.handshakes.admission.deadline() <= now {
             let id = self.new_id();
-            self.handshakes.answer(&self.vat, context!(self, socket, now), id);
+            for outcome in self.handshakes.answer(&self.vat, context!(self, socket, now), id) {
+                match outcome {
+                    Outcome::Opened(opened) => self.add(*opened),
+                    Outcome::Repeated(id) => {
+                        self.entries.get_mut(&id).into_iter().for_each(|it| it.earn(socket))
+                    }
+                }
+            }
         }
+        self.handshakes.beacons.review(&self.vat, now);
         if self.next_tidy <= now {
             self.next_tidy = now + TIDY_GAP;
             self.tidy(socket, now);
@@ -452,6 +474,19 @@ impl Transport {
 }
 
 impl Entry {
+    fn send(&mut self, vat: &Vat, Context { now, socket, shared, buffer }: &mut Context<'_>) {
+        let socket: &mut dyn Socket = match &mut self.allowance {
+            Some(allowance) => &mut Metered(allowance, *socket),
+            None => *socket,
+        };
+        self.connection.send(&mut (vat, self.link), &mut Context { now: *now, socket, shared, buffer });
+    }
+
+    /// Notes one more initiation of the first flight that opened it.
+    fn earn(&mut self, socket: &mut dyn Socket) {
+        self.allowance.iter_mut().for_each(|allowance| allowance.earn(socket, self.connection.address));
+    }
+
     fn set_timer(&mut self, id: ConnectionId, timers: &mut BinaryHeap<Reverse<(Time, ConnectionId)>>) {
         let deadline = self.connection.deadline();
         if deadline < self.timer {

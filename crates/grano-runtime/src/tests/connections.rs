@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use grano_vat::{ErrorKind, Payload};
+use grano_vat::{Config, ErrorKind, Payload};
 
 use super::relay::{Relay, intrude};
-use super::support::{Node, echo, eventually, relayed};
+use super::support::{Node, echo, eventually, new_key, relayed};
 use crate::PacketCause::{Call, Reply};
 use crate::{DialPolicy, NetConfig};
 
@@ -54,6 +54,25 @@ async fn packets_are_counted_by_their_cause() {
     // The first call opens a session, as a hand-off does.
     let is_counted = || matches!((sent(&alice), sent(&carol)), ([49..=50, 0], [0, 49..=50]));
     eventually("each call and reply was counted", is_counted).await;
+}
+
+#[tokio::test]
+async fn an_idle_link_ends_unless_it_has_needed_tcp() {
+    let start = || {
+        Node::keyed(
+            NetConfig::default(),
+            Config { idle_link: Duration::from_secs(1), ..Config::default() },
+            new_key(),
+        )
+    };
+    let (alice, bob, carol, relay) = (start(), start(), start(), Relay::bind().await);
+    relay.forward_to(carol.driver.local_addr());
+    echo(&alice.reach_at(&carol, &relay.hints), b"over TCP").await.unwrap();
+    for number in 0..2 {
+        assert_eq!(echo(&alice.reach(&bob), b"in datagrams").await.unwrap(), number);
+        eventually("the idle link ended", || bob.driver.stats().connections == 0).await;
+    }
+    assert_eq!(carol.driver.vat().stats().links_broken, 0);
 }
 
 #[tokio::test]

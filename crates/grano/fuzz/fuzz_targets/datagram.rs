@@ -181,7 +181,7 @@ impl Run {
         let check = blake3::keyed_hash(&key(NODE).public().0, &[&ID, noise].concat());
         let mut datagram =
             [&[1][..], &ID, &[0; 16], &check.as_bytes()[..16], &encode(&Bytes::from(noise))].concat();
-        datagram.resize(1232, 0);
+        datagram.resize(1184, 0);
         self.deliver(datagram);
     }
 
@@ -193,7 +193,7 @@ impl Run {
         let builder = snow::Builder::new("Noise_IK_25519_ChaChaPoly_SHA256".parse().unwrap());
         let builder = builder.local_private_key(&own.as_ref()[..32]).unwrap().prologue(&prologue).unwrap();
         let (mut noise, mut buffer) =
-            (builder.remote_public_key(&remote).unwrap().build_initiator().unwrap(), [0; 1232]);
+            (builder.remote_public_key(&remote).unwrap().build_initiator().unwrap(), [0; 1184]);
         let length = noise.write_message(payload, &mut buffer).ok()?;
         self.initiate(&buffer[..length]);
         noise.read_message(&self.heard.response, &mut buffer).ok()?;
@@ -206,7 +206,7 @@ impl Run {
         let Config { lease, cert_ttl, .. } = *self.node.vat.config();
         let hello =
             Hello { nonce: 1, knows: 0, received: 0, stamp: Time(1), lease, cert_ttl, hints: "", process: None, took_flight: false, features: Features::KNOWN }.to_bytes();
-        self.greet(&encode(&(key(STRANGER).public(), Bytes::from(&hello[..]))))
+        self.greet(&encode(&(key(STRANGER).public(), Bytes::from(&hello[..]), None::<()>)))
     }
 
     fn take(&mut self, step: Step<'_>) {
