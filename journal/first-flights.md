@@ -1,5 +1,3 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
 # A stranger costs no round trip
 
 ## The problem
@@ -24,12 +22,12 @@ These were weighed on paper. Only the last was built.
 
 ## The rules, and what each removal breaks
 
-Each has a `Rule`, a staged race in `first_flights.rs`, and a failure that random meetings find within 6,000 seeds.
+Each has a `Rule`, a staged race in `first_flights.rs`, and a failure that random meetings find.
 
 | Rule | Without it |
 |---|---|
 | `OnlyRedemptionsInFlight` | A ticket's `open` runs, the response is lost, Carol restarts, and it runs again. |
-| `NoDeadlineInFlight` | A flight is held up 3 s, and a deadline of 1 s looks unexpired. |
+| `NoDeadlineInFlight` | A deadline of 1 s is counted from a beacon that is 2 s old, and the call fails for no reason. |
 | `LeaseFromBeacon` | A late flight is queued, and delivered after Bob has reported the break. |
 | `FreshBeacon` | A healthy link lapses as it opens, if Bob's lease is shorter than the beacon's age. |
 | `FlightFindsNoLink` | A dead process's flight ends its successor's link. |
@@ -64,9 +62,18 @@ Breaking the flight's sessions whenever Carol had not taken it would have been s
 
 Two dials and one answer in a turn only put the rest off to the next turn, which follows at once.
 
+## What later code changed
+
+It was first built on protocol 4, in `832e36d`, and brought onto protocol 6. Three rules had come in between.
+
+- **A deadline is never late.** The host counts one from the batch's echo, and a flight has none. The beacon's birth takes its place, which can only be early. A flight that is sealed again also gets a new stamp, or the handshake's delay would be added to its deadlines.
+- **An acknowledged refusal has been heard,** and lets the host start later messages. A doubted one has not. Bob breaks that session before he acknowledges it.
+  That takes a flight that was turned down, a full quota and a redemption that waits, all at once. Withholding the acknowledgement would have ended the whole link instead.
+- **A batch names the histories before it,** so sealing again rebuilds those too.
+
 ## What it gained
 
-An idle machine of 32 cores, 20 s of load with `cert_ttl_s = 3`, a new seed for each run, and release builds without LTO. Medians and ranges of three runs, in ms. The first row alternated with `c7a24b3`.
+These are of `832e36d`. An idle machine of 32 cores, 20 s of load with `cert_ttl_s = 3`, a new seed for each run, and release builds without LTO. Medians and ranges of three runs, in ms. The first row alternated with `c7a24b3`.
 
 | | `c7a24b3` | With first flights | Fast meetings; slow |
 |---|---|---|---|
@@ -89,5 +96,6 @@ But a slow method would then leave the link on its beacon's lease, which an outa
 ## Wrong guesses
 
 - Ordinary random runs were expected to catch most removals. They make their few links early, so `meeting.rs` keeps making new ones. Three removals still went unseen until it had a lease of 2 s, a cut behind a throttled host, and a restart that the shadow does not excuse.
+- On protocol 6, `NoDeadlineInFlight` first looked caught, by a seed that failed with the rule too. Sabotage now checks that. A caller hears of an early deadline only when it is due, so the rule needed a check of its own.
 - The first test of `FlightOnce` passed without the rule. The late flight was a copy of an Initiation that Carol had answered, which the transport already ignores.
-- Beacons first came from aws-lc's generator, which [aborts an exiting process](aborts-at-exit.md).
+- Beacons first came from aws-lc's generator, which aborts an exiting process.

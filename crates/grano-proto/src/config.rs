@@ -22,7 +22,7 @@ pub struct Config {
     pub lease: Duration,
     /// How long a certificate for one of this node's objects can be redeemed.
     pub cert_ttl: Duration,
-    /// How long a link with no sessions stays open for the next stranger.
+    /// How long a link with no sessions stays open for the next stranger. One that has needed TCP stays 30 times as long.
     pub idle_link: Duration,
     /// How long a stop or a move waits, while it serves, for the one-way messages that the node has accepted.
     pub grace: Duration,
@@ -43,7 +43,8 @@ impl Default for Config {
         Config {
             lease: Duration::from_secs(10),
             cert_ttl: Duration::from_secs(30),
-            idle_link: Duration::from_secs(600),
+            // A link's heartbeats cost as much in this time as its end and a new meeting do.
+            idle_link: Duration::from_secs(20),
             grace: Duration::from_secs(45),
             memory_budget: 1 << 31,
             quotas: Quotas::default(),

@@ -11,7 +11,13 @@ fn main() -> ExitCode {
     for &rule in Rule::ALL {
         let without_rule = |seed| {
             rules::remove(Some(rule));
-            grano_sim::run_seed(seed, false)
+            grano_sim::run_seed(seed, false).or_else(|failure| {
+                rules::remove(None);
+                // Such a seed says nothing about the rule.
+                let Err(anyway) = grano_sim::run_seed(seed, false) else { return Err(failure) };
+                println!("with every rule in place, {anyway}");
+                Ok(Default::default())
+            })
         };
         match grano_sim::search(0..SEEDS, without_rule) {
             Err(failure) => println!(

@@ -28,6 +28,11 @@ impl World {
         self.network.paths().change(from, to).mtu = mtu;
     }
 
+    /// Loses one datagram from one node to another, after `count` more have left.
+    pub fn lose_datagram(&mut self, from: usize, to: usize, count: usize) {
+        self.network.paths().change(from, to).loses_after = Some(count);
+    }
+
     /// Limits datagrams from one node to another to `rate` bytes a second, and drops those that would wait
     /// longer than `queue`.
     pub fn set_bottleneck(&mut self, from: usize, to: usize, rate: f64, queue: Duration) {
@@ -44,6 +49,11 @@ impl World {
     pub fn meddle(&mut self, node: usize) {
         self.shared.shadow.lock().log(format_args!("someone meddles with the datagrams to {node}"));
         self.network.meddle(node, self.clock.now());
+    }
+
+    /// She gets a copy of each of the next `count` datagrams to a node there first, from an address of her own.
+    pub fn race_datagrams(&mut self, node: usize, count: usize) {
+        self.network.race(node, count);
     }
 
     /// Lets nothing through from one node to another for `span`.

@@ -11,6 +11,7 @@ mod heist;
 mod holds;
 mod machine;
 mod mallory;
+mod meeting;
 mod network;
 mod polls;
 mod program;

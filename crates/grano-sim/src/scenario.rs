@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::actions::{Action, FAULTS, MTUS, PATH_CHANGES, Run, WORK};
 use crate::summary::Summary;
-use crate::{Carrier, Climate, Setup, Sharing, Weather, World, heist, polls};
+use crate::{Carrier, Climate, Setup, Sharing, Weather, World, heist, meeting, polls};
 
 /// A seed that broke a promise.
 #[derive(Debug)]
@@ -48,7 +48,7 @@ pub fn search(
 }
 
 /// Runs one seed to its end. A panic in a vat counts as a failure. Every fourth also has a run of membranes,
-/// another fourth long polls, another a heist, and the last drains that park calls.
+/// another fourth long polls, another a heist, and the last drains and first meetings.
 pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     let summary = judge(seed, || {
         let mut run = Run::new(seed, trace);
@@ -59,7 +59,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
         0 => summary + run_sharing_seed(seed, trace)?,
         1 => summary + judge(seed, || polls::play(seed, trace))?,
         2 => summary + run_heist_seed(seed, trace)?,
-        _ => summary + run_holds_seed(seed, trace)?,
+        _ => summary + run_holds_seed(seed, trace)? + judge(seed, || meeting::play(seed, trace))?,
     })
 }
 

@@ -64,6 +64,9 @@ impl Station {
             self.routes.remove(&link);
             return self.transport.close(socket, vat.now(), link);
         };
+        if !status.is_bound {
+            self.transport.flush(socket, vat.now(), link, true);
+        }
         let route = self.routes.entry(link).or_default();
         route.machine = route.machine.or_else(|| machine_of(vat, link, machines));
         let is_sound = now < route.opened + PROBATION || !status.until_overdue.is_zero();
@@ -170,6 +173,10 @@ impl Network for Datagrams {
 
     fn meddle(&mut self, node: usize, now: Duration) {
         self.medium.eavesdropper.meddle(node).into_iter().for_each(|packet| self.medium.inject(packet, now));
+    }
+
+    fn race(&mut self, node: usize, count: usize) {
+        self.medium.eavesdropper.races.insert(node, count);
     }
 
     fn violation(&self) -> Option<String> {

@@ -28,7 +28,7 @@ pub struct Eavesdropper {
     /// A few of each kind that went to each node, old and new.
     kept: BTreeMap<(usize, u8), Vec<Packet>>,
     /// For each node, how many more of its datagrams she will get to it first, from an address of her own.
-    races: BTreeMap<usize, usize>,
+    pub races: BTreeMap<usize, usize>,
     /// The bytes that she has sent from each of her addresses, and that were sent to it.
     balance: BTreeMap<SocketAddr, (usize, usize)>,
     rng: Rng,

@@ -145,7 +145,10 @@ impl Medium {
         let (ends, size) = ((node_at(packet.from), node_at(packet.to)), packet.bytes.len() + OVERHEAD);
         let (path, direction) = (self.paths.get(ends.0, ends.1), self.directions.entry(ends).or_default());
         let is_full = path.bottleneck.is_some_and(|(_, queue)| direction.busy_until > now + queue);
+        let is_chosen = path.loses_after == Some(0);
+        path.loses_after = path.loses_after.and_then(|count| count.checked_sub(1));
         if now < path.cut_until
+            || is_chosen
             || size > path.mtu
             || is_full
             || direction.loses(&self.climate, now, &mut self.rng)

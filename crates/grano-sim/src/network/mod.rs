@@ -60,6 +60,8 @@ pub trait Network {
     fn maintain(&mut self, node: usize, machines: &[Machine], now: Duration);
     /// Someone on the path sends `node` what no honest node did.
     fn meddle(&mut self, _node: usize, _now: Duration) {}
+    /// She gets copies of its next datagrams there first.
+    fn race(&mut self, _node: usize, _count: usize) {}
     /// What the network itself has seen go wrong.
     fn violation(&self) -> Option<String> {
         None

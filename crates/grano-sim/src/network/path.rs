@@ -75,6 +75,8 @@ pub struct Path {
     pub impersonate: bool,
     /// The next batch with frames takes this much longer, however often it is sent. Later ones pass it.
     pub withhold: Option<Duration>,
+    /// One datagram is lost, after this many more.
+    pub loses_after: Option<usize>,
     withheld: Vec<(LinkId, u64, Duration)>,
 }
 

@@ -3,6 +3,7 @@
 mod cancelling;
 mod credit;
 mod datagrams;
+mod first_flights;
 mod gates;
 mod hand_offs;
 mod identity;
@@ -56,10 +57,6 @@ impl std::ops::DerefMut for Stage {
 }
 
 impl Stage {
-    fn new() -> Stage {
-        Stage::with(Setup::default())
-    }
-
     fn with(setup: Setup) -> Stage {
         let mut world = World::new(setup);
         let (object, bob) = (world.open(ALICE, CAROL), world.open(ALICE, BOB));
@@ -115,7 +112,11 @@ impl Stage {
 
 /// Runs `script`, then heals the world and demands that everything ends and is freed.
 fn stage(script: impl FnOnce(&mut Stage, HandleId)) {
-    let mut stage = Stage::new();
+    stage_in(Setup::default(), script);
+}
+
+fn stage_in(setup: Setup, script: impl FnOnce(&mut Stage, HandleId)) {
+    let mut stage = Stage::with(setup);
     let object = stage.object;
     script(&mut stage, object);
     assert_eq!(stage.finish(), Vec::<String>::new());
