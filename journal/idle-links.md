@@ -1,5 +1,3 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
 # Ending an idle link
 
 ## The problem
@@ -32,7 +30,7 @@ Both sides become idle at about the same time, and proposals that cross void eac
 An idle link costs 0.8 datagrams a second. Ending it takes four, and meeting again nine, with about the processor time of four more. So the two are even after about 20 s, and ending it then costs at most twice the best choice in hindsight.
 A [first flight](first-flights.md) makes the next share no slower. The next `open` of a ticket pays a round trip.
 
-`first-meetings` ran for 150 s on 100 nodes, with 1% loss, 200 messages and 20 first shares a second. Each row is one run, with the same seed. Neither had an error.
+In `832e36d`, `first-meetings` ran for 150 s on 100 nodes, with 1% loss, 200 messages and 20 first shares a second. Each row is one run, with the same seed. Neither had an error.
 
 | An idle link stays | Packets a second | Of those, heartbeats and releases | Handshakes | Meetings; slow ones |
 |---|---|---|---|---|

@@ -1,5 +1,3 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
 # What the protocol's tables and frames cost
 
 ## The problem
@@ -23,6 +21,19 @@ The figures are instructions saved for one operation, by `grano-instructions` in
 | Questions and answers are in rings. | 930 | | 4,460 |
 | Calls and replies are written with no frame in between. | 230 | −40 | 450 |
 | Together | 4,600 | | 29,900 |
+
+Those are of `832e36d`. On protocol 6 it was brought over in five steps. These are whole counts, from a build without LTO.
+
+| After | Call | One-way | Share |
+|---|---|---|---|
+| Nothing | 20,848 | 13,100 | 110,658 |
+| Slabs, accounts and names | 19,280 | 12,050 | 104,448 |
+| Records, and fewer hashes | 18,281 | 11,411 | 93,701 |
+| Steps in line, and kept buffers | 17,283 | 10,810 | 90,477 |
+| One look at a redemption, and the lone piped call | 17,216 | 10,761 | 85,040 |
+| Rings | 16,092 | 10,710 | 80,670 |
+
+More steps now ask for one session's calls, such as a stop's count and a peer's return. Each empties the ring first, unless the session has no row at all.
 
 ## The choices
 

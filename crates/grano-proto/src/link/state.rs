@@ -54,8 +54,19 @@ pub fn usable_hints<'a>(hints: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
     hints.filter(|hint| hint.len() <= MAX_HINT_BYTES && seen.insert(*hint)).take(MAX_HINTS).collect()
 }
 
+/// What a link that has ended still has to say.
+#[derive(Clone, Copy)]
+pub enum Farewell {
+    Reason,
+    /// That it agrees to the other side's proposal.
+    Agreement,
+    /// The other side has agreed to ours.
+    Nothing,
+}
+
 pub struct Ending {
     pub error: Error,
+    pub farewell: Farewell,
     /// When the other side can deliver no more.
     pub fence: Time,
     pub reported: Option<Time>,

@@ -15,6 +15,7 @@ use crate::ids::LinkId;
 use crate::link::flight::Meeting;
 use crate::link::lease::Lease;
 use crate::link::log::Urgency;
+use crate::link::state::Farewell;
 use crate::rules::mark;
 use crate::steps::handshake::MAX_LINKS;
 
@@ -61,12 +62,17 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn on_idle(&mut self, l: u32, through: u64) {
         let link = &self.links[l];
         if link.is_idle() && link.log.last_frame <= through {
-            self.sever(l, "the link was idle");
-            // Neither side has a message to deliver, so there is no fence.
-            self.report_link(l);
+            self.part(l, Farewell::Agreement);
         } else {
             self.tell(l, &Frame::Stay);
         }
+    }
+
+    /// Neither side has a message to deliver, so there is no fence.
+    pub(crate) fn part(&mut self, l: u32, farewell: Farewell) {
+        self.sever(l, "the link was idle");
+        self.links[l].ending.iter_mut().for_each(|ending| ending.farewell = farewell);
+        self.report_link(l);
     }
 
     /// A frame has come that our proposal had not seen, so the other side will not agree.

@@ -11,7 +11,7 @@ use crate::host::Host;
 use crate::ids::{Lane, LinkId, PeerId, SessionId};
 use crate::link::lanes::Waiter;
 use crate::link::log::Urgency;
-use crate::link::state::Ending;
+use crate::link::state::{Ending, Farewell};
 use crate::list::Listed;
 use crate::rules::{Rule, mark};
 use crate::session::{Parties, Session, State};
@@ -299,12 +299,22 @@ impl<H: Host> Endpoint<H> {
         if !link.is_open() {
             return;
         }
-        tracing::info!(node = ?link.remote, why, "a link has ended");
+        match link.is_idle() {
+            true => tracing::debug!(node = ?link.remote, why, "an idle link has ended"),
+            false => tracing::info!(node = ?link.remote, why, "a link has ended"),
+        }
         let fence =
             link.terms.filter(|_| Rule::Fence.holds()).map_or(Time(0), |it| link.lease.fence(it.lease));
         let sessions = std::mem::replace(&mut link.sessions, Table::new(&self.hasher));
         let (error, unmarked) = (Error::not_delivered(why), Box::new(sessions.into_rows()));
-        link.ending = Some(Ending { error, fence, reported: None, unmarked, unreported: None });
+        link.ending = Some(Ending {
+            error,
+            farewell: Farewell::Reason,
+            fence,
+            reported: None,
+            unmarked,
+            unreported: None,
+        });
         link.log.discard();
         self.current.remove(&link.remote);
         self.totals.links_broken += 1;
@@ -320,6 +330,8 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn on_goodbye(&mut self, l: u32, reason: &str) {
         if self.carry_over(l) {
             return;
+        } else if reason.is_empty() && self.links[l].is_parting {
+            return self.part(l, Farewell::Nothing);
         }
         mark("a goodbye ended a link");
         self.sever(l, &format!("the other node ended the link: {reason}"));

@@ -10,6 +10,7 @@ use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::LinkId;
 use crate::link::log::{Cursor, Purpose, Transmit, Urgency};
+use crate::link::state::Farewell;
 use crate::link::uploads::{Large, Upload};
 
 const SMALLEST_CHUNK: usize = 2 << 10;
@@ -52,9 +53,14 @@ impl<H: Host> Endpoint<H> {
         let link = &mut self.links[l];
         if let Some(ending) = &link.ending {
             link.urgency = None;
-            let goodbye = || encode(&Packet::Goodbye { reason: clip(ending.error.message()) }).into();
+            let (reason, purpose) = match ending.farewell {
+                Farewell::Reason => (clip(ending.error.message()), Purpose::Notice),
+                Farewell::Agreement => ("", Purpose::Reply),
+                Farewell::Nothing => return None,
+            };
+            let goodbye = || encode(&Packet::Goodbye { reason }).into();
             let is_first = !std::mem::replace(&mut cursor.said_goodbye, true);
-            return is_first.then(|| Transmit { number: 0, bytes: goodbye(), purpose: Purpose::Notice });
+            return is_first.then(|| Transmit { number: 0, bytes: goodbye(), purpose });
         }
         let batch = link.log.after(cursor.sent)?;
         cursor.sent = batch.number;
