@@ -12,6 +12,7 @@ use crate::{
     Config, Error, Folder, Leadership, Result, Transport,
     host::World,
     node::{self, Node},
+    salvage,
     seal::Seals,
     slate::{self, Slates},
     store::{Fault, FileStore, MemoryStore, OnDamage, Store},
@@ -58,6 +59,9 @@ impl Driver {
         let (sender, leaderships) = mpsc::unbounded_channel();
         let site = folder.as_ref().map_or(0, |folder| folder.lock().site);
         let mut driver = Self { folder, seals, site, config, transport, leaderships: sender };
+        if let Some(folder) = driver.folder.as_ref().filter(|_| driver.on_damage() == OnDamage::Fail) {
+            salvage::if_asked(folder.path(), driver.config.me.id).map_err(|fault| driver.refusal(fault))?;
+        }
         let run = driver.start().map_err(|fault| driver.refusal(fault))?;
         let current = RwLock::new((run.node.clone(), run.runtime.handle().clone()));
         let shared = Arc::new(Shared {

@@ -1,6 +1,7 @@
 //! What the groups of one node share, and all that they know of the world.
 
 use std::{
+    collections::BTreeSet,
     path::PathBuf,
     sync::{
         Arc,
@@ -52,6 +53,8 @@ pub(crate) struct Host {
     pub folder: Option<PathBuf>,
     /// Why the first group to stop for good did so.
     pub failed: SetOnce<Error>,
+    /// The homes whose records this node's program cannot wholly serve.
+    pub unfit_for: Mutex<BTreeSet<MemberId>>,
     /// Those of the configuration, until one is replaced.
     keepers: Mutex<Vec<Member>>,
     clock: Arc<dyn Clock>,
@@ -81,6 +84,7 @@ impl Host {
             folder,
             keepers: Mutex::new(config.keepers.clone()),
             failed: SetOnce::new(),
+            unfit_for: Mutex::default(),
             config,
             store: disk.clone(),
             disk,

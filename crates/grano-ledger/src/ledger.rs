@@ -102,6 +102,11 @@ impl Ledger {
         self.0.shared.current.read().0.set_draining(false);
     }
 
+    /// Until a restart, this node serves the group of `home` only while no other member will.
+    pub fn step_aside(&self, home: MemberId) {
+        self.node().host.unfit_for.lock().insert(home);
+    }
+
     /// Replaces a keeper of this node's group, and returns once the new one holds a full copy.
     /// With the same id, it records a new address. It can be repeated.
     pub async fn replace_keeper(&self, old: MemberId, new: Member) -> Result<()> {

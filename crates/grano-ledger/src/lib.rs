@@ -40,6 +40,7 @@ mod ledger;
 mod node;
 mod raft;
 mod rule;
+mod salvage;
 mod seal;
 #[cfg(test)]
 mod sim;
@@ -56,6 +57,7 @@ pub use error::{Error, Result};
 pub use folder::{Folder, Lock};
 pub use leadership::{Commit, Leadership, Lease, Notice};
 pub use ledger::Ledger;
+pub use salvage::{LOST, lost_range};
 pub use seal::Provenance;
 pub use status::{GroupStatus, Phase};
 pub use wire::MAX_MESSAGE;

@@ -17,6 +17,7 @@ mod operations;
 mod recovery;
 mod released;
 mod retention;
+mod salvage;
 mod shares;
 mod sharing;
 mod shell;

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use grano::{Contact, Node, NodeBuilder, Object, Peer, Ref, Result, SecretKey};
+use grano::{Node, NodeBuilder, Object, Peer, Ref, Result};
 use tokio::time::{Instant, sleep};
 
 /// Ends the case with `BUG:` and the message, unless the right behaviour holds.
@@ -74,24 +74,4 @@ pub async fn home_with(builder: NodeBuilder) -> Result<(Node, Peer)> {
 /// Hosts an object at `host`, and returns the reference that `holder` gets to it.
 pub async fn offer<O: Object>(host: &Peer, object: O, holder: &Peer) -> Result<Ref<O::Interface>> {
     grano::testing::give(host, &host.host(object), holder).await
-}
-
-fn address(index: u8) -> String {
-    format!("127.0.0.1:2000{index}")
-}
-
-/// Starts [a member](member_of) on loopback.
-pub async fn member(index: u8, builder: NodeBuilder) -> Result<Node> {
-    member_of(index, builder).listen(address(index)).await
-}
-
-/// A member of one ledger, in the folder `memberN`: 0 is its home, and 1 and 2 its keepers.
-pub fn member_of(index: u8, builder: NodeBuilder) -> NodeBuilder {
-    let key = |index: u8| SecretKey::from_seed([index + 1; 32]);
-    let contact = |index: u8| Contact { key: key(index).public(), hints: vec![address(index)] };
-    let builder = builder.key(key(index)).data_dir(format!("member{index}")).threads(2);
-    match index {
-        0 => builder.keepers([contact(1), contact(2)]),
-        _ => builder.keeps_for([contact(0)]),
-    }
 }

@@ -45,16 +45,6 @@ impl Contents {
                 self.trash.insert([records, &key[list.len()..]].concat());
                 true
             })?;
-            // Each piece of trash gets a range of its own, so that damage in it costs nothing else.
-            let mut rest = all_of(records);
-            self.ranges.retain(|range| *range != rest);
-            for prefix in self.trash.range(rest.clone()) {
-                if *prefix >= rest.start {
-                    let before = std::mem::replace(&mut rest.start, keys::end_of(prefix));
-                    self.ranges.extend([before..prefix.clone(), all_of(prefix)]);
-                }
-            }
-            self.ranges.push(rest);
         }
         Ok(())
     }

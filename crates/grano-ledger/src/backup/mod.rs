@@ -92,16 +92,12 @@ impl Backup {
         while size < PIECE_BYTES
             && let Some(range) = self.contents.ranges.pop()
         {
-            let scanned = self.view.scan(&range.start, &range.end, &mut |key, value| {
+            self.view.scan(&range.start, &range.end, &mut |key, value| {
                 let value = if self.contents.is_trash(key) { &[] } else { value };
                 rows.push((key.to_vec().into(), value.to_vec().into()));
                 size += key.len() + value.len();
                 size < PIECE_BYTES
-            });
-            // Deleting what is damaged and taking a backup is the only way off a salvaged store.
-            if !self.contents.is_trash(&range.start) {
-                scanned?;
-            }
+            })?;
             let rest = rows.last().map(|(last, _)| keys::after(last)..range.end);
             self.contents.ranges.extend(rest.filter(|rest| size >= PIECE_BYTES && !rest.is_empty()));
         }

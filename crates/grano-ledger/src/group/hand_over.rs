@@ -84,7 +84,11 @@ impl Group {
 
     /// Whether any other member should rather lead. A keeper with damaged records can neither serve nor copy them all.
     pub(super) fn is_stepping_aside(&self) -> bool {
-        self.host.is_draining() || (!self.is_home() && self.host.store.is_damaged())
+        self.host.is_draining() || self.is_unfit() || (!self.is_home() && self.host.store.is_damaged())
+    }
+
+    fn is_unfit(&self) -> bool {
+        self.host.unfit_for.lock().contains(&self.home)
     }
 
     /// The members that should lead instead of this one, which won at `since`, and seem ready to. The best is first.

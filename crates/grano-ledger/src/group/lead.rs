@@ -174,7 +174,7 @@ impl Group {
     /// Any other leader is looking for a successor, who must be kept up to date.
     pub(crate) fn means_to_stay(&self) -> bool {
         let is_put_off = || self.leadership().is_some_and(|it| it.is_put_off()) && !self.is_stepping_aside();
-        self.is_home() && !self.host.is_draining() || is_put_off()
+        self.is_home() && !self.is_stepping_aside() || is_put_off()
     }
 
     /// No keeper serves before the home has, or in place of a home whose lease has no end.

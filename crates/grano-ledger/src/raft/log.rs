@@ -96,20 +96,8 @@ pub(crate) fn size_of_entry(entry: &Entry) -> usize {
 }
 
 impl Log {
-    /// A store that is being salvaged may have damage among the entries up to `applied`. Those are then compacted away.
-    pub(crate) fn load(home: MemberId, store: Arc<dyn Store>, applied: Option<LogId>) -> io::Result<Self> {
+    pub(crate) fn load(home: MemberId, store: Arc<dyn Store>) -> io::Result<Self> {
         let purged: Option<LogId> = store::load(&*store, &keys::purged(home))?;
-        Self::load_after(home, store.clone(), purged).or_else(|error| {
-            let upto = applied.filter(|_| applied > purged).ok_or(error)?;
-            let log = Self::load_after(home, store, applied)?;
-            let mut puts = log.removals(purged.next_index()..applied.next_index());
-            puts.push(log.purge_record(upto));
-            drop(log.store.write(puts, Until::Visible));
-            Ok(log)
-        })
-    }
-
-    fn load_after(home: MemberId, store: Arc<dyn Store>, purged: Option<LogId>) -> io::Result<Self> {
         let vote = store::load(&*store, &keys::vote(home))?;
         let mut state = State { vote, purged, last: purged, ..State::default() };
         let log = Self { home, store, state: Arc::default(), pledge: Arc::new(Pledge::new(None)) };

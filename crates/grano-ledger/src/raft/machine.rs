@@ -99,6 +99,11 @@ pub(crate) fn position(view: &dyn Read, home: MemberId) -> io::Result<(Option<Lo
     Ok((state.applied, state.generation))
 }
 
+pub(crate) fn has_keepers(view: &dyn Read, home: MemberId) -> io::Result<bool> {
+    let state: State = store::load(view, &keys::machine(home))?.unwrap_or_default();
+    Ok(state.membership.voter_ids().any(|id| id != home))
+}
+
 /// A snapshot is never built ahead of time: it is the store as it stands when a member needs it.
 pub(crate) struct Image {
     pub tenure: Tenure,

@@ -11,7 +11,7 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use log::{Log, size_of_entry};
-pub(crate) use machine::{Holder, Image, Machine, Tenure, position};
+pub(crate) use machine::{Holder, Image, Machine, Tenure, has_keepers, position};
 pub(crate) use pledge::{Farewell, Pledge, Promises, Slate};
 
 use crate::{

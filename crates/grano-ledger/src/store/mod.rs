@@ -9,7 +9,7 @@ use std::io;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 
-pub(crate) use file::{Count, Fault, FileStore, OnDamage};
+pub(crate) use file::{Count, Fault, FileStore, OnDamage, remains};
 pub(crate) use memory::MemoryStore;
 pub(crate) use timed::Timed;
 

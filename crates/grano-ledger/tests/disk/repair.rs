@@ -6,12 +6,12 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use grano_ledger::{Error, Leadership};
+use grano_ledger::{Error, LOST, Leadership, lost_range};
 
 use crate::{
     cluster::{Cluster, eventually, get, put, until},
-    files::contents,
-    rows::{fill, first_table, has_table, read_all, value},
+    files::{TABLES, contents, walk},
+    rows::{ROWS, fill, first_table, has_table, read_all, value},
 };
 
 /// Flips a bit of the record `row42`, which comes after its log entry in the table.
@@ -131,7 +131,7 @@ async fn with_no_keepers_a_damaged_record_is_refused_at_the_start_unless_the_ope
     fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
     cluster.start(0);
     let leadership = cluster.leadership(0).await;
-    assert!(leadership.get(b"row42").unwrap_err().to_string().contains("is damaged"));
+    assert_eq!(lost_rows(&leadership), [42]);
     assert_eq!(get(&leadership, "row7").unwrap().as_bytes(), value(7));
 }
 
@@ -168,37 +168,94 @@ async fn salvaged() -> Cluster {
     cluster
 }
 
+/// Checks that the records are marked stale, and that each row is right or is said to be lost.
+fn lost_rows(leadership: &Leadership) -> Vec<usize> {
+    assert!(leadership.may_be_stale());
+    let marks = leadership.scan(LOST, None, 100).unwrap();
+    let ranges: Vec<_> = marks.iter().map(|(_, value)| lost_range(value).unwrap()).collect();
+    let is_lost = |row: &usize| {
+        let key = format!("row{row}").into_bytes();
+        let found = leadership.get(&key).unwrap();
+        assert!(
+            found == Some(value(*row)) || found.is_none() && ranges.iter().any(|it| it.contains(&key)),
+            "row {row}"
+        );
+        found.is_none()
+    };
+    (0..ROWS).filter(is_lost).collect()
+}
+
 #[tokio::test]
-async fn a_salvaged_node_can_be_backed_up_once_what_is_damaged_is_trash() {
+async fn a_salvaged_node_can_be_backed_up() {
     let cluster = salvaged().await;
     let ledger = cluster.start(0);
-    let leadership = cluster.leadership(0).await;
-    let back_up = || ledger.begin_backup()?.without_trash(b"trash ")?.save(&cluster.path("backup"));
-    for key in ["before", "zebra", "trash row5"] {
-        leadership.write(put(key, "kept")).await.unwrap();
-    }
-    assert!(back_up().unwrap_err().to_string().contains("is damaged"));
-    leadership.write(put("trash row", "")).await.unwrap();
-    back_up().unwrap();
+    cluster.leadership(0).await.write(put("since", "kept")).await.unwrap();
+    ledger.backup(&cluster.path("backup")).unwrap();
+    assert!(
+        !cluster.path(0).join("ledger.salvage").exists() && cluster.path(0).join("ledger.damaged.1").exists()
+    );
 
     cluster.wipe(0).await;
     grano_ledger::restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
     cluster.start(0);
     let leadership = cluster.leadership(0).await;
-    assert_eq!(["before", "zebra"].map(|key| get(&leadership, key).unwrap()), ["kept"; 2]);
+    assert_eq!((lost_rows(&leadership), get(&leadership, "since").unwrap()), (vec![42], "kept".into()));
 }
 
 #[tokio::test]
-async fn a_salvaged_node_goes_on_writing_beside_keepers_that_cannot_copy_it() {
+async fn a_salvaged_node_can_be_given_keepers() {
     let mut cluster = salvaged().await;
     cluster.keepers = vec![1, 2];
     let ledger = [0, 1, 2].map(|node| cluster.start(node))[0].clone();
     let leadership = cluster.leadership(0).await;
-    for _ in 0..20 {
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        eventually(leadership.write(put("key", ""))).await.unwrap();
+    until(|| ledger.status()[0].members.len() == 3).await;
+    eventually(leadership.write(put("key", ""))).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_salvage_loses_little_wherever_a_table_is_damaged() {
+    // The first header and block; and from the end, the list of contents, the metadata, the filter and the index.
+    for offset in [2, 100, -10, -100, -600, -1500, -2500, -5000, -9000i64] {
+        let cluster = Cluster::new(&[]);
+        cluster.start(0);
+        fill(&cluster, &cluster.leadership(0).await).await;
+        cluster.stop(0).await;
+        let table = File::options().write(true).open(first_table(&cluster, 0)).unwrap();
+        table
+            .write_all_at(b"DAMAGE", offset.rem_euclid(table.metadata().unwrap().len() as i64) as u64)
+            .unwrap();
+        fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
+        cluster.start(0);
+        let lost = lost_rows(&cluster.leadership(0).await);
+        assert!(lost.len() <= 1, "at {offset}: {lost:?}");
+        cluster.stop(0).await;
     }
-    assert_eq!(ledger.status()[0].members.len(), 1);
+}
+
+#[tokio::test]
+async fn no_older_value_shows_through_where_a_salvage_has_lost_a_block() {
+    for is_in_header in [false, true] {
+        let cluster = Cluster::new(&[]);
+        cluster.start(0);
+        let leadership = cluster.leadership(0).await;
+        leadership.write(put("row42", "revoked since")).await.unwrap();
+        let tables = || walk(&cluster.path(0).join(TABLES));
+        while !has_table(&cluster, 0) {
+            leadership.write(put("filler", vec![1; 1 << 18])).await.unwrap();
+        }
+        fill(&cluster, &leadership).await;
+        until(|| fs::read(cluster.path(0).join("ledger/keyspaces/1/current")).unwrap()[0] > 1).await;
+        cluster.stop(0).await;
+        let table = tables().pop().unwrap();
+        let bytes = fs::read(&table).unwrap();
+        let find = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).rposition(|it| it == part).unwrap();
+        let record = find(&bytes, &value(42)[..16]);
+        let offset = if is_in_header { find(&bytes[..record], b"LSM") } else { record };
+        File::options().write(true).open(table).unwrap().write_all_at(b"1", offset as u64).unwrap();
+        fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
+        cluster.start(0);
+        assert_eq!(lost_rows(&cluster.leadership(0).await), [42]);
+    }
 }
 
 #[tokio::test]

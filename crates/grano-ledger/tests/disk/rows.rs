@@ -9,7 +9,7 @@ use crate::{
     files::{TABLES, walk},
 };
 
-const ROWS: usize = 120;
+pub const ROWS: usize = 120;
 
 pub fn value(row: usize) -> Vec<u8> {
     format!("{row:08}").repeat(10_000).into()

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use grano_ledger::{Leadership, Ledger};
 use grano_vat::{LONGEST_LAPSE, PublicKey, Result};
@@ -9,7 +10,11 @@ use tokio::task::JoinSet;
 
 use super::group::Group;
 use super::term::LeaderTerm;
-use super::{fleet, grants, hand_over, stays, sweep};
+use super::versions::Versions;
+use super::{fleet, grants, hand_over, records, stays, sweep};
+
+/// How long an outdated member lets opens search on, before it serves the types that it can.
+const FOR_A_NEWER_MEMBER: Duration = Duration::from_secs(3);
 
 pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     let mut serving = JoinSet::new();
@@ -46,6 +51,20 @@ fn see_off(group: &Arc<Group>) {
     tokio::spawn(stays::keep_leased(group.clone(), leaving, expiry));
 }
 
+/// A member with a newer program may have migrated a type while it served. Then that member should go on.
+async fn make_way_if_outdated(group: &Group, term: &LeaderTerm) -> Result<()> {
+    for kind in group.services.kinds.saved().filter(|_| term.leadership.members().len() > 1) {
+        let stored: Versions = term.read(&records::versions_key(kind.name))?.unwrap_or_default();
+        if let Some(&version) = stored.keys().next_back().filter(|&&version| version > kind.version) {
+            tracing::error!(home = %group.home, r#type = kind.name, version, "a newer program has migrated this ledger, and serves it while it can: upgrade this node");
+            group.services.ledger.step_aside(term.leadership.home());
+            tokio::time::sleep(FOR_A_NEWER_MEMBER).await;
+            break;
+        }
+    }
+    Ok(())
+}
+
 /// Returns only if it cannot begin.
 async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
     if leadership.may_be_stale() {
@@ -56,6 +75,7 @@ async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
         );
     }
     let term = Arc::new(LeaderTerm::begin(leadership.clone(), &group.services.core).await?);
+    make_way_if_outdated(group, &term).await?;
     grants::bring_up_to_date(&group.services, &term).await?;
     let notice = leadership.ask_for_notice();
     group.install(term.clone())?;

@@ -107,6 +107,10 @@ impl Space {
         [self.all(), b"g"].concat()
     }
 
+    pub fn grants_and_indexes(&self) -> [Vec<u8>; 5] {
+        [b"g", b"i", b"c", b"q", b"s"].map(|kind| [self.all(), kind].concat())
+    }
+
     pub fn grant(&self, id: GrantId) -> Vec<u8> {
         [self.all(), b"g", &id.0].concat()
     }
@@ -168,6 +172,10 @@ impl Space {
 
     pub fn facet(&self, saved: &ObjectName, facet: &ObjectName) -> Vec<u8> {
         [&self.facets_of(saved), facet.type_name.as_bytes(), b"\0", facet.key.as_bytes()].concat()
+    }
+
+    pub fn rows(&self) -> Vec<u8> {
+        [self.all(), b"r"].concat()
     }
 
     pub fn table(&self, id: TableId) -> Vec<u8> {

@@ -129,6 +129,7 @@ impl LeaderTerm {
             still: None,
             memories: Arc::new(RwLock::new(Some(HashMap::new()))),
         };
+        super::salvage::settle(&term).await?;
         term.generation = term.read(records::GENERATION)?.unwrap_or(0);
         term.closing = term.read(records::CLOSING)?;
         term.old_lease = term.read(records::LENT)?;

@@ -223,3 +223,66 @@ async fn an_older_keeper_keeps_a_newer_version_and_does_not_serve_it() -> Result
     assert_eq!(network.peer().await.open::<serial::Door>(&ticket).serial().await?, 5);
     Ok(())
 }
+
+macro_rules! release {
+    ($module:ident, $version:tt) => {
+        mod $module {
+            #[derive(grano::Data)]
+            #[data(version = $version, since = 1)]
+            pub struct Savings {
+                pub amount: u64,
+            }
+
+            #[grano::object]
+            impl Savings {
+                pub fn add(&mut self) -> u64 {
+                    self.amount += 1;
+                    self.amount
+                }
+            }
+        }
+    };
+}
+
+release!(older, 1);
+release!(newer, 2);
+
+#[tokio::test]
+async fn a_keeper_that_has_migrated_a_ledger_serves_it_until_the_home_is_upgraded() -> Result<()> {
+    let (network, sites) = (Network::new(), [(); 3].map(|()| Site::new()));
+    let start = async |index: usize, is_newer: bool| {
+        let builder = match index {
+            0 => sites[0].builder().keepers([sites[1].contact(), sites[2].contact()]),
+            _ => sites[index].builder().keeps_for([sites[0].contact()]),
+        };
+        network
+            .node(if is_newer {
+                builder.saved::<newer::Savings>()
+            } else {
+                builder.saved::<older::Savings>()
+            })
+            .await
+    };
+    let (home, _newer, older) = (start(0, false).await?, start(1, true).await?, start(2, false).await?);
+    let (carol, alice) = (home.peer("carol").await?, network.peer().await);
+    carol.create("savings", older::Savings { amount: 0 }).await?;
+    let ticket = carol.mint::<older::Savings>("savings").outright().await?.into_ticket();
+    let add = async || alice.open::<older::Savings>(&ticket).await?.add().await;
+    older.drain().await?;
+    eventually("the newer keeper serves", async || home.drain().await.is_ok()).await;
+    assert_eq!(add().await, Ok(1));
+
+    let term = home.ledger_status()[0].term;
+    [&older, &home].into_iter().for_each(Node::undrain);
+    eventually("the home has been handed it", async || home.ledger_status()[0].term > term).await;
+    assert_eq!(add().await, Ok(2));
+    let held = alice.open::<older::Savings>(&ticket).await?;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(held.add().await, Ok(3));
+
+    home.close().await;
+    let home = start(0, true).await?;
+    eventually("the home serves", async || home.ledger_status()[0].is_serving).await;
+    assert_eq!(add().await, Ok(4));
+    Ok(())
+}

@@ -4,6 +4,7 @@ mod count;
 mod fault;
 mod journal;
 mod recover;
+pub(crate) mod remains;
 mod tables;
 mod upkeep;
 mod writer;
@@ -110,6 +111,24 @@ impl FileStore {
         })?;
         store.threads.lock().push(writing);
         Ok(store)
+    }
+
+    /// What an open would find wrong with the store. It changes nothing.
+    pub(crate) fn check(folder: &Path) -> Result<(), Fault> {
+        recover::inspect(&folder.join(STORE), OnDamage::Fail, |_| Ok(()))
+    }
+
+    /// Puts the closed store in `from` in the place of the one in `folder`, which it sets aside. It can be repeated.
+    pub(crate) fn move_in(from: &Path, folder: &Path) -> Result<(), Fault> {
+        let (new, store) = (from.join(STORE), folder.join(STORE));
+        if new.try_exists()? {
+            recover::set_aside(&store)?;
+            std::fs::rename(&new, &store)?;
+        }
+        if count::beside(&new).try_exists()? {
+            std::fs::rename(count::beside(&new), count::beside(&store))?;
+        }
+        Ok(folder::sync_parent(&store)?)
     }
 
     pub(crate) fn count(&self) -> &Count {

@@ -74,13 +74,10 @@ pub(super) fn inspect(
 /// the restore would be lost, so only an operator who has no backup may go on.
 fn check_tables(store: &Path, tables: &Tables) -> Result<(), Fault> {
     let consent = store.with_added_extension("salvage");
-    if consent.try_exists()? {
-        return Ok(());
-    }
     tables.verify_all().map_err(|fault| match fault {
         Fault::Damaged(_) => Fault::Refused(Error::Storage(format!(
             "{} is damaged (a table failed its checksum); it has no keepers to repair it from, so restore a \
-             backup, or create the file {} to serve the records that can still be read",
+             backup, or create the file {} to go on with the records that can still be read",
             store.display(),
             consent.display()
         ))),
@@ -106,13 +103,18 @@ pub(super) fn open(store: &Path) -> Result<Recovered, Fault> {
 /// Each step leaves a store that is still seen as damaged, until the new one says what it replaced.
 pub(super) fn replace(store: &Path) -> Result<PathBuf, Fault> {
     count::write(&count::beside(store), CONDEMNED)?;
+    let set_aside = set_aside(store)?;
+    create(store, vec![(keys::REPLACED.to_vec(), Some(Vec::new()))])?;
+    Ok(set_aside)
+}
+
+pub(super) fn set_aside(store: &Path) -> Result<PathBuf, Fault> {
     let set_aside =
         (1..).map(|n| store.with_added_extension(format!("damaged.{n}"))).find(|path| !path.exists());
     let set_aside = set_aside.expect("the numbers never run out");
     if store.try_exists()? {
         fs::rename(store, &set_aside)?;
     }
-    create(store, vec![(keys::REPLACED.to_vec(), Some(Vec::new()))])?;
     Ok(set_aside)
 }
 
@@ -134,7 +136,7 @@ fn create(store: &Path, first: Vec<Put>) -> Result<(), Fault> {
     Ok(())
 }
 
-fn tree(store: &Path) -> PathBuf {
+pub(super) fn tree(store: &Path) -> PathBuf {
     store.join(format!("keyspaces/{KEYSPACE}"))
 }
 

@@ -29,7 +29,7 @@ use crate::{folder::write_atomically, store::Visit};
 const CACHE_BYTES: u64 = 16 << 20;
 /// Names the manifest, which lists the tables.
 const CURRENT: &str = "current";
-const TABLES: &str = "tables";
+pub(super) const TABLES: &str = "tables";
 /// Reads see the newest value, and the tree keeps no older one: a [`Snapshot`] holds its own.
 const NEWEST: SeqNo = SeqNo::MAX;
 
@@ -68,15 +68,8 @@ impl Tables {
         let path = std::path::absolute(path)?;
         let link = |name: &Path| symlink(path.join(name), scratch.join(name));
         fs::create_dir_all(scratch.join(TABLES))?;
-        // lsm-tree takes a missing pointer for a new tree, and does not check the manifest.
-        let current = path.join(CURRENT);
-        let pointer = fs::read(&current).map_err(|error| Fault::from(error).at(&current))?;
-        let version = pointer.first_chunk().map_or(0, |&bytes| u64::from_le_bytes(bytes));
-        if pointer != pointer_to(&path, version)? {
-            return Err(Fault::Damaged("it does not match its manifest".into()).at(&current));
-        }
         link(CURRENT.as_ref())?;
-        link(manifest(version).as_ref())?;
+        link(checked_manifest(&path)?.as_ref())?;
         for name in table_names(&path)? {
             let name = Path::new(TABLES).join(name);
             // A crash leaves unfinished tables. If the manifest lists this one, it will be missed.
@@ -202,6 +195,18 @@ impl Snapshot {
     }
 }
 
+/// The name of the manifest.
+pub(super) fn checked_manifest(path: &Path) -> Result<String, Fault> {
+    // lsm-tree takes a missing pointer for a new tree, and does not check the manifest.
+    let current = path.join(CURRENT);
+    let pointer = fs::read(&current).map_err(|error| Fault::from(error).at(&current))?;
+    let version = pointer.first_chunk().map_or(0, |&bytes| u64::from_le_bytes(bytes));
+    if pointer != pointer_to(path, version)? {
+        return Err(Fault::Damaged("it does not match its manifest".into()).at(&current));
+    }
+    Ok(manifest(version))
+}
+
 fn manifest(version: u64) -> String {
     format!("v{version}")
 }
@@ -224,7 +229,7 @@ fn table_names(tree: &Path) -> io::Result<Vec<OsString>> {
 
 /// A table ends with a list of its contents, and then that list's checksum and position. lsm-tree
 /// allocates by a count in the list before it checks it, so one flipped bit would abort the process.
-fn check_contents_list(table: &Path) -> Result<(), Fault> {
+pub(super) fn check_contents_list(table: &Path) -> Result<(), Fault> {
     const TRAILER_BYTES: u64 = 38;
     let mut file = File::open(table)?;
     let trailer = file.metadata()?.len().saturating_sub(TRAILER_BYTES);

@@ -79,6 +79,9 @@ impl Image {
     ) -> Result<Option<(T, Self)>> {
         let mut image = Self { references, ..Self::empty(space, name) };
         let Some(ObjectRecord::Saved { state, tables }) = term.read(&image.key)? else { return Ok(None) };
+        if state.bytes.is_empty() {
+            return Err(Error::failed(format!("{name} was damaged on the disk, and can only be deleted")));
+        }
         let unwritten;
         (unwritten, image.owed) = image.log.read(&term)?;
         let reader = term.clone();
@@ -235,9 +238,18 @@ pub(super) fn saved_refs(
     Ok(ids)
 }
 
+/// Where an object keeps what is not in its own record.
+pub(super) fn prefixes(
+    space: Space,
+    name: &ObjectName,
+    tables: Vec<TableId>,
+) -> impl Iterator<Item = Vec<u8>> {
+    tables.into_iter().map(move |id| space.table(id)).chain([Log::of(space, name).prefix])
+}
+
 /// Has the rows of a deleted object swept away.
 pub(super) fn erase(space: Space, name: &ObjectName, tables: Vec<TableId>, batch: &mut Batch) {
-    for prefix in tables.into_iter().map(|id| space.table(id)).chain([Log::of(space, name).prefix]) {
+    for prefix in prefixes(space, name, tables) {
         batch.put(&records::trash_key(&prefix), &[]);
     }
 }

@@ -1,0 +1,75 @@
+//! A node with no keepers and no backup, whose disk is damaged.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::site::{Site, eventually};
+
+/// Carol has a share and 60 labelled grants, and Dave a document. The first table is damaged where `place` says.
+fn salvaged(place: impl Fn(&[u8]) -> usize) -> Site {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "share", "files");
+    for _ in 0..60 {
+        site.run(&format!("ticket mint carol share files --label {}", "a-label.".repeat(20))).text();
+    }
+    let random = || getrandom::u64().unwrap().to_le_bytes();
+    fs::write(
+        site.path("file"),
+        (0..1 << 17).flat_map(|_| [*b"content.", random(), random(), random()]).collect::<Vec<_>>().concat(),
+    )
+    .unwrap();
+    for index in 0..3 {
+        site.run(&format!("call files.ticket put file{index} @file")).text();
+    }
+    let tree = site.path("node0/data/ledger/keyspaces/1");
+    eventually("the store has a table", || fs::read(tree.join("current")).unwrap()[0] > 0);
+    site.furnish("node0", "dave", "document", "plan");
+    site.run("call plan.ticket append sound").text();
+    site.stop(0, Signal::INT);
+
+    let table = fs::read_dir(tree.join("tables")).unwrap().map(|it| it.unwrap().path()).min().unwrap();
+    let mut bytes = fs::read(&table).unwrap();
+    let offset = place(&bytes);
+    bytes[offset..][..6].copy_from_slice(b"DAMAGE");
+    fs::write(table, bytes).unwrap();
+    site.start(0);
+    assert_ne!(site.await_exit(0).code, 0);
+    site.sh("touch node0/data/ledger.salvage");
+    site.start(0);
+    eventually("it serves", || site.run("tenant list").code == 0);
+    site.run("backup backup").text();
+    site.run("call plan.ticket read").fails(77, "closed");
+    site.run("ticket reopen --all").text();
+    assert_eq!(site.run("call plan.ticket read").text().trim(), "sound");
+    site
+}
+
+fn places(bytes: &[u8], text: &[u8]) -> Vec<usize> {
+    (0..bytes.len()).filter(|&at| bytes[at..].starts_with(text)).collect()
+}
+
+#[test]
+fn damage_to_the_ledgers_own_keys_costs_no_record() {
+    let site = salvaged(|_| 100);
+    assert_eq!(site.run("call files.ticket get file0").stdout.len(), 4 << 20);
+    site.await_ready(0);
+}
+
+#[test]
+fn damage_to_grants_costs_that_tenants_grants() {
+    // The first half of them are in the log.
+    let site = salvaged(|bytes| places(bytes, b"a-label.")[1800]);
+    site.run("call files.ticket get file0").fails(77, "");
+    site.run("ticket mint carol share files --out new.ticket").text();
+    assert_eq!(site.run("call new.ticket get file0").stdout.len(), 4 << 20);
+}
+
+#[test]
+fn an_object_that_has_lost_a_row_can_only_be_deleted() {
+    let site = salvaged(|bytes| *places(bytes, b"content.").last().unwrap());
+    site.run("ticket mint carol share files --out new.ticket").text();
+    site.run("call new.ticket get file0").fails(1, "can only be deleted");
+    site.run("object delete carol share files").text();
+    site.await_ready(0);
+}

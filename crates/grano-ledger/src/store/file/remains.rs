@@ -1,0 +1,163 @@
+//! Reading what is left of a store whose tables are damaged. Nothing here changes it.
+
+use std::{
+    fs::File,
+    io::{BufReader, Read, Seek, SeekFrom},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use lsm_tree::{
+    Cache, Checksum, CompressionType, InternalValue, Table, UserKey,
+    coding::Decode,
+    table::{
+        Block, DataBlock,
+        block::{BlockType, Header, decoder::ParsedItem},
+    },
+};
+
+use super::{count, fault::Fault, journal, recover, tables};
+use crate::{keys, store::Put};
+
+pub(crate) enum Remnant {
+    Put(Put),
+    /// Any of these keys may have been written or removed here.
+    Gap(Range<Vec<u8>>),
+}
+
+type Take<'a> = &'a mut dyn FnMut(Remnant) -> Result<(), Fault>;
+
+/// Gives all that the store holds, the oldest first. It fails if the manifest or a journal is damaged too.
+pub(crate) fn read(store: &Path, take: Take<'_>) -> Result<(), Fault> {
+    // The number of the last write in the tables, unless that is lost.
+    let mut written = Some(0);
+    for table in listed_tables(&recover::tree(store))?.iter().rev() {
+        read_table(table, &mut |remnant| {
+            match &remnant {
+                Remnant::Put((key, Some(_))) => written = journal::number_of_link(key).or(written),
+                Remnant::Gap(gap) if *gap.start < *keys::FIRST => written = None,
+                _ => {}
+            }
+            take(remnant)
+        })?;
+    }
+    let missing = || Fault::Damaged("writes are missing from its journal".into());
+    for id in journal::list(store)? {
+        let mut reader = journal::Reader::open(&journal::path(store, id))?;
+        while let Some(record) = reader.next()? {
+            let number = record
+                .number()
+                .filter(|&it| written.is_none_or(|last| it <= last + 1))
+                .ok_or_else(missing)?;
+            if Some(number) > written {
+                written = Some(number);
+                record.puts.into_iter().try_for_each(|put| take(Remnant::Put(put)))?;
+            }
+        }
+    }
+    let synced = count::read(&count::beside(store))?.max(count::read(&count::inside(store))?);
+    if written.is_some_and(|last| Some(last) < synced) { Err(missing()) } else { Ok(()) }
+}
+
+/// The tables that the manifest lists, the newest first. Others may hold what has since been removed.
+fn listed_tables(tree: &Path) -> Result<Vec<PathBuf>, Fault> {
+    fn bytes<const N: usize>(list: &mut impl Read) -> Result<[u8; N], Fault> {
+        let mut bytes = [0; N];
+        Ok(list.read_exact(&mut bytes).map(|()| bytes)?)
+    }
+    /// A table's kind of checksum, its checksum and a sequence number.
+    const AFTER_ID: usize = 1 + 16 + 8;
+    let manifest = tree.join(tables::checked_manifest(tree)?);
+    let sections = sfa::Reader::new(&manifest).map_err(lsm_tree::Error::from)?;
+    let mut list =
+        sections.toc().section(b"tables").ok_or(lsm_tree::Error::Unrecoverable)?.buf_reader(&manifest)?;
+    let mut listed = Vec::new();
+    for _level in 0..u8::from_le_bytes(bytes(&mut list)?) {
+        for _run in 0..u8::from_le_bytes(bytes(&mut list)?) {
+            for _table in 0..u32::from_le_bytes(bytes(&mut list)?) {
+                listed
+                    .push(tree.join(tables::TABLES).join(u64::from_le_bytes(bytes(&mut list)?).to_string()));
+                bytes::<AFTER_ID>(&mut list)?;
+            }
+        }
+    }
+    Ok(listed)
+}
+
+/// Walks from one block's header to the next, which needs no index. Past a damaged header it needs the index, since a
+/// search for the next header could find one inside a user's value.
+fn read_table(path: &Path, take: Take<'_>) -> Result<(), Fault> {
+    let mut file = BufReader::new(File::open(path).map_err(|error| Fault::from(error).at(path))?);
+    let (offsets, compression, is_complete) = data_blocks(&mut file)?;
+    let table = open_table(path);
+    let bounds = table.as_ref().map(|table| &table.metadata.key_range);
+    let bounds = bounds.map_or(Vec::new()..keys::END.to_vec(), |it| it.min().to_vec()..keys::after(it.max()));
+    let mut cursor = Cursor { next: bounds.start, is_in_gap: false, take };
+    for offset in offsets {
+        file.seek(SeekFrom::Start(offset))?;
+        match Block::from_reader(&mut file, compression).map(DataBlock::new) {
+            Ok(block) => block.iter().try_for_each(|item| cursor.give(item.materialize(block.as_slice())))?,
+            Err(_) => cursor.is_in_gap = true,
+        }
+    }
+    cursor.is_in_gap |= !is_complete;
+    if let Some(table) = table.filter(|_| !is_complete)
+        && let Some(first) = table.range(UserKey::from(&cursor.next[..])..).rev().map_while(Result::ok).last()
+    {
+        table.range(first.key.user_key..).try_for_each(|item| cursor.give(item?))?;
+    }
+    cursor.end_gap(&bounds.end)
+}
+
+/// Where the blocks of records start, how they are compressed, and whether those are all of them.
+fn data_blocks(file: &mut BufReader<File>) -> Result<(Vec<u64>, CompressionType, bool), Fault> {
+    let (mut offsets, mut compression) = (Vec::new(), CompressionType::None);
+    loop {
+        let offset = file.stream_position()?;
+        let header = match Header::decode_from(file) {
+            Ok(header) if header.block_type == BlockType::Data => header,
+            other => return Ok((offsets, compression, other.is_ok())),
+        };
+        if header.data_length != header.uncompressed_length {
+            compression = CompressionType::Lz4;
+        }
+        offsets.push(offset);
+        file.seek_relative(header.data_length.into())?;
+    }
+}
+
+fn open_table(path: &Path) -> Option<Table> {
+    tables::check_contents_list(path).ok()?;
+    let cache = Arc::new(Cache::with_capacity_bytes(0));
+    Fault::catch(|| Ok(Table::recover(path.into(), Checksum::from_raw(0), 0, 0, cache, None, false, false)?))
+        .ok()
+}
+
+/// Passes one table's records on, and the gaps between them.
+struct Cursor<'a> {
+    /// The least key that it has not passed.
+    next: Vec<u8>,
+    is_in_gap: bool,
+    take: Take<'a>,
+}
+
+impl Cursor<'_> {
+    fn give(&mut self, item: InternalValue) -> Result<(), Fault> {
+        let key = item.key.user_key.to_vec();
+        // A key's newest value comes first.
+        if key < self.next {
+            return Ok(());
+        }
+        self.end_gap(&key)?;
+        self.next = keys::after(&key);
+        (self.take)(Remnant::Put((key, (!item.is_tombstone()).then(|| item.value.to_vec()))))
+    }
+
+    fn end_gap(&mut self, at: &[u8]) -> Result<(), Fault> {
+        if std::mem::take(&mut self.is_in_gap) && *self.next < *at {
+            (self.take)(Remnant::Gap(self.next.clone()..at.to_vec()))?;
+        }
+        Ok(())
+    }
+}

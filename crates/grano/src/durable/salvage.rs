@@ -1,0 +1,109 @@
+//! After a salvage: sets aside whatever rested on the records that were lost, so that none of it gives a wrong answer.
+//!
+//! It comes before the first term, and can be repeated. That term then closes every grant, as after any restore.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use bytes::Bytes;
+use grano_ledger::{Batch, LOST, lost_range};
+use grano_vat::{Result, SecretKey};
+
+use super::grant_record::GrantRecord;
+use super::records::{self, Encoded, ObjectName, ObjectRecord, Space};
+use super::term::LeaderTerm;
+use super::{ledger_error, state};
+
+const BATCH_BYTES: usize = 1 << 20;
+
+struct Loss<'a> {
+    term: &'a LeaderTerm,
+    ranges: Vec<Range<Vec<u8>>>,
+    batch: Batch,
+}
+
+pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
+    let marks: Vec<_> = term.scan(LOST.to_vec()).collect::<Result<_>>()?;
+    if marks.is_empty() {
+        return Ok(());
+    }
+    let ranges = marks.iter().map(|(_, value)| lost_range(value).map_err(ledger_error));
+    let mut loss = Loss { term, ranges: ranges.collect::<Result<_>>()?, batch: Batch::new() };
+    // If its record is lost, the next generation must still be one that no grant has.
+    let mut generation = term.read(records::GENERATION)?.unwrap_or(0u64);
+    for peer in term.scan(records::PEERS.to_vec()) {
+        let space = Space::of(&SecretKey::from_seed(records::from_bytes(&peer?.1)?).public());
+        generation = generation.max(loss.settle_grants(space).await?);
+        loss.settle_objects(space).await?;
+    }
+    loss.batch.put(records::GENERATION, &records::to_bytes(&generation));
+    marks.iter().for_each(|(number, _)| loss.batch.delete(&[LOST, number].concat()));
+    term.write(loss.batch)?.await
+}
+
+impl Loss<'_> {
+    fn touches(&self, prefix: &[u8]) -> bool {
+        self.ranges
+            .iter()
+            .any(|lost| *lost.end > *prefix && (*lost.start < *prefix || lost.start.starts_with(prefix)))
+    }
+
+    /// A grant that an index lacks could outlive its parent or its object, so then they all go. Returns their latest generation.
+    async fn settle_grants(&mut self, space: Space) -> Result<u64> {
+        let prefixes = space.grants_and_indexes();
+        if !prefixes.iter().any(|prefix| self.touches(prefix)) {
+            let mut grants = self.term.scan(space.grants());
+            return grants.try_fold(0, |latest, grant| {
+                Ok(records::from_bytes::<GrantRecord>(&grant?.1)?.generation.max(latest))
+            });
+        }
+        for prefix in prefixes {
+            self.erase(prefix).await?;
+        }
+        Ok(0)
+    }
+
+    /// An object that may lack a row keeps its name and loses its state, so that it can only be deleted.
+    async fn settle_objects(&mut self, space: Space) -> Result<()> {
+        let mut in_use = HashSet::new();
+        for record in self.term.scan(space.objects()) {
+            let (key, value) = record?;
+            let name = ObjectName::from_key(&key)?;
+            let ObjectRecord::Saved { tables, .. } = records::from_bytes(&value)? else { continue };
+            let parts: Vec<_> = state::prefixes(space, &name, tables.clone()).collect();
+            if parts.iter().any(|prefix| self.touches(prefix)) {
+                let state = Encoded { references: 0, bytes: Bytes::new() };
+                self.batch
+                    .put(&space.object(&name), &records::to_bytes(&ObjectRecord::Saved { state, tables }));
+                self.make_room().await?;
+            }
+            in_use.extend(parts);
+        }
+        // A new object with a lost one's name would take up its unfinished save.
+        let length = space.table(0).len();
+        for row in self.touches(&space.objects()).then(|| self.term.scan(space.rows())).into_iter().flatten()
+        {
+            let key = [space.rows(), row?.0].concat();
+            if !in_use.contains(&key[..length]) {
+                self.batch.delete(&key);
+                self.make_room().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn erase(&mut self, prefix: Vec<u8>) -> Result<()> {
+        for record in self.term.scan(prefix.clone()) {
+            self.batch.delete(&[&prefix[..], &record?.0].concat());
+            self.make_room().await?;
+        }
+        Ok(())
+    }
+
+    async fn make_room(&mut self) -> Result<()> {
+        if self.batch.size() >= BATCH_BYTES {
+            self.term.write(std::mem::replace(&mut self.batch, Batch::new()))?.await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,15 @@
+# A salvage is a restore
+
+**The problem.** A salvaged node went on with its damaged store. It could not be given keepers or backed up ([1.36](bug-1.36-no-way-off-a-salvaged-store.md)), and for 23 of 94 places of damage it did not start ([1.37](bug-1.37-salvage-needs-its-own-keys.md)). The log's loader and the backup each had a patch for it.
+
+**The choice.** Copy what is readable into a new store, the oldest table first. Where a block is lost, erase that range of keys from what has been copied, so nothing older shows through. Later tables and the journals then write over that. Both patches are gone.
+
+| To find the blocks | |
+|---|---|
+| By the table's index | The index may be what is damaged. |
+| From header to header, and search for the next after a bad one | A user's value can hold a well-formed block, which would become records. |
+| **From header to header, and after a bad one backwards by the index** | Chosen. Two bad headers in one table lose all between them. |
+
+The ledger knows nothing of objects, so it leaves the lost ranges as records, and the first term deals with them. It drops all of a tenant's grants if any of their records or indexes may be lost. Dropping only those in the range would leave a facet's grant that its object's deletion no longer finds.
+
+**Cost.** Grants are now closed by a salvage, where they stayed open. A range is known only by its neighbours, so an object beside the damage may be marked too. The code reads lsm-tree's manifest and blocks itself, at a pinned version.
