@@ -243,8 +243,68 @@ pub enum TillEvent {
     },
 }
 
+/// How a message goes on a saved reference.
+#[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+pub enum Manner {
+    Post,
+    TimedPost,
+    Call,
+    Forward,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+pub struct Letter {
+    pub id: Id,
+    pub manner: Manner,
+    /// Its sender was asked to send it after this.
+    pub written: Time,
+}
+
+impl Letter {
+    pub fn is_post(&self) -> bool {
+        matches!(self.manner, Manner::Post | Manner::TimedPost)
+    }
+}
+
+/// What a tray has saved.
+#[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
+pub struct Mail {
+    pub posted: Vec<Letter>,
+    pub returned: Vec<Letter>,
+    /// With the time at which its method started.
+    pub received: Vec<(Letter, Time)>,
+}
+
+/// How a saved reference depends on the grant that may be revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Tie {
+    ReceiversGrant,
+    FoldersGrant,
+    Guard,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PostEvent {
+    /// The tray with the first ticket has saved a reference to that with the second.
+    Tied {
+        tie: Tie,
+        sender: String,
+        receiver: String,
+    },
+    Confirmed(Letter),
+    Revoking,
+    Revoked,
+    /// Once the faults were over.
+    Read {
+        asked: Time,
+        sender: Mail,
+        receiver: Mail,
+    },
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
+    Post(Id, PostEvent),
     Till(Id, TillEvent),
     /// `is_settled` here and below: the peer is never removed, and is on its home node.
     Made {

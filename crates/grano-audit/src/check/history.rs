@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use grano::{ErrorKind, Identity};
 
 use crate::record::{
-    Authority, Entry, Event, Failure, Fault, Id, Origin, Process, Seen, Stamp, TillEvent, Time, Traffic,
+    Authority, Entry, Event, Failure, Fault, Id, Origin, PostEvent, Process, Seen, Stamp, TillEvent, Time,
+    Traffic,
 };
 
 pub struct Delivery {
@@ -174,6 +175,7 @@ pub struct History {
     pub servings: Vec<(Time, Process, usize)>,
     pub outages: Vec<Outage>,
     pub tills: HashMap<Id, Vec<(Time, Process, TillEvent)>>,
+    pub posts: HashMap<Id, Vec<(Time, PostEvent)>>,
     pub minted: usize,
     pub audited: Vec<Audited>,
     pub troubles: Vec<(Time, String)>,
@@ -214,6 +216,7 @@ impl History {
         let holder = |is_settled| Holder { process: by, is_settled, since: at };
         match event {
             Event::Till(till, event) => self.tills.entry(till).or_default().push((at, by, event)),
+            Event::Post(trays, event) => self.posts.entry(trays).or_default().push((at, event)),
             Event::Made { object, is_settled } => {
                 self.objects.insert(object, Object { host: holder(is_settled), freed: None });
             }

@@ -12,7 +12,7 @@ use super::client::{self, Pass, noted};
 use super::closing::Closing;
 use super::handle::{Gift, Handle};
 use super::identity::Shelf;
-use super::{polls, sharing, swamp, tills};
+use super::{polls, posts, sharing, swamp, tills};
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Time, log, log_at, new_id, now, span};
 
 #[derive(Data)]
@@ -315,6 +315,10 @@ impl Desk {
 
     pub async fn install_till(&self, till: Id) -> Result<Ticket> {
         tills::install(&me(), till).await
+    }
+
+    pub async fn install_tray(&self) -> Result<Ticket> {
+        posts::install(&me()).await
     }
 
     pub async fn revoke(&self, grant: GrantId, gate: Id) -> Result<()> {

@@ -36,6 +36,10 @@ pub enum Verb {
     ForwardMint,
     /// Has an item subscribe its reference, or a promise for that, as a role would.
     ForwardSubscribe,
+    /// Passes a `Get` on to an item, as a facet does that returns a `Forward`.
+    PassOnGet,
+    /// The same with a `Mint`.
+    PassOnMint,
     /// Keeps its reference as a listener. Only owners send it.
     Subscribe,
     /// Does nothing.
@@ -43,7 +47,7 @@ pub enum Verb {
 }
 
 impl Verb {
-    const ALL: [Verb; 15] = {
+    const ALL: [Verb; 17] = {
         use Verb::*;
         [
             Put,
@@ -59,6 +63,8 @@ impl Verb {
             MintInTask,
             ForwardMint,
             ForwardSubscribe,
+            PassOnGet,
+            PassOnMint,
             Subscribe,
             Touch,
         ]
@@ -274,6 +280,10 @@ impl Servant for Folder {
                 let listener = Some(if second % 2 == 0 { argument.clone() } else { promise });
                 item.deliver(Verb::Subscribe.payload(self.host, [0; 2], listener, false), responder);
                 return resolver.resolve(argument);
+            }
+            Verb::PassOnGet | Verb::PassOnMint => {
+                let verb = if verb == Verb::PassOnGet { Verb::Get } else { Verb::Mint };
+                return item.forward(verb.payload(self.host, [second, 0], None, self.is_secret), responder);
             }
             Verb::Subscribe => {
                 estate.listeners.lock().extend(argument.filter(|_| self.is_secret).map(|it| (self.host, it)));

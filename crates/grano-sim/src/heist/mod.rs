@@ -215,6 +215,8 @@ impl Heist {
             MintInTask,
             ForwardMint,
             ForwardSubscribe,
+            PassOnGet,
+            PassOnMint,
         ];
         let (on, with, rng) = (self.pick(), self.pick(), &mut self.rng);
         let deed = match rng.u8(..22) {

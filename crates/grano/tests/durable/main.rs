@@ -6,6 +6,7 @@ mod endings;
 mod facets;
 mod grants;
 mod handing_back;
+mod heist;
 mod holders;
 mod idling;
 mod instances;

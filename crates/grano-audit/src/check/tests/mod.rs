@@ -1,5 +1,6 @@
 //! Each rule is shown a small honest history, and the same history with one violation planted.
 
+mod posts;
 mod references;
 mod sharing;
 mod tills;

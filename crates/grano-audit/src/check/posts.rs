@@ -1,0 +1,65 @@
+//! The promises of posts and saved references, judged by what their two ends have saved.
+
+use super::history::History;
+use super::{Rule, Verdict};
+use crate::record::{Fault, Letter, Manner, PostEvent, Tie};
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    let is_paused_at = |time| {
+        history.outages.iter().any(|it| it.fault == Fault::Pause && (it.from..=it.until).contains(&time))
+    };
+    for (id, record) in &history.posts {
+        let time_of =
+            |is_it: fn(&PostEvent) -> bool| record.iter().find(|(_, it)| is_it(it)).map(|(at, _)| *at);
+        let revoked = time_of(|it| matches!(it, PostEvent::Revoked));
+        let (Some((_, PostEvent::Tied { tie, .. })), Some((read_at, sender, receiver))) = (
+            record.first(),
+            record.iter().find_map(|(_, event)| match event {
+                PostEvent::Read { asked, sender, receiver } => Some((*asked, sender, receiver)),
+                _ => None,
+            }),
+        ) else {
+            verdict.breach(Rule::Progress, format!("trays {id} could not be read at the end"));
+            continue;
+        };
+        let mut breach =
+            |rule, letter: &Letter, what| verdict.breach(rule, format!("trays {id}: {letter:?} {what}"));
+        let arrivals = |letter: &Letter| receiver.received.iter().filter(|(it, _)| it == letter).count();
+        let returns = |letter: &Letter| sender.returned.iter().filter(|it| *it == letter).count();
+
+        for (at, event) in record {
+            if let PostEvent::Confirmed(letter) = event
+                && *at < read_at
+                && !if letter.is_post() { sender.posted.contains(letter) } else { arrivals(letter) > 0 }
+            {
+                breach(Rule::SaveLost, letter, "was confirmed, and is gone");
+            }
+        }
+        for letter in &sender.posted {
+            if arrivals(letter) + returns(letter) != 1 {
+                breach(Rule::ExactlyOnce, letter, "did not either arrive or come back, once");
+            } else if returns(letter) > 0 && time_of(|it| matches!(it, PostEvent::Revoking)).is_none() {
+                breach(Rule::NeedlessFailure, letter, "came back with nothing revoked");
+            }
+        }
+        let mut in_order = sender.posted.iter();
+        for (letter, at) in &receiver.received {
+            if arrivals(letter) > 1 {
+                breach(Rule::AtMostOnce, letter, "arrived twice");
+            } else if letter.is_post() && !sender.posted.contains(letter) {
+                breach(Rule::SaveLost, letter, "arrived, and its sender's change is gone");
+            } else if letter.manner == Manner::Post && !in_order.any(|it| it == letter) {
+                breach(Rule::Order, letter, "was overtaken");
+            }
+            // A guard is checked at the sending, and a paused thread may have passed its gate already.
+            let is_late = |end| *at > end && *tie != Tie::Guard && !is_paused_at(end);
+            if revoked.is_some_and(|end| letter.written > end || is_late(end)) {
+                breach(Rule::Revocation, letter, "arrived after the revocation");
+            }
+        }
+        for (letter, _) in &receiver.received {
+            verdict.count(&format!("messages on saved references: {:?}", letter.manner), 1);
+        }
+        verdict.count(&format!("posts that a revocation sent back: {tie:?}"), sender.returned.len());
+    }
+}
