@@ -45,12 +45,19 @@ An alarm that sets the next one reuses its saved access, so a recurring one does
 Counted in ledger entries, with one post at a time: 100 posts take 100 at the sender and 100 at the receiver, which are their two turns. Deleting each after its receipt would have been a third, so a ledger's couriers all delete at the same moment, every 5 s.
 A sender that restarts in between sends those again, and is told that they ran. A stream has one round of up to 256 posts or 1 MiB under way, so it carries that much for each round trip and commit. A turn that posts nothing allocates nothing for it.
 
+These were taken on a loaded machine with `examples/post_speed.rs`, and only steered the work. A lone post took 1.6 and 1.9 ms from its call to its receiver's save, where a plain save took 0.7 and 1.2 ms. In a burst each took 35 to 61 µs.
+The first run found a cliff: at an object that had rung 10,000 alarms, a post to itself took 11 to 12 ms, or ten plain saves and more. Its worker scanned the object's alarms from the start, past every deleted one.
+It is now told where to start, and such a post took 1.1 plain saves.
+
 All records lie under the tenant's prefix, and name no node or term. A stream has its ledger's generation, so a tenant's move may translate that or not: another value only starts a new stream. Once a minute the server looks for queues that it has not heard of.
 
 ## The test with kills
 
 Three processes keep each other's ledgers, and six accounts pay each other, a quarter of the time by an alarm, through four kills, two pauses of 9 s, a kill of all three and a revocation every 3 s.
 The first run had 22,020 payments, of which 3,694 came back. The balances summed to zero, and for each pair those sent equalled those received and refunded, in order.
+
+The audit has the same ledger of sent, received and returned, through its own faults, with the reference tied to a grant in three ways. An optimised short run had 1,616 posts that arrived and 1,926 that came back, with no violation.
+An unoptimised one, short of CPU on four shared cores, failed with 341 needless failures and no other kind. The eight that it printed were `Overloaded`, on plain references.
 
 ## Wrong guesses
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::failures::{self, Reason, Tries, is_final};
 use super::millis;
-use super::office::{Round, Worker, page};
+use super::office::{LONGEST_PAUSE, Round, Worker, page};
 use super::opening::{ALARM, sealed};
 use super::rows::{Alarm, AlarmId, Keys, Under};
 use crate::durable::grants::{SavedAccess, deleted, ended_as_revoked};
@@ -45,8 +45,24 @@ impl Alarm {
     }
 }
 
+/// From where to read each band of an object's alarms, if at all. A scan from the start would pass every deleted one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Firsts([Option<AlarmId>; 3]);
+
+impl Firsts {
+    pub fn add(&mut self, id: AlarmId) {
+        let first = self.0[id.band()].get_or_insert(id);
+        *first = id.min(*first);
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = AlarmId> {
+        self.0.into_iter().flatten()
+    }
+}
+
 pub(super) struct Ringer<'a> {
     worker: &'a Worker,
+    firsts: Firsts,
     /// The alarm that last had an error.
     troubled: Option<(AlarmId, Tries)>,
     asking: HashMap<SavedAccess, Asking>,
@@ -56,25 +72,30 @@ pub(super) struct Ringer<'a> {
 type Asking = (Shared<BoxFuture<'static, Result<Gates>>>, Instant);
 
 /// One pass through an object's due alarms.
-#[derive(Default)]
 struct Pass {
-    last: Option<Vec<u8>>,
+    unread: Firsts,
     /// The accesses whose gates cannot be had now. Their alarms wait, and hold up nobody else's.
     waiting: HashMap<SavedAccess, Error>,
 }
 
 impl<'a> Ringer<'a> {
     pub fn new(worker: &'a Worker) -> Self {
-        Self { worker, troubled: None, asking: HashMap::new() }
+        Self { worker, firsts: Firsts::default(), troubled: None, asking: HashMap::new() }
     }
 
     pub async fn round(&mut self) -> Result<Round> {
         let Worker { tenant, term, sender, .. } = self.worker;
-        let (memory, mut pass) = (term.memory(tenant.space), Pass::default());
+        let (memory, mut pass) =
+            (term.memory(tenant.space), Pass { unread: self.firsts, waiting: HashMap::new() });
+        let retry = Instant::now() + LONGEST_PAUSE;
         while !self.worker.bell.is_for_deletion() {
             let loading = memory.ringers.loading.acquire().await;
-            let due = self.read(&mut pass.last, millis(term.core.date())).await?;
-            if due.is_empty() {
+            for id in self.worker.bell.take_firsts().iter() {
+                self.firsts.add(id);
+                pass.unread.add(id);
+            }
+            let due = self.read(&mut pass.unread, millis(term.core.date())).await?;
+            if due.is_empty() || !pass.waiting.is_empty() && Instant::now() > retry {
                 return pass.waiting.into_values().next().map_or(Ok(Round::Idle), Err);
             }
             let object = tenant.object(term, sender).await;
@@ -89,14 +110,24 @@ impl<'a> Ringer<'a> {
         self.cancel().await
     }
 
-    /// The next of those that are due by `time`.
-    async fn read(&self, last: &mut Option<Vec<u8>>, time: u64) -> Result<Vec<(AlarmId, Alarm)>> {
-        let rows = page(self.worker.scan(self.worker.keys.alarms(), last.as_deref()));
-        let is_later = move |key: &[u8]| AlarmId::from_key(key).is_ok_and(|id| id.time > time);
-        let due = rows.take_while(move |row| !row.as_ref().is_ok_and(|(key, _)| is_later(key)));
-        let due: Vec<_> = self.worker.tenant.services().blocking(move || due.collect()).await?;
-        due.last().inspect(|(key, _)| *last = Some(key.clone()));
-        due.iter().map(|(key, row)| Ok((AlarmId::from_key(key)?, records::from_bytes(row)?))).collect()
+    /// The next of those that are due by `time`, from each band, so that an endless chain in one starves no other.
+    async fn read(&self, unread: &mut Firsts, time: u64) -> Result<Vec<(AlarmId, Alarm)>> {
+        let (keys, mut all) = (self.worker.keys, Vec::new());
+        for band in &mut unread.0 {
+            let Some((prefix, after)) = band.take().map(|first| keys.band_from(first)) else { continue };
+            let alarms = page(self.worker.scan(prefix.clone(), Some(&after))).map(move |row| {
+                let (rest, alarm) = row?;
+                let id = AlarmId::from_key(&[&prefix[keys.alarms().len()..], &rest].concat())?;
+                Ok((id, records::from_bytes::<Alarm>(&alarm)?))
+            });
+            let due = alarms.take_while(move |alarm| !alarm.as_ref().is_ok_and(|(id, _)| id.time > time));
+            let due: Vec<_> = self.worker.tenant.services().blocking(move || due.collect()).await?;
+            if let Some(&(last, _)) = due.last() {
+                *band = Some(AlarmId { serial: last.serial + 1, ..last });
+                all.extend(due);
+            }
+        }
+        Ok(all)
     }
 
     /// Those of one access go together, so that they share a sync.
@@ -126,7 +157,7 @@ impl<'a> Ringer<'a> {
             self.troubled.take_if(|(earlier, _)| *earlier != id);
             if let Some(why) = self.troubled.get_or_insert((id, Tries::default())).1.give_up_at(&error) {
                 self.call(object, id, None, Err(&why))?.await?;
-                pass.last = None;
+                pass.unread = self.firsts;
                 return Ok(());
             }
             return Err(error);
@@ -170,7 +201,8 @@ impl<'a> Ringer<'a> {
     /// Deletes a deleted object's alarms. A fallback is listed, since it stands for a post that failed.
     async fn cancel(&self) -> Result<Round> {
         let Worker { tenant, sender, keys, .. } = self.worker;
-        let (alarms, mut batch) = (self.read(&mut None, u64::MAX).await?, Batch::new());
+        let (alarms, mut batch) =
+            (self.read(&mut Firsts(AlarmId::FIRSTS.map(Some)), u64::MAX).await?, Batch::new());
         for (id, alarm) in &alarms {
             alarm.delete(*keys, *id, &mut batch);
             if !id.is_counted() {

@@ -1,8 +1,8 @@
 //! Numbers a turn's posts, and writes them with its save.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::mem::take;
+use std::collections::{HashMap, HashSet};
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,11 +11,12 @@ use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
 use grano_vat::{Error, Gates, Result};
 
+use super::alarms::Firsts;
 use super::drafts::{Cause, Desk, Draft, Terms};
+use super::failures;
 use super::office::{News, Queue};
 use super::receipts::Receipts;
 use super::rows::{self, Alarm, AlarmId, Alarms, Keys, Letter, Stream, Under};
-use super::{Millis, failures};
 use crate::durable::outbox::Outbox;
 use crate::durable::parcel::Stake;
 use crate::durable::records;
@@ -36,6 +37,7 @@ pub(in crate::durable) struct Books(Option<Box<Pages>>);
 pub(super) struct Pages {
     streams: HashMap<SavedId, Outgoing>,
     alarms: Option<Alarms>,
+    has_posted_to_itself: bool,
     /// The alarms that have rung, and may still be read.
     pub rung: HashSet<AlarmId>,
     /// By their keys in the ledger.
@@ -127,7 +129,7 @@ impl Desk {
         let Self { outbox, books, .. } = self;
         books.forget_what_is_committed(outbox);
         let (space, sender) = (outbox.tenant.space, &outbox.name);
-        let (keys, mut times) = (Keys::of(space, sender), BTreeSet::<Millis>::new());
+        let (keys, mut firsts) = (Keys::of(space, sender), Firsts::default());
         let (mut streams, mut unvouched, mut has_counted) = (HashMap::new(), None, false);
         match self.cause.take().map(|cause| *cause) {
             None => {}
@@ -138,7 +140,7 @@ impl Desk {
                 has_counted = id.is_counted();
                 books.alarms(outbox)?.rung += u64::from(has_counted);
                 let note = |why| failures::note(&outbox.tenant, sender, alarm.content, &why, batch);
-                times.extend(failure.is_some_and(note).then_some(0));
+                failure.and_then(note).inspect(|&id| firsts.add(id));
             }
         }
         for draft in take(&mut self.drafts) {
@@ -165,7 +167,9 @@ impl Desk {
                         }
                     };
                     Alarm { to: to.as_ref().map(|to| to.id), under, content }.put(space, sender, id, batch);
-                    times.insert(time);
+                    // One from an earlier term may be waiting still, and must not be passed.
+                    let is_first = time == 0 && !replace(&mut books.pages().has_posted_to_itself, true);
+                    firsts.add(if is_first { AlarmId::FIRSTS[0] } else { id });
                     mail.pins.extend(to);
                 }
             }
@@ -173,8 +177,9 @@ impl Desk {
         if has_counted {
             batch.put(&keys.alarm_counts(), &records::to_bytes(books.alarms(outbox)?));
         }
-        let mut news = Vec::from_iter(times.take(&0).map(|_| News::Due(sender.clone())));
-        news.extend(times.first().copied().map(News::Alarm));
+        let of_alarm =
+            |id: AlarmId| if id.time == 0 { News::Due(sender.clone(), id) } else { News::Alarm(id.time) };
+        let mut news = Vec::from_iter(firsts.iter().map(of_alarm));
         for (to, first) in streams {
             batch.put(&keys.stream(&to), &records::to_bytes(&books.outgoing(outbox, &to)?.stream));
             news.push(News::Letters(Queue { sender: sender.clone(), to: Some(to) }, first));

@@ -161,7 +161,7 @@ impl<'a> Courier<'a> {
         let Worker { tenant, term, sender, .. } = self.worker;
         let first = letters[0].0;
         let done = if self.done.is_empty() { first } else { self.done.start }..first + outcomes.len() as u64;
-        let (mut batch, mut has_fallbacks) = (Batch::new(), false);
+        let (mut batch, mut fallbacks) = (Batch::new(), Vec::new());
         for ((_, letter), (outcome, missing)) in letters.into_iter().zip(outcomes) {
             if missing > 0 {
                 let why = format_args!("a receiver was restored, and has lost the effect of {missing} posts");
@@ -169,7 +169,7 @@ impl<'a> Courier<'a> {
                 failures::list(tenant, sender, &Bytes::new(), &why, &mut batch);
             }
             if let Err(why) = outcome {
-                has_fallbacks |= failures::note(tenant, sender, letter.content, &why, &mut batch);
+                fallbacks.extend(failures::note(tenant, sender, letter.content, &why, &mut batch));
             }
         }
         if batch.is_empty() && done.end - done.start < PAGE as u64 {
@@ -177,8 +177,8 @@ impl<'a> Courier<'a> {
             return Ok(());
         }
         self.delete(done, batch).await?;
-        if has_fallbacks {
-            term.posts.tell(tenant, News::Due(sender.clone()));
+        for id in fallbacks {
+            term.posts.tell(tenant, News::Due(sender.clone(), id));
         }
         Ok(())
     }

@@ -79,21 +79,22 @@ pub(super) fn is_final(error: &Error) -> bool {
     error.kind() == ErrorKind::Revoked || has_ended(error)
 }
 
-/// Returns whether it has set an alarm, which is due at once.
+/// If it sets a fallback, it returns from where to look for that.
 pub(super) fn note(
     tenant: &Tenant,
     sender: &ObjectName,
     post: Content,
     why: &Error,
     batch: &mut Batch,
-) -> bool {
+) -> Option<AlarmId> {
     let Some(call) = post.fallback.filter(|_| why.did_not_run()) else {
         list(tenant, sender, &post.call, why, batch);
-        return false;
+        return None;
     };
     let (under, content) = (Under::Known(SavedAccess::default()), Content { call, fallback: None });
-    Alarm { to: None, under, content }.put(tenant.space, sender, AlarmId::of_fallback(), batch);
-    true
+    let id = AlarmId::of_fallback(millis(tenant.services().core.date()), rand::random());
+    Alarm { to: None, under, content }.put(tenant.space, sender, id, batch);
+    Some(id)
 }
 
 pub(super) fn list(tenant: &Tenant, sender: &ObjectName, call: &Bytes, why: &Error, batch: &mut Batch) {

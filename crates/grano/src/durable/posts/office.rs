@@ -15,11 +15,11 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::alarms::Ringer;
+use super::alarms::{Firsts, Ringer};
 use super::courier::Courier;
 use super::drafts::MAX_POST;
 use super::receipts::WINDOW;
-use super::rows::{self, Keys, Letter};
+use super::rows::{self, AlarmId, Keys, Letter};
 use super::{Millis, failures, millis};
 use crate::durable::group::{Group, Tenant};
 use crate::durable::records::{self, ObjectName, Space};
@@ -34,7 +34,7 @@ const TICK: Duration = Duration::from_millis(100);
 const SEARCH_EVERY: Duration = Duration::from_secs(60);
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// Where a term hears of new posts.
 #[derive(Default)]
@@ -46,8 +46,8 @@ pub(in crate::durable) struct Office {
 pub(super) enum News {
     /// With the position of one that this term has written, or else `u64::MAX`.
     Letters(Queue, u64),
-    /// That object has an alarm to ring now.
-    Due(ObjectName),
+    /// That object has alarms to ring now, from this one on.
+    Due(ObjectName, AlarmId),
     /// The timetable has an alarm for then.
     Alarm(Millis),
     Deleted(ObjectName),
@@ -97,12 +97,17 @@ pub(super) struct Bell {
     pub rung: Notify,
     first_of_this_term: AtomicU64,
     is_for_deletion: AtomicBool,
+    firsts: Mutex<Firsts>,
 }
 
 impl Bell {
     /// No earlier term can have sent the letters from this position on.
     pub fn first_of_this_term(&self) -> u64 {
         self.first_of_this_term.load(Relaxed)
+    }
+
+    pub fn take_firsts(&self) -> Firsts {
+        std::mem::take(&mut *self.firsts.lock())
     }
 
     pub fn is_for_deletion(&self) -> bool {
@@ -189,8 +194,8 @@ pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) 
             sleep(SEARCH_EVERY).await;
         }
     };
-    let (bells, workers, timetables, readers) = Default::default();
-    tokio::join!(searching, Dispatcher { term, bells, workers, timetables, readers }.run());
+    let (bells, workers, timetables, readers, is_being_read) = Default::default();
+    tokio::join!(searching, Dispatcher { term, bells, workers, timetables, readers, is_being_read }.run());
 }
 
 /// Finds a tenant's queues of letters, and its first alarms. It blocks.
@@ -203,7 +208,10 @@ fn search(tenant: &Arc<Tenant>, term: &LeaderTerm) -> Result<()> {
         term.posts.tell(tenant, News::Letters(Queue { sender, to }, u64::MAX));
         after = Some([queue, &[0xff; 8]].concat());
     }
-    read_timetable(tenant, term, 0)
+    if let Some(first) = term.scan_after(rows::timetable(tenant.space), None, 1).next() {
+        term.posts.tell(tenant, News::Alarm(rows::leading_number(&first?.0)?));
+    }
+    Ok(())
 }
 
 /// Tells of the alarms from `from` on, up to the first that is not due. It blocks.
@@ -216,7 +224,7 @@ fn read_timetable(tenant: &Arc<Tenant>, term: &LeaderTerm, from: Millis) -> Resu
             term.posts.tell(tenant, News::Alarm(time));
             break;
         }
-        term.posts.tell(tenant, News::Due(records::from_bytes(&sender)?));
+        term.posts.tell(tenant, News::Due(records::from_bytes(&sender)?, AlarmId::from_key(&key)?));
     }
     Ok(())
 }
@@ -227,7 +235,9 @@ struct Dispatcher<'a> {
     workers: JoinSet<Worker>,
     /// When each tenant's timetable is to be read, and from where.
     timetables: HashMap<Space, (Arc<Tenant>, Millis)>,
-    readers: JoinSet<()>,
+    readers: JoinSet<Space>,
+    /// For each timetable that has been read in this term. One reader at a time keeps its alarms in order.
+    is_being_read: HashMap<Space, bool>,
 }
 
 impl Dispatcher<'_> {
@@ -241,7 +251,9 @@ impl Dispatcher<'_> {
                     news.into_iter().for_each(|(tenant, news)| self.hear(tenant, news));
                 }
                 Some(Ok(worker)) = self.workers.join_next() => self.dismiss(worker),
-                Some(_) = self.readers.join_next() => {}
+                Some(Ok(space)) = self.readers.join_next() => {
+                    self.is_being_read.insert(space, false);
+                }
                 _ = ticks.tick(), if !self.timetables.is_empty() => self.read_timetables(),
             }
         }
@@ -256,7 +268,7 @@ impl Dispatcher<'_> {
             News::Deleted(sender) => {
                 self.wake(tenant, alarms(sender), |bell| bell.is_for_deletion.store(true, Relaxed));
             }
-            News::Due(sender) => self.wake(tenant, alarms(sender), |_| {}),
+            News::Due(sender, id) => self.wake(tenant, alarms(sender), |bell| bell.firsts.lock().add(id)),
             News::Alarm(time) => {
                 let (_, first) = self.timetables.entry(tenant.space).or_insert((tenant, time));
                 *first = time.min(*first);
@@ -271,8 +283,9 @@ impl Dispatcher<'_> {
                 bell.get().rung.notify_one();
             }
             Entry::Vacant(place) => {
-                let (rung, is_for_deletion) = Default::default();
-                let bell = Arc::new(Bell { rung, first_of_this_term: u64::MAX.into(), is_for_deletion });
+                let (rung, is_for_deletion, firsts) = Default::default();
+                let bell =
+                    Arc::new(Bell { rung, first_of_this_term: u64::MAX.into(), is_for_deletion, firsts });
                 tell(&bell);
                 let (Queue { sender, to }, term) = (place.key().1.clone(), self.term.clone());
                 let (keys, bell) = (Keys::of(tenant.space, &sender), place.insert(bell).clone());
@@ -291,10 +304,17 @@ impl Dispatcher<'_> {
 
     fn read_timetables(&mut self) {
         let now = millis(self.term.core.date());
-        for (_, (tenant, from)) in self.timetables.extract_if(|_, (_, first)| *first <= now) {
+        let is_free = |space: &Space| self.is_being_read.get(space) != Some(&true);
+        let due =
+            Vec::from_iter(self.timetables.extract_if(|space, (_, first)| *first <= now && is_free(space)));
+        for (space, (tenant, from)) in due {
+            let from = self.is_being_read.insert(space, true).map_or(0, |_| from);
             let (term, services) = (self.term.clone(), tenant.group.services.clone());
             let reading = move || read_timetable(&tenant, &term, from);
-            self.readers.spawn(async move { tidy(services.blocking(reading)).await });
+            self.readers.spawn(async move {
+                tidy(services.blocking(reading)).await;
+                space
+            });
         }
     }
 }

@@ -78,7 +78,7 @@ pub(super) enum Under {
 }
 
 /// One of an object's alarms. They ring in this order.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct AlarmId {
     /// Zero for at once.
     pub time: Millis,
@@ -90,15 +90,23 @@ impl AlarmId {
     const FALLBACK: u128 = 1 << 127;
 
     /// A fallback is set outside its object's turns, and must not be refused, so it is not counted.
-    pub fn of_fallback() -> Self {
-        Self { time: 0, serial: Self::FALLBACK | rand::random::<u128>() }
+    pub const fn of_fallback(now: Millis, unique: u64) -> Self {
+        Self { time: 0, serial: Self::FALLBACK | (now as u128) << 64 | unique as u128 }
+    }
+
+    /// The first of each band: posts for at once, fallbacks, and those with a time. New ones come at a band's end.
+    pub const FIRSTS: [Self; 3] =
+        [Self { time: 0, serial: 0 }, Self::of_fallback(0, 0), Self { time: 1, serial: 0 }];
+
+    pub fn band(&self) -> usize {
+        Self::FIRSTS.partition_point(|first| first <= self) - 1
     }
 
     pub fn is_counted(&self) -> bool {
         self.serial < Self::FALLBACK
     }
 
-    /// Reads back what follows [`Keys::alarms`].
+    /// Reads back what follows [`Keys::alarms`] or [`timetable`].
     pub fn from_key(suffix: &[u8]) -> Result<Self> {
         let serial = suffix.last_chunk().ok_or_else(|| records::unreadable("an alarm's key"))?;
         Ok(Self { time: leading_number(suffix)?, serial: u128::from_be_bytes(*serial) })
@@ -143,6 +151,16 @@ impl Keys {
 
     pub fn alarm(&self, id: AlarmId) -> Vec<u8> {
         [&self.alarms()[..], &id.time.to_be_bytes(), &id.serial.to_be_bytes()].concat()
+    }
+
+    /// The prefix of an alarm's band, and what to scan after for that alarm to come first.
+    pub fn band_from(&self, id: AlarmId) -> (Vec<u8>, Vec<u8>) {
+        let mut prefix = self.alarm(id);
+        let last = prefix.pop().and_then(|last| last.checked_sub(1));
+        prefix.extend(last);
+        let after =
+            prefix.split_off(self.alarms().len() + if id.time == 0 { size_of::<Millis>() + 1 } else { 0 });
+        (prefix, after)
     }
 
     pub fn access(&self, id: AlarmId) -> Vec<u8> {

@@ -143,6 +143,16 @@ async fn deleting_a_sender_cancels_its_alarms_and_not_what_it_has_sent() -> Resu
     Ok(())
 }
 
+#[tokio::test]
+async fn an_endless_chain_of_posts_to_itself_keeps_no_alarm_from_ringing() -> Result<()> {
+    let (_network, carol, ..) = linked().await?;
+    let bureau = carol.bureau().await;
+    try_join_all((0..300).map(|_| bureau.spin())).await?;
+    bureau.remind(carol.time_in(Duration::from_millis(500)), "rung", false).await?;
+    eventually("it rings", async || bureau.notes().await.unwrap() == ["rung"]).await;
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn alarms_ring_once_while_their_ledger_moves_away_and_back() -> Result<()> {
     let cluster = Cluster::in_memory(true).await;

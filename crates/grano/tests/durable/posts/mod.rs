@@ -118,6 +118,11 @@ impl Bureau {
         own.tick().after(DAY).if_undelivered(own.returned("tick")).send()
     }
 
+    /// Posts this to itself until it has a note.
+    pub fn spin(&mut self) -> Result<()> {
+        if self.notes.is_empty() { grano::post::<Self>().spin().send() } else { Ok(()) }
+    }
+
     pub fn post_by_name(&mut self, method: String, arguments: Vec<Value>) -> Result<()> {
         grano::post::<Any>().call(&method, &arguments).send()
     }
