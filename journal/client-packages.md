@@ -50,6 +50,42 @@ Python uses `msgpack`. JavaScript has a reader and a writer of its own, since bo
 - **Python's `__del__` runs anywhere,** so it only queues an id. A stored exception that is raised keeps its frames in a cycle, so each raise makes a new one.
 - **Sleep.** Python's clock is the system's boot time. JavaScript adds jumps of the wall clock. The tests block the event loop for a lease with a call in the socket, and the JavaScript one holds `performance.now` still too. No real machine was suspended.
 
+- **Neither Node nor portable Python can forbid fragments.** By reading, the transport's probe of 59,000 bytes would then pass on any path, as 40 fragments. The core drops datagrams that Ethernet would split, except to loopback.
+
+## Speed
+
+`clients/bench/run` echoes 100 bytes. These are its three rounds on four cores of a machine with a load of 50 to 80, so the rates only steer. The caller's CPU time is steadier.
+
+| Client | Calls a second, 1 in flight | 100 in flight | µs of CPU a call, 100 in flight |
+|---|---|---|---|
+| grano in Python | 2,400 to 3,200 | 11,000 to 16,000 | 19 to 25 |
+| pycapnp | 690 to 920 | 3,300 to 4,400 | 47 to 53 |
+| grano in Node | 6,800 to 11,400 | 59,000 to 75,000 | 14 to 17 |
+| Cap'n Web, on plain TCP | 12,000 to 13,500, in another run | 39,000 to 56,000 | 8 to 12 |
+
+Python is near its goal of three times pycapnp. Node misses twice Cap'n Web. In a profile of both, which leaves out Cap'n Web's own code, the module took 27% of the samples, and half of that was AES and POLYVAL in software.
+Sending took 12%, since Node makes a system call for each datagram. The package's JavaScript took 18%. So the next step is a cipher that is fast without AES instructions, which changes the handshake.
+
+We guessed that the codec's small copies mattered, and counted instructions under valgrind, as 50,000 calls less 20,000. Neither change was kept.
+
+| Change | Instructions a call |
+|---|---|
+| None | 110,300 |
+| Write text in place, and do not copy a body | 108,300 |
+| That, and read short names by hand, and skip nil answers | 117,400 |
+
+## Size
+
+The goal was 500 kB gzipped, and it is missed.
+
+| Build | Gzip | Brotli |
+|---|---|---|
+| `opt-level = "s"`, which is kept | 836 kB | 579 kB |
+| `"z"`, which halved bulk speed in the prototype | 756 kB | 537 kB |
+| `"z"` and `wasm-opt -Oz` | 722 kB | 536 kB |
+
+By symbol names, `grano-proto` is about 170 kB of that, the vat 150 kB, copies of `BTreeMap` 80 kB, the seam 60 kB and all cryptography 30 kB. No single part can go, so the goal needs a core that leaves out what only nodes use.
+
 ## The seam changed
 
 Numbered paths made each binding keep a table, never ended, and never looked a name up again. The seam now has real addresses, and the core applies the dial policy with the runtime's own `Scope`.

@@ -15,7 +15,7 @@ export interface Client extends AsyncDisposable {
   /** Makes a reference to `object`. Whoever holds it can call each of its methods that does not start with `_`. */
   host<T extends object>(object: T): Ref<Omit<T, `_${string}`>>;
   /**
-   * Delivers what has been sent, and then breaks all references to and from this client. It rejects if a one-way
+   * Delivers the one-way messages, and then breaks all references to and from this client. It rejects if a one-way
    * message may not have started.
    */
   close(): Promise<void>;

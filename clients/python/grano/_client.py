@@ -61,7 +61,7 @@ class Client:
         return self._objects.host(hosted)
 
     async def close(self) -> None:
-        """Delivers what has been sent, and then breaks all references to and from this client.
+        """Delivers the one-way messages, and then breaks all references to and from this client.
 
         It raises `OutcomeUnknown` if a one-way message may not have started.
         """

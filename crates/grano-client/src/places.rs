@@ -15,6 +15,9 @@ const MAX_ADDRESSES: usize = 8;
 /// When an answer is asked for again, and when it is forgotten.
 const STALE: Duration = Duration::from_secs(2);
 const FORGOTTEN: Duration = Duration::from_secs(60);
+/// Ethernet's. A binding's socket may split a larger packet, so the transport's probes would pass, and the loss of one
+/// fragment would then lose dozens.
+const MAX_PACKET: usize = 1500;
 
 #[derive(Default)]
 pub struct Places {
@@ -107,13 +110,29 @@ impl Socket for Places {
             (ip, port) => (ip.to_string(), port),
         };
         let transmit = |bytes: &[u8]| Event::Transmit { to: to.clone(), datagram: bytes.to_vec().into() };
-        self.events.extend(bytes.chunks(size).map(transmit));
+        let most = match remote {
+            _ if remote.port() == 0 || remote.ip().is_loopback() => usize::MAX,
+            SocketAddr::V4(_) => MAX_PACKET - 28,
+            SocketAddr::V6(_) => MAX_PACKET - 48,
+        };
+        self.events.extend(bytes.chunks(size).filter(|it| it.len() <= most).map(transmit));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_datagram_that_ethernet_would_split_goes_only_to_loopback() {
+        let is_sent = |remote: &str, size| {
+            let mut places = Places::default();
+            places.send(Address { remote: remote.parse().unwrap(), local: None }, &vec![0; size], size);
+            !places.events.is_empty()
+        };
+        assert!(is_sent("203.0.113.7:1", 1472) && is_sent("127.0.0.1:1", 9000));
+        assert!(!is_sent("203.0.113.7:1", 1473) && !is_sent("[2001:db8::1]:1", 1472));
+    }
 
     #[test]
     fn link_local_addresses_are_never_admitted_and_inside_ones_only_if_allowed() {
