@@ -68,8 +68,7 @@ fn damage_to_grants_costs_that_tenants_grants() {
 #[test]
 fn an_object_that_has_lost_a_row_can_only_be_deleted() {
     let site = salvaged(|bytes| *places(bytes, b"content.").last().unwrap());
-    site.run("ticket mint carol share files --out new.ticket").text();
-    site.run("call new.ticket get file0").fails(1, "can only be deleted");
+    site.run("call files.ticket get file0").fails(1, "can only be deleted");
     site.run("object delete carol share files").text();
     site.await_ready(0);
 }
