@@ -72,7 +72,7 @@ impl LeaderTerm {
         core.config().lease.max(self.old_lease.unwrap_or_default())
     }
 
-    /// Ends the term's gates before a planned hand-over. If their holders confirm that at once, the next leader need
+    /// Ends the term's gates before a hand-over or a stop. If their holders confirm that at once, the next leader need
     /// not wait for them.
     pub async fn close_loans(&self) {
         let is_marked = matches!(self.read::<Duration>(records::LENT), Ok(Some(_)));
@@ -81,8 +81,8 @@ impl LeaderTerm {
             if timeout(FOR_HOLDERS, until(|| !self.tenure.has_holders())).await.is_ok() {
                 let mut batch = Batch::new();
                 batch.delete(records::LENT);
-                // The hand-over waits for it. If it is lost, the mark only costs time.
-                drop(self.write(batch));
+                // If it is lost, the mark only costs time.
+                let _ = timeout(FOR_HOLDERS, async { self.write(batch)?.await }).await;
             }
         }
     }

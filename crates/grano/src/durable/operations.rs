@@ -81,6 +81,8 @@ impl Durable {
 
     /// See [`grano_ledger::Ledger::leave`]. The node's own peer must still be there to carry that.
     pub async fn leave(&self) {
+        let terms: Vec<_> = self.groups.values().filter_map(|group| group.leased()).collect();
+        futures_util::future::join_all(terms.iter().map(|term| term.close_loans())).await;
         self.services.ledger.leave().await;
     }
 

@@ -319,3 +319,42 @@ async fn a_removal_outlasts_the_peers_objects_at_a_deposed_keeper() -> Result<()
     assert!(tally.add().await.is_err_and(|error| error.is_broken()));
     Ok(())
 }
+
+struct Doc;
+
+#[grano::object]
+impl Doc {
+    pub fn read(&self) {}
+}
+
+struct Mount(grano::Ticket);
+
+#[grano::object]
+impl Mount {
+    pub fn get(&self) -> grano::Promise<Doc> {
+        Peer::current().unwrap().open(&self.0)
+    }
+}
+
+#[tokio::test]
+async fn a_lone_node_whose_holders_have_closed_its_gates_revokes_at_once_after_a_restart() -> Result<()> {
+    let (site, others) = (crate::sites::Site::new(), grano::Node::builder().temporary().start().await?);
+    let (dave, alice) = (others.peer("dave").await?, grano::Node::builder().start().await?);
+    let doc = dave.host(Doc);
+    let entry = dave.mint_for(&doc, "doc").outright().await?.into_ticket();
+    let node = site.start().await;
+    let carol = node.peer("carol").await?;
+    let mount = carol.host(Mount(entry));
+    let grant = carol.mint_for(&mount, "mount").outright().await?;
+    let held = alice.transient_peer().open::<Mount>(grant.ticket()).get().await?;
+    held.read().await?;
+    node.shutdown().await;
+
+    let node = site.start().await;
+    let carol = node.peer("carol").await?;
+    tokio::time::timeout(Duration::from_secs(3), carol.revoke(grant.id()))
+        .await
+        .expect("it waits for nobody")?;
+    assert!(held.read().await.is_err());
+    Ok(())
+}
