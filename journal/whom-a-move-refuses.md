@@ -16,11 +16,15 @@ Any message can make it take that long, such as one that waits for a dead third 
 
 The whole session is still refused if its messages wait for the path, since the host then sees no Flush that waits.
 
+That alone took the worst seed from 120 to 25, all from moves. Some were on references with no gate, so they met that exception or the rule below. We did not find out which.
+The deeper mistake was to refuse after one second at all. That was there to stop a backlog from growing, which rations now do. So a tenant that stays is refused only after a third of the grace, which outlasts any third node's lease.
+The cost is that a neighbour who really keeps such a backlog delays the move by 15 s, while the node serves as usual.
+
 ## 4.47: sends on promises
 
 A one-way message on a promise is accepted before anybody knows its host, so a warning could not refuse it, and a stream of them kept a tenant at work for ever.
 To hold them at the sender until the cut was the short cure. But it would lose messages that are delivered today.
-So the sender counts those that leave more than a second into a warning. After eight, that peer's new one-way messages on promises are refused before their send returns, until the warning ends.
+So the sender counts those that leave more than 10 s into a warning. After eight, that peer's new one-way messages on promises are refused before their send returns, until the warning ends.
 The cost is that this meets its promises for other hosts too.
 
 **Tests.** `a_move_that_waits_for_a_neighbours_session_refuses_none_of_its_sends_that_are_behind_no_gate` and `a_move_ends_and_loses_nothing_though_another_node_keeps_sending_on_promises`.

@@ -35,7 +35,7 @@ pub use allowance::Allowance;
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use duty::{Duty, Reason, Stake};
 pub use endpoint::Endpoint;
-pub use errors::{absent, cancelled, catching_up, moving, shutting_down, timed_out, too_late, withdrawn};
+pub use errors::{absent, cancelled, moving, shutting_down, timed_out, too_late, withdrawn};
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Named, Outward};
 pub use grano_wire::prefetch;
 pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised, Receipt};

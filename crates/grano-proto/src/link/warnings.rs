@@ -14,8 +14,8 @@ const STANDS: Duration = Duration::from_millis(200);
 const KNOWN: Duration = Duration::from_secs(3);
 /// A host can make up any number of objects.
 const MOST_KNOWN: usize = 4096;
-/// What was accepted on promises before a warning has mostly left after this long. So many more show a stream.
-const STRAGGLERS: (Duration, u32) = (Duration::from_secs(1), 8);
+/// A warning that stands for longer is not waiting out a fault. So many more messages from promises show a stream.
+const STRAGGLERS: (Duration, u32) = (Duration::from_secs(10), 8);
 
 struct Warning {
     since: Time,

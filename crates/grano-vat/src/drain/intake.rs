@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::{PeerId, Reason, Stake, catching_up, moving};
+use grano_proto::{PeerId, Reason, Stake, moving};
 use grano_wire::{Error, Result};
 
 use crate::hollow::WITNESS;
@@ -194,7 +194,11 @@ impl Pending {
     pub(crate) fn admit_one_way(&self, message: &Message) -> Result<()> {
         let account = self.account_for(message);
         if account.as_ref().and_then(|it| it.refusing_promised_sends()).is_some() {
-            message.duty.check(Reason::Pace, || Err(catching_up()))?;
+            message.duty.check(Reason::Pace, || {
+                Err(Error::overloaded(
+                    "one-way messages on promises are keeping another node from stopping or moving",
+                ))
+            })?;
         }
         let account = account.filter(|it| it.tokens.rounds.drains.load(SeqCst) > 0);
         let Some((vat, tenant)) = account.and_then(|it| Some((it.vat.upgrade()?, it.peer))) else {

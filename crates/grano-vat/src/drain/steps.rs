@@ -269,7 +269,10 @@ impl Drain {
                 tenants.extend(scope.suppliers.iter().filter(|it| Some(it.1) == tenant).map(|it| Some(it.0)));
             }
         }
-        self.slow_sessions.extend(self.sends.sessions());
+        // A third node's fault can hold a Flush up for a lease, and refusing a neighbour's messages would not help.
+        let (now, &mut Scope { first_began, grace, .. }) = (state.host.awake, self.scope(state));
+        let is_due = |it: &SessionId| now - first_began >= grace / 3 || self.extent.has(state.owner_of(*it));
+        self.slow_sessions.extend(self.sends.sessions().filter(is_due));
     }
 
     /// Each of these returns whether it has gone on to the next step.
