@@ -47,7 +47,8 @@ impl<H: Host> Endpoint<H> {
         duty.is_accepted |= self.is_closing && import.export == ExportId::ROOT && self.may_dial();
         let admitted = self
             .admit(s, payload, is_call, duty)
-            .and_then(|()| self.admit_new(s, import, payload, duty, must_wait.then_some(0)));
+            .and_then(|()| self.admit_new(s, import, payload, duty, must_wait.then_some(0)))
+            .and_then(|()| duty.check(Reason::Ration, || self.take_ration(lane, payload, false)));
         if let Err(error) = admitted {
             return Err((message, error));
         }
@@ -75,7 +76,14 @@ impl<H: Host> Endpoint<H> {
         // One for a broken session fails when it is sent, in its turn.
         let Some(s) = self.live_session(import.session) else { return Ok(()) };
         self.admit(s, payload, !duty.stake.is_unheard(), duty)?;
-        self.admit_new(s, import, payload, duty, Some(held))
+        self.admit_new(s, import, payload, duty, Some(held))?;
+        // One that may still be refused when it is sent takes its ration then. `ready` has promised it only one place.
+        if Duty::accepted(duty.stake).may_refuse(Reason::Ration) {
+            return Ok(());
+        }
+        duty.check(Reason::Ration, || {
+            self.take_ration(Lane { session: s, object: import.object }, payload, false)
+        })
     }
 
     /// `held` is present if the message must wait.
@@ -101,7 +109,7 @@ impl<H: Host> Endpoint<H> {
             duty.check(Reason::Backlog, || self.admit_waiting(s, payload.cost(), held))?;
             duty.check(Reason::Pace, || self.admit_to_path(lane))?;
         }
-        duty.check(Reason::Ration, || self.take_ration(lane, payload, false))
+        Ok(())
     }
 
     /// Sends a message to the answer of a question. It is given back if it must wait for that answer instead.
