@@ -1,6 +1,6 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
 # One tick for a busy node
+
+It was first built and measured in commit 832e36d. The last section is about bringing it onto protocol 6.
 
 ## The problem
 
@@ -83,3 +83,10 @@ Each alone was within 2% too.
 
 **Fewer instructions for a datagram.** In a profile of the kept design without LTO, the transport's own code is 2.2% of the samples, the runtime's 1.3%, the cipher 1.6% and all clock readings 1.2%. The workers' time in the kernel is 18%.
 So a packet's cost is the kernel's, and only sending fewer helps.
+
+## On protocol 6
+
+The design is unchanged. A backlog still gets as long as the rest of its turn, and the protocol's own jobs still start a turn when every thread is blocked.
+
+Its gain by itself was not measured again when it landed. A quarter of `federation` on four cores of a loaded machine took 1.9 to 2.8 cores with either build, as other work came and went: a node that waits for a core merges its output anyway.
+A tick of 600 µs, a switch in commit 9b6d3fc4, was lost in the same noise.

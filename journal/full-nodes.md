@@ -1,6 +1,6 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
 # A node whose packets fill its machine
+
+It was first built and measured in commit 832e36d. The last section is about bringing it onto protocol 6.
 
 ## The problem
 
@@ -86,3 +86,21 @@ counted the reference as still held. We left it so, because a break with no faul
 ## Not built
 
 Repair that lands on a full node is not paced by any rule of its own. It is held and merged like other output, and refused with `Overloaded` beyond that.
+
+## On protocol 6
+
+In between, [a link had learnt to see a queue in its round trips](bug-10.2-collapse.md). Both signals stay. The round trip starts at a queue of 100 ms, which the real machines never had, but it needs no word from the other end and also sees a queue on the path.
+A probe waits for the longer of the two, and not their sum, so the bound against the lease is the same.
+
+**Only dear packets start a hold.** On `rush-hour-small`, 832e36d broke references in 4 runs of 8 with the hold, and in none of 13 without. Its nodes had three links each and were short of CPU for their methods, so holding merged nothing.
+The quick rise now needs the same 16 connections and 25 µs as the slow one. Two overloaded runs then broke no reference. `full-node` still had no error and no broken reference, with each of three seeds.
+
+**Sending replies sooner lost.** A call to a full node waits for the hold twice, and the replies to a held batch already come together. So commit 8bdfcb62 holds output that begins with a reply for an eighth as long. We expected a call p99 near 340 ms.
+Each pair of `full-node` runs shared four cores of a loaded machine. Times are in ms.
+
+| Replies wait | Call p99, seeds 1 and 2 | Share excess p99 | Its p99.9 |
+|---|---|---|---|
+| **The whole hold** | 582; 614 | 121; 190 | 211; 332 |
+| An eighth | 500; 639 | 120; 250 | 406; 565 |
+
+That node's hold is probably at its limit already, so each further packet goes into its queue, where shares wait too. A node whose hold has room to grow might gain, but only real machines can show that.

@@ -1,6 +1,6 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
 # Packets on quiet links
+
+It was first built and measured in commit 832e36d. The last section is about bringing it onto protocol 6.
 
 ## The problem
 
@@ -64,3 +64,35 @@ On 1,000 machines grano sent 600,000 packets a second, where the roof is 391,000
 
 So the first sendings alone are at the roof. Heartbeats cannot be much rarer: with one every 1.6 s in place of 1.25, a 4 s outage would leave 1.2 s of the lease, and a lost heartbeat just before it none. That was not built.
 The bare acknowledgements are for one-way messages and for a share's first step. Leaving them to the next echo would make a loss cost over a second, and a burst takes both copies of a share.
+
+## On protocol 6
+
+Single runs on four cores of a loaded machine, so only the counts are results.
+
+| | 8971a8f | With this and [the lag](full-nodes.md) | 832e36d |
+|---|---|---|---|
+| `quiet-links`: packets a second | 8,970 | 4,335 | 3,908 |
+| `many-nodes` at half its size | | 7,043 | 6,400 |
+
+The gap to 832e36d is all in calls and replies, and is the ledger's heartbeats. A pause, a partition and a mute of 4 s each broke nothing and failed nothing, beside 8971a8f on the same cores.
+
+Two tests that were written in between failed with the first design, and both showed real faults of it.
+
+| Test | Cause | Change | Before the port; as first built; now |
+|---|---|---|---|
+| `an_end_that_is_short_of_cpu_is_sent_fewer_datagrams_and_keeps_up` | A lazy datagram counted as lost once the other end spoke without acknowledging it, and took all earlier ones with it. Behind a growing queue that was every datagram, so no round trip was measured for 3.8 s. | That inference stops at the first awaited datagram that is missing too. | The slowest batch: under 4; 5.2 to 7.9; 2.9 to 4.8 s, over 11 seeds |
+| `an_overload_that_is_spread_over_many_sessions_is_refused_before_they_wait_long` | A link counted as quiet by the time between its turns, so a sudden burst got no parity and asked for early acknowledgements. Undoing either cured it. The overload was probably judged later for that. | More than three datagrams at once get parity, which there covers four and is no copy. | The longest wait: 12.2 to 14.2; 14.9 to 17.8; 10.8 to 14.2 s, over 6 seeds |
+
+The second change also spares a long reply a round trip when it loses a datagram. Our first guess for the first test, that the inference should wait longer behind a known queue, changed nothing: the queue was not yet known.
+
+An open used to look for a keeper once its link was overdue. That is now a second later, so it goes by a missed heartbeat instead, as soon as before.
+
+**Lazier acknowledgements did not pay.** Commit 9b6d3fc4 has both switches. The three runs shared their cores, which adds acknowledgements to each.
+
+| `quiet-links` | Packets a second | Bare acknowledgements |
+|---|---|---|
+| As kept | 4,214 | 419 |
+| One-way messages wait for the echo | 4,176 | 359 |
+| A share with parity waits 200 ms | 4,253 | 439 |
+
+One percent is not worth a second more for a lost one-way message.

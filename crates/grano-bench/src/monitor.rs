@@ -37,7 +37,7 @@ fn sleeps() -> u64 {
 /// Records the node's costs ten times a second, and its tables once, until the process ends.
 pub fn watch(run: &Run) {
     let (records, end) = (run.records, run.plan.load_end());
-    let (mut last_tick, mut last_cpu, mut last_totals) = (if run.life == 0 { -PERIOD } else { 0 }, 0, [0; 2]);
+    let (mut last_tick, mut last_cpu, mut last_totals) = (if run.life == 0 { -PERIOD } else { 0 }, 0, [0; 4]);
     let (mut last_sleeps, mut last_net) = (0, grano::NetStats::default());
     loop {
         let tick = (run.now().div_euclid(PERIOD) + 1) * PERIOD;
@@ -55,8 +55,9 @@ pub fn watch(run: &Run) {
                 records.board.peak_rss_bytes.fetch_max(memory.peak_bytes, Relaxed);
             }
             if in_load {
-                records.add(Count::Decrements, totals[0] - last_totals[0]);
-                records.add(Count::DecrementPackets, totals[1] - last_totals[1]);
+                for ((count, total), last) in totals.into_iter().zip(last_totals) {
+                    records.add(count, (total - last) as u64);
+                }
                 records.add(Count::Sleeps, sleeps - last_sleeps);
                 for (count, (cause, _)) in records.board.packets.iter().zip(grano::PacketCause::ALL) {
                     let sent = net.packets_sent_for(cause).saturating_sub(last_net.packets_sent_for(cause));
@@ -68,7 +69,7 @@ pub fn watch(run: &Run) {
                     .sample(second, Sample::RssBytes)
                     .store(memory.map_or(0, |m| m.resident_bytes), Relaxed);
             }
-            (last_totals, last_sleeps, last_net) = (totals, sleeps, net);
+            (last_totals, last_sleeps, last_net) = (totals.map(|(_, total)| total), sleeps, net);
         }
         run.must("logging claims", run.claims.spill());
         (last_tick, last_cpu) = (tick, cpu);

@@ -70,6 +70,7 @@ impl Report {
             peak_rss_bytes: nodes.iter().map(|node| node.peak_rss_bytes).sum(),
             reclaim_max_s: merged.max(|summary| summary.slowest_reclaim_ms) as f64 / 1e3,
             leaked_objects: count(Count::Leaked),
+            meetings: Meetings { fast: count(Count::FastMeetings), slow: count(Count::SlowMeetings) },
             releases: Releases {
                 drops: count(Count::Drops),
                 entries: count(Count::Decrements),

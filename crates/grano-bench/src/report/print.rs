@@ -51,6 +51,7 @@ impl Display for Report {
             grano::PacketCause::ALL.map(|(_, name)| format!("{name} {:.0}", self.packets_per_s[name]));
         writeln!(f, "packets     {:.0}/s: {}", self.packets_per_s.values().sum::<f64>(), causes.join(", "))?;
         writeln!(f, "sleeps      {:.0}/s", self.sleeps_per_s)?;
+        writeln!(f, "meetings    {} fast, {} slow", self.meetings.fast, self.meetings.slow)?;
         writeln!(
             f,
             "checked     {} deliveries, {} shares, {} probes, {} frees, {} revocations, {} saves",

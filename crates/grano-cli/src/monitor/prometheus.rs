@@ -31,12 +31,22 @@ const NODE: &[Measure<Status>] = &[
     ("handshakes_failed_total", "Connections that never carried a link.", |node| {
         node.counters.handshakes_failed
     }),
+    ("ticks_behind_total", "Tenths of a second with more packets than the machine could carry.", |node| {
+        node.counters.ticks_behind
+    }),
+    ("meetings_fast_total", "New links whose hand-off went with the handshake.", |node| {
+        node.counters.meetings_fast
+    }),
+    ("meetings_slow_total", "New links whose hand-off waited for it.", |node| node.counters.meetings_slow),
     ("links_closed_total", "Links that ended, cleanly or not.", |node| node.counters.links_broken),
     ("sessions_broken_total", "Sessions that broke on a healthy link.", |node| node.counters.sessions_broken),
     ("unacknowledged_bytes", "Output that other nodes have yet to acknowledge.", |node| {
         node.links.iter().map(|link| link.unacknowledged_bytes).sum()
     }),
 ];
+
+const CAUSE: &[Measure<(String, u64)>] =
+    &[("packets_by_cause_total", "Packets sent, by why they were.", |(_, packets)| *packets)];
 
 const TENANT: &[Measure<TenantStatus>] = &[
     ("tenant_delivered_total", "Messages delivered.", |tenant| tenant.delivered),
@@ -75,6 +85,8 @@ pub(super) fn render(status: Status) -> String {
 impl Collector for Status {
     fn encode(&self, mut page: DescriptorEncoder) -> fmt::Result {
         encode_rows(&mut page, NODE, std::slice::from_ref(self), |_| vec![])?;
+        let causes = &self.counters.packets_by_cause;
+        encode_rows(&mut page, CAUSE, causes, |(cause, _)| vec![("cause", cause.clone())])?;
         // Tenants taken over from another node can share a name with ours.
         encode_rows(&mut page, TENANT, &self.tenants, |tenant| {
             vec![("tenant", tenant.name.clone()), ("key", short(&tenant.key))]

@@ -25,9 +25,15 @@ pub(crate) struct Counters {
     pub handoffs_failed: u64,
     pub releases_sent: u64,
     pub packets_sent: u64,
+    /// The same, by the name of each [`grano::PacketCause`].
+    pub packets_by_cause: Vec<(String, u64)>,
+    /// See [`grano::NetStats::ticks_behind`].
+    pub ticks_behind: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub handshakes_failed: u64,
+    pub meetings_fast: u64,
+    pub meetings_slow: u64,
     pub links_broken: u64,
     pub sessions_broken: u64,
 }

@@ -6,6 +6,7 @@ use crate::*;
 
 /// Runs `script` on each of many seeds, since the network draws what is lost and how Mallory meddles.
 fn on_datagrams(climate: Climate, script: impl Fn(&mut World, u64)) {
+    let climate = Climate { strain: 0.25, ..climate };
     for seed in 0..20 {
         let mut world = World::new(Setup { seed, carrier: Carrier::Datagrams(climate), ..Setup::default() });
         script(&mut world, seed);
