@@ -59,6 +59,8 @@ The first run had 22,020 payments, of which 3,694 came back. The balances summed
 The audit has the same ledger of sent, received and returned, through its own faults, with the reference tied to a grant in three ways. An optimised short run had 1,616 posts that arrived and 1,926 that came back, with no violation.
 An unoptimised one, short of CPU on four shared cores, failed with 341 needless failures and no other kind. The eight that it printed were `Overloaded`, on plain references.
 
+Taking out any one of these fails its test: the check for repeats, the withdrawal, the week of receipts, the new stream after a restore, an alarm's gates, and the mark on a post that a shared call has sent. The heist finds the last two as well.
+
 ## Wrong guesses
 
 - A method that runs while its object is deleted needs no save, so its write is dropped and its reply goes. That would have confirmed a post and lost it. Such a turn is now undone.
@@ -68,3 +70,5 @@ An unoptimised one, short of CPU on four shared cores, failed with 341 needless 
 ## What is left
 
 A snapshot that passes for the original (13.1) keeps its generation, so its new posts pass for repeats. The list of failed posts has no command yet, and no limit but its 90 days.
+
+Keyed retries for clients are not built. They need more than these receipts: a client calls through facets, which take no posts, and a key must be scoped to a whole path, which a turn cannot name without a round trip.
