@@ -5,13 +5,14 @@
 //! promise in a reply settles on. The same holds for a peer's removal.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, Result};
 
 use crate::gate::{Excused, Gates};
 use crate::membrane::Keeping;
-use crate::model::{Cap, Exit, Judgement, Membrane, Payload, Peer, Recipient, Responder};
+use crate::model::{Call, Cap, Exit, Judgement, Membrane, Payload, Peer, Recipient, Responder};
 use crate::turn::{self, Origin, Turn};
 use crate::wait::either;
 
@@ -62,15 +63,21 @@ impl Turn {
             || matches!(self.origin, Origin::Local(..)) && Rule::CutNeighboursReplies.holds()
     }
 
-    /// Takes in such a message. Returns its responder, which lets the result out.
+    /// Takes in such a message. Its responder will let the result out.
     #[inline]
-    pub fn admit(&self, payload: &mut Payload, responder: Responder) -> Responder {
+    pub fn admit(&self, Call { payload, responder, .. }: &mut Call, is_answered_in_turn: bool) {
         if !payload.caps.is_empty() && self.target.gates().has_membrane() {
             self.let_in(&mut payload.caps);
         }
-        if !responder.wants_reply() {
-            return responder;
+        if is_answered_in_turn {
+            self.tally.owes_exit.store(responder.wants_reply(), Relaxed);
+        } else if responder.wants_reply() {
+            *responder = self.with_exit(std::mem::take(responder));
         }
+    }
+
+    #[inline(never)]
+    fn with_exit(&self, responder: Responder) -> Responder {
         let (object, peer) = self.target.hosted().expect("it is hosted");
         let caller = match &self.origin {
             Origin::Local(caller, ..) => caller.clone(),
@@ -99,6 +106,19 @@ impl Turn {
                 self.tally.note_undecided(cap, &membrane, original);
             }
         }
+    }
+}
+
+impl Responder {
+    /// [`Responder::reply`], for the call of the running method. See [`Servant::answers_in_turn`](crate::Servant::answers_in_turn).
+    pub fn answer(mut self, result: Result<Payload>) {
+        let has_references = result.as_ref().is_ok_and(|payload| !payload.caps.is_empty());
+        turn::with_turn(|turn| {
+            let is_needed =
+                turn.tally.owes_exit.load(Relaxed) && (has_references || turn.target.gates().is_quiet());
+            is_needed.then(|| self = turn.with_exit(std::mem::take(&mut self)))
+        });
+        self.reply(result);
     }
 }
 

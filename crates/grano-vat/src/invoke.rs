@@ -263,7 +263,8 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
     }
     // Before the exit is put on, where a refusal could wait for a lease while the next message starts.
     let mut running = None;
-    if method.is_async || servant.answers_later(method.index) {
+    let is_lasting = method.is_async || servant.answers_later(method.index);
+    if is_lasting {
         match turn.admit_lasting(method, method.is_async && servant.is_detached(method.index)) {
             Ok(admitted) => running = admitted,
             Err(why) => {
@@ -275,7 +276,7 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
     }
     call.method = method.index;
     if turn.has_exit() {
-        call.responder = turn.admit(&mut call.payload, call.responder);
+        turn.admit(&mut call, !is_lasting && servant.answers_in_turn());
     }
     if let Some(running) = running {
         return Some((call, method, running));

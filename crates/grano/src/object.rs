@@ -69,6 +69,10 @@ impl<O: Object> Servant for Hosted<O> {
         O::Interface::answers_later(method)
     }
 
+    fn answers_in_turn(&self) -> bool {
+        true
+    }
+
     fn call(&self, call: Call) {
         if call.method == DESCRIBE.index {
             Request::open(Incoming(call), describe::METHOD).1.value(&O::Interface::description());

@@ -26,6 +26,8 @@ pub(crate) struct Tally {
     pub(super) rare: OnceArc<Mutex<Rare>>,
     /// Zero until it is needed.
     pub(super) number: AtomicU64,
+    /// Its responder gets its exit only if the result needs one. See `exit`.
+    pub owes_exit: AtomicBool,
     /// Its synchronous part is over.
     pub(super) is_late: AtomicBool,
     /// Present if it is owed work. See `drain`.
@@ -101,8 +103,8 @@ fn next_call_number() -> u64 {
 impl Tally {
     #[inline(always)]
     pub fn new(came: Came, provenance: Option<Box<Provenance>>, token: Option<Token>) -> Tally {
-        let (places, rare, number, is_late, streak) = Default::default();
-        Tally { came, provenance, places, rare, number, is_late, token, streak }
+        let (places, rare, number, owes_exit, is_late, streak) = Default::default();
+        Tally { came, provenance, places, rare, number, owes_exit, is_late, token, streak }
     }
 
     pub fn inherited(&self) -> Option<&Result<Gates>> {
@@ -157,6 +159,7 @@ impl Tally {
             places: self.places.load(Relaxed).into(),
             rare,
             number: self.number.load(Relaxed).into(),
+            owes_exit: false.into(),
             is_late: true.into(),
             token: self.token.clone(),
             streak: Streak::default(),

@@ -142,7 +142,7 @@ impl Answer {
     #[inline]
     pub fn value<T: Data + ?Sized>(self, value: &T) {
         if self.responder.wants_reply() {
-            self.responder.reply(data::encode(value).map_err(|error| failed(&error)));
+            self.responder.answer(data::encode(value).map_err(|error| failed(&error)));
         }
     }
 
@@ -192,7 +192,7 @@ impl Answer {
             #[cfg(feature = "ledger")]
             crate::durable::note_failure(&error);
         }
-        self.responder.reply(Err(error));
+        self.responder.answer(Err(error));
     }
 }
 
