@@ -1,11 +1,8 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
 # Keeping computing methods to `threads`
 
 ## The problem
 
 The watchdog replaces a thread that is held up in a method, so that one blocking method does not stop the node. It could not tell blocking from computing, so a node with one thread computed on dozens.
-An async method whose channel was always ready made that worse. Tokio gives its cooperative budget only to tasks that it polls itself, so such a method never yielded.
 
 ## Telling them apart
 
@@ -20,11 +17,4 @@ For the same reason a line that has stood still for a second lets one peer throu
 
 ## The budget
 
-| Way to get one | Verdict |
-|---|---|
-| `Handle::block_on` around each poll | It enters the runtime, so a method that calls `blocking_recv` would panic. |
-| A `LocalSet` | It adds a task's wake-up and poll to each of ours. |
-| One budget for a slice of jobs | A synchronous method that blocks on a tokio future would spin once that is spent. |
-| Keeping a `RestoreOnPending` that was made under a whole budget | Chosen. Dropping it restores that budget, and the next is made at once. A test guards against a change in tokio. |
-
-The other ways were judged from tokio's source, and not built.
+An async method whose channel is always ready must also give way, or it computes for ever. The first version kept a `RestoreOnPending` that had been made under a whole tokio budget, and dropped it before each poll. `block_in_place` could not lift that budget, and spun. [block-in-place.md](block-in-place.md) has what replaced it.

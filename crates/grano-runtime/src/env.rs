@@ -10,6 +10,7 @@ use grano_vat::{Env, Runnable, Time};
 use mio::Registry;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::census::Census;
 use crate::pool::WorkerPool;
 use crate::timers::Timers;
 use crate::tokio_context;
@@ -19,12 +20,13 @@ pub(crate) struct SystemEnv {
     pub(crate) wakeup: Arc<Wakeup>,
     pub(crate) timers: Arc<Timers>,
     pub(crate) pool: WorkerPool,
+    pub(crate) census: Census,
 }
 
 impl SystemEnv {
     pub(crate) fn new(registry: &Registry, pool: WorkerPool) -> io::Result<Self> {
         let wakeup = Arc::new(Wakeup::new(registry)?);
-        Ok(Self { timers: Arc::new(Timers::new(wakeup.clone())), wakeup, pool })
+        Ok(Self { timers: Arc::new(Timers::new(wakeup.clone())), wakeup, pool, census: Census::default() })
     }
 }
 
@@ -74,5 +76,14 @@ impl Env for SystemEnv {
 
     fn max_threads(&self) -> usize {
         self.pool.max_running()
+    }
+
+    fn max_computing(&self) -> usize {
+        self.pool.parallelism()
+    }
+
+    fn count_blocked_threads(&self) {
+        self.census.want();
+        self.wakeup.wake();
     }
 }

@@ -81,6 +81,10 @@ impl WorkerPool {
         Ok(Self { parallelism, state: Mutex::default(), watchdog: Alarm::new()?, counters })
     }
 
+    pub(crate) fn parallelism(&self) -> usize {
+        self.parallelism
+    }
+
     pub(crate) fn max_running(&self) -> usize {
         self.parallelism.saturating_add(STAND_INS)
     }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
+use crate::census::Member;
 use crate::env::SystemEnv;
 use crate::output::BUSY_TICK;
 use crate::pool::{PATIENCE, Role, Work};
@@ -28,6 +29,9 @@ const URGENT_JOBS_PER_TURN: usize = 64;
 const BACKLOG: Duration = Duration::from_millis(1);
 /// Shorter jobs spend most of their time under the vat's lock, where a second thread only gets in the way.
 const JOB_WORTH_SHARING: Duration = Duration::from_micros(5);
+/// While jobs wait for a core, how soon and how seldom the owner looks for threads that have blocked.
+const FIRST_CENSUS_GAP: Duration = Duration::from_micros(100);
+const LAST_CENSUS_GAP: Duration = Duration::from_millis(4);
 
 thread_local! {
     /// The runtime that this thread works for. Only ever compared.
@@ -58,7 +62,12 @@ impl Runtime {
         let runtime = self.clone();
         let work = move || {
             WORKS_FOR.set(&*runtime);
-            let worker = &mut Worker { runtime: &runtime, backlog: None };
+            let worker = &mut Worker {
+                runtime: &runtime,
+                member: runtime.env.census.join(),
+                backlog: None,
+                next_census: None,
+            };
             tokio_context::within(runtime.tokio.as_ref(), || runtime.env.pool.work(worker));
         };
         spawn_vital("grano-worker", work)
@@ -92,8 +101,11 @@ fn spawn_vital(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<(
 
 struct Worker<'a> {
     runtime: &'a Runtime,
+    member: Arc<Member>,
     /// Measured for as long as every slice leaves jobs behind.
     backlog: Option<Effort>,
+    /// With the gap before it.
+    next_census: Option<(Instant, Duration)>,
 }
 
 impl Work for Worker<'_> {
@@ -102,6 +114,7 @@ impl Work for Worker<'_> {
         let Some(turn) = shard.lock().as_mut().map(Shard::turn) else { return Role::Owner };
         let read = Instant::now();
         let timers_fired = env.timers.fire(read);
+        self.take_census();
         let stretch = turn.hold.min(LONGEST_STRETCHED_SLICE);
         // A thread that is held up only for want of a core is not worth replacing.
         let patience = |stretch| PATIENCE.max(4 * stretch);
@@ -110,7 +123,7 @@ impl Work for Worker<'_> {
             vat.run_protocol(URGENT_JOBS_PER_TURN);
         }
         if vat.has_urgent_jobs() {
-            let jobs = || _ = vat.run_urgent(URGENT_JOBS_PER_TURN);
+            let jobs = || _ = self.member.run_jobs(|| vat.run_urgent(URGENT_JOBS_PER_TURN));
             if env.pool.run_as_owner(me, patience(stretch), jobs) != Role::Owner {
                 return Role::Replaced;
             }
@@ -140,15 +153,29 @@ impl Work for Worker<'_> {
     }
 
     fn rest(&mut self) {
-        self.backlog = None;
+        (self.backlog, self.next_census) = (None, None);
         self.runtime.env.wakeup.wake();
     }
 }
 
 impl Worker<'_> {
+    /// While jobs wait for a core, tells the vat how many threads are not using theirs.
+    fn take_census(&mut self) {
+        let Runtime { vat, env, .. } = self.runtime;
+        if !env.census.is_wanted() {
+            self.next_census = None;
+        } else if self.next_census.is_none_or(|(due, _)| Instant::now() >= due) {
+            vat.note_blocked_threads(env.census.take());
+            let gap = self.next_census.map_or(FIRST_CENSUS_GAP, |(_, gap)| LAST_CENSUS_GAP.min(2 * gap));
+            let due = Instant::now() + gap;
+            self.next_census = Some((due, gap));
+            env.timers.wake_at(due);
+        }
+    }
+
     /// Runs jobs. Each time that a backlog has lasted a while, says whether several threads suit it.
     fn run_slice(&mut self, slice: Duration) -> Option<bool> {
-        match (self.runtime.run_jobs(slice), &mut self.backlog) {
+        match (self.member.run_jobs(|| self.runtime.run_jobs(slice)), &mut self.backlog) {
             ((_, false), backlog) => *backlog = None,
             (_, backlog @ None) => *backlog = Some(Effort::start()),
             ((jobs, _), Some(effort)) => {

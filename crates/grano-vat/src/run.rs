@@ -64,10 +64,11 @@ impl Vat {
             return true;
         }
         let state = self.state.lock();
-        let Tables { runnable, effects, next_wake, .. } = &state.host;
+        let Tables { runnable, effects, next_wake, cores, .. } = &state.host;
         runnable.iter().any(|peers| !peers.is_empty())
             || !effects.is_empty()
             || has_protocol_jobs(&state)
+            || !cores.line.is_empty() && state.host.next_for_core(self.now()).is_some()
             || *next_wake != Time::NEVER && self.now() >= *next_wake
     }
 
@@ -184,10 +185,7 @@ impl Vat {
     /// Runs a peer's code. [`Tables::finish`] must follow.
     #[inline(always)]
     fn as_job<R>(&self, state: &mut Links<'_>, peer: PeerId, job: impl FnOnce() -> R) -> R {
-        state.host.running += 1;
-        let tenant = state.host.tenant(peer);
-        tenant.running += 1;
-        let is_slow = tenant.was_slow;
+        let is_slow = state.host.begin_job(peer);
         state.unlocked(
             #[inline(always)]
             || {

@@ -19,8 +19,6 @@ const MOST_VISITS: usize = 8;
 /// The node's own peer waits behind no more peers than this. It carries the ledger's heartbeats, and a round of
 /// hundreds of busy tenants can outlast those. Strangers can call it too, so it does not go first.
 const AHEAD_OF_OWN_PEER: usize = 4;
-/// After a job this long, the peer's next one is expected to be slow too.
-const SLOW: Duration = Duration::from_millis(2);
 pub(crate) const REMAINS_PER_JOB: usize = 64;
 /// However busy a node is, slow work gets a job after this many others, and one for each [`SLOW_JOB_GAP`].
 const STEPS_PER_SLOW_JOB: usize = 128;
@@ -114,7 +112,24 @@ pub(crate) fn next_slow_job(state: &mut State, now: Time) -> Option<Job> {
 
 #[inline(always)]
 fn next_tenant_job<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> {
+    if LINE == ALL
+        && !state.host.cores.line.is_empty()
+        && let Some(job) = next_for_core(&mut state.host, now)
+    {
+        return Some(job);
+    }
     if state.host.runnable[LINE].is_empty() { None } else { next_in_line::<LINE>(state, now) }
+}
+
+#[cold]
+fn next_for_core(tables: &mut Tables, now: Time) -> Option<Job> {
+    let peer = tables.take_for_core(now)?;
+    let tenant = tables.tenant(peer);
+    Some(
+        tenant
+            .choose_work::<ALL>(now)
+            .map_or(Job::Done, |kind| Job::Tenant(peer, tenant.take_up::<ALL>(kind))),
+    )
 }
 
 fn next_in_line<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> {
@@ -131,48 +146,34 @@ fn next_in_line<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> 
             tables.visit_ends[LINE] = None;
             continue;
         }
-        // A peer takes a thread only while it has fewer than are spare. Its next job to end lists it again.
-        let running = tables.tenant(peer).running;
-        let may_run = running == 0 || running < tables.env.max_threads().saturating_sub(tables.running);
-        let tenant = tables.tenant(peer);
-        let throttled = tenant.mailbox.throttle.map(|(_, due)| due).filter(|&due| now < due);
-        let has_mail = tenant.ending.is_none() && tenant.mailbox.has_work();
-        let is_ready = match LINE {
-            URGENT => [has_mail && throttled.is_none() && tenant.mailbox.has_urgent_work(), false, false],
-            FREEING => [false, false, tenant.remains.len() > REMAINS_PER_JOB],
-            _ => {
-                let has_tasks = !tenant.tasks.is_empty();
-                let must_poll = has_tasks && tenant.polls_due > 0;
-                [has_mail && throttled.is_none() && !must_poll, has_tasks, !tenant.remains.is_empty()]
-            }
-        };
-        let order = [[1, 2, 0], [2, 0, 1], [0, 1, 2]][usize::from(tenant.rotation)];
-        let kind = order.into_iter().find(|&kind: &u8| is_ready[usize::from(kind)]);
-        let Some(kind) = kind.filter(|_| may_run) else {
-            if LINE == ALL && tenant.mailbox.has_yielded && tenant.running == 0 {
-                tenant.mailbox.idles = tenant.mailbox.idles.wrapping_add(1);
-                tenant.mailbox.put_back();
-                continue;
-            }
-            tenant.is_listed[LINE] = false;
-            tables.runnable[LINE].pop_front();
-            tables.visit_ends[LINE] = None;
-            throttled.filter(|_| has_mail).into_iter().for_each(|due| tables.sleep(peer, due));
-            forget_if_done(state, peer);
-            continue;
-        };
-        if LINE != FREEING {
-            tenant.rotation = kind;
+        if let Some(kind) = tables.tenant(peer).choose_work::<LINE>(now)
+            && tables.may_take_thread(peer, now)
+        {
+            return Some(Job::Tenant(peer, tables.tenant(peer).take_up::<LINE>(kind)));
         }
-        let work = [Work::Turn { is_urgent: LINE == URGENT }, Work::Task, Work::Dispose];
-        return Some(Job::Tenant(peer, work[usize::from(kind)]));
+        let tenant = tables.tenant(peer);
+        if LINE == ALL && tenant.mailbox.has_yielded && tenant.running == 0 && !tenant.awaits_core {
+            tenant.mailbox.idles = tenant.mailbox.idles.wrapping_add(1);
+            tenant.mailbox.put_back();
+            continue;
+        }
+        tenant.is_listed[LINE] = false;
+        let throttled = tenant.throttled_until(now).filter(|_| tenant.has_mail());
+        tables.runnable[LINE].pop_front();
+        tables.visit_ends[LINE] = None;
+        throttled.into_iter().for_each(|due| tables.sleep(peer, due));
+        forget_if_done(state, peer);
     }
 }
 
 /// Frees the number of a dropped peer, once its last objects have been disposed of.
 pub(crate) fn forget_if_done(state: &mut State, peer: PeerId) {
     let tenant = state.host.tenant(peer);
-    if tenant.is_dropped && tenant.running == 0 && tenant.is_listed == [false; 3] && tenant.remains.is_empty()
+    if tenant.is_dropped
+        && tenant.running == 0
+        && tenant.is_listed == [false; 3]
+        && !tenant.awaits_core
+        && tenant.remains.is_empty()
     {
         state.host.tenants[peer.0 as usize] = None;
         state.host.sleepers.remove(&peer);
@@ -182,6 +183,41 @@ pub(crate) fn forget_if_done(state: &mut State, peer: PeerId) {
 }
 
 impl Tenant {
+    #[inline]
+    fn has_mail(&self) -> bool {
+        self.ending.is_none() && self.mailbox.has_work()
+    }
+
+    #[inline]
+    fn throttled_until(&self, now: Time) -> Option<Time> {
+        self.mailbox.throttle.map(|(_, due)| due).filter(|&due| now < due)
+    }
+
+    /// Its next kind of work in that line. The kinds take turns.
+    #[inline(always)]
+    fn choose_work<const LINE: usize>(&self, now: Time) -> Option<u8> {
+        let has_mail = self.has_mail() && self.throttled_until(now).is_none();
+        let is_ready = match LINE {
+            URGENT => [has_mail && self.mailbox.has_urgent_work(), false, false],
+            FREEING => [false, false, self.remains.len() > REMAINS_PER_JOB],
+            _ => {
+                let has_tasks = !self.tasks.is_empty();
+                let must_poll = has_tasks && self.polls_due > 0;
+                [has_mail && !must_poll, has_tasks, !self.remains.is_empty()]
+            }
+        };
+        let order = [[1, 2, 0], [2, 0, 1], [0, 1, 2]][usize::from(self.rotation)];
+        order.into_iter().find(|&kind: &u8| is_ready[usize::from(kind)])
+    }
+
+    #[inline(always)]
+    fn take_up<const LINE: usize>(&mut self, kind: u8) -> Work {
+        if LINE != FREEING {
+            self.rotation = kind;
+        }
+        [Work::Turn { is_urgent: LINE == URGENT }, Work::Task, Work::Dispose][usize::from(kind)]
+    }
+
     #[inline(always)]
     fn is_in_its_lines(&self) -> bool {
         self.is_listed[ALL]
@@ -253,10 +289,7 @@ impl Tables {
 
     #[inline(always)]
     pub(crate) fn finish(&mut self, peer: PeerId, began: Time, turn: Option<Option<Cap>>) {
-        self.running -= 1;
-        let is_slow = self.last_seen >= began + SLOW;
-        let tenant = self.tenant(peer);
-        (tenant.running, tenant.was_slow) = (tenant.running - 1, is_slow);
+        let tenant = self.end_job(peer, began);
         if let Some(target) = turn {
             tenant.starting -= 1;
             target

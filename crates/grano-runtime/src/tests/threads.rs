@@ -250,3 +250,55 @@ fn a_worker_that_dies_ends_its_process() {
     let copy = copy.args(["--exact", std::thread::current().name().unwrap()]).env("IS_DOOMED", "");
     assert_eq!(copy.output().unwrap().status.signal(), Some(rustix::process::Signal::ABORT.as_raw()));
 }
+
+/// The most of 24 methods that ran at once, each for 20 ms, spread over some tenants that have each run one.
+async fn most_at_once(threads: usize, tenants: usize, work: fn(Duration)) -> u64 {
+    let node = Node::with(NetConfig { threads, ..NetConfig::default() });
+    let (running, most) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicU64::new(0)));
+    let tenants: Vec<_> = (0..tenants).map(|_| node.driver.vat().add_peer(new_key())).collect();
+    let call = |tenant: &Arc<grano_vat::Peer>| {
+        let (running, most) = (running.clone(), most.clone());
+        let method = move || {
+            most.fetch_max(running.fetch_add(1, SeqCst) + 1, SeqCst);
+            work(Duration::from_millis(20));
+            running.fetch_sub(1, SeqCst);
+        };
+        tenant.host(object(method)).call(Payload::call("work"))
+    };
+    for tenant in &tenants {
+        call(tenant).await.unwrap();
+    }
+    for reply in tenants.iter().cycle().take(24).map(call).collect::<Vec<_>>() {
+        reply.await.unwrap();
+    }
+    most.load(SeqCst)
+}
+
+fn compute(time: Duration) {
+    let began = Instant::now();
+    while began.elapsed() < time {}
+}
+
+#[tokio::test]
+async fn methods_that_compute_keep_to_the_threads_and_those_that_block_do_not() {
+    for (threads, tenants) in [(1, 1), (2, 1), (1, 6), (2, 6)] {
+        let most = most_at_once(threads, tenants, compute).await;
+        assert!(most <= threads as u64, "{most} methods of {tenants} tenants computed on {threads} threads");
+    }
+    assert!(most_at_once(1, 1, std::thread::sleep).await > 1);
+}
+
+#[tokio::test]
+async fn a_computation_that_never_ends_does_not_keep_a_tenant_from_its_slow_methods() {
+    let node = Node::with(NetConfig { threads: 1, ..NetConfig::default() });
+    let (hog, stop) = (node.driver.vat().add_peer(new_key()), Arc::new(AtomicU64::new(0)));
+    let slow = node.peer.host(object(|| compute(Duration::from_millis(5))));
+    slow.call(Payload::call("work")).await.unwrap();
+    let stopped = stop.clone();
+    let hogging = hog.spawn(async move { while stopped.load(SeqCst) == 0 {} });
+    for _ in 0..2 {
+        slow.call(Payload::call("work")).await.unwrap();
+    }
+    stop.store(1, SeqCst);
+    hogging.await;
+}

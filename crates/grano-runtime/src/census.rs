@@ -1,0 +1,68 @@
+//! Which of the threads that run jobs are blocked, and so leave their core to another.
+//!
+//! A thread's CPU time cannot tell one that is blocked from one that waits for a core, so this asks the kernel.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+#[derive(Default)]
+pub(crate) struct Census {
+    members: Mutex<Vec<Weak<Member>>>,
+    is_wanted: AtomicBool,
+}
+
+/// One worker thread.
+pub(crate) struct Member {
+    /// Absent without `/proc`. The thread is then taken to be blocked, so that no job waits for it.
+    stat: Option<File>,
+    is_in_jobs: AtomicBool,
+}
+
+impl Census {
+    /// Counts this thread for as long as the result is kept.
+    pub(crate) fn join(&self) -> Arc<Member> {
+        let member =
+            Arc::new(Member { stat: File::open("/proc/thread-self/stat").ok(), is_in_jobs: false.into() });
+        let mut members = self.members.lock();
+        members.retain(|member| member.strong_count() > 0);
+        members.push(Arc::downgrade(&member));
+        member
+    }
+
+    pub(crate) fn want(&self) {
+        self.is_wanted.store(true, SeqCst);
+    }
+
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.is_wanted.load(SeqCst)
+    }
+
+    /// Counts the blocked threads, which meets the wish for a census.
+    pub(crate) fn take(&self) -> usize {
+        self.is_wanted.store(false, SeqCst);
+        self.members.lock().iter().filter_map(Weak::upgrade).filter(|member| member.is_blocked()).count()
+    }
+}
+
+impl Member {
+    pub(crate) fn run_jobs<R>(&self, jobs: impl FnOnce() -> R) -> R {
+        self.is_in_jobs.store(true, Relaxed);
+        let result = jobs();
+        self.is_in_jobs.store(false, Relaxed);
+        result
+    }
+
+    fn is_blocked(&self) -> bool {
+        let is_runnable = |stat: &File| {
+            // The line is "ID (NAME) STATE ...", and a name has 15 bytes at most.
+            let mut line = [0; 48];
+            let _ = stat.read_at(&mut line, 0);
+            line.rsplit(|&byte| byte == b')').next().is_some_and(|rest| rest.starts_with(b" R"))
+        };
+        self.is_in_jobs.load(Relaxed) && !self.stat.as_ref().is_some_and(is_runnable)
+    }
+}
