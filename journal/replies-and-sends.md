@@ -1,11 +1,10 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
-# What a send and a reply cost in the vat
+# What a send, a turn and a reply cost in the vat
 
 ## The problem
 
-A call took 17,000 instructions, where a prototype took 3,650. Outside the protocol and the mailboxes, the profile showed no large term, but many layers: a message was built three times on its way to the endpoint,
-a reply crossed three responders, and its result went through the queues of effects, commands and tasks, with 23 atomic operations.
+A call took 20,200 instructions, and a local one 8,500, where a prototype took 3,650 for a call. Outside the protocol the profile showed no large term, but many layers.
+A message was built three times on its way to the endpoint. Once cleared, its 304 bytes were copied about twenty times before its method ran.
+A reply crossed three responders, and its result went through the queues of effects, commands and tasks.
 
 ## Method
 
@@ -16,19 +15,25 @@ A run repeats exactly, but any change moves the work of jemalloc's caches: by up
 
 | Change | Call | One-way | Local | Create | Share |
 |---|---|---|---|---|---|
-| A method's name is checked once, and short MessagePack heads are written in one step | 115 | 280 | 219 | 452 | 1,092 |
-| A reply's slot has one state word, and is filled under the vat's lock | 219 | -44 | -16 | 217 | 456 |
-| A reply with no references skips its membrane, and call numbers come in blocks | 199 | 212 | 426 | 160 | -137 |
-| A plain message goes straight to the endpoint | 214 | 154 | -37 | -40 | 85 |
-| A woken task joins its queue directly | 282 | 17 | 153 | 200 | -314 |
-| A promise pipes its first message without a queue | -20 | 176 | 180 | 475 | 735 |
-| Rare work is out of line, and a local call reads the clock once to be queued | -36 | 118 | 199 | 453 | 165 |
-| Waiting tasks are listed in a slab, with no event listener or box | 34 | 21 | 40 | -370 | 111 |
-| Their sum | 1,007 | 934 | 1,164 | 1,547 | 2,193 |
+| A method's name is checked once, and short MessagePack heads are written in one step | 100 | 198 | 203 | 380 | 529 |
+| A reply's slot has one state word and is filled under the vat's lock, and its task joins its queue directly | 380 | -94 | 188 | -312 | 161 |
+| A reply with no references skips its layers, call numbers come in blocks, and rare work is out of line | 353 | 49 | 380 | 762 | 785 |
+| A plain message goes straight to the endpoint | 452 | 393 | 1 | 129 | -288 |
+| The scheduler chooses only a kind of work, and a neighbour's reference is not copied for each message | 903 | 420 | 1,250 | 1,141 | 1,949 |
+| A look at a local target has no loop over promises and guards | 159 | 148 | 205 | 952 | 927 |
+| A peer that is in line is not listed again | 273 | 172 | 365 | 343 | 833 |
+| A turn stays in one place, with its rare parts in a box | 226 | 266 | 203 | 372 | 461 |
+| A plain local message is queued in one step | 65 | -8 | 243 | 244 | 365 |
+| A promise pipes its first message without a queue | -52 | -23 | 15 | 349 | 171 |
+| A call's exit is made only if its result needs one | 111 | -31 | 152 | 71 | 154 |
+| Their sum | 2,970 | 1,490 | 3,205 | 4,431 | 6,047 |
 
-The sixth change touches neither one-way nor local messages, so its figures there show the noise. The slot also takes three atomic writes where a lock and a count took nine, and only one with a callback. The seventh was measured with the pool below in place.
+With the changes to the protocol and the mailbox that came between these, the five now take 11,733, 7,375, 4,910, 35,555 and 68,551.
+Commit 832e36d took 10,420, 6,007, 4,296, 30,634 and 63,803, so all five are still behind it. It had no last check, no count of owed work, no holders and no rations.
 
-With bodies of 2,048 bytes, moving a message to a new buffer in place of growing it saved 1,720 of a call's 63,700, and 810 of a local call's 6,700.
+The slot also takes three atomic writes where a lock and a count took nine. A local message reads the clock once to be queued, where it read it twice, and an empty queue of commands takes no fence. The counts show none of that.
+
+A slice of jobs may now overrun by 250 µs until it has had 64. That changes packets and ledger entries, which this program does not count. A trial on d110e4e with 32 jobs gave 1.7 times the saves, 1.25 times the mints and 1.2 times the opens.
 
 ## Choices
 
@@ -38,13 +43,19 @@ With bodies of 2,048 bytes, moving a message to a new buffer in place of growing
 
 **A woken task is queued, and not run where its reply arrives.** Running it there would pass over the peers' turns, and the accounting of slow jobs.
 
-**A gated call still boxes its exit.** A responder may be kept, or sent to another thread, so it must carry its gates and object. Inline, that makes every responder 40 bytes where it is 24. Leaving the exit out
-altogether, which is wrong, saved 178 instructions of a call's 10,300 and 104 of a local call's, not counting jemalloc's caches. So that bounds what building it only at the first wait could gain.
+**Only a generated servant goes without its exit.** A responder may be kept, or sent to another thread, so in general it must carry its gates and object. A generated synchronous method answers before it returns, so the turn itself can judge that. A saved object holds its replies, and keeps the exit.
+
+**The last check still takes the lock and reads the clock,** for 170 instructions. It is what keeps a frozen thread from starting a method after a break.
 
 ## What failed
 
-- **A pool of small bodies for each thread** (`9646fad`). Taking and returning one cost about as much as jemalloc's own cache, 51 instructions. It saved a call 320, since 1,024 in flight overflow that cache,
+The first two were tried on the way to 832e36d, and not again.
+
+- **A pool of small bodies for each thread.** Taking and returning one cost about as much as jemalloc's own cache, 51 instructions. It saved a call 320, since 1,024 in flight overflow that cache,
   but local and one-way messages took 225 and 98 more.
 - **Waking a task at once, whatever was queued.** A reply then passed the answer to an earlier promise, which waits for a job. A move through a facet was acknowledged and revoked before the promise for its document had settled, and
   the document was lost. A result now goes into its slot at once only if no such answer is waiting.
-- **The guess that these layers were a fifth of a call.** They gave 6% of it. What is left here is about 2,000 instructions in pieces of 150 at most: moves of 48-byte payloads, function entries, and eight allocations, of which two are the benchmark's own.
+- **The guess that a turn's cost was its checks,** and that one flag could skip them. Each rare case was already behind a test of a few instructions. The cost was in moving the message, so no such flag was built.
+- **The guess that the codec's checks were still 5 to 12%.** Declared values had already removed the reading back. Decoding an argument takes 77 instructions, without its allocation and copy.
+
+What is left of a turn is about 1,100 instructions, in which no line has over 42.
