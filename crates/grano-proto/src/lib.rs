@@ -44,6 +44,7 @@ pub use link::log::{Cursor, Purpose, Transmit, Urgency};
 pub use redeeming::{GiftRefusal, GiftRequest};
 pub use session::exports::{Export, Exports};
 pub use session::imports::Imports;
+pub use session::running::Activity;
 pub use slab::Hasher;
 pub use stats::{LinkStats, Stats, Waits};
 pub use steps::checks::Check;

@@ -131,6 +131,7 @@ pub(crate) fn open<'a>(
             ..
         } => {
             state.accounts.sub(peer, Resource::InboxBytes, cost);
+            state.host.tenant(peer).mailbox.from_here -= 1;
             (responder, stake, is_for_share, from) = (its, duty.stake, flag, sender);
             let caller =
                 if let Recipient::Peer(caller) = &responder.0 { Some(caller.0.clone()) } else { None };

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use grano_proto::effort::touch;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{Duty, PeerId, Reason, Resource, Verdict, WINDOW, absent};
+use grano_proto::{Activity, Duty, PeerId, Reason, Resource, Verdict, WINDOW, absent};
 use grano_wire::{Error, ObjectId, Result, Time};
 
 use crate::backlogs::SLICE;
 use crate::drain::Intake;
 use crate::gate::Entered;
-use crate::model::{Cap, Delivery, Effect, Mailbox, Metered, Object, Payload, Sender, Source, State, Tables};
+use crate::model::{
+    Cap, Delivery, Effect, Mailbox, Metered, Object, Payload, Sender, Source, State, Tables, Tenant,
+};
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::owed::{Token, count_down};
 use crate::party::Slip;
@@ -182,6 +184,15 @@ impl Mailbox {
     }
 }
 
+impl Tenant {
+    /// An idle peer would set all of a session's calls aside, only to find that it has nothing else to do.
+    #[inline]
+    fn activity(&self) -> Activity {
+        let is_idle = self.mailbox.from_here == 0 && self.tasks.is_empty() && self.running == 0;
+        if is_idle { Activity::Idle } else { Activity::Busy { idles: self.mailbox.idles } }
+    }
+}
+
 impl Tables {
     /// Queues a message that has been charged to its peer.
     #[inline]
@@ -328,6 +339,7 @@ impl Deliver for State {
             }
             Source::Local { responder, .. } => {
                 self.accounts.sub(peer, Resource::InboxBytes, delivery.payload.cost());
+                self.host.tenant(peer).mailbox.from_here -= 1;
                 if let Some(error) = error.filter(|_| responder.wants_reply()) {
                     self.host.push(Effect::Complete(responder, Err(error), None));
                 }
@@ -438,7 +450,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
         && !mailbox.is_call_back(delivery);
     // The end of the parking has it looked at again.
     let is_parked = follows_aside && mailbox.has_parked(delivery.object().id());
-    let idles = mailbox.idles;
+    let activity = state.host.tenant(peer).activity();
     let intake = state.host.intake(&delivery.target);
     let is_remote_call = matches!(delivery.source, Source::Remote(..)) && delivery.token.is_none();
     let is_shed = intake == Intake::Refused || intake == Intake::Shed && delivery.is_followed;
@@ -454,7 +466,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     let may_start = match &delivery.source {
         Source::Remote(..) if is_stopped => false,
         Source::Remote(_, receipt) if is_parked => state.fate(receipt, now).map_or(Ok(false), Err)?,
-        Source::Remote(_, receipt) => match state.clear(receipt, now, idles) {
+        Source::Remote(_, receipt) => match state.clear(receipt, now, activity) {
             Verdict::Drop => return Err(None),
             Verdict::Yield => {
                 state.host.tenant(peer).mailbox.has_yielded = true;

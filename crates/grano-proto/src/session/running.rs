@@ -11,6 +11,16 @@ use crate::config::TICK;
 const FIRST_LIMIT: u32 = 8;
 const GROWTH: u32 = 4;
 
+/// Whether a peer has work that could answer the calls which it has started.
+#[derive(Clone, Copy)]
+pub enum Activity {
+    Idle,
+    /// With the number of times that it has run out of work after a [`Verdict::Yield`](crate::Verdict::Yield).
+    Busy {
+        idles: u32,
+    },
+}
+
 /// A session's calls that have started and not been answered.
 pub struct Running {
     count: u32,
@@ -26,13 +36,15 @@ impl Default for Running {
 }
 
 impl Running {
-    /// Whether another may start. `idles` changes each time that the peer has nothing else to do.
+    /// Whether another may start.
     #[inline]
-    pub fn has_room(&mut self, now: Time, idles: u32) -> bool {
+    pub fn has_room(&mut self, now: Time, peer: Activity) -> bool {
         if self.count >= self.limit {
-            let (since, idles_then) = *self.stopped.get_or_insert((now, idles));
-            if idles == idles_then && now - since < TICK {
-                return false;
+            if let Activity::Busy { idles } = peer {
+                let (since, idles_then) = *self.stopped.get_or_insert((now, idles));
+                if idles == idles_then && now - since < TICK {
+                    return false;
+                }
             }
             self.limit = self.count.saturating_mul(GROWTH);
         }

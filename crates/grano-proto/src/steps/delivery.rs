@@ -22,6 +22,7 @@ use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::session::answers::{Answer, Progress};
+use crate::session::running::Activity;
 use crate::steps::chores::{Slice, Unfinished};
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
 use crate::steps::references::Context;
@@ -574,9 +575,8 @@ impl<H: Host> Endpoint<H> {
 /// The moment of delivery.
 impl<H: Host> Endpoint<H> {
     /// Judges a queued message just before it would start. `now` must be a fresh reading of the clock.
-    /// `idles` counts the times that its peer has run out of work after a [`Verdict::Yield`].
     #[inline]
-    pub fn clear(&mut self, receipt: &Receipt, now: Time, idles: u32) -> Verdict {
+    pub fn clear(&mut self, receipt: &Receipt, now: Time, peer: Activity) -> Verdict {
         let Some(s) = self.sessions.find(receipt.session.0) else { return Verdict::Drop };
         let l = self.sessions[s].link;
         if Rule::LeaseAtDelivery.holds() {
@@ -600,7 +600,7 @@ impl<H: Host> Endpoint<H> {
         }
         let is_choked = self.is_choked(lane) && !self.is_exempt(lane, receipt.number);
         let must_yield = !is_choked
-            && !self.sessions[s].running.has_room(now, idles)
+            && !self.sessions[s].running.has_room(now, peer)
             && !self.is_exempt(lane, receipt.number);
         let error = match self.links[l].answers.get_mut(receipt.number) {
             _ if !Rule::CheckCancelled.holds() => return Verdict::Run,

@@ -141,3 +141,15 @@ fn gates_that_nobody_answers_for_take_only_their_giver_s_part_of_the_budget() {
     let shared = crate::pass(&node, &mut maker, other, other.home(out(&own_gate, None)));
     assert!(shared.is_pending(), "the maker's own share is {shared:?}");
 }
+
+#[test]
+fn the_slow_start_sets_nothing_aside_at_a_peer_that_has_no_other_work() {
+    let node = crate::default_node();
+    let (mut stranger, held) = meet(&node, 0);
+    for _ in 0..1000 {
+        stranger.call(Target::Export(held.export), After::Nothing, &Payload::call("later").bytes, &[]);
+    }
+    stranger.send(&node);
+    assert!(!stranger.heard.kinds.contains(&"Backlog"));
+    assert_eq!(node.peers[0].stats().delivered, 1001);
+}
