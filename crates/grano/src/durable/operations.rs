@@ -79,10 +79,15 @@ impl Durable {
         all
     }
 
-    /// See [`grano_ledger::Ledger::leave`]. The node's own peer must still be there to carry that.
-    pub async fn leave(&self) {
+    /// For a stop that has handed nothing over.
+    pub async fn close_loans(&self) {
+        let _hold = self.services.core.hold_clock();
         let terms: Vec<_> = self.groups.values().filter_map(|group| group.leased()).collect();
         futures_util::future::join_all(terms.iter().map(|term| term.close_loans())).await;
+    }
+
+    /// See [`grano_ledger::Ledger::leave`]. The node's own peer must still be there to carry that.
+    pub async fn leave(&self) {
         self.services.ledger.leave().await;
     }
 

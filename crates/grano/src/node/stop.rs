@@ -63,6 +63,8 @@ impl Node {
     async fn stop(&self, mut tenants: Counts) -> Vec<Unfinished> {
         #[cfg(feature = "ledger")]
         {
+            // This waits on timers, which a paused clock never reaches during blocking work.
+            self.0.durable.close_loans().await;
             // As blocking work, so that a test's paused clock does not use up the time for the steps after it.
             let (durable, runtime) = (self.0.durable.clone(), tokio::runtime::Handle::current());
             let closing = async move {
