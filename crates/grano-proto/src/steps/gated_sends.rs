@@ -48,12 +48,12 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// For a moment, refuses the session's new one-way messages that would keep a stop or a move waiting. Those are
-    /// the ones behind a gate, unless they all wait for the path. Returns whether it is live.
-    pub fn hold_back(&mut self, session: SessionId) -> bool {
+    /// the ones behind a gate, unless its peer `is_leaving` or they all wait for the path. Returns whether it is live.
+    pub fn hold_back(&mut self, session: SessionId, is_leaving: bool) -> bool {
         let Some(s) = self.live_session(session) else { return false };
         let (now, warnings) = (self.host.now(), &mut self.links[self.sessions[s].link].warnings);
         warnings.warn_gated(s, now);
-        if self.sessions[s].waiting > 0 {
+        if is_leaving || self.sessions[s].waiting > 0 {
             warnings.warn(s, now);
         }
         true

@@ -135,7 +135,10 @@ impl Drain {
         let vat = self.vat.clone();
         let mut state = vat.links();
         while state.obey(&vat) {}
-        self.slow_sessions.retain(|&session| state.hold_back(session));
+        self.slow_sessions.retain(|&session| {
+            let is_leaving = self.extent.has(state.owner_of(session));
+            state.hold_back(session, is_leaving)
+        });
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
             goes_on = match self.scope(&mut state).step {
