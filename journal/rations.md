@@ -45,6 +45,8 @@ Shares do not care, so only the greedy pay for patience. We took 0.5 s, since a 
 - **Heavy means a long backlog.** At one flooded object, the flooder's backlog drained once she was refused, and then her bystanders' were the longest. It now means getting half of an equal share of the starts.
 - **Each sender can be judged alone.** A steady sender outgrows her share while others work off a burst. So the node's whole backlog must grow too, and senders report what waits with them. The old rule for slow paths then refused 1,746 of her calls, so it now yields to a ration.
 - **Three calm ticks end a ration.** At one message a tick that happened by chance, to 11 of 400 senders a second, and each then had a new half second. The p99 was 1.2 s. It now takes ten, and the ration doubles in each.
+- **Growth means more load.** The short audit on a busy machine had 22 needless refusals within three seconds, and its processes were short of cores. Half a second of that looked like an overload, where the old rule had waited for 1.75 s.
+  A slowed node's backlog grows no faster than the node used to work. So one that grows at under four fifths of its best recent pace gets 5 s. A load of up to 1.8 times what fits is therefore refused later. The table above was made before this.
 
 ## Costs, and what is left
 

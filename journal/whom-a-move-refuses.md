@@ -20,7 +20,8 @@ That alone took the worst seed from 120 to 25, all from moves. Some were on refe
 The deeper mistake was to refuse after one second at all. That was there to stop a backlog from growing, which rations now do. So a tenant that stays is refused only after a third of the grace, which outlasts any third node's lease.
 The cost is that a neighbour who really keeps such a backlog delays the move by 15 s, while the node serves as usual.
 
-A tenant that leaves still has its whole session refused. For a while it did not, and stops in two audits took over 25 s. We suspect that its ever new references outran the naming.
+A tenant that leaves still has its whole session refused. For a while it did not, and stops in two audits took over 25 s, which the audit takes for a death that nobody heard of.
+But putting that back did not cure them. In the one that we then read, the stopping node could reach neither of its keepers.
 
 ## 4.47: sends on promises
 

@@ -3,20 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use grano_proto::{Allowance, Duty, JAM_DEPTH, PeerId, Reason, SessionId};
+use grano_proto::{Allowance, Duty, PeerId, Reason, SessionId};
 use grano_wire::{ObjectId, Ration, Result};
 
+use crate::fullness::Reading;
 use crate::meter::{Crowd, Meter, Word};
 use crate::model::{Backlogs, Delivery, Line, Sender, Source, State};
 
 /// What a tick has found at all the peers so far.
 #[derive(Default)]
 struct Review {
-    /// How many messages wait for their turn, and not for a busy object, and whether any such has started.
-    backlog: u64,
-    has_moved: bool,
-    /// One of their senders is being refused.
-    is_firm: bool,
+    node: Reading,
     words: Vec<(SessionId, Option<ObjectId>, Option<Ration>)>,
 }
 
@@ -24,16 +21,14 @@ struct Review {
 pub(crate) fn tick(state: &mut State) {
     let (tables, mut review) = (&mut state.host, Review::default());
     for (peer, tenant) in (0..).map(PeerId).zip(&mut tables.tenants) {
+        review.node.started += tenant.as_ref().map_or(0, |it| it.mailbox.delivered);
         if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {
             // The ledger sizes its own messages, and must never be refused.
             let queue_delay = if tables.own_peer == Some(peer) { Duration::MAX } else { tables.queue_delay };
-            tenant.mailbox.backlogs.review(tables.awake, queue_delay, tables.is_full, &mut review);
+            tenant.mailbox.backlogs.review(tables.awake, queue_delay, tables.fullness.is_full(), &mut review);
         }
     }
-    // While others work off a burst, a steady sender's share can be too small for a while, and that is no overload.
-    let backlog = if review.backlog > JAM_DEPTH as u64 { review.backlog } else { 0 };
-    tables.is_full =
-        tables.growth.has_lasted(backlog, review.has_moved, tables.queue_delay) || review.is_firm;
+    tables.fullness.note(&review.node, tables.last_seen, tables.queue_delay);
     for (session, object, ration) in review.words {
         state.give_ration(session, object, ration);
     }
@@ -57,8 +52,8 @@ impl Backlogs {
             let new = || Crowd::at_object(backlog().is_some_and(|it| it.was_paused));
             crowds.entry(object).or_insert_with(new).count(meter);
         }
-        review.backlog += crowds[&None].backlog;
-        review.has_moved |= crowds[&None].has_moved;
+        review.node.backlog += crowds[&None].backlog;
+        review.node.has_moved |= crowds[&None].has_moved;
 
         self.lines.retain(|sender, line| {
             let shares = line.head_starts;
@@ -75,7 +70,7 @@ impl Backlogs {
                     (_, allowance, _) => *allowance = ration.map(Allowance::new),
                 }
             }
-            review.is_firm |= line.meter.is_firm();
+            review.node.is_firm |= line.meter.is_firm();
             line.at_objects.retain(|_, (_, meter)| !meter.is_unused());
             !(line.objects.is_empty() && line.at_objects.is_empty() && line.meter.is_unused())
         });

@@ -81,7 +81,7 @@ fn a_flood_of_shares_starves_no_call_and_is_refused_in_the_end() {
     let mut stage = Stage::new(1);
     let mut greedy = stage.callers(GATEWAY, 1, 200, Manner::Share);
     let mut others = stage.callers(GATEWAY, 10, 2, Manner::Call);
-    stage.run(3., &mut [(&mut greedy, 1.5), (&mut others, 0.3)]);
+    stage.run(8., &mut [(&mut greedy, 1.5), (&mut others, 0.3)]);
     assert_served(&others, 100);
     assert!(greedy.refused() > 0);
 }
@@ -186,5 +186,18 @@ fn a_slow_ledger_gets_no_burst_of_saves_refused_but_only_a_load_that_would_keep_
         stage.run(40., &mut [(&mut saves, 1.25)]);
         stage.run(25., &mut []);
         assert!(saves.refused() > 0 && saves.p99() < Duration::from_secs(20), "{:?}", saves.p99());
+    }
+}
+
+#[test]
+fn a_host_that_is_short_of_its_core_refuses_its_usual_load_only_if_that_lasts() {
+    for (seconds, is_refused) in [(4., false), (10., true)] {
+        let mut stage = Stage::new(2);
+        let mut calls = stage.callers(GATEWAY, 5, 10, Manner::Call);
+        for (seconds, stolen) in [(2., 0.), (seconds, 0.75), (5., 0.)] {
+            stage.stolen = stolen;
+            stage.run(seconds, &mut [(&mut calls, 0.5)]);
+        }
+        assert_eq!(calls.refused() > 0, is_refused, "{} were refused", calls.refused());
     }
 }

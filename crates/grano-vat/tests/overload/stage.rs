@@ -107,6 +107,8 @@ pub struct Stage {
     next_tick: Time,
     /// This node neither sends nor receives.
     pub cut_off: Option<usize>,
+    /// The part of the host's core that other programs take.
+    pub stolen: f64,
     pub net: Net,
 }
 
@@ -119,7 +121,16 @@ impl Stage {
         let alice = net.peer(GATEWAY);
         net.ask_each(std::slice::from_ref(&bob), &tenants[0], "new");
         let bob = net.ask_each(&[alice], &bob, "new").remove(0);
-        Stage { tenants, bob, unsaved: worker.unsaved, draws: 0, next_tick: Time(0), cut_off: None, net }
+        Stage {
+            tenants,
+            bob,
+            unsaved: worker.unsaved,
+            draws: 0,
+            next_tick: Time(0),
+            cut_off: None,
+            stolen: 0.,
+            net,
+        }
     }
 
     /// New peers on `node`, each with this many `objects` at every tenant.
@@ -180,7 +191,10 @@ impl Stage {
             self.carry();
             self.unsaved.lock().unwrap().pop_front();
             let end = self.net.nodes[GATEWAY].vat.now();
-            host.run_until(end);
+            self.net.nodes[HOST].spender()(STEP.mul_f64(self.stolen));
+            if host.now() < end {
+                host.run_until(end);
+            }
             self.net.nodes[HOST].spender()(end - host.now());
             if end >= self.next_tick {
                 self.next_tick = self.next_tick + TICK;
