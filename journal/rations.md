@@ -57,3 +57,5 @@ Shares do not care, so only the greedy pay for patience. We took 0.5 s, since a 
 - The host sheds nothing for its age, so only quotas stop a crowd of new peers with one call each.
 
 This closed 9.10, whose accepted calls now take 2.6 s where they took over 8, and 9.20: messages that wait for a ledger aim at 16 s of work, which lets a burst in and still keeps promise 4.
+
+The audit's last step needs a host that sheds calls and is then killed. With rations it once found none, so that host now has inboxes of about 100 calls.

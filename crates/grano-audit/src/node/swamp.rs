@@ -17,16 +17,18 @@ use crate::record::{Authority, Id, Origin, Stamp, new_id};
 
 /// Each hosts cells that are flooded.
 const PEERS: usize = 10;
-/// With few, each object would have a ration of its own, and never the peer.
+/// For each of those.
 const CELLS: usize = 20;
 /// So many more have work of their own, so that the host is busy even while it waits for every flooder.
 const BUSY_PEERS: usize = 4;
-/// Calls of `grind` for each peer. Together they keep the host busy for over 4 s.
+/// About 100 calls. A ration is refused by its sender's own node, so only a quota makes the host itself shed.
+const INBOX_BYTES: usize = 32 << 10;
+/// The first calls of `grind` for each peer, so that every cell has some shed.
 const BACKLOG: usize = 400;
 /// So many more come in each tick, which is several times what it can take.
 const PER_TICK: usize = 12;
 const TICK: Duration = Duration::from_millis(20);
-/// By then the backlog is old.
+/// By then there is room for calls that pass those.
 const LULL: Duration = Duration::from_secs(2);
 /// The host is killed once so many messages have passed calls that it shed, whose refusals must have arrived by then.
 const GAPS: usize = 10;
@@ -48,7 +50,9 @@ pub async fn host(spec: &Spec) -> Result<()> {
         return Ok(());
     }
     // With one worker, the load that swamps it is the same on every machine.
-    let node = Node::builder().cert_ttl(spec.cert_ttl).threads(1).listen("127.0.0.1:0").await?;
+    let quotas = grano::Quotas { inbox_bytes: INBOX_BYTES, ..Default::default() };
+    let node =
+        Node::builder().cert_ttl(spec.cert_ttl).quotas(quotas).threads(1).listen("127.0.0.1:0").await?;
     let peers = [(); PEERS].map(|()| node.transient_peer());
     let others = (0..spec.relays.len()).filter(|&other| other != spec.swamped).cycle();
     let counters = join_all(peers.iter().zip(others).map(|(me, other)| insist(me, other))).await;
