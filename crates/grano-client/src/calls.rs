@@ -64,7 +64,7 @@ impl Calls {
             let is_piped = call.wait == wait;
             self.send(call, is_piped);
         }
-        self.tables.promise_of(wait)
+        self.tables.promise_of(wait, &self.peer)
     }
 
     fn send(self: &Arc<Self>, Unsent { wait, target, message, options, end, scope }: Unsent, is_piped: bool) {

@@ -1,14 +1,43 @@
 //! A client's orderly end, a step in each turn.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_vat::{Drain, Error, ErrorKind, Progress, Result, Time, Vat};
+use grano_vat::{Cap, Drain, Error, ErrorKind, Progress, Result, Time, Vat};
+
+use crate::seam::Id;
 
 /// How long connections get for their last acknowledgements.
 const GRACE: Duration = Duration::from_secs(1);
 
-pub enum Closing {
+/// The promises that have one-way messages on them. If one breaks, the vat counts no loss.
+#[derive(Default)]
+pub struct Promised(BTreeMap<Id, Cap>);
+
+impl Promised {
+    pub fn note(&mut self, id: Id, target: Cap) {
+        if target.is_pending() {
+            self.0.insert(id, target);
+        }
+    }
+
+    /// They would keep their objects alive.
+    pub fn forget_settled(&mut self) {
+        self.0.retain(|_, target| target.is_pending());
+    }
+
+    fn have_all_arrived(&self) -> bool {
+        self.0.values().all(|target| !target.is_pending() && target.failure().is_none())
+    }
+}
+
+pub struct Closing {
+    step: Step,
+    has_lost: bool,
+}
+
+enum Step {
     /// It finishes the work that it has accepted.
     Draining(Box<Drain>),
     /// It delivers what it has sent.
@@ -18,36 +47,35 @@ pub enum Closing {
 }
 
 impl Closing {
-    pub fn begin(vat: &Arc<Vat>) -> Self {
-        Self::Draining(vat.begin_stop().into())
+    pub fn begin(vat: &Arc<Vat>, promised: &mut Promised) -> Self {
+        promised.forget_settled();
+        Self { step: Step::Draining(vat.begin_stop().into()), has_lost: false }
     }
 
     /// Returns the result once it is over.
-    pub fn advance(&mut self, vat: &Arc<Vat>, connections: usize) -> Option<Result<()>> {
-        match self {
-            Self::Draining(drain) => {
+    pub fn advance(&mut self, vat: &Arc<Vat>, promised: &Promised, connections: usize) -> Option<Result<()>> {
+        match &mut self.step {
+            Step::Draining(drain) => {
                 if drain.poll() != Progress::Working {
+                    self.has_lost =
+                        !promised.have_all_arrived() || drain.behind().iter().any(|it| it.messages > 0);
                     vat.leave();
-                    *self = Self::Leaving;
+                    self.step = Step::Leaving;
                 }
             }
-            Self::Leaving if vat.has_left() => {
+            Step::Leaving if vat.has_left() => {
                 vat.close();
-                *self = Self::Closed(vat.now());
+                self.step = Step::Closed(vat.now());
             }
-            Self::Closed(since) if vat.is_fenced() && (connections == 0 || vat.now() > *since + GRACE) => {
+            Step::Closed(since) if vat.is_fenced() && (connections == 0 || vat.now() > *since + GRACE) => {
                 let unconfirmed: usize = vat.links().take_unconfirmed().values().sum();
-                return Some(match unconfirmed + vat.take_lost().values().sum::<usize>() {
-                    0 => Ok(()),
-                    count => Err(Error::new(
-                        ErrorKind::OutcomeUnknown,
-                        format_args!(
-                            "the client has closed, and {count} one-way messages may not have started"
-                        ),
-                    )),
-                });
+                if self.has_lost || unconfirmed + vat.take_lost().values().sum::<usize>() > 0 {
+                    let why = "the client has closed, and some one-way messages may not have started";
+                    return Some(Err(Error::new(ErrorKind::OutcomeUnknown, why)));
+                }
+                return Some(Ok(()));
             }
-            Self::Leaving | Self::Closed(_) => {}
+            Step::Leaving | Step::Closed(_) => {}
         }
         None
     }

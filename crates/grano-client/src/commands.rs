@@ -60,7 +60,9 @@ impl Client {
             }
             Command::Pipe { new, wait } => name(new, self.calls.pipe(wait)?),
             Command::Send { target, method, arguments } => {
-                tables.cap(target)?.send(message(method, arguments)?)?
+                let cap = tables.cap(target)?;
+                cap.send(message(method, arguments)?)?;
+                self.promised.lock().note(target, cap);
             }
             Command::Cancel { wait } => self.calls.cancel(wait),
             Command::Settled { wait, reference } => {
@@ -124,7 +126,7 @@ impl Client {
             }
             Command::Close { wait } => match &mut *self.closing.lock() {
                 Some(_) => return Err(Error::new(ErrorKind::Invalid, "the client is closing already")),
-                closing => *closing = Some((wait, Closing::begin(&self.vat))),
+                closing => *closing = Some((wait, Closing::begin(&self.vat, &mut self.promised.lock()))),
             },
             Command::Resolved { hint, places } => self.network.lock().resolved(&hint, places),
             Command::Receive { from, mut datagram } => self.network.lock().receive(&from, &mut datagram),

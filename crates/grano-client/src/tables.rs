@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use grano::{Any, Reconnecting, Revoker};
 use grano_vat::turn::Scope;
-use grano_vat::{Cap, Control, Error, ErrorKind, Payload, Resolver, Responder, Result, Task};
+use grano_vat::{Cap, Control, Error, ErrorKind, Payload, Peer, Resolver, Responder, Result, Task};
 use parking_lot::Mutex;
 
 use crate::seam::{Body, Event, Id, Outcome, failure};
@@ -100,10 +100,13 @@ impl Tables {
     }
 
     /// What stands for the result of a wait, until the binding has heard of its end.
-    pub fn promise_of(&self, id: Id) -> Result<Cap> {
+    pub fn promise_of(&self, id: Id, peer: &Peer) -> Result<Cap> {
         let promised = self.with_wait(id, |wait| {
             if wait.promise.is_none() {
-                (wait.promise, wait.resolver) = Some(Cap::promise()).unzip();
+                let (promise, resolver) = Cap::promise();
+                // Otherwise a close would not wait for the one-way messages on it.
+                resolver.belong_to(peer);
+                (wait.promise, wait.resolver) = (Some(promise), Some(resolver));
             }
             wait.promise.clone()
         });
