@@ -6,7 +6,9 @@ crates/grano-client/src/seam.rs defines the commands and the events.
 import asyncio
 import contextvars
 import itertools
+import os
 import threading
+import weakref
 from collections import deque
 from collections.abc import Callable
 from typing import Any, Protocol
@@ -42,12 +44,14 @@ class Engine:
         self._context = contextvars.copy_context()
         self._hosting = hosting
         self._core: Core | None = Core(hosting.deliver, public_only)
+        self._why_stopped = "the client has closed"
         self._pack = msgpack.Packer().pack
         self._udp = Udp(lambda place, datagram: self.tell("Receive", place, datagram))
         self._waits: dict[int, Done] = {}
         self._lookups: set[asyncio.Task[None]] = set()
         self._is_turn_due = False
         self._timer: asyncio.TimerHandle | None = None
+        _engines.add(self)
 
     async def start(self) -> None:
         await self._udp.open()
@@ -58,11 +62,18 @@ class Engine:
         for lookup in self._lookups:
             lookup.cancel()
         while self._waits:
-            self._waits.popitem()[1](OutcomeUnknown("the client has closed"))
+            self._waits.popitem()[1](OutcomeUnknown(self._why_stopped))
+
+    def disown(self) -> None:
+        """In the child of a fork, where it could take the parent's replies for its own."""
+        # Another thread may have been inside the core, so that is not dropped.
+        _disowned.append(self._core)
+        self._core = None
+        self._why_stopped = "a client cannot be used after a fork: connect again in the new process"
 
     def order(self, name: str, *fields: object) -> None:
         if self._core is None:
-            raise NotDelivered("the client has closed")
+            raise NotDelivered(self._why_stopped)
         if threading.get_ident() != self._thread:
             raise Invalid("a client and its references can be used only on the thread of its event loop")
         command: dict[str, object] = {name: fields}
@@ -133,3 +144,17 @@ class Engine:
         except (OSError, ValueError) as error:
             result = {"Err": str(error)}
         self.tell("Resolved", hint, result)
+
+
+_engines: weakref.WeakSet[Engine] = weakref.WeakSet()
+_disowned: list[Core | None] = []
+
+
+def _disown_all() -> None:
+    for engine in _engines:
+        engine.disown()
+
+
+# Windows has no fork.
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_disown_all)

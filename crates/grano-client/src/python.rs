@@ -32,6 +32,8 @@ struct Core(Client);
 impl Core {
     #[new]
     fn new(deliver: Py<PyAny>, public_only: bool) -> Self {
+        // A fork copies this thread's generator, so each child would make the same keys.
+        rand::rng().reseed().expect("the system has randomness");
         let callbacks = Callbacks { start: boot_time::Instant::now(), deliver };
         Self(Client::new(callbacks, Settings { public_only, ..Settings::default() }))
     }
