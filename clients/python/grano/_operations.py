@@ -35,6 +35,8 @@ class _View(Ref):
     __slots__ = ("_reference", "_send")
 
     def __init__(self, reference: Ref, send: Callable[[str, tuple[object, ...]], object]) -> None:
+        if isinstance(reference, _View):
+            raise Invalid("give all of a call's options at once, and none for a one-way message")
         self._engine, self._reference, self._send = reference._engine, reference, send
 
     def _get_id(self) -> int:
@@ -54,7 +56,7 @@ def release(reference: Ref) -> None:
 
 def call(reference: Ref, method: str, *values: object) -> Reply[Any]:
     """Calls a method by its name, which may be one that Python cannot spell."""
-    return start_call(reference, method, values)
+    return cast(Reply[Any], reference._invoke(method, *values))
 
 
 def with_options(reference: R, *, timeout: float | None = None, start_within: float | None = None) -> R:

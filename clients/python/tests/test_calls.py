@@ -102,6 +102,16 @@ async def test_calls_are_cancelled_also_with_their_task(me: grano.Client, site: 
     assert (await stalled, await log.read()) == ("gone", [])
 
 
+async def test_a_time_limit_is_never_dropped(me: grano.Client, site: Site) -> None:
+    late = grano.with_options(await me.open(site["carol"], Desk), start_within=0)
+    with pytest.raises(grano.Cancelled):
+        await grano.call(late, "echo", 0)
+    with pytest.raises(grano.Invalid):
+        grano.with_options(late, timeout=1)
+    with pytest.raises(grano.Invalid):
+        grano.oneway(late)
+
+
 async def test_it_can_keep_to_public_addresses(site: Site) -> None:
     async with grano.connect(public_only=True) as me:
         with pytest.raises(grano.NotDelivered, match="dial policy"):
