@@ -6,7 +6,7 @@ import inspect
 import logging
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partialmethod
 from typing import TypeVar, cast
 
 import msgpack
@@ -46,8 +46,7 @@ class _Call:
         self._end({"Ok": to_body(self.engine, value if self.wants_reply else None)})
 
     def fail(self, error: BaseException) -> None:
-        text = str(error) or type(error).__name__
-        self._end({"Err": text.encode(errors="replace").decode()})
+        self._end({"Err": _text_of(error)})
         # Nobody else would hear of a one-way message's failure.
         level = logging.DEBUG if self.wants_reply else logging.ERROR
         _log.log(level, "the method %s failed", self.method, exc_info=error)
@@ -68,6 +67,20 @@ class _Call:
         self.is_answered = True
 
 
+def _text_of(error: BaseException) -> str:
+    """If this raised in its turn, the call would never be answered."""
+    try:
+        return str(error).encode(errors="replace").decode() or type(error).__name__
+    except Exception:
+        return type(error).__name__
+
+
+def _is_method(member: object) -> bool:
+    """A decorator such as `functools.cache` makes one that is no function. A property is none."""
+    is_decorated = callable(member) and inspect.ismethoddescriptor(member) and hasattr(member, "__wrapped__")
+    return inspect.isfunction(member) or isinstance(member, classmethod | partialmethod) or is_decorated
+
+
 def _raise(error: BaseException) -> None:
     raise error
 
@@ -85,8 +98,7 @@ class Objects:
         methods = {
             name: getattr(hosted, name)
             for name, member in inspect.getmembers_static(hosted)
-            if name[:1] != "_"
-            and (inspect.isfunction(member) or isinstance(member, staticmethod | classmethod))
+            if name[:1] != "_" and _is_method(member)
         }
         new = self.engine.make("Host", type(hosted).__name__, list(methods))
         self._objects[new] = methods

@@ -1,4 +1,5 @@
 import asyncio
+import functools
 import weakref
 
 import pytest
@@ -48,6 +49,39 @@ async def test_only_its_public_methods_can_be_called(me: grano.Client, site: Sit
     assert await alice.ask(folder, "whose", []) == {"Ok": 64}
     with pytest.raises(grano.Failed, match="Folder cannot be sent"):
         await folder.unsendable()
+
+
+async def test_a_decorated_method_can_be_called_and_a_cached_property_cannot(me: grano.Client) -> None:
+    class Sums:
+        @functools.cache  # noqa: B019
+        def double(self, number: int) -> int:
+            return number * 2
+
+        @staticmethod
+        def one() -> int:
+            return 1
+
+        @functools.cached_property
+        def size(self) -> int:
+            raise AssertionError("a property is not even read")
+
+    sums = me.host(Sums())
+    assert await sums.double(await sums.one()) == 2
+    with pytest.raises(grano.Invalid):
+        await sums.size()
+
+
+async def test_an_error_that_has_no_text_reaches_its_caller(me: grano.Client) -> None:
+    class MuteError(Exception):
+        def __str__(self) -> str:
+            raise AttributeError
+
+    class Mute:
+        def fail(self) -> None:
+            raise MuteError
+
+    with pytest.raises(grano.Failed, match="MuteError"):
+        await grano.with_options(me.host(Mute()), timeout=5).fail()
 
 
 async def test_a_revocation_ends_what_was_answered_late_unless_outright(me: grano.Client, site: Site) -> None:
