@@ -5,6 +5,7 @@
 //! A *witness* is a second seal, kept outside the folder. It outlives the folder, and shows up a
 //! rollback that keeps files as they were, such as a snapshot's. Both start with the store's [`Count`],
 //! which shows up a store that was put back without its seal, or a snapshot of a running node.
+//! Until a reboot, a [`Tally`] shows up a snapshot that has the witness too.
 
 use std::{
     fs::{File, Metadata},
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Config, Error, Result, backup, codec, folder,
     history::Doubt,
+    slate::Tally,
     store::{Count, FileStore, Store},
 };
 
@@ -125,6 +127,7 @@ fn birth(file: &Metadata) -> u64 {
 pub(crate) struct Seals {
     seal: PathBuf,
     witness: Option<PathBuf>,
+    tally: Option<Tally>,
     provenance: Provenance,
     /// The token and the time of birth of the seal that this run made.
     made: Option<(u64, u64)>,
@@ -137,13 +140,24 @@ impl Seals {
         let provenance = Provenance::of(folder, config.witness.as_deref())?;
         let witness = config.witness.as_deref().map(Found::read).transpose()?.flatten();
         let left = witness.and_then(|found| found.stamp).map_or_else(Vec::new, |stamp| stamp.left);
-        Ok(Self { seal: folder.join(SEAL), witness: config.witness.clone(), provenance, made: None, left })
+        // A machine may have no place for it, which is no worse than a reboot.
+        let tally = config.witness.as_ref().and_then(|_| Tally::of(folder, config.me.id).ok());
+        Ok(Self {
+            seal: folder.join(SEAL),
+            witness: config.witness.clone(),
+            tally,
+            provenance,
+            made: None,
+            left,
+        })
     }
 
     /// Casts doubt on records that may be old, and only then replaces the evidence.
     /// Call it again for a store that replaces a damaged one, since that counts from the start.
     pub(crate) fn start(&mut self, disk: &FileStore, config: &Config) -> Result<()> {
-        let is_behind = self.paths().any(|path| disk.count().is_behind(path));
+        let tally =
+            self.tally.iter().filter(|_| self.provenance == Provenance::Latest).map(|tally| &tally.path);
+        let is_behind = self.paths().chain(tally).any(|path| disk.count().is_behind(path));
         let store: &dyn Store = disk;
         if self.provenance == Provenance::Lost {
             store.write_blocking(vec![Doubt::record(config.me.id, Some(Doubt::Refilling(None)))])?;
@@ -174,6 +188,9 @@ impl Seals {
         }
         self.renew(count, false)?;
         self.made = self.identity()?;
+        if let Some(Err(error)) = self.tally.as_ref().map(|tally| count.copy_to(&tally.path)) {
+            tracing::warn!(%error, "cannot count writes in memory, so a snapshot that has the witness would pass");
+        }
         Ok(self.witness.as_deref().map_or(Ok(()), |witness| count.copy_to(witness))?)
     }
 

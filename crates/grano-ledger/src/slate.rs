@@ -1,4 +1,4 @@
-//! Pledges as files in `/dev/shm`. Those outlive the process and end with the boot. Losing one only costs time.
+//! Files in `/dev/shm`, which outlive the process, end with the boot, and are in no snapshot of a disk.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -25,7 +25,7 @@ pub(crate) type Slates = Box<dyn Fn(MemberId) -> Option<Arc<dyn Slate>> + Send +
 
 /// The slates of whoever holds this folder's lock.
 pub(crate) fn in_memory(folder: &Folder) -> Slates {
-    let site = open_site(folder).inspect_err(|error| {
+    let site = open_site(folder.path(), folder.lock().site).inspect_err(|error| {
         tracing::warn!(%error, "cannot use {MEMORY}, so after a crash this node must hear every member of its ledgers");
     });
     let site = site.ok();
@@ -35,7 +35,21 @@ pub(crate) fn in_memory(folder: &Folder) -> Slates {
     })
 }
 
-fn open_site(folder: &Folder) -> io::Result<(PathBuf, File)> {
+/// A file for the count of writes that a node has made at one path, whichever disk was mounted there.
+pub(crate) struct Tally {
+    pub path: PathBuf,
+    _lock: File,
+}
+
+impl Tally {
+    pub(crate) fn of(folder: &Path, node: MemberId) -> io::Result<Self> {
+        let name = xxhash_rust::xxh3::xxh3_128(fs::canonicalize(folder)?.as_os_str().as_encoded_bytes());
+        let (site, lock) = open_site(folder, name)?;
+        Ok(Self { path: site.join(node.to_string()), _lock: lock })
+    }
+}
+
+fn open_site(folder: &Path, name: u128) -> io::Result<(PathBuf, File)> {
     let user = rustix::process::geteuid().as_raw();
     let root = Path::new(MEMORY).join(format!("grano-{user}"));
     let create = |path| DirBuilder::new().recursive(true).mode(0o700).create(path);
@@ -50,12 +64,12 @@ fn open_site(folder: &Folder) -> io::Result<(PathBuf, File)> {
     for site in fs::read_dir(&root)? {
         let _ = remove_if_orphaned(&site?.path());
     }
-    let site = root.join(format!("{:032x}", folder.lock().site));
+    let site = root.join(format!("{name:032x}"));
     create(&site)?;
     let lock = File::open(&site)?;
     lock.lock_shared()?;
     let _ = fs::remove_file(site.join(FOLDER));
-    symlink(fs::canonicalize(folder.path())?, site.join(FOLDER))?;
+    symlink(fs::canonicalize(folder)?, site.join(FOLDER))?;
     Ok((site, lock))
 }
 

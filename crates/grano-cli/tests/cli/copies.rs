@@ -296,3 +296,19 @@ fn nodes_that_started_before_their_disks_were_mounted_keep_their_tickets() {
     site.await_ready(0);
     site.run("call plan.ticket read").text();
 }
+
+#[test]
+fn a_snapshot_with_the_witness_revives_no_ticket_if_the_machine_has_not_rebooted() {
+    for signal in [Signal::KILL, Signal::TERM] {
+        let mut site = Site::running(1);
+        site.furnish("node0", "carol", "document", "plan");
+        site.sh("cp -a node0 snapshot && ln node0/data/ledger.seal seal");
+        site.run("ticket revoke carol plan.ticket").text();
+        site.stop(0, signal);
+        // A stop replaces the seal, so only a link to the old one can stand for its snapshot.
+        site.sh("cp -a snapshot/. node0 && rm node0/data/ledger.seal && mv seal node0/data/ledger.seal");
+        site.start(0);
+        eventually("it serves", || site.run("tenant list").code == 0);
+        site.run("call plan.ticket read").fails(77, "closed");
+    }
+}

@@ -4,6 +4,7 @@
 //! notices when the whole store is removed or swapped for an older one.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
@@ -59,8 +60,8 @@ fn encode(number: u64) -> [[u8; 8]; 2] {
 pub(crate) struct Count {
     inside: File,
     beside: File,
-    /// A copy outside the data folder, which a rollback of the folder leaves ahead.
-    witness: Mutex<Option<File>>,
+    /// Copies outside the data folder, which a rollback of the folder leaves ahead.
+    witnesses: Mutex<BTreeMap<PathBuf, File>>,
     at_open: u64,
     latest: AtomicU64,
     is_condemned: Mutex<bool>,
@@ -75,7 +76,7 @@ impl Count {
         Ok(Self {
             inside,
             beside,
-            witness: Mutex::default(),
+            witnesses: Mutex::default(),
             at_open: number,
             latest: number.into(),
             is_condemned: false.into(),
@@ -94,8 +95,11 @@ impl Count {
 
     /// Keeps a copy there from now on.
     pub(crate) fn copy_to(&self, witness: &Path) -> io::Result<()> {
-        let (file, mut kept) = (File::options().write(true).open(witness)?, self.witness.lock());
-        overwrite(kept.insert(file), self.latest.load(SeqCst))
+        let file = File::options().write(true).create(true).truncate(false).open(witness)?;
+        let mut witnesses = self.witnesses.lock();
+        overwrite(&file, self.latest.load(SeqCst))?;
+        witnesses.insert(witness.into(), file);
+        Ok(())
     }
 
     /// After a power cut a copy that is not synced may be low, but it is never high.
@@ -103,10 +107,10 @@ impl Count {
     pub(super) fn set(&self, number: u64, is_kept: bool) -> io::Result<()> {
         let is_condemned = self.is_condemned.lock();
         overwrite(&self.beside, if *is_condemned { CONDEMNED } else { number })?;
-        let witness = self.witness.lock();
-        [&self.inside].into_iter().chain(&*witness).try_for_each(|file| overwrite(file, number))?;
+        let witnesses = self.witnesses.lock();
+        [&self.inside].into_iter().chain(witnesses.values()).try_for_each(|file| overwrite(file, number))?;
         self.latest.store(number, SeqCst);
-        drop(witness);
+        drop(witnesses);
         if is_kept { Ok(()) } else { self.inside.sync_data() }
     }
 
