@@ -74,9 +74,10 @@ impl Driver {
         self.port.address
     }
 
-    /// Exempts a contact that the operator supplied from the dial policy, as [`NetConfig::trusted`] does.
-    pub fn trust(&self, contact: Contact) {
-        self.addresses.trust(contact);
+    /// A function that exempts a contact from the dial policy, as [`NetConfig::trusted`] does.
+    pub fn trusting(&self) -> impl Fn(Contact) + Send + Sync + use<> {
+        let addresses = self.addresses.clone();
+        move |contact| addresses.trust(contact)
     }
 
     /// What the driver has done so far.

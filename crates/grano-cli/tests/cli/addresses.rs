@@ -162,3 +162,19 @@ fn a_ticket_from_before_the_keepers_finds_them_while_the_histories_differ() {
     });
     assert_eq!(site.run("call plan.ticket read").text().trim(), "kept");
 }
+
+#[test]
+fn the_dial_policy_does_not_keep_a_node_from_its_keepers() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    readdress(&site, 1, 11);
+    let_word_spread();
+    for node in 0..3 {
+        site.stop(node, Signal::KILL);
+        site.set(node, "dial", "\"public\"");
+    }
+    (0..3).for_each(|node| site.start(node));
+    (0..3).for_each(|node| site.await_ready(node));
+    site.stop(0, Signal::KILL);
+    site.run("call plan.ticket read").text();
+}

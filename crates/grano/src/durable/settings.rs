@@ -19,6 +19,9 @@ pub(crate) enum Storage {
     Folder(PathBuf),
 }
 
+/// Exempts a contact from the dial policy.
+pub(super) type Trust = Arc<dyn Fn(Contact) + Send + Sync>;
+
 #[derive(Default)]
 pub(crate) struct Settings {
     pub storage: Storage,
@@ -29,6 +32,7 @@ pub(crate) struct Settings {
     /// The addresses that the program has given for this node.
     pub advertised: Vec<String>,
     pub takeover: Option<bool>,
+    pub(super) trust: Option<Trust>,
     pub(super) kinds: Kinds,
 }
 
@@ -66,6 +70,10 @@ impl Settings {
 
     pub fn advertising(self, hints: &[String]) -> Self {
         Self { advertised: hints.to_vec(), ..self }
+    }
+
+    pub fn trusting(self, trust: Trust) -> Self {
+        Self { trust: Some(trust), ..self }
     }
 
     pub fn data_dir(&self) -> Option<&Path> {

@@ -158,7 +158,7 @@ impl NodeBuilder {
 
     /// Adds nodes to ask when a ticket's host is not where the ticket says. They are never shown a secret.
     pub fn seeds(mut self, seeds: impl IntoIterator<Item = Contact>) -> Self {
-        self.seeds.extend(seeds);
+        self.seeds.extend(seeds.into_iter().inspect(|seed| self.net.trusted.push(seed.clone())));
         self
     }
 
@@ -230,6 +230,11 @@ impl NodeBuilder {
         #[cfg(feature = "ledger")]
         let settings = self.durable.advertising(&self.net.advertise);
         let transport = transport(self.net, Config { process, ..self.config }, key.clone())?;
+        #[cfg(feature = "ledger")]
+        let settings = match &transport {
+            Transport::Sockets(driver) => settings.trusting(Arc::new(driver.trusting())),
+            Transport::Memory(_) => settings,
+        };
         let system = transport.vat().add_peer(key);
         system.set_the_nodes();
         tickets::install_routes(&system);

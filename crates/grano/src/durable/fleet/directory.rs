@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::Fleet;
+use crate::durable::settings::Trust;
 use crate::durable::{Settings, write_line};
 
 const FILE: &str = "addresses";
@@ -33,6 +34,7 @@ pub(in crate::durable) struct Directory {
     entries: RwLock<Entries>,
     /// Locked while it is written.
     file: Option<Mutex<PathBuf>>,
+    trust: Option<Trust>,
 }
 
 impl Entry {
@@ -61,7 +63,13 @@ impl Directory {
             entries.insert(own, Entry { serial, hints: settings.advertised.clone() });
         }
         let fleet = watch::Sender::new(settings.fleet.clone());
-        Self { own, fleet, entries: entries.into(), file: file.map(Mutex::new) }
+        Self {
+            own,
+            fleet,
+            entries: entries.into(),
+            file: file.map(Mutex::new),
+            trust: settings.trust.clone(),
+        }
     }
 
     /// The node with the addresses that it advertises, if those are known.
@@ -73,12 +81,14 @@ impl Directory {
     }
 
     /// The same after its given addresses, which may lead over a private network.
+    /// A neighbour is no stranger, so the dial policy lets them all pass.
     pub fn to_dial(&self, mut node: Contact) -> Contact {
         for hint in self.entries.read().get(&node.key).iter().flat_map(|entry| &entry.hints) {
             if !node.hints.contains(hint) {
                 node.hints.push(hint.clone());
             }
         }
+        self.trust.iter().for_each(|trust| trust(node.clone()));
         node
     }
 

@@ -69,7 +69,7 @@ pub(in crate::durable) async fn run(services: Arc<Services>) {
             let entries = directory.about(&concerned);
             if sent.get(&node.key).is_none_or(|(earlier, _)| *earlier != entries) {
                 sent.insert(node.key, (entries, None));
-                let (services, node) = (services.clone(), directory.to_dial(node.clone()));
+                let (services, node) = (services.clone(), node.clone());
                 greetings
                     .spawn(async move { greet(&services, &node, &concerned).await.map_err(|_| node.key) });
             }
