@@ -178,3 +178,45 @@ fn the_dial_policy_does_not_keep_a_node_from_its_keepers() {
     site.stop(0, Signal::KILL);
     site.run("call plan.ticket read").text();
 }
+
+/// For a stopped node's folder.
+fn set_address(site: &Site, node: usize, address: usize) {
+    for key in ["listen", "advertise"] {
+        site.set(node, key, &format!("{:?}", site.address(address)));
+    }
+    site.set(node, "metrics", &format!("{:?}", site.metrics_address(node)));
+}
+
+#[test]
+fn a_copy_of_a_running_node_is_refused_though_its_neighbours_have_moved() {
+    let mut site = Site::running(3);
+    [1, 2].into_iter().for_each(|node| readdress(&site, node, 10 + node));
+    let_word_spread();
+    site.sh("cp -a node0 node3");
+    set_address(&site, 3, 3);
+    site.start(3);
+    site.await_exit(3).fails(1, "already running");
+}
+
+#[test]
+fn a_new_machine_learns_from_a_seed_where_its_keepers_have_gone() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    add_lone(&site, 3, 3);
+    write_fleet(&site, 3, &[0, 1, 2]);
+    site.start(3);
+    for node in 0..3 {
+        site.set(node, "fleet", "\"../fleet.toml\"");
+        readdress(&site, node, 10 + node);
+    }
+    let_word_spread();
+    site.sh("mkdir node4 && cp -p node0/node.key node0/grano.toml node4");
+    set_address(&site, 4, 4);
+    site.start(4);
+    site.await_exit(4).fails(1, "already running");
+
+    site.stop(0, Signal::KILL);
+    site.start(4);
+    site.await_ready(4);
+    assert!(site.run("-c node4 tenant list").text().contains("carol"));
+}

@@ -216,7 +216,8 @@ impl NodeBootstrap {
         let [key] = arguments(call)?;
         let id = MemberId(fixed(key)?);
         let mut members = self.ledger.status().into_iter().flat_map(|group| group.members);
-        data::encode(&members.find(|member| member.id == id).map(|it| self.hints_of(it)).unwrap_or_default())
+        let member = members.find(|member| member.id == id).unwrap_or(Member { id, hints: Vec::new() });
+        data::encode(&self.hints_of(member))
     }
 }
 

@@ -25,12 +25,12 @@ const SEARCH: Duration = Duration::from_secs(3);
 impl Settings {
     /// Looks for this node at its own addresses, and wherever the members of its ledgers know it.
     pub(super) async fn refuse_twin(&self, key: Option<&SecretKey>, net: &NetConfig) -> Result<()> {
-        let mut neighbours: Vec<_> =
-            self.keepers.iter().chain(&self.keeps_for).chain(&self.fleet.seeds).collect();
-        neighbours.sort_by_key(|neighbour| neighbour.key);
-        neighbours.dedup();
-        let Some(data_dir) = self.data_dir().filter(|_| !neighbours.is_empty()) else { return Ok(()) };
+        let Some(data_dir) = self.data_dir() else { return Ok(()) };
         let Some(key) = key.cloned().or_else(|| saved_key(data_dir)) else { return Ok(()) };
+        let neighbours = self.neighbours(key.public());
+        if neighbours.is_empty() {
+            return Ok(());
+        }
         let patience = if self.provenance(data_dir)? == Provenance::Latest { GLANCE } else { SEARCH };
 
         let scout = Scout { key: key.public(), node: OnceCell::new() };
@@ -54,7 +54,7 @@ struct Scout {
 
 impl Scout {
     /// An address at which the key answers.
-    async fn search(&self, own: &[String], neighbours: &[&Contact]) -> Option<String> {
+    async fn search(&self, own: &[String], neighbours: &[Contact]) -> Option<String> {
         let by_asking = async |neighbour: &Contact| {
             let hints = self.ask(neighbour.key, &neighbour.hints).await?.1.ok()?;
             self.ask(self.key, &hints).await

@@ -52,6 +52,17 @@ fn parse(line: &str) -> Option<(PublicKey, Entry)> {
     Some((key, Entry { serial: words.next()?.parse().ok()?, hints: words.map(String::from).collect() }))
 }
 
+impl Settings {
+    /// The nodes that it names, also at the addresses that they last told this one of.
+    pub(crate) fn neighbours(&self, own: PublicKey) -> Vec<Contact> {
+        let mut named: Vec<_> = self.keepers.iter().chain(&self.keeps_for).chain(&self.fleet.seeds).collect();
+        named.sort_by_key(|neighbour| neighbour.key);
+        named.dedup();
+        let directory = Directory::load(self, own);
+        named.into_iter().map(|neighbour| directory.to_dial(neighbour.clone())).collect()
+    }
+}
+
 impl Directory {
     /// What the file lacks, the neighbours tell again.
     pub fn load(settings: &Settings, own: PublicKey) -> Self {

@@ -61,7 +61,7 @@ pub(in crate::durable) async fn run(services: Arc<Services>) {
         sent.retain(|_, (_, retry)| retry.is_none_or(|time| time > Instant::now()));
         *Routes::of(&services.core).fleet_seeds.write() = directory.seeds();
         let (ledgers, mut fleet) = (ledgers(&services), directory.fleet.borrow().seeds.clone());
-        if fleet.iter().any(|seed| seed.key == services.key) {
+        if directory.fleet.borrow().is_seed(services.key) {
             fleet.extend_from_slice(&directory.fleet.borrow().nodes);
         }
         for node in ledgers.iter().flatten().chain(&fleet).filter(|node| node.key != services.key) {
@@ -81,7 +81,12 @@ pub(in crate::durable) async fn run(services: Arc<Services>) {
 async fn greet(services: &Services, node: &Contact, concerned: &[PublicKey]) -> Result<()> {
     let entries = records::to_bytes(&services.directory.about(concerned));
     let reply: Bytes = data::decode(services.call_node(node, request(GREET, &[&entries])).await?)?;
-    learn(services, &reply, concerned).await
+    // A new machine has only its configuration, whose addresses may all be old.
+    let mut wanted = concerned.to_vec();
+    if services.directory.fleet.borrow().is_seed(node.key) {
+        wanted.extend(ledgers(services).iter().flatten().map(|member| member.key));
+    }
+    learn(services, &reply, &wanted).await
 }
 
 pub(in crate::durable) async fn answer(
@@ -98,6 +103,10 @@ pub(in crate::durable) async fn answer(
     }
     concerned.extend([services.key, from]);
     learn(services, told, &concerned).await?;
+    let fleet = services.directory.fleet.borrow();
+    if fleet.is_seed(services.key) {
+        concerned.extend(fleet.everyone().map(|node| node.key));
+    }
     data::encode(&Bytes::from(records::to_bytes(&services.directory.about(&concerned))))
 }
 

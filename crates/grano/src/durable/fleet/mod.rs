@@ -22,6 +22,10 @@ impl Fleet {
         self.seeds.iter().chain(&self.nodes)
     }
 
+    fn is_seed(&self, key: PublicKey) -> bool {
+        self.seeds.iter().any(|seed| seed.key == key)
+    }
+
     fn has(&self, key: PublicKey) -> bool {
         self.everyone().any(|node| node.key == key)
     }
