@@ -14,11 +14,12 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::admin::{self, Admin, Host};
-use crate::config::{LogFormat, NodeConfig, format_contact};
+use crate::config::{FormerFile, LogFormat, NodeConfig, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::kinds::Kinds;
 use crate::monitor::{self, Monitor};
@@ -36,8 +37,6 @@ const LOG_BACKLOG: usize = 10_000;
 pub(crate) enum Stop {
     /// The others go on, so a keeper should take the tenants first.
     HandOver,
-    /// The same, and then it starts again.
-    Restart,
     Now,
 }
 
@@ -59,7 +58,7 @@ impl Signals {
     }
 }
 
-pub(crate) async fn run(mut config: NodeConfig, kinds: Kinds, supervised: bool, output: Output) -> Outcome {
+pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, output: Output) -> Outcome {
     let mut signals = Signals::listen()?;
     // Its default is to end the process, which systemd takes for a clean exit and does not restart.
     let mut hangups = signal(SignalKind::hangup())?;
@@ -73,19 +72,28 @@ pub(crate) async fn run(mut config: NodeConfig, kinds: Kinds, supervised: bool, 
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?;
     let kinds = Arc::new(kinds);
-    while run_once(config.clone(), kinds.clone(), &mut signals, supervised, output).await? == Stop::Restart {
-        config = NodeConfig::load(&config.path)?;
+    let mut started = start(config.clone(), &kinds, None).await?;
+    while let Some(former) = run_until_stopped(started, &mut signals, supervised, output).await? {
+        let restart = async |setback| start(NodeConfig::load(&config.path)?, &kinds, setback).await;
+        started = match restart(None).await {
+            Ok(started) => started,
+            Err(failure) => {
+                tracing::warn!(why = failure.message, "going back to the earlier address");
+                former.put_back()?;
+                restart(Some(failure.message)).await?
+            }
+        };
     }
     Ok(())
 }
 
-async fn run_once(
-    config: NodeConfig,
-    kinds: Arc<Kinds>,
-    signals: &mut Signals,
-    supervised: bool,
-    output: Output,
-) -> Outcome<Stop> {
+struct Started {
+    host: Arc<Host>,
+    key: SecretKey,
+    restarts: mpsc::Receiver<FormerFile>,
+}
+
+async fn start(config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<String>) -> Outcome<Started> {
     crate::stock::limit_objects_to(config.object_bytes);
     check_data_is_there(&config)?;
     let key = node_key(&config)?;
@@ -102,27 +110,42 @@ async fn run_once(
     admin::remove_staged_copies(&config.data_dir);
     let monitor = Arc::new(Monitor::new(node.clone()));
     let ocapn = start_ocapn(&node, &key, &config).await?;
+    let (restart, restarts) = mpsc::channel(1);
     let host = Arc::new(Host {
         node,
         config,
-        kinds,
+        kinds: kinds.clone(),
         monitor,
         ocapn,
         replacing: Default::default(),
-        restart: Default::default(),
+        restart,
+        setback,
         making: Default::default(),
     });
+    Ok(Started { host, key, restarts })
+}
 
-    let mut tasks = JoinSet::new();
+/// Returns the file that has been replaced, if the node is to start again.
+async fn run_until_stopped(
+    started: Started,
+    signals: &mut Signals,
+    supervised: bool,
+    output: Output,
+) -> Outcome<Option<FormerFile>> {
+    let Started { host, key, mut restarts } = started;
+    let (mut tasks, mut former) = (JoinSet::new(), None);
     tasks.spawn(follow_fleet_file(host.clone()));
-    let mut stop = tokio::select! {
+    let stop = tokio::select! {
         failure = serve(&host, &key, &mut tasks, output) => Err(failure),
-        () = host.restart.notified() => Ok(Stop::Restart),
+        file = restarts.recv() => {
+            former = file;
+            Ok(Stop::HandOver)
+        }
         error = host.node.ledger_failure() => Err(Failure::new(Exit::Io, error)),
         stop = signals.next() => Ok(stop),
         () = supervisor_gone(), if supervised => Ok(Stop::Now),
     };
-    let hand_over = matches!(stop, Ok(Stop::HandOver | Stop::Restart));
+    let hand_over = matches!(stop, Ok(Stop::HandOver));
     tracing::info!(hand_over, "stopping");
     host.monitor.set_stopping();
     let mut closing =
@@ -130,18 +153,17 @@ async fn run_once(
     loop {
         tokio::select! {
             _ = &mut closing => break tracing::info!("stopped"),
-            signal = signals.next() => match stop {
-                Ok(Stop::Restart) => stop = Ok(signal),
-                _ => return Err(Failure::new(Exit::Failed, "stopped by a second signal, before closing cleanly")),
+            _ = signals.next() => if former.take().is_none() {
+                return Err(Failure::new(Exit::Failed, "stopped by a second signal, before closing cleanly"));
             },
         }
     }
     // The next start needs their ports.
     tasks.shutdown().await;
-    if let (Some(ocapn), Ok(Stop::Restart)) = (&host.ocapn, &stop) {
+    if let (Some(ocapn), Some(_)) = (&host.ocapn, &former) {
         ocapn.shutdown().await;
     }
-    stop
+    stop.map(|_| former)
 }
 
 async fn follow_fleet_file(host: Arc<Host>) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use grano::{LedgerStatus, Node, Peer, PublicKey};
 use tokio::time::{sleep, timeout};
 
-use crate::config::NodeConfig;
+use crate::config::{FormerFile, NodeConfig};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::kinds::Kinds;
 use crate::monitor::Monitor;
@@ -28,7 +28,9 @@ pub(crate) struct Host {
     /// Held from the start of a change of keepers until the file says so.
     pub replacing: tokio::sync::Mutex<()>,
     /// Has the node stop, and start again from its configuration file.
-    pub restart: tokio::sync::Notify,
+    pub restart: tokio::sync::mpsc::Sender<FormerFile>,
+    /// Why it could not start at a new address, and so runs as it did before.
+    pub setback: Option<String>,
     /// Read-locked while an object or a grant is being made, so that a removal can count it first.
     pub making: tokio::sync::RwLock<()>,
 }

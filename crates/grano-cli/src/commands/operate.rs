@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use grano::{BackupFile, Contact, Ref};
+use grano::{BackupFile, Contact, Peer, Ref};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
@@ -36,27 +36,47 @@ pub(super) async fn readdress(
     listen: Option<String>,
     output: Output,
 ) -> Outcome {
-    let mut capability = AdminCapability::read(admin_file)?;
+    let (former, mut capability) = (AdminCapability::read(admin_file)?, AdminCapability::read(admin_file)?);
     capability.node.hints = advertise.iter().map(Hint::to_string).collect();
     let listen = admin.readdress(capability.node.hints.clone(), listen).await??;
     let id = format_contact(&capability.node);
     progress("Handing the tenants to a keeper", admin.broken()).await;
     // A new client has no link, so it shows that the address works.
-    let is_back = super::as_client(&[], async |client| {
-        loop {
-            match capability.open(client).await {
-                Ok(admin) => return admin.undrain().await?,
-                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
-            }
-        }
+    let arrives =
+        super::as_client(&[], async |client| restarted(&capability, client).await?.undrain().await?);
+    let goes_back = super::as_client(&[], async |client| {
+        restarted(&former, client).await?;
+        std::future::pending().await
     });
-    progress("Starting at the new address", tokio::time::timeout(RESTART, is_back)).await.map_err(|_| {
-        let message = format!("the file has the new address, but from here the node does not serve as {id}. See its log, or `grano readdress` again");
-        Failure::new(Exit::Failed, message)
-    })??;
+    let is_back = async {
+        tokio::select! {
+            outcome = arrives => outcome,
+            outcome = goes_back => outcome,
+        }
+    };
+    progress("Starting at the new address", tokio::time::timeout(RESTART, is_back)).await.map_err(
+        |_| {
+            let message =
+                format!("from here the node does not serve as {id}. See its log, or `grano readdress` again");
+            Failure::new(Exit::Failed, message)
+        },
+    )??;
     output.show(&json!({ "id": id, "listen": listen }), |_| {
         format!("Serving as {id}. Tickets follow, and no other node needs a change. Copy the admin file again if you use it elsewhere.")
     })
+}
+
+/// Waits for the node to answer, and fails if it has given its new address up.
+async fn restarted(capability: &AdminCapability, client: &Peer) -> Outcome<Ref<Admin>> {
+    loop {
+        if let Ok(admin) = capability.open(client).await
+            && let Ok(Ok(failure)) = admin.readdress_failure().await
+        {
+            let Some(why) = failure else { return Ok(admin) };
+            return Err(Failure::new(Exit::Failed, format!("the node has gone back to its address: {why}")));
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 pub(super) async fn replace_keeper(

@@ -1,15 +1,32 @@
 //! Writes a node's new address into its configuration file.
 
 use std::net::{TcpListener, UdpSocket};
+use std::path::PathBuf;
 
 use super::{Address, Hint, NodeConfig};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::secrets::PrivateFile;
 
+/// A configuration file as it was before a change of address.
+pub(crate) struct FormerFile {
+    path: PathBuf,
+    text: String,
+}
+
+impl FormerFile {
+    pub(crate) fn put_back(self) -> Outcome {
+        PrivateFile::stage(&self.path)?.replace(self.text.as_bytes())
+    }
+}
+
 impl NodeConfig {
-    /// For the configuration of a running node. It changes nothing unless the node could start from the result.
+    /// For the configuration of a running node. It changes nothing if it can tell that the node would not start.
     /// Returns where that will listen.
-    pub(crate) fn save_address(&self, advertise: &[Hint], listen: Option<Address>) -> Outcome<Address> {
+    pub(crate) fn save_address(
+        &self,
+        advertise: &[Hint],
+        listen: Option<Address>,
+    ) -> Outcome<(Address, FormerFile)> {
         let listen = listen.or_else(|| self.listen_for(advertise)).unwrap_or_else(|| self.listen.clone());
         // Renaming over a symbolic link would leave the real file as it was.
         let path = self.path.canonicalize().map_err(Failure::io("read", &self.path))?;
@@ -35,7 +52,7 @@ impl NodeConfig {
             Failure::new(Exit::Io, message)
         })?;
         PrivateFile::stage(&path)?.replace(document.to_string().as_bytes())?;
-        Ok(listen)
+        Ok((listen, FormerFile { path, text }))
     }
 
     fn listen_for(&self, advertise: &[Hint]) -> Option<Address> {

@@ -220,3 +220,16 @@ fn a_new_machine_learns_from_a_seed_where_its_keepers_have_gone() {
     site.await_ready(4);
     assert!(site.run("-c node4 tenant list").text().contains("carol"));
 }
+
+#[test]
+fn a_node_that_cannot_start_at_its_new_address_goes_back() {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    let busy = format!("{}.251:7100", site.address(0).rsplit_once('.').unwrap().0);
+    let (before, _taken) = (site.read("node0/grano.toml"), std::net::TcpListener::bind(&busy).unwrap());
+    for (to, why) in [(busy, "already in use"), (format!("{} wss://", site.address(0)), "cannot advertise")] {
+        assert!(site.run(&format!("readdress {to}")).fails(1, "has gone back").contains(why));
+        assert_eq!(site.read("node0/grano.toml"), before);
+        site.run("call plan.ticket read").text();
+    }
+}
