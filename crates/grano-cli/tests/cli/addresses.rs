@@ -149,6 +149,7 @@ fn a_ticket_from_before_the_keepers_finds_them_while_the_histories_differ() {
     site.stop(0, Signal::TERM);
 
     site.sh("rm -r node0/data && mv old node0/data && mv old.witness node0/admin.witness");
+    site.reboot(0);
     for keepers in ["[]", &keepers] {
         site.set(0, "keepers", keepers);
         site.start(0);

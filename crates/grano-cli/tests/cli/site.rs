@@ -159,6 +159,17 @@ impl Site {
         Ran { code: status.unwrap().code().unwrap(), stdout: Vec::new(), stderr }
     }
 
+    /// Ends what a stopped node keeps in its machine's memory.
+    pub fn reboot(&self, index: usize) {
+        let data = self.path(&format!("node{index}/data")).canonicalize().unwrap();
+        for site in fs::read_dir(format!("/dev/shm/grano-{}", rustix::process::geteuid().as_raw())).unwrap() {
+            let site = site.unwrap().path();
+            if fs::read_link(site.join("folder")).is_ok_and(|folder| folder == data) {
+                fs::remove_dir_all(site).unwrap();
+            }
+        }
+    }
+
     /// Runs a line of shell.
     pub fn sh(&self, line: &str) {
         assert!(self.inside(Command::new("sh")).args(["-c", line]).status().unwrap().success(), "{line}");
