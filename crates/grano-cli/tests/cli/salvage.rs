@@ -61,6 +61,7 @@ fn damage_to_grants_costs_that_tenants_grants() {
     // The first half of them are in the log.
     let site = salvaged(|bytes| places(bytes, b"a-label.")[1800]);
     site.run("call files.ticket get file0").fails(77, "");
+    assert!(site.read("node0.log").contains(r#"dropped every grant of a tenant tenant="carol""#));
     site.run("ticket mint carol share files --out new.ticket").text();
     assert_eq!(site.run("call new.ticket get file0").stdout.len(), 1 << 19);
 }

@@ -29,11 +29,21 @@ pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
     }
     let ranges = marks.iter().map(|(_, value)| lost_range(value).map_err(ledger_error));
     let mut loss = Loss { term, ranges: ranges.collect::<Result<_>>()?, batch: Batch::new() };
+    if loss.touches(records::PEERS) {
+        tracing::warn!(
+            "the salvage may have lost whole tenants, so keep the damaged store until you have checked"
+        );
+    }
     // If its record is lost, the next generation must still be one that no grant has.
     let mut generation = term.read(records::GENERATION)?.unwrap_or(0u64);
     for peer in term.scan(records::PEERS.to_vec()) {
-        let space = Space::of(&SecretKey::from_seed(records::from_bytes(&peer?.1)?).public());
-        generation = generation.max(loss.settle_grants(space).await?);
+        let (name, seed) = peer?;
+        let space = Space::of(&SecretKey::from_seed(records::from_bytes(&seed)?).public());
+        let tenant = String::from_utf8_lossy(&name);
+        if loss.touches(&space.objects()) {
+            tracing::warn!(?tenant, "the salvage may have lost objects of a tenant");
+        }
+        generation = generation.max(loss.settle_grants(&tenant, space).await?);
         loss.settle_objects(space).await?;
     }
     loss.batch.put(records::GENERATION, &records::to_bytes(&generation));
@@ -49,7 +59,7 @@ impl Loss<'_> {
     }
 
     /// A grant that an index lacks could outlive its parent or its object, so then they all go. Returns their latest generation.
-    async fn settle_grants(&mut self, space: Space) -> Result<u64> {
+    async fn settle_grants(&mut self, tenant: &str, space: Space) -> Result<u64> {
         let prefixes = space.grants_and_indexes();
         if !prefixes.iter().any(|prefix| self.touches(prefix)) {
             let mut grants = self.term.scan(space.grants());
@@ -57,6 +67,7 @@ impl Loss<'_> {
                 Ok(records::from_bytes::<GrantRecord>(&grant?.1)?.generation.max(latest))
             });
         }
+        tracing::warn!(?tenant, "the salvage has dropped every grant of a tenant");
         for prefix in prefixes {
             self.erase(prefix).await?;
         }
