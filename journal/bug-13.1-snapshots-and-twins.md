@@ -25,12 +25,22 @@ The starting node reads the same bytes in both. The brief requires the ticket to
 |---|---|
 | The files' change times | A snapshot keeps them, and `chown` moves them. |
 | The wall clock | It shows a gap in both runs. |
-| A count in memory, as under `/run` | Putting a machine's disk back takes a boot. Where only `data` is put back, the witness already tells. |
+| A count in memory | Putting a machine's disk back takes a boot. |
 | The ticket's holder | She is the one who gains. |
 | Closing every grant at each start | Tickets must survive restarts. |
 | Another volume, or another machine | That is the witness, and keepers. Both exist. |
 
 The expected failure, `snapshot_revives_ticket.py`, stays as a record of the limit.
+
+## A snapshot of the node's volume, with no reboot: fixed
+
+The count in memory was first rejected outright, on the guess that the witness tells wherever there is no boot. But `grano init` puts the witness beside `data`, so rolling their
+one volume back takes both, and needs no boot. The expected failure did just that. A node with a witness now also counts its writes in `/dev/shm`, at one more `pwrite` for each sync.
+The file is named by the folder's path and the node's key. The lock's inode, which names a pledge, would miss a snapshot that is mounted as another device.
+
+It has a price. A home that is put back to before its keepers, with its old configuration, now knows itself for a copy. It closes its grants where it served revoked ones, but its keepers then stop, as after any restore alone.
+
+**Test.** `cli/copies.rs`, `a_snapshot_with_the_witness_revives_no_ticket_if_the_machine_has_not_rebooted`. The expected failure now erases the count, as a reboot does.
 
 ## A copy for a drill, while the real node is stopped
 

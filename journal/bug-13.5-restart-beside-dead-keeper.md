@@ -1,6 +1,6 @@
 # 13.5 With one keeper dead, a restarted home served nothing
 
-**Found by** a model comparing the documents with the brief. It is fixed for a clean stop, and open for a crash.
+**Found by** a model comparing the documents with the brief. It is fixed for a clean stop and [a crash](pledges.md), and open for a power cut.
 
 **Cause.** A member cannot tell that its disk is old. If it is, the only other holder of a write may be the silent member, so every start heard both others.
 
@@ -14,6 +14,8 @@ It is left with one member because every later start must use it up. With both, 
 | Trust the seal and the witness | A snapshot of the machine has both, and keepers are what is promised to catch that. |
 | Have B note that A is dead, and the home promise to count only B | If A was only cut off and B then dies, two sound members are stuck. |
 | Go on, and close every grant | It could drop acknowledged writes that A still holds, with nobody asked. |
+
+The argument holds only if A dies before the others can record that. For a keeper that has long been dead, as in the expected failure, the second row would work. It trades one double failure for another, so that case is a choice and no limit.
 
 **Cost.** A stop takes one more round trip, and at most 0.5 s. Protocol 5.
 

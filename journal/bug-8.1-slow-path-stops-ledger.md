@@ -24,6 +24,17 @@ That is open, and `line_falls_during_save.py` shows it.
 Sending the node's own small calls as urgently as hand-offs, past what waits to be sent again, did not help: 4 of 4 runs lost the ledger, against 3 of 4 without.
 By reading, a batch behind a gap of more than four must wait for it all the same, since that is how a link tells its process from a copy.
 
+**It is no limit of the line.** The claim was that a line which passes no heartbeat looks like a dead home. But 250 kbit/s has room for 150 datagrams of 200 bytes a second.
+So a second process sent such datagrams over the same line while the script ran, on a loaded machine:
+
+| Sent every | Home lost its ledger | Longest gap between datagrams in those runs |
+|---|---|---|
+| 0.5 s | 3 of 4 runs | 0.8, 3.1 and 3.7 s |
+| 0.1 s | 5 of 5 | 1.2, 2.3, 3.0, 5.3 and 5.9 s |
+
+In three of the eight, plain datagrams would have kept a lease of 2.5 s. In the rest they were dropped too, and nothing but the home's machine was filling the queue.
+A cure needs both a transport that backs off sooner and heartbeats that wait for no gap. Neither is built.
+
 **Tests.** `sim/slow.rs` in grano-ledger: writes at 0.2 to 10 Mbit/s with no election, syncs of 6 s, and parts that are lost, late or repeated. The simulated network gained an uplink for this.
 `a_heartbeat_passes_a_part_that_is_on_its_way`, in `grano/src/durable/node_bootstrap.rs`, shows the second object.
 My first version of the test demanded that the second keeper catch up faster than the line allows.

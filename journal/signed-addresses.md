@@ -26,3 +26,12 @@ A configured address is still dialled first, since it may be a private network's
 **Following a takeover.** `keep_open` waited 10 s for the old link to end. It now searches as soon as the link misses a heartbeat. A keeper that is about to serve holds the opener's question for up to 1 s, so the answer does not wait for the next poll of 0.25 s. On a loaded machine, with an unoptimised build, a holder was at the keeper 5.0 s after the kill. Calls on the old reference still wait for its fence.
 
 **Nodes that stop together** took 13.7 s when the signals were 3 ms apart, and 2.1 s when they were not. One had begun to hand over to another that then refused, and it waited as for a slow disk. After 2 s a drain now asks whether anybody would still take over.
+
+## What a second model's tests found
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A copy of a running node started beside it. | The check for a twin asked at configured addresses, which a move now leaves stale. | It also asks at the learnt ones, and a seed answers for its whole fleet. |
+| A rebuilt machine at a new address waited for ever. | Both keepers had moved, and its seed told it only of shared ledgers. | A seed replies with its whole fleet. |
+| `readdress` left a node stopped, with a file that could not start. | The node holds its own port, so a trial cannot bind it. URLs are checked only at a start. | More checks would always trail the start's. It puts the file back and starts as before. |
+| With `dial = "public"`, a ring on private addresses never started. | The runtime could exempt contacts, and had a test for that, but no caller. | Each call to a neighbour exempts its addresses. A list made at the start would miss moves and new keepers. |
