@@ -193,7 +193,8 @@ fn a_copy_of_a_running_node_is_refused_though_its_neighbours_have_moved() {
     let mut site = Site::running(3);
     [1, 2].into_iter().for_each(|node| readdress(&site, node, 10 + node));
     let_word_spread();
-    site.sh("cp -a node0 node3");
+    // The fleet file would lead it to the original.
+    site.sh("cp -a node0 node3 && rm node3/fleet.toml");
     set_address(&site, 3, 3);
     site.start(3);
     site.await_exit(3).fails(1, "already running");
