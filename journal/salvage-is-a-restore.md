@@ -13,3 +13,9 @@
 The ledger knows nothing of objects, so it leaves the lost ranges as records, and the first term deals with them. It drops all of a tenant's grants if any of their records or indexes may be lost. Dropping only those in the range would leave a facet's grant that its object's deletion no longer finds.
 
 **Cost.** Grants are now closed by a salvage, where they stayed open. A range is known only by its neighbours, so an object beside the damage may be marked too. The code reads lsm-tree's manifest and blocks itself, at a pinned version.
+
+**Erasing the whole range was too much.** A second model damaged 34 places in two tables. The last block of the newer table spanned the tenants' own records without holding any, so losing it erased every tenant from the older one.
+An older value now goes only if the damaged table's filter may have its key.
+
+**What is left (1.44).** Objects and grants still go by the range, since a filter cannot say whether *any* key with a prefix was there. So a tenant that wrote nothing to the damaged table can lose all of its objects.
+The index would narrow only one end of the range, and sequence numbers would spare only tenants that are younger than the table. The cure is for each object's record to count its rows, so that a salvage can see that it is whole.

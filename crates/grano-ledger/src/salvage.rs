@@ -76,7 +76,9 @@ impl Rescue<'_> {
                 self.put(key, value)
             }
             Remnant::Put(_) => Ok(()),
-            Remnant::Gap(gap) => self.erase(gap.clone()).map(|()| gaps.push(gap)),
+            Remnant::Gap(gap) => {
+                self.erase_if(gap.keys.clone(), |key| gap.may_hide(key)).map(|()| gaps.push(gap.keys))
+            }
         })?;
         self.flush()?;
         node::is_owned(self.new, me)?;
@@ -126,10 +128,16 @@ impl Rescue<'_> {
     }
 
     fn erase(&mut self, range: Range<Vec<u8>>) -> Result<(), Fault> {
+        self.erase_if(range, |_| true)
+    }
+
+    fn erase_if(&mut self, range: Range<Vec<u8>>, goes: impl Fn(&[u8]) -> bool) -> Result<(), Fault> {
         self.flush()?;
         let mut outcome = Ok(());
         self.new.view()?.scan(range.start.as_slice().max(keys::FIRST), &range.end, &mut |key, _| {
-            outcome = self.put(key.to_vec(), None);
+            if goes(key) {
+                outcome = self.put(key.to_vec(), None);
+            }
             outcome.is_ok()
         })?;
         outcome

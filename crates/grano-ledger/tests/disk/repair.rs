@@ -239,6 +239,10 @@ async fn no_older_value_shows_through_where_a_salvage_has_lost_a_block() {
         cluster.start(0);
         let leadership = cluster.leadership(0).await;
         leadership.write(put("row42", "revoked since")).await.unwrap();
+        let neighbours = || ('a'..='t').map(|letter| format!("row42{letter}"));
+        for key in neighbours() {
+            leadership.write(put(&key, "never changed")).await.unwrap();
+        }
         let tables = || walk(&cluster.path(0).join(TABLES));
         while !has_table(&cluster, 0) {
             leadership.write(put("filler", vec![1; 1 << 18])).await.unwrap();
@@ -254,7 +258,10 @@ async fn no_older_value_shows_through_where_a_salvage_has_lost_a_block() {
         File::options().write(true).open(table).unwrap().write_all_at(b"1", offset as u64).unwrap();
         fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
         cluster.start(0);
-        assert_eq!(lost_rows(&cluster.leadership(0).await), [42]);
+        let leadership = cluster.leadership(0).await;
+        assert_eq!(lost_rows(&leadership), [42]);
+        // The damaged table never had these, though its filter may be wrong about a few.
+        assert!(neighbours().filter(|key| get(&leadership, key).is_some()).count() >= 17);
     }
 }
 

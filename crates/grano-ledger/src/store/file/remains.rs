@@ -9,11 +9,12 @@ use std::{
 };
 
 use lsm_tree::{
-    Cache, Checksum, CompressionType, InternalValue, Table, UserKey,
+    Cache, Checksum, CompressionType, InternalValue, SeqNo, Table, UserKey,
     coding::Decode,
     table::{
         Block, DataBlock,
         block::{BlockType, Header, decoder::ParsedItem},
+        filter::standard_bloom::Builder as Filter,
     },
 };
 
@@ -22,8 +23,22 @@ use crate::{keys, store::Put};
 
 pub(crate) enum Remnant {
     Put(Put),
-    /// Any of these keys may have been written or removed here.
-    Gap(Range<Vec<u8>>),
+    Gap(Gap),
+}
+
+/// The part of a table that cannot be read.
+pub(crate) struct Gap {
+    pub keys: Range<Vec<u8>>,
+    table: Option<Table>,
+}
+
+impl Gap {
+    /// Whether one of its keys may have been written or removed here. The table's filter rules most of them out.
+    pub(crate) fn may_hide(&self, key: &[u8]) -> bool {
+        let look_up =
+            |table: &Table| Fault::catch(|| Ok(table.get(key, SeqNo::MAX, Filter::get_hash(key))?));
+        !matches!(self.table.as_ref().map(look_up), Some(Ok(None)))
+    }
 }
 
 type Take<'a> = &'a mut dyn FnMut(Remnant) -> Result<(), Fault>;
@@ -36,7 +51,7 @@ pub(crate) fn read(store: &Path, take: Take<'_>) -> Result<(), Fault> {
         read_table(table, &mut |remnant| {
             match &remnant {
                 Remnant::Put((key, Some(_))) => written = journal::number_of_link(key).or(written),
-                Remnant::Gap(gap) if *gap.start < *keys::FIRST => written = None,
+                Remnant::Gap(gap) if *gap.keys.start < *keys::FIRST => written = None,
                 _ => {}
             }
             take(remnant)
@@ -93,7 +108,7 @@ fn read_table(path: &Path, take: Take<'_>) -> Result<(), Fault> {
     let table = open_table(path);
     let bounds = table.as_ref().map(|table| &table.metadata.key_range);
     let bounds = bounds.map_or(Vec::new()..keys::END.to_vec(), |it| it.min().to_vec()..keys::after(it.max()));
-    let mut cursor = Cursor { next: bounds.start, is_in_gap: false, take };
+    let mut cursor = Cursor { next: bounds.start, is_in_gap: false, table: table.clone(), take };
     for offset in offsets {
         file.seek(SeekFrom::Start(offset))?;
         match Block::from_reader(&mut file, compression).map(DataBlock::new) {
@@ -139,6 +154,7 @@ struct Cursor<'a> {
     /// The least key that it has not passed.
     next: Vec<u8>,
     is_in_gap: bool,
+    table: Option<Table>,
     take: Take<'a>,
 }
 
@@ -156,7 +172,10 @@ impl Cursor<'_> {
 
     fn end_gap(&mut self, at: &[u8]) -> Result<(), Fault> {
         if std::mem::take(&mut self.is_in_gap) && *self.next < *at {
-            (self.take)(Remnant::Gap(self.next.clone()..at.to_vec()))?;
+            (self.take)(Remnant::Gap(Gap {
+                keys: self.next.clone()..at.to_vec(),
+                table: self.table.clone(),
+            }))?;
         }
         Ok(())
     }
