@@ -479,7 +479,7 @@ impl Play<'_> {
         };
         let (number, after) = (side.stranger.number, wait.after(side.stranger.batch));
         let options = CallOptions {
-            deadline: ms.map(|ms| grano_wire::Deadline {
+            deadline: ms.map(|ms| grano_vat::wire::Deadline {
                 at: Time(u64::from(ms) * 1_000_000),
                 is_on_hosts_clock: false,
                 is_binding: false,
@@ -582,7 +582,7 @@ impl Play<'_> {
             Step::Stuck(session, own, hops) => Frame::Stuck {
                 session: session.pair(),
                 object: own.object(),
-                probe: grano_wire::Probe { label: 0, hops },
+                probe: grano_vat::wire::Probe { label: 0, hops },
             },
             Step::Deaf(id) => Frame::Deaf { party: party(id) },
             Step::Relay(id) => return self.behalf = id.map(party).map(Behalf::Party).unwrap_or_default(),
