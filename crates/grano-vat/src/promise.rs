@@ -210,9 +210,7 @@ impl Promise {
                 target = Cap::broken(Error::not_delivered(why.message()));
             }
             // If those wait for a lease, so must whoever else follows this promise.
-            if let Ok((_, Some(guard))) = target.unwrap()
-                && let Some(later) = guard.peer.behind_stalled(&target)
-            {
+            if let Some(later) = target.guard_peer().and_then(|peer| peer.behind_stalled(&target)) {
                 target = later;
             }
         };

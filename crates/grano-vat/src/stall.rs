@@ -123,6 +123,12 @@ impl Peer {
 }
 
 impl Cap {
+    /// The peer that checks this reference's guard, its own or an inherited one, and in whose queue its messages stall.
+    pub(crate) fn guard_peer(&self) -> Option<Arc<Peer>> {
+        let (end, guard) = self.unwrap().ok()?;
+        guard.map(|it| it.peer.clone()).or_else(|| Some(end.inherited()?.guard.peer.clone()))
+    }
+
     /// For a reference that is being passed on. If it must wait, it is replaced by a promise for itself.
     #[inline]
     pub(crate) fn wait_for_stalled(&mut self) {

@@ -100,3 +100,22 @@ fn a_listener_breaks_only_once_all_that_it_was_sent_has_started() {
         });
     }
 }
+
+#[test]
+fn order_holds_when_a_gift_inherits_a_guard_that_has_no_lease() {
+    stage(TICKET, |s, folder| {
+        let (bobs, desk) = (s.object(ALICE, BOB), s.object(ALICE, CAROL));
+        let listener = s.put(folder, bobs);
+        let (returned, own) = (s.fetch(desk, listener), s.own);
+        let (_, other_share) = s.share(own, TICKET, ALICE);
+        s.cut(CAROL, BOB, 3.0);
+        let gift = s.put(other_share, returned);
+        // The first passes the guard, and waits in the gift. The second waits at the guard.
+        let first = s.call(gift);
+        s.lapse(CAROL.0, secs(7.0));
+        s.wait(2.0);
+        let second = s.call(gift);
+        s.wait(8.0);
+        assert_eq!([first, second].map(|call| s.outcome(call)), [Some(Ok(())); 2]);
+    });
+}
