@@ -202,12 +202,14 @@ impl Peer {
             if !settled.is_guarded() {
                 return settled;
             }
-            let (settled, own) = (original.mark_like(settled), peer.home());
+            let (settled, holder) = (original.mark_like(settled), peer.clone());
             let judge = move |target: Cap| match settled.verdict(&target) {
-                Verdict::Passes if may_stay || target.home() != Some(own) => settled,
+                Verdict::Passes if may_stay || target.home() != Some(holder.home()) => settled,
                 Verdict::GoesHome => settled.sent_home(&target),
                 Verdict::Dead(why) => Cap::broken(why),
-                _ => Cap::broken(came_in()),
+                // It was an offer, and is now being redeemed.
+                Verdict::Unknown => holder.pass_later(&settled, target, may_stay),
+                Verdict::Passes | Verdict::Refused => Cap::broken(came_in()),
             };
             match target.is_pending() {
                 true => peer.copy_promise(&target, Awaits::Original, |_| false, judge),

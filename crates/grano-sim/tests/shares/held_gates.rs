@@ -234,3 +234,22 @@ fn c71_a_document_is_behind_the_gate_wherever_its_host_and_its_holder_are() {
         }
     }
 }
+
+#[test]
+fn a_listener_goes_home_while_its_holder_is_redeeming_it() {
+    stage(REVOCABLE, |s, folder| {
+        let (bobs, desk, own) = (s.object(ALICE, BOB), s.object(CAROL, BOB), s.own);
+        let (listener, (_, other_share)) = (s.put(folder, bobs), s.grant(own, REVOCABLE));
+        let (for_argument, argument) = s.ask(other_share, Ask::Later, &[]);
+        let (for_target, target) = s.ask(desk, Ask::Later, &[]);
+        let (call, _) = s.post(target, Ask::Keep, &[argument.into()], Manner::default());
+        s.answer(for_argument, Some(listener.into()));
+        s.wait(0.4);
+        // This call has Carol redeem it, which takes longer than the target's answer.
+        s.call(argument);
+        s.answer(for_target, None);
+        s.wait(0.4);
+        let at_home = s.argument(call).unwrap();
+        assert_eq!(s.try_out(at_home), Ok(()));
+    });
+}
