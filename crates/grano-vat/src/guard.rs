@@ -193,7 +193,7 @@ impl Cap {
 
     /// This reference behind a guard that [`Cap::outright`] leaves on.
     pub fn guarded_for_good(self, peer: &Arc<Peer>, gates: Gates) -> Cap {
-        if gates.is_empty() {
+        if gates.is_empty() || matches!(self.0, Kind::Broken(_)) {
             return self;
         }
         self.wrap(Role::Guard { membrane: Membrane::new(peer, gates.clone()), earlier: gates })

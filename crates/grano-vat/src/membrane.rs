@@ -169,6 +169,8 @@ impl Membrane {
         };
         match &end.0 {
             Kind::Broken(_) => Ok(end.clone()),
+            // An offer of it would seem to work until it was used.
+            Kind::Remote(remote) if let Some(why) = remote.session.failure.get() => Err(why.clone()),
             Kind::Promise(_) => Ok(self.let_out_later(cap, to)),
             _ if self.hosts(end) => gain(),
             _ if is_echo && is_for_host() || !Rule::GateOthers.holds() => Ok(end.clone()),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use grano_vat::{Error, ErrorKind};
 
-use super::model::{Gate, Handle, Message, Model, Origin, Reply};
+use super::model::{Gate, Message, Model, Origin, Reply};
 use super::path::{GateSet, Path};
 use crate::shadow::{DEADLINE_SLACK, GateId, HandleId, MessageId, Shadow};
 
@@ -174,12 +174,7 @@ impl Model {
 
     /// The gates whose revocation may end a handle. Until its path is known, those of whatever it waits for.
     fn may_depend_on(&mut self, handle: HandleId) -> GateSet {
-        // A promise that broke was never restored, so a copy of it still has the guard that it waited behind.
-        let is_stillborn = |it: &Handle| it.has_failed && !it.has_settled;
-        let known = self.makers(handle, |model, maker| {
-            !model.paths(maker).is_empty()
-                && !model.source(maker).0.is_some_and(|given| is_stillborn(&model[given.handle]))
-        });
+        let known = self.makers(handle, |model, maker| !model.paths(maker).is_empty());
         let counts_shed = !self[handle].has_settled;
         let paths = known.into_iter().flat_map(|maker| self.paths(maker));
         let paths = paths.flat_map(|path| path.routes(counts_shed)).collect();

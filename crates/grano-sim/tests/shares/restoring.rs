@@ -186,3 +186,17 @@ fn a_result_whose_piped_message_was_revoked_is_not_restored() {
         assert_eq!((s.delivered(piped), s.try_out(result)), (false, Err(Revoked)));
     });
 }
+
+#[test]
+fn a_broken_reference_is_still_broken_after_it_has_gone_out() {
+    stage(REVOCABLE, |s, folder| {
+        let (bobs, own) = (s.object(ALICE, BOB), s.own);
+        let (listener, (_, other_share)) = (s.put(folder, bobs), s.grant(own, REVOCABLE));
+        s.world().restart(BOB.0);
+        s.wait(30.0);
+        let returned = s.fetch(other_share, listener);
+        assert!(s.is_broken(listener) && s.is_broken(returned));
+        s.revoke_under(&[]);
+        assert_eq!(s.try_out(returned), Err(NotDelivered));
+    });
+}
