@@ -24,6 +24,24 @@ Calling all such posts unknown is safe, but after any crash of the sender that i
 So giving up is a write at the receiver. A *withdrawal* passes no gate and runs no method. It takes the object's turn, answers with the verdict if there is one, and otherwise uses the number up.
 A revoked holder learns only what became of her own posts. For that, a hidden grant now outlasts its revocation or its object by a week after its last post. Panics use the same step, after three tries, since "undone" is also what a stop says.
 
+## A sender that goes back unawares
+
+A snapshot that passes for the original (13.1) keeps its generation. So its new posts took numbers that the receiver had seen, were told that they had run, and were deleted: a debit with no credit and no listing.
+A test staged that by keeping each file's identity with a hard link. The node cannot know that it went back, so the cure must not need it to.
+
+| Option | Verdict |
+|---|---|
+| A new stream for each term | One line. But each restart leaves a receipt for each object that posts, so 100,000 of them fill a reference's million streams in ten restarts. Deleting old ones would let a backup's posts run again. Not built. |
+| The receiver compares a hash of each post | Two payments of one amount are alike, and it takes a record for each. Not built. |
+| The sender asks for the receiver's number first | It must number posts while the receiver is away. Not built. |
+| A post is known by its number and its *run*, which each term draws at random | Chosen. The receiver keeps the last 8 runs in the stream's one record, about 20 bytes each, so there is no new write. |
+
+Runs are ordered by the sender's clock, since a count would go back with the disk. That decides only which to forget, and a post of a forgotten run is listed as unknown and never runs.
+New posts meet that only if the sender's clock is behind the start of 8 runs that it has lost. Numbers still go on from run to run, so a restored receiver can count its gap.
+A courier deletes one run's delivered posts before it starts on the next, or a backlog of over 8 runs and one more crash would have listed posts that had run.
+
+A machine that is resumed from a snapshot of its memory (13.4) keeps its run too, and is not helped.
+
 ## Alarms
 
 An alarm is deleted by the turn that it causes, so it needs no numbers. A timed post to another object is an alarm whose turn writes the post. Numbering it when it is set would let next month's rent block today's payment.
@@ -69,6 +87,6 @@ Taking out any one of these fails its test: the check for repeats, the withdrawa
 
 ## What is left
 
-A snapshot that passes for the original (13.1) keeps its generation, so its new posts pass for repeats. The list of failed posts has no command yet, and no limit but its 90 days.
+The list of failed posts has no command yet, and no limit but its 90 days.
 
 Keyed retries for clients are not built. They need more than these receipts: a client calls through facets, which take no posts, and a key must be scoped to a whole path, which a turn cannot name without a round trip.

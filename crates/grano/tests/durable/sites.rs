@@ -62,6 +62,21 @@ impl Site {
         self.wipe();
         copy(&self.scratch.path().join("copy"), &self.data());
     }
+
+    /// Keeps each file of a stopped node as well as its content, so that the node takes neither for a copy.
+    pub fn take_snapshot(&self) {
+        self.shell("cp -a data content && cp -al data files");
+    }
+
+    pub fn put_snapshot_back(&self) {
+        self.shell("find data -type f -delete && cp -al files/. data && cp -r content/. data");
+    }
+
+    fn shell(&self, script: &str) {
+        let status =
+            std::process::Command::new("sh").args(["-c", script]).current_dir(&self.scratch).status();
+        assert!(status.unwrap().success());
+    }
 }
 
 fn copy(from: &Path, to: &Path) {

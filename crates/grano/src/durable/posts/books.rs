@@ -13,10 +13,10 @@ use grano_vat::{Error, Gates, Result};
 
 use super::alarms::Firsts;
 use super::drafts::{Cause, Desk, Draft, Terms};
-use super::failures;
 use super::office::{News, Queue};
 use super::receipts::Receipts;
-use super::rows::{self, Alarm, AlarmId, Alarms, Keys, Letter, Stream, Under};
+use super::rows::{self, Alarm, AlarmId, Alarms, Keys, Letter, Run, Stream, Under};
+use super::{failures, millis};
 use crate::durable::outbox::Outbox;
 use crate::durable::parcel::Stake;
 use crate::durable::records;
@@ -76,8 +76,12 @@ impl Books {
             Entry::Vacant(place) => {
                 let stored: Option<Stream> = term.read(&Keys::of(tenant.space, name).stream(to))?;
                 let (generation, end) = (term.generation, stored.map_or(0, |it| it.end));
-                let new = || Stream { id: rand::random(), generation, start: end, end };
-                let stream = stored.filter(|it| it.generation == generation).unwrap_or_else(new);
+                let new = || Stream { id: rand::random(), generation, run: Run::default(), start: end, end };
+                let mut stream = stored.filter(|it| it.generation == generation).unwrap_or_else(new);
+                if stream.run.mark != term.posts.mark {
+                    let began = millis(term.core.date()).max(stream.run.began + 1);
+                    stream.run = Run { began, mark: term.posts.mark };
+                }
                 place.insert(Outgoing { stream, floor: 0 })
             }
         })
@@ -146,9 +150,9 @@ impl Desk {
         for draft in take(&mut self.drafts) {
             match draft {
                 Draft::Letter { to, is_for_share, content } => {
-                    let Stream { id, start, end, .. } = &mut books.outgoing(outbox, &to.id)?.stream;
+                    let Stream { id, run, start, end, .. } = &mut books.outgoing(outbox, &to.id)?.stream;
                     let (sender, number) = (sender.clone(), *end - *start);
-                    let letter = Letter { sender, stream: *id, number, is_for_share, content };
+                    let letter = Letter { sender, stream: *id, run: *run, number, is_for_share, content };
                     batch.put(&keys.letter(&to.id, *end), &records::to_bytes(&letter));
                     streams.entry(to.id).or_insert(*end);
                     *end += 1;

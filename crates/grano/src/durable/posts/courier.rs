@@ -16,7 +16,7 @@ use super::failures::{self, Tries, is_final};
 use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
 use super::receipts::{Envelope, Fate, Verdict, verdict_in};
-use super::rows::{self, Letter};
+use super::rows::{self, Letter, Run};
 use crate::durable::records;
 use crate::durable::saved_refs::Handle;
 use crate::durable::state::SavedId;
@@ -32,12 +32,14 @@ pub(super) struct Courier<'a> {
     handle: Arc<Handle>,
     /// The positions that have a verdict, and are not yet deleted.
     done: Range<u64>,
+    /// Theirs.
+    run: Run,
     /// It has sent no letter from this position on.
     unsent: u64,
     tries: Tries,
 }
 
-/// Letters of one stream, in order, with their positions.
+/// Letters of one run, in order, with their positions.
 type Letters = [(u64, Letter)];
 
 /// What became of a letter, and how many before it are missing.
@@ -46,7 +48,7 @@ type Outcome = (Result<()>, u64);
 impl<'a> Courier<'a> {
     pub fn new(worker: &'a Worker, to: SavedId) -> Self {
         let handle = Arc::new(Handle::new(&worker.term, worker.tenant.space, to));
-        Self { worker, to, handle, done: 0..0, unsent: 0, tries: Tries::default() }
+        Self { worker, to, handle, done: 0..0, run: Run::default(), unsent: 0, tries: Tries::default() }
     }
 
     pub async fn round(&mut self) -> Result<Round> {
@@ -54,6 +56,11 @@ impl<'a> Courier<'a> {
         if letters.is_empty() {
             return self.rest().await;
         }
+        // A new run lets the receiver forget earlier ones, so no restart may send those again.
+        if letters[0].1.run != self.run && !self.done.is_empty() {
+            self.delete(self.done.clone(), Batch::new()).await?;
+        }
+        self.run = letters[0].1.run;
         let outcomes = self.deliver(&letters).await?;
         self.settle(letters, outcomes).await.map(|()| Round::More)
     }
@@ -65,7 +72,7 @@ impl<'a> Courier<'a> {
             |(key, row): (Vec<u8>, Vec<u8>)| Ok((rows::leading_number(&key)?, records::from_bytes(&row)?));
         let reading = move || page(rows).map(|row| row.and_then(read)).collect();
         let mut letters: Vec<(u64, Letter)> = self.worker.tenant.services().blocking(reading).await?;
-        letters.truncate(letters.partition_point(|(_, letter)| letter.stream == letters[0].1.stream));
+        letters.truncate(letters.partition_point(|(_, letter)| letter.run == letters[0].1.run));
         Ok(letters)
     }
 
@@ -133,7 +140,8 @@ impl<'a> Courier<'a> {
         let (peer, secret) = (self.worker.tenant.peer()?, self.handle.ticket()?.secret().0);
         let send = |(_, letter): &(u64, Letter)| {
             let (first, call) = (letters[0].1.number, has_calls.then(|| letter.content.call.clone()));
-            let envelope = Envelope { secret, stream: letter.stream, first, number: letter.number, call };
+            let Letter { stream, run, number, .. } = *letter;
+            let envelope = Envelope { secret, stream, run, first, number, call };
             let call = || receiver.call(sealed(LETTER, &envelope));
             if letter.is_for_share { peer.raw().enter_for_share(call) } else { peer.raw().enter(call) }
         };

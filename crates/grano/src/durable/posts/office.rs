@@ -37,10 +37,17 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// Where a term hears of new posts.
-#[derive(Default)]
 pub(in crate::durable) struct Office {
     news: Mutex<Vec<(Arc<Tenant>, News)>>,
     has_news: Notify,
+    /// That of its [runs](rows::Run).
+    pub(super) mark: u64,
+}
+
+impl Default for Office {
+    fn default() -> Self {
+        Self { news: Mutex::default(), has_news: Notify::new(), mark: rand::random() }
+    }
 }
 
 pub(super) enum News {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::books::Pages;
 use super::failures::brief;
 use super::opening::{LETTER, sealed, unsealed};
-use super::rows::StreamId;
+use super::rows::{Run, StreamId};
 use super::{DAY, Millis, invalid, millis};
 use crate::data;
 use crate::durable::grant_record::GrantKey;
@@ -34,6 +34,9 @@ pub(super) const WINDOW: usize = 256;
 /// How many objects may post on one saved reference.
 const MAX_STREAMS: u32 = 1_000_000;
 
+/// How many of a stream's runs are remembered. Only a sender with an old disk asks about any but the last.
+const MAX_RUNS: usize = 8;
+
 /// How long receipts outlast their last letter, if their grant has ended. A sender that lost one can still ask.
 const KEPT: Millis = 7 * DAY;
 
@@ -43,6 +46,7 @@ pub(super) struct Envelope {
     /// That of the saved reference, so that nobody else can use up its numbers.
     pub secret: [u8; 32],
     pub stream: StreamId,
+    pub run: Run,
     /// The sender has a verdict on each letter before this one, and has saved all but the plain ones.
     pub first: u64,
     pub number: u64,
@@ -100,7 +104,10 @@ struct Streams {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Receipts {
+pub(super) struct Receipts(BTreeMap<Run, Progress>);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Progress {
     next: u64,
     /// The verdicts that are not plain, until the sender has saved them.
     unusual: BTreeMap<u64, Verdict>,
@@ -108,18 +115,46 @@ pub(super) struct Receipts {
     known_from: u64,
 }
 
+impl Progress {
+    /// For verdicts that the sender has saved.
+    fn forget_before(&mut self, first: u64) {
+        let unsaved = self.unusual.split_off(&first);
+        if let Some((number, _)) = std::mem::replace(&mut self.unusual, unsaved).pop_last() {
+            self.known_from = number + 1;
+        }
+    }
+}
+
 impl Receipts {
-    fn verdict_on(&self, number: u64) -> Option<Verdict> {
-        let fate = if number < self.known_from { Fate::Forgotten } else { Fate::Ran };
-        (number < self.next)
-            .then(|| self.unusual.get(&number).cloned().unwrap_or(Verdict { fate, missing: 0 }))
+    fn verdict_on(&self, run: Run, number: u64) -> Option<Verdict> {
+        let Some(Progress { next, unusual, known_from }) = self.0.get(&run) else {
+            let is_too_old = self.0.range(run..).count() == MAX_RUNS;
+            return is_too_old.then_some(Verdict { fate: Fate::Forgotten, missing: 0 });
+        };
+        let fate = if number < *known_from { Fate::Forgotten } else { Fate::Ran };
+        (number < *next).then(|| unusual.get(&number).cloned().unwrap_or(Verdict { fate, missing: 0 }))
+    }
+
+    /// Takes a run's progress out. A new run goes on from the one before it, or from `first` if its sender has gone back.
+    fn take(&mut self, run: Run, first: u64) -> Progress {
+        self.0.remove(&run).unwrap_or_else(|| {
+            let next = self.0.range(..run).next_back().map_or(0, |(_, before)| before.next.min(first));
+            self.0.values_mut().for_each(|other| other.forget_before(u64::MAX));
+            if self.0.len() == MAX_RUNS {
+                self.0.pop_first();
+            }
+            Progress { next, ..Progress::default() }
+        })
     }
 }
 
 /// What a letter's turn will write. Nothing is changed until then, since the turn may be undone.
 pub(super) struct Receipt {
     key: Vec<u8>,
+    /// Those of the other runs.
     receipts: Receipts,
+    run: Run,
+    progress: Progress,
     missing: u64,
     streams: Option<(Vec<u8>, Streams)>,
 }
@@ -142,17 +177,16 @@ impl Envelope {
             return Err(invalid("this post is not one of a saved reference to this object"));
         }
         let (is_new, mut receipts) = (known.is_none(), known.unwrap_or_default());
-        if let Some(verdict) = receipts.verdict_on(self.number) {
+        if let Some(verdict) = receipts.verdict_on(self.run, self.number) {
             return Ok(Arrival::Repeat(verdict));
-        } else if self.number > receipts.next.max(self.first) {
+        }
+        let mut progress = receipts.take(self.run, self.first);
+        if self.number > progress.next.max(self.first) {
             return Ok(Arrival::Early);
         }
-        let missing = self.number - receipts.next;
-        let unsaved = receipts.unusual.split_off(&self.first);
-        if let Some((number, _)) = std::mem::replace(&mut receipts.unusual, unsaved).pop_last() {
-            receipts.known_from = number + 1;
-        }
-        receipts.next = self.number.checked_add(1).ok_or_else(|| invalid("the post's number is too high"))?;
+        let missing = self.number - progress.next;
+        progress.forget_before(self.first);
+        progress.next = self.number.checked_add(1).ok_or_else(|| invalid("the post's number is too high"))?;
 
         let before: Streams = term.read(&all)?.unwrap_or_default();
         if is_new && before.count >= MAX_STREAMS {
@@ -164,7 +198,8 @@ impl Envelope {
             if self.call.is_some() { millis(term.core.date()).next_multiple_of(DAY) } else { before.used };
         let after = Streams { count: before.count + u32::from(is_new), used };
         let streams = (is_new || used != before.used).then_some((all, after));
-        Ok(Arrival::Next(Receipt { key, receipts, missing, streams }, grant.access(tenant.key)))
+        let receipt = Receipt { key, receipts, run: self.run, progress, missing, streams };
+        Ok(Arrival::Next(receipt, grant.access(tenant.key)))
     }
 }
 
@@ -172,12 +207,13 @@ impl Receipt {
     pub fn give(&mut self, fate: Fate) -> Verdict {
         let verdict = Verdict { fate, missing: self.missing };
         if verdict != Verdict::default() {
-            self.receipts.unusual.insert(self.receipts.next - 1, verdict.clone());
+            self.progress.unusual.insert(self.progress.next - 1, verdict.clone());
         }
         verdict
     }
 
-    pub fn write(self, pages: &mut Pages, batch: &mut Batch) {
+    pub fn write(mut self, pages: &mut Pages, batch: &mut Batch) {
+        self.receipts.0.insert(self.run, self.progress);
         batch.put(&self.key, &records::to_bytes(&self.receipts));
         self.streams.inspect(|(key, streams)| batch.put(key, &records::to_bytes(streams)));
         pages.receipts.insert(self.key, self.receipts);
@@ -203,12 +239,12 @@ impl Tenant {
             Some(ObjectRecord::Deleted) | None => None,
         };
         let (tenant, term, secret) = (self.clone(), term.clone(), secret.0);
-        let read = move |Envelope { stream, number, .. }| {
+        let read = move |Envelope { stream, run, number, .. }| {
             let receipts =
                 term.read::<Receipts>(&[&tenant.space.receipts(grant.id)[..], &stream].concat())?;
             tenant.check_hidden(&term, &Secret(secret))?;
             let withdrawn = Verdict { fate: Fate::Withdrawn, missing: 0 };
-            let verdict = receipts.and_then(|it| it.verdict_on(number)).unwrap_or(withdrawn);
+            let verdict = receipts.and_then(|it| it.verdict_on(run, number)).unwrap_or(withdrawn);
             if tenant.group.is_leased(&term) { answer(Some(&verdict)) } else { Err(moved()) }
         };
         let withdraw = move |call: Payload| {

@@ -1,4 +1,4 @@
-//! A sender's records. All of them lie under its tenant's prefix, and none names a node or a term.
+//! A sender's records. All of them lie under its tenant's prefix, and none names a node.
 //!
 //! | Key, after `d` peer | Value |
 //! |---|---|
@@ -26,6 +26,17 @@ use crate::durable::term::LeaderTerm;
 
 pub(super) type StreamId = [u8; 16];
 
+/// The letters of a stream that one term has written.
+///
+/// A disk that is put back unnoticed uses its numbers again, but never its runs. So a letter is known by both.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Run {
+    /// It tells a receiver which runs to forget first. A count would go back with the disk.
+    pub began: Millis,
+    /// Drawn at random by that term.
+    pub mark: u64,
+}
+
 /// What the program has posted.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Content {
@@ -38,8 +49,9 @@ pub(super) struct Content {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Stream {
     pub id: StreamId,
-    /// A restored ledger may have used more numbers than it knows of, so a new generation takes a new id.
+    /// A new generation takes a new id, so a restore depends on no clock.
     pub generation: u64,
+    pub run: Run,
     /// The position of that id's number 0.
     pub start: u64,
     /// The position of the next letter.
@@ -50,6 +62,7 @@ pub(super) struct Stream {
 pub(super) struct Letter {
     pub sender: ObjectName,
     pub stream: StreamId,
+    pub run: Run,
     pub number: u64,
     /// Its method cannot mint for a caller, whose share it does not know.
     pub is_for_share: bool,

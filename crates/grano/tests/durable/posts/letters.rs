@@ -136,6 +136,74 @@ async fn a_restored_sender_repeats_nothing_and_its_new_posts_pass_for_no_repeats
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_do_those_of_a_sender_that_is_put_back_to_a_snapshot_unawares() -> Result<()> {
+    for restarts in [0, 6, 7] {
+        let (network, mut carol, dave, _) = linked().await?;
+        let share = carol.share().await?;
+        network.cut(&carol.node, &dave.node);
+        carol.bureau().await.tell("in the snapshot").await?;
+        carol.restart(Site::take_snapshot).await?;
+        carol.bureau().await.tell("after it").await?;
+        for _ in 0..restarts {
+            carol.restart(|_| {}).await?;
+            carol.bureau().await.tell("after it").await?;
+        }
+        network.heal();
+        let mut notes = [vec!["in the snapshot"], vec!["after it"; restarts + 1]].concat();
+        dave.assert_notes(&notes).await;
+
+        carol.restart(Site::put_snapshot_back).await?;
+        // She would have closed this grant, had she noticed.
+        let bureau = network.peer().await.open::<Bureau>(&share);
+        try_join_all(["one", "panic", "two"].map(|text| bureau.tell(text))).await?;
+        carol.restart(|_| {}).await?;
+        carol.bureau().await.tell("three").await?;
+        notes.extend(["one", "two", "three"]);
+        dave.assert_notes(&notes).await;
+        carol.assert_notes(&["returned panic"]).await;
+        let forgotten = (restarts == 7).then(|| ("note".into(), ErrorKind::OutcomeUnknown));
+        assert_eq!(carol.failures().await, forgotten.as_slice());
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_posts_of_many_restarts_are_not_forgotten_in_one_more() -> Result<()> {
+    let (network, mut carol, dave, _) = linked().await?;
+    network.cut(&carol.node, &dave.node);
+    for _ in 0..12 {
+        carol.bureau().await.tell("one").await?;
+        carol.restart(|_| {}).await?;
+    }
+    network.heal();
+    eventually("all arrive", async || dave.bureau().await.notes().await.unwrap().len() == 12).await;
+    carol.restart(|_| {}).await?;
+    dave.assert_notes(&["one"; 12]).await;
+    assert_eq!(carol.failures().await, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receivers_gap_is_listed_though_its_sender_has_restarted() -> Result<()> {
+    let (_network, mut carol, mut dave, _) = linked().await?;
+    carol.bureau().await.tell("kept").await?;
+    dave.assert_notes(&["kept"]).await;
+    dave.restart(Site::take_snapshot).await?;
+    for _ in 0..2 {
+        carol.bureau().await.tell("lost").await?;
+        carol.restart(|_| {}).await?;
+    }
+    dave.assert_notes(&["kept", "lost", "lost"]).await;
+
+    dave.restart(Site::put_snapshot_back).await?;
+    carol.bureau().await.tell("next").await?;
+    dave.assert_notes(&["kept", "next"]).await;
+    let [gap] = &carol.peer.failed_posts(None, 10).await?[..] else { panic!("one gap is listed") };
+    assert!(gap.error.message().contains("of 2 posts"), "{gap:?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restored_receiver_takes_posts_once_it_is_reopened_and_its_gap_is_listed() -> Result<()> {
     let (_network, carol, mut dave, _) = linked().await?;
     carol.bureau().await.tell("kept").await?;
