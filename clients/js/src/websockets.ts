@@ -5,7 +5,13 @@ import type { Place } from './seam.js';
 /** Datagrams beyond these are dropped, as by a router. The second is for a socket that has yet to open. */
 const MAX_QUEUED_BYTES = 1 << 20;
 const MAX_EARLY = 4;
-/** A link is never so quiet. The socket is unused, or is dead though the browser has not noticed. */
+/**
+ * A link has a heartbeat every 2.5 s. After an outage, TCP may put off its next try until the lease is over, so a
+ * socket that is quieter than this gets a successor, which is dialled afresh for the same reason.
+ */
+const STALLED_MS = 3000;
+const REDIAL_MS = 1500;
+/** The socket is unused, or is dead though the browser has not noticed. Until then it may only be slow. */
 const SILENT_MS = 8000;
 
 interface Path {
@@ -15,7 +21,8 @@ interface Path {
 }
 
 export class WebSockets implements Network {
-  readonly #paths = new Map<string, Path>();
+  /** Each URL's sockets, oldest first. */
+  readonly #paths = new Map<string, Path[]>();
   readonly #tidying = setInterval(() => this.#closeSilentSince(performance.now() - SILENT_MS), 1000);
 
   constructor(readonly receive: Receive) {}
@@ -31,12 +38,22 @@ export class WebSockets implements Network {
   }
 
   send(to: Place, datagram: Uint8Array<ArrayBuffer>): void {
-    const known = this.#paths.get(to[0]);
-    const path = known && known.socket.readyState <= WebSocket.OPEN ? known : this.#open(to);
-    if (path?.socket.readyState === WebSocket.CONNECTING)
-      path.early = [...path.early, datagram].slice(-MAX_EARLY);
-    else if (path?.socket.readyState === WebSocket.OPEN && path.socket.bufferedAmount < MAX_QUEUED_BYTES)
-      path.socket.send(datagram);
+    const paths = this.#paths.get(to[0]) ?? [];
+    const open = paths.findLast(({ socket }) => socket.readyState === WebSocket.OPEN);
+    let opening = paths.find(({ socket }) => socket.readyState === WebSocket.CONNECTING);
+    if (open) {
+      if (open.socket.bufferedAmount < MAX_QUEUED_BYTES) open.socket.send(datagram);
+      const now = performance.now();
+      const works = (path: Path) =>
+        path.socket.readyState === WebSocket.OPEN && now - path.heardAt < STALLED_MS;
+      if (paths.some(works)) return;
+      if (opening && now - opening.heardAt > REDIAL_MS) {
+        opening.socket.close();
+        opening = undefined;
+      }
+    }
+    opening ??= this.#open(to);
+    if (opening) opening.early = [...opening.early, datagram].slice(-MAX_EARLY);
   }
 
   #open(to: Place): Path | undefined {
@@ -50,22 +67,23 @@ export class WebSockets implements Network {
     const path: Path = { socket, early: [], heardAt: performance.now() };
     socket.binaryType = 'arraybuffer';
     socket.onopen = () => {
+      path.heardAt = performance.now();
       for (const datagram of path.early.splice(0)) socket.send(datagram);
     };
     socket.onmessage = ({ data }) => {
       path.heardAt = performance.now();
       if (data instanceof ArrayBuffer) this.receive(to, new Uint8Array(data));
     };
-    this.#paths.set(to[0], path);
+    this.#paths.set(to[0], [...(this.#paths.get(to[0]) ?? []), path]);
     return path;
   }
 
   #closeSilentSince(time: number): void {
-    for (const [url, { socket, heardAt }] of this.#paths) {
-      if (heardAt < time) {
-        socket.close();
-        this.#paths.delete(url);
-      }
+    for (const [url, paths] of this.#paths) {
+      for (const { socket, heardAt } of paths) if (heardAt < time) socket.close();
+      const left = paths.filter(({ socket }) => socket.readyState <= WebSocket.OPEN);
+      if (left.length > 0) this.#paths.set(url, left);
+      else this.#paths.delete(url);
     }
   }
 

@@ -5,7 +5,7 @@ import { existsSync, readFileSync } from 'node:fs';
 import http from 'node:http';
 import https from 'node:https';
 import { type AddressInfo, connect } from 'node:net';
-import { pipeline } from 'node:stream';
+import { type Duplex, pipeline } from 'node:stream';
 import { test } from 'node:test';
 import { type Browser, chromium, type Page } from 'playwright-core';
 import { startCluster } from './cluster.js';
@@ -15,6 +15,7 @@ import { checks, type Site } from './scenario.js';
 /** What the page has. */
 declare const scenario: typeof Scenario;
 declare function killCarol(): Promise<void>;
+declare function stall(): Promise<void>;
 
 const PAGE = `<script type="importmap">{"imports": {"grano": "/node_modules/grano/dist/browser.js"}}</script>
 <script type="module">import * as scenario from '/scenario.js'; window.scenario = scenario;</script>`;
@@ -81,6 +82,17 @@ test('in Chromium', { concurrency: true }, async (all) => {
         site as Site,
       );
       assert(paths.size >= 2);
+    }),
+
+    all.test('a socket that has stalled is replaced well within the lease', async () => {
+      await using site = await startCluster();
+      const [proxy, sockets] = [reverseProxy(site), new Set<Duplex>()];
+      proxy.on('upgrade', (_, socket) => sockets.add(socket));
+      const page = await visit(browser, 'https', proxy);
+      await page.exposeFunction('stall', () => {
+        for (const socket of sockets) socket.unpipe().cork();
+      });
+      await page.evaluate((site) => scenario.outlastStall(site, stall), site as Site);
     }),
   ]);
 });

@@ -303,3 +303,11 @@ export async function followTakeover(site: Site, kill: () => unknown): Promise<v
   await using newcomer = await grano.connect();
   same(await newcomer.open(site.plan).read(), 'Saved.\n');
 }
+
+/** After `stall`, the sockets that are open carry nothing more. */
+export async function outlastStall(site: Site, stall: () => unknown): Promise<void> {
+  await using me = await grano.connect();
+  const desk = await me.open<Desk>(site.carol);
+  await stall();
+  same(await grano.withOptions(desk, { timeoutMs: 7500 }).echo(1), 1);
+}
