@@ -70,7 +70,11 @@ impl Type {
                 Self::Itself
             }
             ("Ref" | "Promise", _) => Self::Reference,
-            ("Option", [item]) => Self::Optional(parse(item).into()),
+            ("Option", [item]) => match parse(item) {
+                // `Some(None)` and `Some(())` travel as an extension.
+                Self::Optional(_) | Self::Nothing => Self::Unknown,
+                item => Self::Optional(item.into()),
+            },
             ("Box" | "Arc" | "Cow", [.., item]) => parse(item),
             ("Vec" | "VecDeque" | "BTreeSet" | "HashSet" | "[", [item, ..]) => Self::List(parse(item).into()),
             ("BTreeMap" | "HashMap" | "IndexMap", [key, value, ..]) => {
@@ -97,7 +101,7 @@ impl Type {
             Self::Tuple(items) => format!("[{}]", items.iter().map(spell).collect::<Vec<_>>().join(", ")),
             Self::Map(pair) => match &**pair {
                 [Self::Text, value] => format!("Record<string, {}>", spell(value)),
-                [Self::Unknown, _] => "unknown".into(),
+                [Self::Unknown | Self::Optional(_), _] => "unknown".into(),
                 // An empty map has no key to show which it is.
                 [key, value] => format!("Map<{}, {}> | Record<string, never>", spell(key), spell(value)),
             },
@@ -249,6 +253,8 @@ mod tests {
                 "Record<string, grano.Reference<Doc>>",
                 "dict[str, _t.Self]",
             ),
+            ("Option<Option<u8>>", "unknown", "_t.Any"),
+            ("BTreeMap<Option<String>, u8>", "unknown", "dict[str | None, int]"),
             ("Entry<bool>", "unknown", "_t.Any"),
         ] {
             let ty = Type::parse(rust, "Doc", 0);
