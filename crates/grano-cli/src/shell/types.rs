@@ -63,7 +63,9 @@ impl Type {
             ("u8" | "u16" | "u32" | "i8" | "i16" | "i32", []) => Self::Integer { is_wide: false },
             ("u64" | "u128" | "usize" | "i64" | "i128" | "isize", []) => Self::Integer { is_wide: true },
             ("f32" | "f64", []) => Self::Float,
-            ("String" | "str" | "char" | "Ticket", []) => Self::Text,
+            ("String" | "str" | "char", []) => Self::Text,
+            // Many programs have a `Ticket` of their own.
+            ("Ticket", []) if path.ends_with("grano::Ticket") => Self::Text,
             ("Bytes", []) => Self::Bytes,
             ("Vec" | "[", ["u8"]) if depth == 0 => Self::Bytes,
             ("Ref" | "Promise", [to]) if ["Self", own_name].contains(&to.trim_start_matches("dyn ")) => {
@@ -255,6 +257,8 @@ mod tests {
             ),
             ("Option<Option<u8>>", "unknown", "_t.Any"),
             ("BTreeMap<Option<String>, u8>", "unknown", "dict[str | None, int]"),
+            ("grano::Ticket", "string", "str"),
+            ("Ticket", "unknown", "_t.Any"),
             ("Entry<bool>", "unknown", "_t.Any"),
         ] {
             let ty = Type::parse(rust, "Doc", 0);
