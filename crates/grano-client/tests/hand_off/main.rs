@@ -110,6 +110,7 @@ async fn a_client_receives_a_reference_that_outlives_its_giver() {
         async |reference| bob.done(bob.make(|wait| Command::Identity { wait, reference })).await.unwrap();
     assert_eq!(identity(doc).await, identity(bob.open(&carol.ticket).await).await);
     assert_ne!(identity(doc).await, identity(target).await);
+    assert_ne!(identity(doc).await, plain(()));
 }
 
 #[tokio::test]
