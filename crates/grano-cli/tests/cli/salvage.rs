@@ -16,10 +16,10 @@ fn salvaged(place: impl Fn(&[u8]) -> usize) -> Site {
     let random = || getrandom::u64().unwrap().to_le_bytes();
     fs::write(
         site.path("file"),
-        (0..1 << 14).flat_map(|_| [*b"content.", random(), random(), random()]).collect::<Vec<_>>().concat(),
+        (0..1 << 17).flat_map(|_| [*b"content.", random(), random(), random()]).collect::<Vec<_>>().concat(),
     )
     .unwrap();
-    for index in 0..24 {
+    for index in 0..3 {
         site.run(&format!("call files.ticket put file{index} @file")).text();
     }
     let tree = site.path("node0/data/ledger/keyspaces/1");
@@ -52,24 +52,28 @@ fn places(bytes: &[u8], text: &[u8]) -> Vec<usize> {
 #[test]
 fn damage_to_the_ledgers_own_keys_costs_no_record() {
     let site = salvaged(|_| 100);
-    assert_eq!(site.run("call files.ticket get file0").stdout.len(), 1 << 19);
+    assert_eq!(site.run("call files.ticket get file0").stdout.len(), 4 << 20);
     site.await_ready(0);
 }
 
 #[test]
-fn damage_to_grants_costs_that_tenants_grants() {
+fn damage_to_grants_costs_only_those_in_the_block() {
     // The first half of them are in the log.
     let site = salvaged(|bytes| places(bytes, b"a-label.")[1800]);
-    site.run("call files.ticket get file0").fails(77, "");
-    assert!(site.read("node0.log").contains(r#"dropped every grant of a tenant tenant="carol""#));
+    let count = |line| site.run(line).json().as_array().unwrap().len();
+    let left = count("--json ticket list carol");
+    assert!((20..61).contains(&left), "{left}");
+    assert_eq!(count("--json ticket list carol share files"), left);
+    assert!(site.read("node0.log").contains(r#"lost grants of a tenant tenant="carol""#));
     site.run("ticket mint carol share files --out new.ticket").text();
-    assert_eq!(site.run("call new.ticket get file0").stdout.len(), 1 << 19);
+    assert_eq!(site.run("call new.ticket get file0").stdout.len(), 4 << 20);
+    site.run("object delete carol share files").text();
+    assert_eq!(count("--json ticket list carol"), 0);
 }
 
 #[test]
 fn an_object_that_has_lost_a_row_can_only_be_deleted() {
-    // A row in the middle. The range that is lost with the last could take in Dave's keys.
-    let site = salvaged(|bytes| *places(bytes, b"content.").iter().nth_back(4 << 14).unwrap());
+    let site = salvaged(|bytes| *places(bytes, b"content.").last().unwrap());
     site.run("call files.ticket get file0").fails(1, "can only be deleted");
     site.run("object delete carol share files").text();
     site.await_ready(0);

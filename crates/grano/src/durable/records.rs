@@ -107,8 +107,13 @@ impl Space {
         [self.all(), b"g"].concat()
     }
 
-    pub fn grants_and_indexes(&self) -> [Vec<u8>; 5] {
-        [b"g", b"i", b"c", b"q", b"s"].map(|kind| [self.all(), kind].concat())
+    /// The indexes that can be made from the grants' records.
+    pub fn grant_indexes(&self) -> [Vec<u8>; 3] {
+        [b"i", b"c", b"q"].map(|kind| [self.all(), kind].concat())
+    }
+
+    pub fn facets(&self) -> Vec<u8> {
+        [self.all(), b"s"].concat()
     }
 
     pub fn grant(&self, id: GrantId) -> Vec<u8> {

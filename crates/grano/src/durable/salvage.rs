@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use grano_ledger::{Batch, LOST, lost_range};
-use grano_vat::{Result, SecretKey};
+use grano_vat::{PublicKey, Result, SecretKey};
 
-use super::grant_record::GrantRecord;
+use super::grant_record::{GrantKey, GrantRecord};
 use super::records::{self, Encoded, ObjectName, ObjectRecord, Space};
 use super::term::LeaderTerm;
 use super::{ledger_error, state};
@@ -36,15 +36,26 @@ pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
     }
     // If its record is lost, the next generation must still be one that no grant has.
     let mut generation = term.read(records::GENERATION)?.unwrap_or(0u64);
+    let mut tenants = Vec::new();
     for peer in term.scan(records::PEERS.to_vec()) {
         let (name, seed) = peer?;
-        let space = Space::of(&SecretKey::from_seed(records::from_bytes(&seed)?).public());
-        let tenant = String::from_utf8_lossy(&name);
+        let host = SecretKey::from_seed(records::from_bytes(&seed)?).public();
+        let (space, tenant) = (Space::of(&host), String::from_utf8_lossy(&name).into_owned());
         if loss.touches(&space.objects()) {
             tracing::warn!(?tenant, "the salvage may have lost objects of a tenant");
         }
-        generation = generation.max(loss.settle_grants(&tenant, space).await?);
+        if loss.touches_grants(space) {
+            tracing::warn!(?tenant, "the salvage may have lost grants of a tenant");
+            for index in space.grant_indexes() {
+                loss.erase(index).await?;
+            }
+        }
         loss.settle_objects(space).await?;
+        tenants.push(host);
+    }
+    // Only now, since one tenant's index has the children that are another's.
+    for host in tenants {
+        generation = generation.max(loss.settle_grants(host).await?);
     }
     loss.batch.put(records::GENERATION, &records::to_bytes(&generation));
     marks.iter().for_each(|(number, _)| loss.batch.delete(&[LOST, number].concat()));
@@ -58,20 +69,34 @@ impl Loss<'_> {
             .any(|lost| *lost.end > *prefix && (*lost.start < *prefix || lost.start.starts_with(prefix)))
     }
 
-    /// A grant that an index lacks could outlive its parent or its object, so then they all go. Returns their latest generation.
-    async fn settle_grants(&mut self, tenant: &str, space: Space) -> Result<u64> {
-        let prefixes = space.grants_and_indexes();
-        if !prefixes.iter().any(|prefix| self.touches(prefix)) {
-            let mut grants = self.term.scan(space.grants());
-            return grants.try_fold(0, |latest, grant| {
-                Ok(records::from_bytes::<GrantRecord>(&grant?.1)?.generation.max(latest))
-            });
+    fn touches_grants(&self, space: Space) -> bool {
+        let others = [space.grants(), space.facets()];
+        space.grant_indexes().iter().chain(&others).any(|prefix| self.touches(prefix))
+    }
+
+    /// A grant that an index lacks could outlive its parent or its object. So this indexes it again, or drops it if
+    /// its record is not enough for that. Returns the grants' latest generation.
+    async fn settle_grants(&mut self, host: PublicKey) -> Result<u64> {
+        let (space, mut latest) = (Space::of(&host), 0);
+        let (is_touched, has_lost_facets) = (self.touches_grants(space), self.touches(&space.facets()));
+        for grant in self.term.scan(space.grants()) {
+            let (id, record) = grant?;
+            let key = GrantKey { host, id: records::grant_id(&id)? };
+            let record: GrantRecord = records::from_bytes(&record)?;
+            latest = record.generation.max(latest);
+            let object = space.object(&record.object);
+            // A lost object's name is free, and its grant would open the next to take it.
+            let is_adrift = (has_lost_facets || self.touches(&object))
+                && !matches!(self.term.read(&object)?, Some(ObjectRecord::Saved { .. }));
+            // Without its receipts, a post could take effect twice.
+            if is_adrift || record.hidden.is_some() && self.touches(&space.receipts(key.id)) {
+                record.delete(key, &mut self.batch);
+            } else if is_touched || record.parents(host).any(|parent| self.touches_grants(parent.space())) {
+                record.index(key, &mut self.batch);
+            }
+            self.make_room().await?;
         }
-        tracing::warn!(?tenant, "the salvage has dropped every grant of a tenant");
-        for prefix in prefixes {
-            self.erase(prefix).await?;
-        }
-        Ok(0)
+        Ok(latest)
     }
 
     /// An object that may lack a row keeps its name and loses its state, so that it can only be deleted.

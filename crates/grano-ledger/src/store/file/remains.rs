@@ -1,6 +1,7 @@
 //! Reading what is left of a store whose tables are damaged. Nothing here changes it.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::{BufReader, Read, Seek, SeekFrom},
     ops::Range,
@@ -12,7 +13,7 @@ use lsm_tree::{
     Cache, Checksum, CompressionType, InternalValue, SeqNo, Table, UserKey,
     coding::Decode,
     table::{
-        Block, DataBlock,
+        Block, DataBlock, IndexBlock,
         block::{BlockType, Header, decoder::ParsedItem},
         filter::standard_bloom::Builder as Filter,
     },
@@ -100,12 +101,18 @@ fn listed_tables(tree: &Path) -> Result<Vec<PathBuf>, Fault> {
     Ok(listed)
 }
 
-/// Walks from one block's header to the next, which needs no index. Past a damaged header it needs the index, since a
-/// search for the next header could find one inside a user's value.
+/// Without a whole index it walks from one block's header to the next. Past a damaged header it reads backwards, since
+/// a search for the next header could find one inside a user's value.
 fn read_table(path: &Path, take: Take<'_>) -> Result<(), Fault> {
     let mut file = BufReader::new(File::open(path).map_err(|error| Fault::from(error).at(path))?);
-    let (offsets, compression, is_complete) = data_blocks(&mut file)?;
     let table = open_table(path);
+    let index = table.as_ref().and_then(|table| last_keys(table, &mut file));
+    let (offsets, compression, is_complete) = match table.as_ref().zip(index.as_ref()) {
+        Some((table, index)) => {
+            (index.keys().copied().collect(), table.metadata.data_block_compression, true)
+        }
+        None => data_blocks(&mut file)?,
+    };
     let bounds = table.as_ref().map(|table| &table.metadata.key_range);
     let bounds = bounds.map_or(Vec::new()..keys::END.to_vec(), |it| it.min().to_vec()..keys::after(it.max()));
     let mut cursor = Cursor { next: bounds.start, is_in_gap: false, table: table.clone(), take };
@@ -113,7 +120,7 @@ fn read_table(path: &Path, take: Take<'_>) -> Result<(), Fault> {
         file.seek(SeekFrom::Start(offset))?;
         match Block::from_reader(&mut file, compression).map(DataBlock::new) {
             Ok(block) => block.iter().try_for_each(|item| cursor.give(item.materialize(block.as_slice())))?,
-            Err(_) => cursor.is_in_gap = true,
+            Err(_) => cursor.lose_block(index.as_ref().map(|index| &index[&offset]))?,
         }
     }
     cursor.is_in_gap |= !is_complete;
@@ -125,9 +132,18 @@ fn read_table(path: &Path, take: Take<'_>) -> Result<(), Fault> {
     cursor.end_gap(&bounds.end)
 }
 
+/// The last key of each block, by its offset. `None` if the index is damaged, or is in several blocks.
+fn last_keys(table: &Table, file: &mut BufReader<File>) -> Option<BTreeMap<u64, UserKey>> {
+    file.seek(SeekFrom::Start(*table.regions.tli.offset())).ok().filter(|_| table.regions.index.is_none())?;
+    let index = IndexBlock::new(Block::from_reader(file, table.metadata.index_block_compression).ok()?);
+    let handles = index.iter().map(|handle| handle.materialize(index.as_slice()));
+    Some(handles.map(|handle| (*handle.offset(), handle.end_key().clone())).collect())
+}
+
 /// Where the blocks of records start, how they are compressed, and whether those are all of them.
 fn data_blocks(file: &mut BufReader<File>) -> Result<(Vec<u64>, CompressionType, bool), Fault> {
     let (mut offsets, mut compression) = (Vec::new(), CompressionType::None);
+    file.rewind()?;
     loop {
         let offset = file.stream_position()?;
         let header = match Header::decode_from(file) {
@@ -168,6 +184,16 @@ impl Cursor<'_> {
         self.end_gap(&key)?;
         self.next = keys::after(&key);
         (self.take)(Remnant::Put((key, (!item.is_tombstone()).then(|| item.value.to_vec()))))
+    }
+
+    /// Without the block's last key, the gap lasts until the next record.
+    fn lose_block(&mut self, last: Option<&UserKey>) -> Result<(), Fault> {
+        self.is_in_gap = true;
+        if let Some(end) = last.map(|last| keys::after(last)) {
+            self.end_gap(&end)?;
+            self.next = end;
+        }
+        Ok(())
     }
 
     fn end_gap(&mut self, at: &[u8]) -> Result<(), Fault> {
