@@ -58,6 +58,10 @@ An alarm keeps its caller's gates, which means naming their grants inside a sync
 
 An alarm that sets the next one reuses its saved access, so a recurring one does not depend on that round trip.
 
+An alarm's access was looked at only when it was due. So an editor who had set 100,000 for the far future kept the object from setting any, also after her revocation, and only deleting it helped.
+A refusal now starts a search that gives up those whose access has ended, at most every 10 s. Doing that at each revocation would need an index by grant, and would miss other ledgers' and expiries.
+Until she is revoked she can still take all the room.
+
 ## What it costs
 
 Counted in ledger entries, with one post at a time: 100 posts take 100 at the sender and 100 at the receiver, which are their two turns. Deleting each after its receipt would have been a third, so a ledger's couriers all delete at the same moment, every 5 s.

@@ -8,7 +8,7 @@ use futures_util::future::{BoxFuture, Shared};
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, Gates, Reply, Result};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::failures::{self, Reason, Tries, is_final};
 use super::millis;
@@ -22,6 +22,9 @@ use crate::durable::term::LeaderTerm;
 
 /// How long later alarms wait for one whose sharer's node is slow to answer.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The rest after a search for an object's ended alarms, which keeps refusals cheap.
+const BETWEEN_PRUNINGS: Duration = Duration::from_secs(10);
 
 /// The call that has an object take one of its alarms.
 #[derive(Serialize, Deserialize)]
@@ -196,6 +199,34 @@ impl<'a> Ringer<'a> {
         let password = term.memory(tenant.space).ringers.password;
         let ring = Ring { password, id, after, refusal: gates.err().map(Reason::from) };
         Ok(tenant.peer()?.raw().enter(|| object.call(sealed(ALARM, &ring))))
+    }
+
+    /// Gives up the timed alarms whose access has ended, so that a revoked holder does not keep their room.
+    pub async fn prune(&mut self) -> Result<Round> {
+        let Worker { tenant, term, sender, keys, .. } = self.worker;
+        let (mut unread, mut endings) = (Firsts::default(), HashMap::new());
+        unread.add(AlarmId { time: millis(term.core.date()), serial: 0 });
+        while unread.iter().next().is_some() {
+            let (mut alarms, mut calls) = (Vec::new(), Vec::new());
+            for (id, alarm) in self.read(&mut unread, u64::MAX).await? {
+                alarms.extend(alarm.access(term, *keys, id)?.map(|access| (id, access)));
+            }
+            alarms.iter().filter(|(_, it)| !endings.contains_key(it)).for_each(|(_, it)| _ = self.ask(it));
+            for (id, access) in alarms {
+                if !endings.contains_key(&access) {
+                    let ending = self.gates(&access).await.err().filter(is_final).map(ended_as_revoked);
+                    endings.insert(access.clone(), ending);
+                }
+                if let Some(why) = &endings[&access] {
+                    calls.push(self.call(&tenant.object(term, sender).await?, id, None, Err(why))?);
+                }
+            }
+            for call in calls {
+                call.await?;
+            }
+        }
+        sleep(BETWEEN_PRUNINGS).await;
+        Ok(Round::Idle)
     }
 
     /// Deletes a deleted object's alarms. A fallback is listed, since it stands for a post that failed.

@@ -13,7 +13,7 @@ use grano_vat::{Error, Gates, Result};
 
 use super::alarms::Firsts;
 use super::drafts::{Cause, Desk, Draft, Terms};
-use super::office::{News, Queue};
+use super::office::{Job, News, Queue};
 use super::receipts::Receipts;
 use super::rows::{self, Alarm, AlarmId, Alarms, Keys, Letter, Run, Stream, Under};
 use super::{failures, millis};
@@ -186,7 +186,7 @@ impl Desk {
         let mut news = Vec::from_iter(firsts.iter().map(of_alarm));
         for (to, first) in streams {
             batch.put(&keys.stream(&to), &records::to_bytes(&books.outgoing(outbox, &to)?.stream));
-            news.push(News::Letters(Queue { sender: sender.clone(), to: Some(to) }, first));
+            news.push(News::Letters(Queue { sender: sender.clone(), job: Job::Deliver(to) }, first));
         }
         let (term, tenant) = (outbox.term.clone(), outbox.tenant.clone());
         mail.announce = Some(Box::new(move || news.into_iter().for_each(|it| term.posts.tell(&tenant, it))));

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use grano_vat::{Error, Gates, Payload, Result, turn};
 
 use super::books::Books;
+use super::office::News;
 use super::receipts::Receipt;
 use super::rows::{Alarm, AlarmId, Content};
 use super::{Millis, invalid, millis};
@@ -109,6 +110,9 @@ impl Desk {
         if self.bytes + bytes > MAX_IN_A_TURN {
             return Err(Error::overloaded(format_args!("one turn can post {MAX_IN_A_TURN} bytes at most")));
         } else if !has_room {
+            if let Draft::Alarm { .. } = draft {
+                term.posts.tell(tenant, News::Full(name.clone()));
+            }
             return Err(Error::overloaded(format_args!("{name} has {MAX_WAITING} such posts waiting")));
         }
         self.bytes += bytes;

@@ -58,13 +58,23 @@ pub(super) enum News {
     /// The timetable has an alarm for then.
     Alarm(Millis),
     Deleted(ObjectName),
+    /// That object has had to refuse an alarm.
+    Full(ObjectName),
 }
 
-/// An object's letters on one saved reference, or else its alarms.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Queue {
     pub sender: ObjectName,
-    pub to: Option<SavedId>,
+    pub job: Job,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Job {
+    /// The object's letters on this saved reference.
+    Deliver(SavedId),
+    Ring,
+    /// See [`Ringer::prune`]. It is apart, so that it delays no alarm.
+    Prune,
 }
 
 /// What the workers for one tenant's alarms share.
@@ -128,7 +138,7 @@ pub(super) struct Worker {
     pub sender: ObjectName,
     pub keys: Keys,
     pub bell: Arc<Bell>,
-    to: Option<SavedId>,
+    job: Job,
 }
 
 pub(super) enum Round {
@@ -139,12 +149,15 @@ pub(super) enum Round {
 impl Worker {
     async fn run(self) -> Self {
         let mut pause = FIRST_PAUSE;
-        let (mut courier, mut ringer) = (self.to.map(|to| Courier::new(&self, to)), Ringer::new(&self));
+        let (mut courier, mut ringer) = (None, Ringer::new(&self));
         while self.tenant.peer().is_ok() {
-            let round = match &mut courier {
+            let round = match self.job {
                 _ if !self.tenant.group.is_leased(&self.term) => Err(moved()),
-                Some(courier) => courier.round().boxed().await,
-                None => ringer.round().boxed().await,
+                Job::Deliver(to) => {
+                    courier.get_or_insert_with(|| Courier::new(&self, to)).round().boxed().await
+                }
+                Job::Ring => ringer.round().boxed().await,
+                Job::Prune => ringer.prune().boxed().await,
             };
             match round {
                 Ok(Round::Idle) => break,
@@ -211,8 +224,9 @@ fn search(tenant: &Arc<Tenant>, term: &LeaderTerm) -> Result<()> {
     while let Some(row) = term.scan_after(rows::letters(tenant.space), after.as_deref(), 1).next() {
         let (key, letter) = row?;
         let (queue, _) = key.split_last_chunk::<8>().ok_or_else(|| records::unreadable("a post's key"))?;
-        let (Letter { sender, .. }, to) = (records::from_bytes(&letter)?, queue.first_chunk().copied());
-        term.posts.tell(tenant, News::Letters(Queue { sender, to }, u64::MAX));
+        let to = *queue.first_chunk().ok_or_else(|| records::unreadable("a post's key"))?;
+        let Letter { sender, .. } = records::from_bytes(&letter)?;
+        term.posts.tell(tenant, News::Letters(Queue { sender, job: Job::Deliver(to) }, u64::MAX));
         after = Some([queue, &[0xff; 8]].concat());
     }
     if let Some(first) = term.scan_after(rows::timetable(tenant.space), None, 1).next() {
@@ -267,7 +281,7 @@ impl Dispatcher<'_> {
     }
 
     fn hear(&mut self, tenant: Arc<Tenant>, news: News) {
-        let alarms = |sender| Queue { sender, to: None };
+        let alarms = |sender| Queue { sender, job: Job::Ring };
         match news {
             News::Letters(queue, position) => {
                 self.wake(tenant, queue, |bell| _ = bell.first_of_this_term.fetch_min(position, Relaxed));
@@ -275,6 +289,7 @@ impl Dispatcher<'_> {
             News::Deleted(sender) => {
                 self.wake(tenant, alarms(sender), |bell| bell.is_for_deletion.store(true, Relaxed));
             }
+            News::Full(sender) => self.wake(tenant, Queue { sender, job: Job::Prune }, |_| {}),
             News::Due(sender, id) => self.wake(tenant, alarms(sender), |bell| bell.firsts.lock().add(id)),
             News::Alarm(time) => {
                 let (_, first) = self.timetables.entry(tenant.space).or_insert((tenant, time));
@@ -294,9 +309,9 @@ impl Dispatcher<'_> {
                 let bell =
                     Arc::new(Bell { rung, first_of_this_term: u64::MAX.into(), is_for_deletion, firsts });
                 tell(&bell);
-                let (Queue { sender, to }, term) = (place.key().1.clone(), self.term.clone());
+                let (Queue { sender, job }, term) = (place.key().1.clone(), self.term.clone());
                 let (keys, bell) = (Keys::of(tenant.space, &sender), place.insert(bell).clone());
-                self.workers.spawn(Worker { tenant, term, sender, keys, bell, to }.run());
+                self.workers.spawn(Worker { tenant, term, sender, keys, bell, job }.run());
             }
         }
     }
@@ -305,7 +320,7 @@ impl Dispatcher<'_> {
         if tokio::task::unconstrained(worker.bell.rung.notified()).now_or_never().is_some() {
             self.workers.spawn(worker.run());
         } else {
-            self.bells.remove(&(worker.tenant.space, Queue { sender: worker.sender, to: worker.to }));
+            self.bells.remove(&(worker.tenant.space, Queue { sender: worker.sender, job: worker.job }));
         }
     }
 

@@ -83,6 +83,24 @@ async fn so_does_a_timed_post_to_another_object() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_revoked_guests_alarms_make_room_and_no_others_do() -> Result<()> {
+    let (network, carol, ..) = linked().await?;
+    let (guest, shares) = (network.peer().await, [carol.share().await?, carol.share().await?]);
+    for (share, text) in shares.iter().zip(["revoked", "standing"]) {
+        guest.open::<Bureau>(share).remind(carol.time_in(9999 * DAY), text, false).await?;
+    }
+    while carol.bureau().await.flood(0, true).await? > 0 {}
+    let remind = async || carol.bureau().await.remind(carol.time_in(DAY), "own", true).await;
+    assert_says(remind().await, "such posts waiting");
+
+    carol.peer.revoke(shares[0].grant_id()).await?;
+    eventually("there is room", async || remind().await.is_ok()).await;
+    carol.assert_notes(&["returned revoked"]).await;
+    assert_says(remind().await, "such posts waiting");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_whose_sharer_is_away_waits_and_holds_up_no_other() -> Result<()> {
     let (network, carol, dave, _) = linked().await?;
     let bureau = network.peer().await.open::<Bureau>(&carol.share().await?).other();
