@@ -7,7 +7,6 @@
 mod check;
 mod cluster;
 mod node;
-mod ports;
 mod record;
 mod starvation;
 

@@ -86,10 +86,6 @@ pub fn me() -> &'static Peer {
     &client().me
 }
 
-pub fn spec() -> &'static Spec {
-    &client().spec
-}
-
 pub fn cert_ttl() -> Duration {
     client().spec.cert_ttl
 }
