@@ -39,7 +39,19 @@ pub enum Lease {
 pub struct Leadership(Arc<Inner>);
 
 type Observer = Box<dyn Fn(Lease) + Send + Sync>;
-type Waiter = oneshot::Sender<Result<()>>;
+
+/// Who waits for a write, and what it holds until then.
+struct Waiter {
+    outcome: oneshot::Sender<Result<()>>,
+    held: Box<dyn Send>,
+}
+
+impl Waiter {
+    fn tell(self, outcome: Result<()>) {
+        drop(self.held);
+        let _ = self.outcome.send(outcome);
+    }
+}
 
 struct Inner {
     home: MemberId,
@@ -170,19 +182,22 @@ impl Leadership {
     /// `Ok` means synced on a majority and visible to reads. After [`Error::Ended`] or
     /// [`Error::Storage`] the outcome is unknown and every later write fails too.
     pub fn write(&self, batch: Batch) -> Commit {
-        self.queue(batch, QUEUE_BYTES)
+        self.queue(batch, QUEUE_BYTES, Box::new(()))
     }
 
     /// Like [`Self::write`], but never [`Error::Busy`]. The caller bounds how much of this may wait.
-    pub fn write_admitted(&self, batch: Batch) -> Commit {
-        self.queue(batch, usize::MAX)
+    ///
+    /// `held` is dropped once the outcome is known, whether or not anyone awaits that. Dropping it must not use the ledger.
+    pub fn write_admitted(&self, batch: Batch, held: impl Send + 'static) -> Commit {
+        self.queue(batch, usize::MAX, Box::new(held))
     }
 
-    fn queue(&self, batch: Batch, room: usize) -> Commit {
-        let (waiter, outcome) = oneshot::channel();
+    fn queue(&self, batch: Batch, room: usize, held: Box<dyn Send>) -> Commit {
+        let (sender, outcome) = oneshot::channel();
+        let waiter = Waiter { outcome: sender, held };
         let mut queue = self.0.queue.lock();
         match self.check().and_then(|()| batch.into_bytes()) {
-            Ok(bytes) if queue.bytes + bytes.len() > room => drop(waiter.send(Err(Error::Busy))),
+            Ok(bytes) if queue.bytes + bytes.len() > room => waiter.tell(Err(Error::Busy)),
             Ok(bytes) => {
                 let (before, after) = (queue.bytes, queue.bytes + bytes.len() + BATCH_OVERHEAD);
                 queue.bytes = after;
@@ -192,7 +207,7 @@ impl Leadership {
                     self.0.queued.notify_one();
                 }
             }
-            Err(error) => drop(waiter.send(Err(error))),
+            Err(error) => waiter.tell(Err(error)),
         }
         Commit(outcome)
     }
@@ -312,7 +327,7 @@ impl Leadership {
         lease.end(&error);
         drop(lease);
         let waiting = std::mem::take(&mut *self.0.queue.lock());
-        waiting.batches.into_iter().for_each(|(_, waiter)| drop(waiter.send(Err(error.clone()))));
+        waiting.batches.into_iter().for_each(|(_, waiter)| waiter.tell(Err(error.clone())));
         let _ = self.0.ended.set(error);
     }
 }

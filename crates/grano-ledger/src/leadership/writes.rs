@@ -36,7 +36,7 @@ impl Leadership {
             () = self.propose_until_fenced(&raft, &mut open) => superseded(),
         };
         self.end(error.clone());
-        open.into_iter().flat_map(|it| it.waiters).for_each(|waiter| drop(waiter.send(Err(error.clone()))));
+        open.into_iter().flat_map(|it| it.waiters).for_each(|waiter| waiter.tell(Err(error.clone())));
     }
 
     /// If Raft itself fails, the group ends us.
@@ -61,7 +61,7 @@ impl Leadership {
                         Ok(Outcome::Early) | Err(_) => break,
                         Ok(_) => {
                             let (waiters, outcome) = (open.pop_front().expect("it was proposed").waiters, self.check());
-                            waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
+                            waiters.into_iter().for_each(|waiter| waiter.tell(outcome.clone()));
                         }
                     },
                     () = &mut election => break,

@@ -249,7 +249,11 @@ impl LeaderTerm {
         self.queue(batch, Leadership::write)
     }
 
-    fn queue(&self, batch: Batch, write: fn(&Leadership, Batch) -> grano_ledger::Commit) -> Result<Commit> {
+    fn queue(
+        &self,
+        batch: Batch,
+        write: impl FnOnce(&Leadership, Batch) -> grano_ledger::Commit,
+    ) -> Result<Commit> {
         if self.still.is_some() {
             return Err(Error::failed("an earlier save still waits for the ledger: are its keepers up?"));
         }
@@ -278,11 +282,22 @@ impl LeaderTerm {
 
     /// Like [`Self::write`], for a peer's write that has been admitted. A full queue does not refuse it.
     pub fn write_in(&self, space: Space, place: Place, batch: Batch) -> Result<Commit> {
+        self.write_holding(space, place, (), batch)
+    }
+
+    /// The same. The ledger keeps `place` and `held` until the write has ended, so its commit need not be polled.
+    pub fn write_holding(
+        &self,
+        space: Space,
+        place: Place,
+        held: impl Send + 'static,
+        batch: Batch,
+    ) -> Result<Commit> {
         let removed = self.removed.read();
         if removed.contains(&space) {
             return Err(Error::not_delivered("the peer has been removed"));
         }
-        Ok(self.queue(batch, Leadership::write_admitted)?.inspect(move |_| drop(place)).boxed())
+        self.queue(batch, |leadership, batch| leadership.write_admitted(batch, (place, held)))
     }
 
     /// Waits for a tenant's turn, and then for its write to commit. Run it in a task of its own: a

@@ -16,6 +16,7 @@ use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
 use crate::durable::kinds::Kind;
 use crate::durable::objects::{Loaded, not_saved};
+use crate::durable::of_started_work;
 use crate::durable::records::{self, ObjectName, ObjectRecord};
 use crate::durable::term::LeaderTerm;
 use crate::interface::Interface;
@@ -226,10 +227,15 @@ impl Request {
         record.put(tenant.grant_key(id), &mut batch);
         record.index(tenant.grant_key(id), &mut batch);
         term.note_granting(&mut batch);
-        let (writer, space) = (term.clone(), tenant.space);
-        services
-            .finish(async move { writer.write_in_turn(space, batch).await.map(|()| drop(place)) })
-            .await?;
+        if let Some(admitted) = term.admission(tenant.space).try_admit(&batch) {
+            let writing = async { term.write_holding(tenant.space, admitted, place, batch)?.await };
+            services.patiently(writing).await.map_err(of_started_work)?;
+        } else {
+            let (writer, space) = (term.clone(), tenant.space);
+            services
+                .finish(async move { writer.write_in_turn(space, batch).await.map(|()| drop(place)) })
+                .await?;
+        }
 
         Ok(Grant { id, ticket: Ticket::at(tenant.services().address(&term)?, tenant.key, secret) })
     }

@@ -48,7 +48,7 @@ impl Tenant {
         let revoking =
             self.revoke(term, &[id], false, Error::new(ErrorKind::Revoked, "revoked by its host"))?;
         let services = self.services();
-        Ok(services.finish_within(term.patience_for_revoking(&services.core), revoking).await? > 0)
+        Ok(services.finish_waiting(term.patience_for_revoking(&services.core), revoking).await? > 0)
     }
 
     /// Queues the deletion of these grants and closes their gates, at once. The future waits for the rest, and says
