@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use event_listener::EventListener;
-use grano_proto::TICK;
+use grano_proto::{Claim, TICK};
 use grano_wire::{Error, Time};
 
 use crate::gate::{Gate, Gates};
@@ -160,6 +160,7 @@ impl Cap {
         if crate::held::holds_much() {
             futures_lite::future::yield_now().await;
         }
+        let mut claim = Claim::default();
         loop {
             let Ok((cap, guard)) = self.unwrap() else { return };
             if let Some(guard) = guard.filter(|guard| guard.gates.needs_lease()) {
@@ -186,7 +187,8 @@ impl Cap {
                         let mut state = vat.lock();
                         is_ready = remote.session.local.is_removed() || state.has_shared_room(import);
                         remote.session.failure.get().is_some()
-                            || state.has_room(import) && (!is_ready || state.promise_ration(import))
+                            || state.has_room(import)
+                                && (!is_ready || state.promise_ration(import, &mut claim))
                     };
                     until(&remote.session.room, has_room).await;
                     if is_ready {
@@ -213,7 +215,11 @@ impl Cap {
                     let sender = turn::peer().or_else(|| cap.holder().cloned()).map(|peer| peer.id);
                     let has_ration = || {
                         let mut state = host.vat.lock();
-                        state.host.tenant(host.id).mailbox.backlogs.promise_ration(sender, object.id())
+                        state.host.tenant(host.id).mailbox.backlogs.promise_ration(
+                            sender,
+                            object.id(),
+                            &mut claim,
+                        )
                     };
                     return either(until(&host.vat.ticked, has_ration), host.removed()).await;
                 }

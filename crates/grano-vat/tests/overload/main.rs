@@ -13,7 +13,7 @@ mod stage;
 
 use std::time::Duration;
 
-use net::{GATEWAY, HOST, THIRD};
+use net::{GATEWAY, HOST, THIRD, ready};
 use stage::{Callers, FITS, Manner, Stage};
 
 #[track_caller]
@@ -154,6 +154,36 @@ fn callers_who_await_ready_keep_the_host_busy_and_their_waits_short() {
     stage.run(5., &mut [(&mut polite, 5.)]);
     assert_served(&polite, 300);
     assert!(polite.served() as f64 > 0.95 * 5. * FITS, "it served {}", polite.served());
+}
+
+/// One peer's loops, which always wake in the same order. The last two send every 0.2 s, and one of those shares the
+/// first loop's object.
+#[test]
+fn loops_that_await_ready_share_their_peers_ration() {
+    for node in [GATEWAY, HOST] {
+        let mut stage = Stage::new(1);
+        let objects = stage.callers(node, 1, 4, Manner::Call).objects.remove(0);
+        let mut loops = [0, 1, 2, 3, 0].map(|it| &objects[it]).map(|object| {
+            (Callers::of(vec![vec![object.clone()]], Manner::Call), object, Box::pin(object.ready()), 0)
+        });
+        for now in 0..10_000 {
+            for (number, (callers, object, room, wakes)) in loops.iter_mut().enumerate() {
+                if now == 5000 {
+                    callers.forget();
+                }
+                while now >= *wakes && ready(room).is_some() {
+                    stage.issue(callers);
+                    *room = Box::pin(object.ready());
+                    *wakes = if number < 3 { now } else { now + 200 };
+                }
+            }
+            stage.run(0.001, &mut []);
+        }
+        let served = loops.each_ref().map(|it| it.0.served());
+        assert!(served[..3].iter().all(|&it| it as f64 > 0.3 * 5. * FITS), "{served:?}");
+        assert!(served[3..].iter().all(|&it| it >= 15), "{served:?}");
+        loops.iter().for_each(|it| assert_served(&it.0, 300));
+    }
 }
 
 #[test]
