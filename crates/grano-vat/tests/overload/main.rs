@@ -188,3 +188,41 @@ fn a_slow_ledger_gets_no_burst_of_saves_refused_but_only_a_load_that_would_keep_
         assert!(saves.refused() > 0 && saves.p99() < Duration::from_secs(20), "{:?}", saves.p99());
     }
 }
+
+/// Prints the figures for one setting of `DELAY_MS`.
+#[test]
+fn table() {
+    let scene = || {
+        let mut stage = Stage::new(20);
+        (stage.callers(GATEWAY, 100, 10, Manner::Call), stage.callers(GATEWAY, 1, 10, Manner::Share), stage)
+    };
+    for times in [1.2, 2., 5.] {
+        let (mut calls, mut shares, mut stage) = scene();
+        let mut text = format!("{times}x");
+        for seconds in [4., 4., 33., 4.] {
+            let mut these = Callers::of(calls.objects.clone(), Manner::Call);
+            stage.run(seconds - 1., &mut [(&mut these, times), (&mut shares, 0.016)]);
+            stage.run(1., &mut [(&mut calls, times), (&mut shares, 0.016)]);
+            text += &format!(
+                " | timely {:.2} p99 {:.2?}",
+                these.within(1.) as f64 / (seconds - 1.) / FITS,
+                these.p99()
+            );
+        }
+        println!("{text} | shares {:.1?} refused {}", shares.p99(), shares.refused());
+    }
+    for (name, steps) in [
+        ("0.9x", &[(8., 0.9, false)][..]),
+        ("100,000 in 0.1 s", &[(0.1, 54., false), (12., 0.5, false)]),
+        ("100,000 in 0.4 s", &[(0.4, 13.5, false), (12., 0.5, false)]),
+        ("2x for 1.5 s", &[(1.5, 2., false), (6., 0.5, false)]),
+        ("outage", &[(1., 0.5, false), (4., 0.5, true), (6., 0.5, false)]),
+    ] {
+        let (mut calls, _, mut stage) = scene();
+        for &(seconds, times, is_cut) in steps {
+            stage.cut_off = is_cut.then_some(HOST);
+            stage.run(seconds, &mut [(&mut calls, times)]);
+        }
+        println!("{name}: refused {} served {} p99 {:.2?}", calls.refused(), calls.served(), calls.p99());
+    }
+}

@@ -11,8 +11,8 @@ use grano_vat::{
 use crate::net::{GATEWAY, HOST, Net, THIRD, ready};
 
 /// What one method takes, and how many fit in a second.
-pub const WORK: Duration = Duration::from_micros(250);
-pub const FITS: f64 = 4000.;
+pub const WORK: Duration = Duration::from_micros(54);
+pub const FITS: f64 = 18500.;
 const STEP: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
@@ -92,6 +92,10 @@ impl Callers {
         self.tally.lock().unwrap().waits.len()
     }
 
+    pub fn within(&self, seconds: f64) -> usize {
+        self.tally.lock().unwrap().waits.iter().filter(|it| it.as_secs_f64() < seconds).count()
+    }
+
     pub fn p99(&self) -> Duration {
         let waits = &mut self.tally.lock().unwrap().waits;
         waits.sort();
@@ -112,7 +116,15 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(tenants: usize) -> Stage {
-        let mut net = Net::new();
+        let mut net = Net::with(&grano_vat::Config {
+            quotas: grano_vat::Quotas {
+                queue_delay: Duration::from_millis(
+                    std::env::var("DELAY_MS").map_or(500, |it| it.parse().unwrap()),
+                ),
+                ..Default::default()
+            },
+            ..Default::default()
+        });
         let worker = Worker { spend: Arc::new(net.nodes[HOST].spender()), unsaved: Unsaved::default() };
         let (tenants, bob) = (net.peers(HOST, tenants), net.peer(THIRD));
         tenants.iter().chain([&bob]).for_each(|it| it.set_root(it.host(Box::new(worker.clone()))));
