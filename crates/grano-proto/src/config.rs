@@ -142,7 +142,7 @@ impl Default for Quotas {
             waiting_bytes_per_session: 128 << 20,
             descendants: 100_000,
             saved_refs: 1_000_000,
-            queue_delay: Duration::from_millis(500),
+            queue_delay: Duration::ZERO,
         }
     }
 }

@@ -119,7 +119,7 @@ impl Stage {
         let mut net = Net::with(&grano_vat::Config {
             quotas: grano_vat::Quotas {
                 queue_delay: Duration::from_millis(
-                    std::env::var("DELAY_MS").map_or(500, |it| it.parse().unwrap()),
+                    std::env::var("DELAY_MS").map_or(0, |it| it.parse().unwrap()),
                 ),
                 ..Default::default()
             },
