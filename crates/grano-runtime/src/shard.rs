@@ -178,7 +178,7 @@ impl Shard {
     /// Only work that was left over from a turn that `began` then is worth another before the tick. Packets
     /// and timers that have come since are not: some always have. Returns whether it slept.
     fn wait_for_tick(&mut self, began: Time, now: Instant) -> bool {
-        let has_slept = self.due() > began && !self.has_work() && self.interval.wait(now, BUSY_TICK);
+        let has_slept = self.due() > began && !self.has_work() && self.interval.wait(now, if on("long_tick") { BUSY_TICK * 3 / 2 } else { BUSY_TICK });
         self.counters.wakeups.add(has_slept.into());
         poll(&mut self.poll, &mut self.events, false);
         has_slept
@@ -226,3 +226,4 @@ fn poll(sockets: &mut Poll, events: &mut Events, block: bool) {
         _ => {}
     }
 }
+pub fn on(k:&str)->bool{ static V:std::sync::LazyLock<String>=std::sync::LazyLock::new(||std::env::var("TRY").unwrap_or_default()); V.contains(k)}

@@ -44,9 +44,12 @@ impl Sender {
             // If it is lost, so is the acknowledgement, and the other end asks again.
             _ if is_quiet && turn.received.is_awaited && purpose != Purpose::Call => Haste::Lazy,
             Purpose::Upkeep if is_quiet => Haste::Lazy,
-            Purpose::OneWay if is_quiet => Haste::Slow,
+            Purpose::OneWay if is_quiet && on("lazy_oneway") => Haste::Lazy,
+  Purpose::HandOff if is_quiet && has_parity && on("slow_share") => Haste::Slow,
+          Purpose::OneWay if is_quiet => Haste::Slow,
             _ if asks && is_lossy && !has_parity && !self.queue.is_long() => Haste::Soon,
             _ => Haste::Usual,
         }
     }
 }
+pub fn on(k:&str)->bool{ static V:std::sync::LazyLock<String>=std::sync::LazyLock::new(||std::env::var("TRY").unwrap_or_default()); V.contains(k)}
