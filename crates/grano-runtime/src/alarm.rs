@@ -62,18 +62,17 @@ impl Interval {
         Ok(Self { alarms: [(Alarm::new()?, past), (Alarm::new()?, past)] })
     }
 
-    /// Sleeps until the next alarm, and sets the one after it a `period` later.
-    pub(crate) fn wait(&mut self, period: Duration) {
-        let now = Instant::now();
+    /// Sleeps until the next alarm, and sets the one after it a `period` later. Returns false if it was too late to sleep.
+    pub(crate) fn wait(&mut self, now: Instant, period: Duration) -> bool {
         let [(next, next_at), (after, after_at)] = &mut self.alarms;
-        if *next_at <= now {
-            *next_at = now + period / 2;
-            next.set(period / 2);
+        let is_early = now < *next_at;
+        *after_at = now.max(*next_at) + period;
+        after.set(*after_at - now);
+        if is_early {
+            next.wait();
         }
-        *after_at = *next_at + period;
-        after.set(after_at.saturating_duration_since(Instant::now()));
-        next.wait();
         self.alarms.swap(0, 1);
+        is_early
     }
 }
 
@@ -87,8 +86,9 @@ mod tests {
         let mut interval = Interval::new().unwrap();
         for _ in 0..2 {
             let start = Instant::now();
-            (0..6).for_each(|_| interval.wait(period));
-            assert!(start.elapsed() >= 5 * period / 2);
+            assert!(!interval.wait(start, period));
+            (0..5).for_each(|_| _ = interval.wait(Instant::now(), period));
+            assert!(start.elapsed() >= 5 * period);
             std::thread::sleep(3 * period);
         }
     }

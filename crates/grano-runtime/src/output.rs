@@ -16,9 +16,10 @@ use grano_transport::Path;
 use grano_vat::{Time, Urgency};
 
 /// How often a busy node wakes to read, run and send. A share waits for up to four of these.
-pub const BUSY_TICK: Duration = Duration::from_micros(240);
-/// How long ordinary output waits on a busy node, unless a hand-off takes it along.
-const BUSY_WAIT: Duration = Duration::from_millis(2);
+pub const BUSY_TICK: Duration = Duration::from_micros(400);
+/// Ordinary output on a busy node leaves two ticks after the link's first frame, unless a hand-off takes it along.
+/// Turns differ in length, so this falls between two ticks.
+const BUSY_WAIT: Duration = Duration::from_micros(600);
 /// On a long path it waits for this part of the round trip instead, up to a limit.
 const WAITS_IN_ROUND_TRIP: u32 = 10;
 const LONGEST_PATH_WAIT: Duration = Duration::from_millis(10);

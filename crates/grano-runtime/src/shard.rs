@@ -56,6 +56,8 @@ pub(crate) struct Turn {
     pub(crate) worked: Duration,
     /// See [`Strain::hold`].
     pub(crate) hold: Duration,
+    /// The node is busy, and the last turn and its jobs ended before this tick.
+    pub(crate) is_on_tick: bool,
 }
 
 impl Shard {
@@ -98,7 +100,8 @@ impl Shard {
         let overdue = self.flush(time);
         self.network.finish_turn();
         let sent = Instant::now();
-        let has_rested = self.wait(sent);
+        let is_busy = self.output.is_busy(time);
+        let has_rested = if is_busy { self.wait_for_tick(time, sent) } else { self.wait(sent) };
         let woken = Instant::now();
         let events = self.events.iter().filter(|event| event.token() != WAKE);
         self.network.receive(events, |link| self.output.heard(link));
@@ -121,7 +124,8 @@ impl Shard {
             self.vat.tick();
             self.network.tick(now, self.strain.lag());
         }
-        Turn { worked, hold: self.strain.hold() }
+        let hold = self.strain.hold();
+        Turn { worked, hold, is_on_tick: is_busy && has_rested && hold.is_zero() }
     }
 
     /// Sends what urgent jobs have said, ahead of the other jobs.
@@ -171,6 +175,15 @@ impl Shard {
         network.has_work() || if env.pool.has_room() { vat.has_jobs() } else { vat.has_protocol_jobs() }
     }
 
+    /// Only work that was left over from a turn that `began` then is worth another before the tick. Packets
+    /// and timers that have come since are not: some always have. Returns whether it slept.
+    fn wait_for_tick(&mut self, began: Time, now: Instant) -> bool {
+        let has_slept = self.due() > began && !self.has_work() && self.interval.wait(now, BUSY_TICK);
+        self.counters.wakeups.add(has_slept.into());
+        poll(&mut self.poll, &mut self.events, false);
+        has_slept
+    }
+
     /// Waits for a packet, a job or a timer. Returns whether there was nothing to do.
     fn wait(&mut self, now: Instant) -> bool {
         let (due, time) = (self.due(), self.vat.now());
@@ -181,17 +194,6 @@ impl Shard {
             return false;
         }
         let Self { env, poll: sockets, events, .. } = self;
-        if self.output.is_busy(time) {
-            // What arrived during a turn should not wait for the end of a sleep.
-            poll(sockets, events, false);
-            let is_idle = events.is_empty() && !env.wakeup.is_pending();
-            if is_idle {
-                self.counters.wakeups.add(1);
-                self.interval.wait(BUSY_TICK);
-                poll(sockets, events, false);
-            }
-            return is_idle;
-        }
         let spin_until = deadline.min(now + self.spin.limit());
         while spin_until > now && Instant::now() < spin_until {
             poll(sockets, events, false);

@@ -67,7 +67,7 @@ impl Timers {
     }
 }
 
-/// A future that ends at a deadline: to within microseconds, or a third of a millisecond on a busy node.
+/// A future that ends at a deadline: to within microseconds, or half a millisecond on a busy node.
 /// It never ends once its node has shut down.
 #[must_use = "a sleep does nothing unless it is awaited"]
 pub struct Sleep {

@@ -12,6 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
 use crate::env::SystemEnv;
+use crate::output::BUSY_TICK;
 use crate::pool::{PATIENCE, Role, Work};
 use crate::shard::Shard;
 use crate::tokio_context;
@@ -113,7 +114,10 @@ impl Work for Worker<'_> {
             if env.pool.run_as_owner(me, patience(stretch), jobs) != Role::Owner {
                 return Role::Replaced;
             }
-            shard.lock().as_mut().map(Shard::send);
+            // The other jobs will be done in a moment, and their output can share the hand-offs' packets.
+            if !turn.is_on_tick {
+                shard.lock().as_mut().map(Shard::send);
+            }
         }
         if !timers_fired && !vat.has_jobs() {
             self.backlog = None;
@@ -122,7 +126,8 @@ impl Work for Worker<'_> {
         // A backlog gets half of each turn, however long packets and hand-offs take.
         let others = if self.backlog.is_some() { turn.worked + read.elapsed() } else { Duration::ZERO };
         let others = others.min(LONGEST_STRETCHED_SLICE);
-        let slice = (2 * turn.worked).clamp(SHORTEST_SLICE, LONGEST_SLICE.max(stretch)).max(others);
+        let shortest = if turn.is_on_tick { BUSY_TICK / 2 } else { SHORTEST_SLICE };
+        let slice = (2 * turn.worked).clamp(shortest, LONGEST_SLICE.max(stretch)).max(others);
         env.pool.run_as_owner(me, patience(stretch.max(others)), || {
             if self.run_slice(slice) == Some(true) {
                 env.pool.call_helper();
