@@ -141,7 +141,7 @@ impl Shard {
         while let Some(link) = links.next_ready_link() {
             match links.status(link).filter(|status| status.is_bound && !status.is_closed) {
                 Some(status) => {
-                    let path = self.network.path(now, link);
+                    let path = self.network.path(now, link).serving(status.purpose);
                     status.urgency.inspect(|&urgency| self.output.offer(now, link, urgency, path));
                 }
                 None => unconnected.push(link),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use grano_vat::{Cursor, LinkId, SecretKey, TICK, Time, Vat};
+use grano_vat::{Cursor, LinkId, Purpose, SecretKey, TICK, Time, Vat};
 use smallvec::SmallVec;
 use tracing::debug;
 
@@ -61,6 +61,14 @@ pub struct Path {
     pub hold: Duration,
     /// Without queues. It is zero until datagrams have measured it.
     pub round_trip: Duration,
+}
+
+impl Path {
+    /// The same for output that begins with this. Calls were held on their way here, so their replies already come
+    /// together, and holding those as long again would double the callers' wait and merge little.
+    pub fn serving(self, purpose: Purpose) -> Self {
+        if purpose == Purpose::Reply { Self { hold: self.hold / 8, ..self } } else { self }
+    }
 }
 
 struct Entry {

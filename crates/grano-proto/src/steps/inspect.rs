@@ -7,7 +7,7 @@ use grano_wire::{Contact, PublicKey};
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::LinkId;
-use crate::link::log::Urgency;
+use crate::link::log::{Purpose, Urgency};
 use crate::stats::{LinkStats, Stats};
 
 /// Exports examined by one call of [`Endpoint::holdings`].
@@ -29,6 +29,8 @@ pub struct LinkStatus {
     pub is_fenced: bool,
     /// Whether there is something new to send, and how soon it should go.
     pub urgency: Option<Urgency>,
+    /// What the next batch is for, so far.
+    pub purpose: Purpose,
     /// The time since the other side was last heard.
     pub silence: Duration,
     /// Zero once the silence is longer than heartbeats explain, so that the connection is suspect.
@@ -78,6 +80,7 @@ impl<H: Host> Endpoint<H> {
             is_fenced: link.is_fenced(),
             urgency: link.urgency,
             silence,
+            purpose: link.log.next_purpose(),
             until_overdue: link.patience(self.config.lease).saturating_sub(silence),
             heartbeat: link.heartbeat(self.config.lease),
         })

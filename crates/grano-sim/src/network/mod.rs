@@ -82,9 +82,10 @@ impl Ready {
         let mut ready = Ready::default();
         while let Some(link) = { vat.links().next_ready_link() } {
             match { vat.links().status(link) }.filter(|status| status.is_bound && !status.is_closed) {
-                Some(status) => {
-                    status.urgency.into_iter().for_each(|it| output.offer(vat.now(), link, it, path(link)))
-                }
+                Some(status) => status
+                    .urgency
+                    .into_iter()
+                    .for_each(|it| output.offer(vat.now(), link, it, path(link).serving(status.purpose))),
                 None => {
                     output.forget(link);
                     ready.unconnected.push(link);
