@@ -10,6 +10,9 @@ interface Exports {
   command(at: number, length: number): void;
 }
 
+/** The only answer of one byte, and that of most commands. */
+const NIL = Uint8Array.of(0xc0);
+
 /** Gives the core a command, and returns its answer. */
 export type Core = (command: unknown) => unknown;
 
@@ -29,7 +32,7 @@ export async function startCore(
     random: (at: number, length: number) => crypto.getRandomValues(view(at, length)),
     deliver: (at: number, length: number) => deliver(read(view(at, length).slice()) as Delivery),
     output(at: number, length: number) {
-      output = view(at, length).slice();
+      output = length === 1 ? NIL : view(at, length).slice();
     },
   };
   const exports = (await WebAssembly.instantiate(module, { grano })).exports as unknown as Exports;
@@ -42,7 +45,7 @@ export async function startCore(
     } catch (cause) {
       throw new Panic(`the client has crashed: ${new TextDecoder().decode(output)}`, { cause });
     }
-    return read(output);
+    return output === NIL ? null : read(output);
   };
   core([[], publicOnly]);
   return core;

@@ -87,7 +87,12 @@ class Reader {
   }
 
   #text(length: number): string {
-    return utf8.decode(this.#take(length));
+    const start = this.#skip(length);
+    // The decoder costs more to call than a name does to copy.
+    let [name, at] = ['', start];
+    while (length <= 12 && at < this.#at && (this.bytes[at] as number) < 128)
+      name += String.fromCharCode(this.bytes[at++] as number);
+    return at === this.#at ? name : utf8.decode(this.bytes.subarray(start, this.#at));
   }
 
   #bytes(length: number): Uint8Array {

@@ -201,10 +201,11 @@ export function idIn(engine: Engine, reference: Target): Id {
   }
 }
 
+/** The result must go into a command before the next one is made. */
 export function toBody(engine: Engine, value: unknown): Body {
   const ids: Id[] = [];
   const indexOf = (item: object) => (item instanceof Target ? ids.push(idIn(engine, item)) - 1 : undefined);
-  return [write(value, indexOf).slice(), ids];
+  return [write(value, indexOf), ids];
 }
 
 export function fromBody(engine: Engine, [bytes, ids]: Body): unknown {

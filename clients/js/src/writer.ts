@@ -8,16 +8,18 @@ const utf8 = new TextEncoder();
 /** Gives a reference its index in the message. Any other object has none. */
 type IndexOf = (value: object) => number | undefined;
 
-let spare: Writer | undefined;
+/** One for commands, and one for the values that are then copied into them. */
+const spares: [Writer?, Writer?] = [];
 
-/** The bytes are good until the next call. */
+/** The bytes are good until the next call that also has, or also lacks, `indexOf`. */
 export function write(value: unknown, indexOf?: IndexOf): Uint8Array {
   // A getter in the value may make a call of its own.
-  const writer = spare ?? new Writer();
-  spare = undefined;
+  const kind = indexOf ? 1 : 0;
+  const writer = spares[kind] ?? new Writer();
+  spares[kind] = undefined;
   writer.length = 0;
   writer.value(value, 0, indexOf);
-  if (writer.bytes.length === KEPT_BYTES) spare = writer;
+  if (writer.bytes.length === KEPT_BYTES) spares[kind] = writer;
   return writer.bytes.subarray(0, writer.length);
 }
 
@@ -88,6 +90,13 @@ class Writer {
   #text(text: string): void {
     if (text.length < 32 && this.#shortAscii(text)) return;
     if (!text.isWellFormed()) throw new Invalid('text with half of a surrogate pair cannot be sent');
+    if (text.length * 3 < 1 << 16) {
+      const at = this.#begin(0xda, 2 + text.length * 3);
+      const { written } = utf8.encodeInto(text, this.bytes.subarray(at + 2));
+      this.#view.setUint16(at, written);
+      this.length = at + 2 + written;
+      return;
+    }
     const bytes = utf8.encode(text);
     this.#sized(0xd9, bytes.length);
     this.#append(bytes);
