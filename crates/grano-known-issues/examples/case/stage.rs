@@ -83,6 +83,6 @@ pub struct Worker;
 impl Worker {
     pub fn work(&self) {
         let began = std::time::Instant::now();
-        while began.elapsed() < Duration::from_micros(50) {}
+        while began.elapsed() < Duration::from_micros(200) {}
     }
 }

@@ -3,15 +3,20 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use grano::Fallible;
+use grano::{Fallible, Node};
 
-use crate::stage::{Worker, check, is_control, offer, pause, site};
+use crate::stage::{Worker, check, is_control, offer, pause};
 
 pub async fn run() -> Fallible<()> {
-    let ((_host, carol), (_holder, alice)) = (site().await?, site().await?);
-    let mut loops = Vec::new();
+    let node = || Node::builder().threads(1).listen("127.0.0.1:0");
+    let (host, holder) = (node().await?, node().await?);
+    let (carol, alice) = (host.transient_peer(), holder.transient_peer());
+    let (mut workers, mut loops) = (Vec::new(), Vec::new());
     for _ in 0..if is_control() { 1 } else { 6 } {
-        let (worker, sent) = (offer(&carol, Worker, &alice).await?, Arc::new(AtomicUsize::new(0)));
+        workers.push(offer(&carol, Worker, &alice).await?);
+    }
+    for worker in workers {
+        let sent = Arc::new(AtomicUsize::new(0));
         let count = sent.clone();
         let task = alice.spawn(async move {
             worker.ready().await;
@@ -23,7 +28,7 @@ pub async fn run() -> Fallible<()> {
         loops.push((sent, task));
     }
     // The first burst needs no ration, and has to be worked off.
-    pause(25_000).await;
+    pause(10_000).await;
     loops.iter().for_each(|(sent, _)| sent.store(0, Relaxed));
     pause(5_000).await;
     let sent: Vec<_> = loops.iter().map(|(sent, _)| sent.load(Relaxed)).collect();
