@@ -9,9 +9,9 @@ use grano_proto::absent;
 use grano_wire::{Contact, Error, PublicKey, Result, Time};
 
 use crate::gate::Gates;
-use crate::mailbox::Deliver;
+use crate::gate::tenure::Tenure;
+use crate::mailbox::queue::Deliver;
 use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
-use crate::tenure::Tenure;
 use crate::vat::Links;
 use crate::wait::notify_all;
 

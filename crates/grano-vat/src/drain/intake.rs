@@ -11,10 +11,10 @@ use std::time::Duration;
 use grano_proto::{PeerId, Reason, Stake, moving};
 use grano_wire::{Error, Result};
 
-use crate::hollow::WITNESS;
+use crate::cap::hollow::WITNESS;
+use crate::gate::tenure::Tenure;
 use crate::model::{Cap, Delivery, Kind, Message, Peer, Pending, State, Tables, Vat};
 use crate::owed::{Cause, Extent, LONGEST_CHAIN, PATIENCE, Reach, Scope, Step, Token};
-use crate::tenure::Tenure;
 use crate::turn;
 use crate::wait::until;
 

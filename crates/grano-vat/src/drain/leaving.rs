@@ -8,9 +8,9 @@ use std::time::Duration;
 use grano_proto::LONGEST_LEAVE;
 use grano_wire::{PublicKey, Time};
 
+use crate::gate::tenure::Errand;
 use crate::model::{Peer, Tenant, Vat};
 use crate::owed::Reach;
-use crate::tenure::Errand;
 use crate::wait::until;
 
 /// How long the tasks of a node that has closed have to tell of its breaks.

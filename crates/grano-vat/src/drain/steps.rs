@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use grano_proto::{GatedSends, PeerId, Resource, SessionId, TICK};
 
+use crate::gate::tenure::Tenure;
 use crate::model::{Delivery, Peer, Source, State, Tables, Tenant, Vat};
 use crate::owed::{Extent, PATIENCE, Reach, Scope, Step};
-use crate::tenure::Tenure;
 use crate::wait::notify_all;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(4);

@@ -18,13 +18,13 @@ use grano_proto::{Duty, Resource, Stake, cancelled};
 use grano_wire::{Error, ErrorKind, Result};
 
 use self::room::{Lane, Unanswered};
+use crate::call::held::spawn_late;
+use crate::call::reply::Reply;
 use crate::gate::Gates;
-use crate::held::spawn_late;
 use crate::model::{
     Cap, Charge, Command, Control, Hold, Kind, Message, Passing, Payload, Peer, Responder, Session, Trail,
     Upstream,
 };
-use crate::reply::Reply;
 use crate::turn::{self, Options, Origin, Turn};
 use crate::wait::{either, until};
 

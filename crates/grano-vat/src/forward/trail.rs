@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use grano_proto::{Duty, Stake};
 use grano_wire::{Error, ErrorKind, Result};
 
-use crate::held;
-use crate::hollow::WITNESS;
+use crate::call::held;
+use crate::cap::hollow::WITNESS;
+use crate::cap::object::FORWARDS;
 use crate::model::{
     Cap, Kind, Passing, Payload, Responder, RouteKey, Trail, TrailKey, Trails, Unconfirmed, Upstream,
 };
-use crate::object::FORWARDS;
 use crate::turn::{self, Turn};
 use crate::wait::{notify_all, until};
 

@@ -8,7 +8,7 @@ use grano_proto::rules::Rule;
 use grano_wire::{Error, Result, Time};
 
 use super::model::{Gate, Gates, Row, expired};
-use crate::tenure::Tenure;
+use crate::gate::tenure::Tenure;
 
 /// The closed gates that a late result may cross.
 pub(crate) enum Excused {

@@ -4,12 +4,17 @@
 //! a gate is pushed down to every row that has it. So a message looks at one row however many gates there are,
 //! and a revocation visits rows, not references.
 
+pub(crate) mod expiry;
 mod failure;
+pub(crate) mod holding;
+pub(crate) mod lending;
 mod model;
 mod places;
 mod row;
 mod set;
 mod single;
+pub(crate) mod tenure;
+pub(crate) mod term;
 #[cfg(test)]
 mod tests;
 

@@ -9,9 +9,9 @@ use event_listener::Event;
 use grano_wire::{Error, ErrorKind, GateName, PublicKey, Time};
 use parking_lot::Mutex;
 
-use crate::expiry::Expiry;
-use crate::tenure::Tenure;
-use crate::term::Term;
+use crate::gate::expiry::Expiry;
+use crate::gate::tenure::Tenure;
+use crate::gate::term::Term;
 
 /// Names gates and rows. Unlike addresses, these sort the same way in each replay of a simulation.
 pub(super) fn next_serial() -> u64 {

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use grano_wire::{Error, Time};
 
 use super::model::{Gate, GateSpec, Gates, Row, next_serial};
-use crate::expiry::Expiry;
-use crate::tenure::Tenure;
+use crate::gate::expiry::Expiry;
+use crate::gate::tenure::Tenure;
 use crate::wait::notify_all;
 
 impl Row {

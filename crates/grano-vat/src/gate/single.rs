@@ -8,8 +8,8 @@ use grano_proto::rules::Rule;
 use grano_wire::{Error, GateName, PublicKey, Result, Time};
 
 use super::model::{Gate, GateSpec, Gates, Held, Row, next_serial};
-use crate::expiry::Expiry;
-use crate::term::Term;
+use crate::gate::expiry::Expiry;
+use crate::gate::term::Term;
 use crate::wait::{notify_all, until};
 
 impl Gate {

@@ -10,7 +10,7 @@ use grano_proto::{PeerId, moving, shutting_down};
 use grano_wire::Error;
 
 use super::token::Reach;
-use crate::tenure::Tenure;
+use crate::gate::tenure::Tenure;
 
 /// A tenant that is behind for this long takes no new one-way messages. Tasks get as long in a hold.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use grano_wire::PublicKey;
 use parking_lot::Mutex;
 
-use crate::tenure::Tenure;
+use crate::gate::tenure::Tenure;
 
 /// One piece of owed work, until it is dropped.
 #[derive(Clone)]

@@ -10,9 +10,9 @@ use grano_proto::Stake;
 use grano_wire::{CallOptions, Error, ObjectId, TraceContext};
 
 use super::tally::Tally;
-use crate::brake::Brake;
 use crate::gate::Gates;
 use crate::model::{Caller, Cap, Control, Peer, Session, Upstream};
+use crate::overload::brake::Brake;
 
 pub(crate) enum Context {
     Turn(Turn),

@@ -10,10 +10,10 @@ use grano_proto::Stake;
 use grano_wire::{Error, ObjectId, Result};
 use parking_lot::Mutex;
 
-use crate::borrow::Borrowed;
+use crate::cap::once_arc::OnceArc;
 use crate::gate::Gates;
+use crate::membrane::borrow::Borrowed;
 use crate::model::{Borrowing, Cap, Kind, Membrane, Peer, Upstream};
-use crate::once_arc::OnceArc;
 use crate::owed::{Given, Streak, Token};
 
 /// One thread at a time changes it.

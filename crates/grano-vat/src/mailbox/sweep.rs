@@ -8,7 +8,7 @@ use grano_proto::effort::touch;
 use grano_proto::rules::Rule;
 use grano_wire::{Error, ObjectId, Time};
 
-use crate::mailbox::Deliver;
+use crate::mailbox::queue::Deliver;
 use crate::model::{Delivery, Source, State, Tables};
 
 const BACKLOGS: usize = 32;

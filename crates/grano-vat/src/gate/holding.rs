@@ -7,9 +7,9 @@ use grano_proto::rules::Rule;
 use grano_proto::{Arrival, Change, Gatekeeper, HoldId, Outward};
 use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
 
+use crate::gate::term::Term;
 use crate::gate::{Gate, GateSpec, Gates, Held, expired};
 use crate::model::{Caller, Cap, Command, Effect, Peer, Tables, Vat};
-use crate::term::Term;
 use crate::wait::{any, either, notify_all};
 
 /// About what it takes to wait for makers: a promise, a task and a timer.

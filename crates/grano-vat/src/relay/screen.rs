@@ -12,7 +12,7 @@ use crate::model::{
     Awaits, Cap, Control, Delivery, Kind, Message, Payload, Peer, Promise, Responder, Sender, Source, Stage,
     Vat,
 };
-use crate::party::Party;
+use crate::relay::party::Party;
 use crate::turn::{self, Context};
 
 impl Peer {

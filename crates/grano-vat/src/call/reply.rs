@@ -8,14 +8,14 @@ use grano_proto::{Declined, Stake};
 use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
+use crate::call::held::{self, Held};
+use crate::call::slot::{self, Notice, unanswered};
 use crate::flat;
 use crate::gate::Gates;
-use crate::held::{self, Held};
 use crate::model::{
     Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Session, Stage,
     Tables,
 };
-use crate::slot::{self, Notice, unanswered};
 use crate::turn;
 
 /// The result of a call that is already on its way. Dropping this discards only the result.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use grano_proto::{Check, PeerId, TICK};
 use grano_wire::Time;
 
+use crate::cap::object::BUSY;
 use crate::model::{Cap, Effect, State, Tables, Tenant};
-use crate::object::BUSY;
 
 pub(crate) const URGENT: usize = 0;
 const ALL: usize = 1;

@@ -7,14 +7,14 @@ use grano_wire::Time;
 
 use crate::flat::contain_panic;
 use crate::gate::Entered;
-use crate::invoke::{self, Underway};
-use crate::mailbox::Deliver;
+use crate::mailbox::queue::Deliver;
+use crate::mailbox::sweep::sweep;
 use crate::model::{Call, Effect, State, Tables, Vat};
-use crate::schedule::{
+use crate::run::invoke::{self, Underway};
+use crate::run::schedule::{
     Job, REMAINS_PER_JOB, URGENT, Work, has_protocol_jobs, next_check, next_job, next_slow_job,
     next_urgent_job,
 };
-use crate::sweep::sweep;
 use crate::turn::Context;
 use crate::vat::Links;
 

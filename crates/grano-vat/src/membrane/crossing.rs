@@ -11,8 +11,8 @@ use grano_proto::rules::{Rule, mark};
 use grano_wire::{ObjectId, Result};
 
 use crate::gate::Gates;
+use crate::membrane::restore::Comeback;
 use crate::model::{Awaits, Borrowing, Cap, Command, Kind, Membrane, Payload, Peer, Promise, Responder};
-use crate::restore::Comeback;
 
 impl Membrane {
     /// What a message to this hosted object crosses. It may have no gates.

@@ -6,18 +6,18 @@ use std::sync::atomic::Ordering::SeqCst;
 use grano_proto::{Change, Duty, Reason, Resource, Stake, absent, cancelled, moving};
 use grano_wire::{Behalf, CallOptions, Deadline, Error, ErrorKind, MAX_MESSAGE, ObjectId, Result};
 
+use crate::call::held::{self, Held};
+use crate::call::reply::Reply;
+use crate::cap::holder::sender_removed;
+use crate::cap::object::FORWARDS;
 use crate::flat;
 use crate::gate::Gate;
-use crate::held::{self, Held};
-use crate::holder::sender_removed;
-use crate::mailbox::Deliver;
+use crate::mailbox::queue::Deliver;
 use crate::model::{
     Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage, Tables,
 };
-use crate::object::FORWARDS;
 use crate::owed::Reach;
-use crate::party::Slip;
-use crate::reply::Reply;
+use crate::relay::party::Slip;
 use crate::turn;
 
 impl Cap {

@@ -11,7 +11,7 @@ use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, Result};
 
 use crate::gate::{Excused, Gates};
-use crate::membrane::Keeping;
+use crate::membrane::crossing::Keeping;
 use crate::model::{Call, Cap, Exit, Judgement, Membrane, Payload, Peer, Recipient, Responder};
 use crate::turn::{self, Origin, Turn};
 use crate::wait::either;

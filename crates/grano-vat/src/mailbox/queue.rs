@@ -1,7 +1,7 @@
 //! A peer's undelivered messages, and the choice of the next.
 //!
 //! While a peer keeps up, its messages start in the order of their arrival, from one queue. Once one has waited for a
-//! moment, or finds its object busy, they are sorted into [`backlogs`](crate::backlogs), where senders take turns.
+//! moment, or finds its object busy, they are sorted into [`backlogs`](crate::mailbox::backlogs), where senders take turns.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,16 +11,16 @@ use grano_proto::rules::{Rule, mark};
 use grano_proto::{Activity, Duty, PeerId, Reason, Resource, Verdict, WINDOW, absent};
 use grano_wire::{Error, ObjectId, Result, Time};
 
-use crate::backlogs::SLICE;
+use crate::cap::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::drain::Intake;
 use crate::gate::Entered;
+use crate::mailbox::backlogs::SLICE;
 use crate::model::{
     Cap, Delivery, Effect, Mailbox, Metered, Object, Payload, Sender, Source, State, Tables, Tenant,
 };
-use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::owed::{Token, count_down};
-use crate::party::Slip;
-use crate::relay::Screen;
+use crate::relay::party::Slip;
+use crate::relay::screen::Screen;
 use crate::wait::notify_all;
 
 const SPARE_QUEUES: usize = 64;

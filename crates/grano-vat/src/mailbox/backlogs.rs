@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use grano_wire::ObjectId;
 
-use crate::meter::Meter;
+use crate::cap::object::{BACKLOGGED, PAUSED};
 use crate::model::{Backlog, Backlogs, Delivery, Line, Metered, Sender, Source};
-use crate::object::{BACKLOGGED, PAUSED};
+use crate::overload::meter::Meter;
 
 /// How many messages one hold of the lock moves or refuses.
 pub(crate) const SLICE: usize = 256;

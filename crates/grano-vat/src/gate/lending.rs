@@ -8,9 +8,9 @@ use grano_proto::HoldId;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, Result, Time};
 
+use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, Gates, Lent};
 use crate::model::Vat;
-use crate::tenure::Tenure;
 use crate::wait::{any, either};
 
 /// With less than this to go, an expiry is not sent again. The holder is then early by a fiftieth of a second.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use grano_proto::{JAM_DEPTH, TICK};
 use grano_wire::Time;
 
-use crate::meter::Growth;
+use crate::overload::meter::Growth;
 
 /// A backlog that grows faster than this part of the node's best pace comes from more load.
 const STEEP: f32 = 0.8;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::env::Instant;
 use crate::model::{Control, Controlled, Payload, Responder, Session, Stage};
-use crate::party::Hearing;
+use crate::relay::party::Hearing;
 use crate::turn::Options;
 use crate::wait::{notify_all, until};
 

@@ -2,9 +2,9 @@
 
 use grano_proto::Resource;
 
+use crate::cap::object::{BUSY, PAUSED, READ};
 use crate::model::{Command, Effect, Object, Tables, Vat};
-use crate::object::{BUSY, PAUSED, READ};
-use crate::schedule::forget_if_done;
+use crate::run::schedule::forget_if_done;
 use crate::vat::Links;
 
 const COMMANDS_PER_STEP: usize = 256;

@@ -17,7 +17,7 @@ use crate::flat::Section;
 use crate::model::{
     Cap, Command, Gated, Hold, InboxRoom, Kind, Message, Passing, Peer, Recipient, Responder, Upstream,
 };
-use crate::party::Slip;
+use crate::relay::party::Slip;
 use crate::turn;
 
 /// A call may be this much longer than twice its method's message, and still count as that message.

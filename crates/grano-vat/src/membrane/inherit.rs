@@ -11,8 +11,8 @@ use grano_proto::rules::{Rule, mark};
 use grano_proto::{Charge, Named, Tab};
 use grano_wire::{Error, Result, Time};
 
+use crate::gate::holding::is_answered;
 use crate::gate::{Entered, Gate, Gates};
-use crate::holding::is_answered;
 use crate::model::{Cap, Inherited, Kind, Membrane, Message, Payload, Peer, Remote, Responder};
 
 /// About what an inherited guard takes, or the wait for its makers.

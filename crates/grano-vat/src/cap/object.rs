@@ -9,10 +9,10 @@ use grano_proto::prefetch;
 use grano_wire::ObjectId;
 use parking_lot::RwLock;
 
-use crate::cycles::standing_of;
+use crate::cap::cycles::standing_of;
+use crate::cap::once_arc::OnceArc;
 use crate::flat::{self, contain_panic};
 use crate::model::{Cap, Command, Kind, Object, Peer, Servant};
-use crate::once_arc::OnceArc;
 use crate::turn;
 
 /// A turn is starting, or an async `&mut self` method is running.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use pin_project_lite::pin_project;
 use slab::Slab;
 
-use crate::slot;
+use crate::call::slot;
 
 /// The most room for waiting tasks that is kept once none waits.
 const SPARE_PLACES: usize = 4096;

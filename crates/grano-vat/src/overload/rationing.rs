@@ -1,4 +1,4 @@
-//! Reads every waiting sender's [meter](crate::meter) each tick, and gives out the rations.
+//! Reads every waiting sender's [meter](crate::overload::meter) each tick, and gives out the rations.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,9 +6,9 @@ use std::time::Duration;
 use grano_proto::{Allowance, Duty, PeerId, Reason, SessionId};
 use grano_wire::{ObjectId, Ration, Result};
 
-use crate::fullness::Reading;
-use crate::meter::{Crowd, Meter, Word};
 use crate::model::{Backlogs, Delivery, Line, Sender, Source, State};
+use crate::overload::fullness::Reading;
+use crate::overload::meter::{Crowd, Meter, Word};
 
 /// What a tick has found at all the peers so far.
 #[derive(Default)]

@@ -8,14 +8,14 @@ use std::task::ready;
 use grano_proto::{Duty, PeerId, Reason, Resource, Start};
 use grano_wire::{CallOptions, Error, ErrorKind, ObjectId, Result};
 
+use crate::cap::hollow::WITNESS;
+use crate::cap::object::{BACKLOGGED, FORWARDS, READ};
 use crate::flat::contain_panic;
 use crate::gate::OnItsWay;
-use crate::hollow::WITNESS;
 use crate::model::{
     Call, Cap, Command, Delivery, Kind, Method, Object, Peer, Recipient, Responder, Source, State, Upstream,
 };
-use crate::object::{BACKLOGGED, FORWARDS, READ};
-use crate::party::Slip;
+use crate::relay::party::Slip;
 use crate::turn::{Came, Context, Origin, Provenance, Tally, Turn};
 use crate::vat::Links;
 

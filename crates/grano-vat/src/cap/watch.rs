@@ -9,9 +9,9 @@ use event_listener::EventListener;
 use grano_proto::TICK;
 use grano_wire::{Error, Time};
 
+use crate::cap::object::{BACKLOGGED, PAUSED};
 use crate::gate::{Gate, Gates};
 use crate::model::{Cap, Command, Kind, Peer, Remote, Responder, Vat};
-use crate::object::{BACKLOGGED, PAUSED};
 use crate::turn;
 use crate::wait::{any, either, until};
 
@@ -157,7 +157,7 @@ impl Cap {
 
     /// Waits until a message sent now would not join a long queue, or the reference has broken.
     pub async fn ready(&self) {
-        if crate::held::holds_much() {
+        if crate::call::held::holds_much() {
             futures_lite::future::yield_now().await;
         }
         loop {

@@ -12,7 +12,7 @@ use grano_proto::{TICK, absent};
 use grano_wire::{Error, ErrorKind, Result, Time};
 
 use crate::gate::{Entered, Gates};
-use crate::membrane::Keeping;
+use crate::membrane::crossing::Keeping;
 use crate::model::{Cap, Kind, Membrane, Message, Payload, Peer, Recipient, Responder, Role, Wrapped};
 use crate::turn;
 use crate::wait::until;

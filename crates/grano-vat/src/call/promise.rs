@@ -14,9 +14,9 @@ use grano_proto::{Reason, Resource, WINDOW, cancelled};
 use grano_wire::{Error, MAX_MESSAGE, Result};
 use parking_lot::Mutex;
 
+use crate::call::held::{self, Held};
 use crate::flat::{self, Section};
 use crate::gate;
-use crate::held::{self, Held};
 use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
 use crate::wait::{notify_all, until};
 
