@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::{LinkId, LinkStats, Resource, Stats};
 
-use crate::model::{Cap, Kind, Peer, Vat};
+use crate::cap::{Cap, Kind};
+use crate::peer::Peer;
+use crate::vat::Vat;
 
 /// One reference that a peer on another node holds to an object here.
 pub type Holding = grano_proto::Holding<Cap>;

@@ -1,19 +1,62 @@
 //! A tenant of a node.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use grano_proto::absent;
-use grano_wire::{Contact, Error, PublicKey, Result, Time};
+use event_listener::Event;
+use grano_proto::{PeerId, absent};
+use grano_wire::{Contact, Error, ObjectId, PublicKey, Result, SecretKey, Signature, Time};
+use parking_lot::Mutex;
 
-use crate::gate::Gates;
+use crate::cap::{Cap, Kind, Object, Servant};
+use crate::forward::{Gaps, GatedImport, Stuck, StuckKey, Window};
 use crate::gate::tenure::Tenure;
+use crate::gate::{Gate, Gates};
+use crate::mailbox::Sender;
 use crate::mailbox::queue::Deliver;
-use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
-use crate::vat::Links;
+use crate::membrane::Stalled;
+use crate::owed::Account;
+use crate::run::Command;
+use crate::vat::{Links, Vat};
 use crate::wait::notify_all;
+
+/// A tenant: an identity that hosts objects and holds references. It is freed once nothing refers to it.
+pub struct Peer {
+    pub(crate) vat: Arc<Vat>,
+    pub(crate) id: PeerId,
+    pub(crate) key: PublicKey,
+    pub(crate) secret: SecretKey,
+    pub(crate) vouch: Signature,
+    pub(crate) is_removed: AtomicBool,
+    pub(crate) removal: Event,
+    pub(crate) gaps: Gaps,
+    /// See `holder`.
+    pub(crate) presence: Gates,
+    /// See [`Peer::keep_for`].
+    pub(crate) kept_for: OnceLock<Arc<Tenure>>,
+    pub(crate) owed: Arc<Account>,
+    pub(crate) room: Event,
+    pub(crate) root: Mutex<Option<Cap>>,
+    pub(crate) extension: OnceLock<Box<dyn Any + Send + Sync>>,
+    pub(crate) objects: AtomicUsize,
+    /// See [`Cap::keep_until_dropped`]. Few objects have any, so they are kept here.
+    pub(crate) keepsakes: Mutex<BTreeMap<ObjectId, Vec<Box<dyn Any + Send>>>>,
+    /// Its gates that other peers' objects have gone out through.
+    pub(crate) gates: Mutex<Vec<Weak<Gate>>>,
+    /// Its forwards that are unanswered, by their callers and facets.
+    pub(crate) forwarded: Mutex<BTreeMap<(Sender, ObjectId), Window>>,
+    pub(crate) stuck: Mutex<BTreeMap<StuckKey, Arc<Stuck>>>,
+    /// By the gates' serial and the import's address.
+    pub(crate) gated_imports: Mutex<BTreeMap<(u64, usize), Weak<GatedImport>>>,
+    pub(crate) is_relay: AtomicBool,
+    /// It changes only while `stalled` is locked.
+    pub(crate) is_stalled: AtomicBool,
+    pub(crate) stalled: Mutex<Stalled>,
+}
 
 /// Why a call to the root of a peer that has none fails.
 pub const NO_ROOT: &str = "the peer opens no tickets on that node";

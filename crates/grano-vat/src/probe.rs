@@ -7,8 +7,9 @@ use std::sync::Arc;
 use grano_proto::{Change, LinkId, Outward};
 use grano_wire::{Error, ErrorKind, ExportId, GateName, Note, ObjectId, PublicKey, Result};
 
+use crate::cap::{Cap, Kind, Remote};
 use crate::gate::{Gate, GateSpec};
-use crate::model::{Cap, Kind, Peer, Remote};
+use crate::peer::Peer;
 use crate::turn::{Context, Late};
 
 fn remote(cap: &Cap) -> Result<&Remote> {

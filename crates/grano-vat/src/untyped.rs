@@ -3,7 +3,8 @@
 //! They are traits of this crate so that only a crate that depends on it can call them. A cargo feature would not
 //! do, since one dependency that asks for a feature turns it on for the whole program.
 
-use crate::model::{Cap, Payload};
+use crate::call::Payload;
+use crate::cap::Cap;
 
 /// A node or a peer.
 pub trait Raw {

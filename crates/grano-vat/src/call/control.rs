@@ -8,11 +8,38 @@ use grano_proto::{cancelled, timed_out, too_late};
 use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
+use crate::call::{Payload, Promise, Responder};
+use crate::cap::Session;
 use crate::env::Instant;
-use crate::model::{Control, Controlled, Payload, Responder, Session, Stage};
-use crate::relay::party::Hearing;
+use crate::relay::party::{Hearing, Party};
 use crate::turn::Options;
 use crate::wait::{notify_all, until};
+
+/// A call that can be cancelled or given up, from [`turn::with_options`](crate::turn::with_options).
+pub struct Control {
+    pub(crate) deadline: Option<crate::env::Instant>,
+    pub(crate) is_binding: bool,
+    pub(crate) promise: Option<Arc<Promise>>,
+    pub(crate) state: Mutex<Controlled>,
+    pub(crate) changed: Event,
+}
+
+pub(crate) struct Controlled {
+    /// Taken by whatever ends the caller's wait.
+    pub responder: Option<Responder>,
+    pub stage: Stage,
+    pub is_cancelled: bool,
+    pub is_orphan: bool,
+    /// The party whose call it is and its number there, once it has left for another node.
+    pub party: Option<(Arc<Party>, u64)>,
+}
+
+pub(crate) enum Stage {
+    /// It is in a queue of this process, or on a promise.
+    Queued,
+    Sent(Arc<Session>, u64),
+    Running,
+}
 
 impl Stage {
     fn question(&self) -> Option<(Arc<Session>, u64)> {

@@ -8,17 +8,43 @@
 //! on which the message came is broken. A peer's own references to its objects never break, so there the call is
 //! queued all the same, and the peer's later messages wait until it is answered.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use grano_proto::{Duty, Resource, Stake};
 use grano_wire::{Error, ExportId};
 
+use crate::call::{Message, Recipient, Responder};
+use crate::cap::{Cap, Gated, Kind, Session};
 use crate::flat::Section;
-use crate::model::{
-    Cap, Command, Gated, Hold, InboxRoom, Kind, Message, Passing, Peer, Recipient, Responder, Upstream,
-};
-use crate::relay::party::Slip;
+use crate::forward::{InboxRoom, Trail};
+use crate::mailbox::Hold;
+use crate::peer::Peer;
+use crate::relay::party::{Party, Slip};
+use crate::run::Command;
 use crate::turn;
+
+/// What such a call keeps until it is answered. See `duty`.
+#[derive(Default)]
+pub(crate) struct Passing {
+    pub upstream: Option<Upstream>,
+    /// Present if it is a forward, and there is a trail of its caller's.
+    pub trail: Option<Arc<Trail>>,
+    /// It takes its message's room, unless it is for an object of its own peer.
+    pub _room: Option<InboxRoom>,
+    /// Present if it found no room, and its sender could not have been told of a refusal.
+    pub _hold: Option<Hold>,
+}
+
+/// The reference on which a one-way message came to its peer, as far as it can be broken.
+#[derive(Clone)]
+pub(crate) enum Upstream {
+    Remote(Arc<Session>),
+    /// With the message's number.
+    Party(Arc<Party>, u64),
+    Neighbour(Weak<Gated>),
+    /// A facet on this node has forwarded it. With its trail at the first of those.
+    Facet(Arc<Trail>),
+}
 
 /// A call may be this much longer than twice its method's message, and still count as that message.
 const WRAPPING: usize = 1024;

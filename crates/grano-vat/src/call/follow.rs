@@ -13,8 +13,12 @@ use grano_proto::Resource;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, ErrorKind, Result};
 
+use crate::call::{Awaits, Promise, Resolver};
+use crate::cap::{Cap, Kind};
 use crate::gate::{self, Excused, Gates};
-use crate::model::{Awaits, Cap, Command, Kind, Peer, Promise, Resolver, Vat};
+use crate::peer::Peer;
+use crate::run::Command;
+use crate::vat::Vat;
 use crate::wait::either;
 
 /// A copy and its follower take as much memory as this many imported promises.

@@ -7,10 +7,10 @@ use std::sync::{Arc, Weak};
 use grano_proto::{Reason, Resource, WINDOW};
 use grano_wire::{Error, Result};
 
-use crate::model::{
-    BoxFuture, Cap, Charge, Kind, Message, Payload, Peer, Promise, Resolver, Responder, Session,
-};
+use crate::call::{Charge, Message, Payload, Promise, Resolver, Responder};
+use crate::cap::{BoxFuture, Cap, Kind, Session};
 use crate::owed::Token;
+use crate::peer::Peer;
 use crate::turn::{self, Context};
 
 pub(crate) enum Held {

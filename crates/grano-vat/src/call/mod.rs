@@ -4,7 +4,18 @@ pub(crate) mod control;
 pub(crate) mod duty;
 pub(crate) mod follow;
 pub(crate) mod held;
+mod message;
 pub(crate) mod promise;
 pub(crate) mod reply;
 pub(crate) mod send;
 pub(crate) mod slot;
+
+pub use self::control::Control;
+pub(crate) use self::control::Stage;
+pub(crate) use self::duty::{Passing, Upstream};
+pub(crate) use self::message::Message;
+pub use self::message::Payload;
+pub use self::promise::Resolver;
+pub(crate) use self::promise::{Awaits, Charge, Pending, Promise, Route};
+pub(crate) use self::reply::Recipient;
+pub use self::reply::Responder;

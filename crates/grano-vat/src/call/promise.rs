@@ -3,22 +3,108 @@
 //! Messages on a promise are *piped* to the host that owes the answer when that is possible, and otherwise
 //! parked here until it resolves. No third party ever forwards one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::fence;
+use std::sync::atomic::{AtomicBool, AtomicU64, fence};
 use std::sync::{Arc, OnceLock, Weak};
 
+use async_task::Task;
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Reason, Resource, WINDOW, cancelled};
-use grano_wire::{Error, MAX_MESSAGE, Result};
+use grano_wire::{Error, Identity, MAX_MESSAGE, Note, Result};
 use parking_lot::Mutex;
 
 use crate::call::held::{self, Held};
+use crate::call::{Message, Payload};
+use crate::cap::{Cap, Kind, Session};
 use crate::flat::{self, Section};
 use crate::gate;
-use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
+use crate::membrane::{Borrowing, Membrane, Offer};
+use crate::owed::{Account, Promised};
+use crate::peer::Peer;
+use crate::run::Command;
 use crate::wait::{notify_all, until};
+
+pub(crate) struct Promise {
+    /// Set only once every parked message has gone ahead.
+    pub resolution: OnceLock<Cap>,
+    pub awaits: Awaits,
+    /// The call behind it returned a reference, whatever has become of that.
+    pub has_returned: AtomicBool,
+    /// The [`moment`](crate::gate::moment) when what it stands for was decided. A copy has its original's.
+    pub decided_at: AtomicU64,
+    /// It could settle on a guarded reference. See `passing`.
+    pub may_become_guarded: AtomicBool,
+    /// The highest that it has been told. See `follow`.
+    pub label: AtomicU64,
+    /// Its followers have yet to be told that the label has risen.
+    pub has_new_label: AtomicBool,
+    /// It has resolved, its label has risen, or a message has come to wait on it.
+    pub changed: Event,
+    pub pending: Mutex<Pending>,
+}
+
+pub(crate) enum Awaits {
+    /// A call's answer, or the program.
+    Answer,
+    /// Another promise, which is another peer's or across a membrane.
+    Original,
+    /// The same, for a reference that has been given and is on its way: an argument that may turn out to be
+    /// coming back through a membrane, and then perhaps borrowed, or a neighbour's gift.
+    Arrival(Option<Arc<Borrowing>>),
+    /// A redemption, with the note that its giver says it will bring.
+    Gift(Option<Box<(Identity, Note)>>),
+    Offer(Box<Offer>),
+}
+
+#[derive(Default)]
+pub(crate) struct Pending {
+    pub parked: VecDeque<Message>,
+    pub parked_bytes: usize,
+    /// The same, when all the calls that had been withdrawn were last taken out.
+    pub swept_bytes: usize,
+    /// What all its messages cost so far. Piped ones are kept too, until the answer says whether they ran.
+    pub sent_bytes: usize,
+    pub charges: Vec<Charge>,
+    pub route: Option<Route>,
+    /// By its address, each promise that has gone ahead in place of an argument, and that argument. See `passing`.
+    pub stand_ins: BTreeMap<usize, (Arc<Promise>, Cap)>,
+    /// Messages have gone ahead on the route, and have not been declined.
+    pub has_piped: bool,
+    pub is_resolving: bool,
+    /// What resolves a copy. It stops when nobody holds that.
+    pub follower: Option<Task<()>>,
+    /// The copy itself, once messages wait on it.
+    pub kept: Option<Arc<Promise>>,
+    /// That of the peer which has asked for it, answers it or has copied it.
+    pub account: Weak<Account>,
+    pub promised: Option<Box<Promised>>,
+    pub rare: Option<Box<RarelyPending>>,
+}
+
+/// What few promises have. There can be millions of others.
+#[derive(Default)]
+pub(crate) struct RarelyPending {
+    /// The one-way messages on it that wait elsewhere. See [`Cap::screen_held`].
+    pub held: Vec<Weak<Payload>>,
+    /// See [`Cap::call_for_cap_or`].
+    pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
+}
+
+/// Waiting bytes on a peer's account, until this is dropped.
+pub(crate) struct Charge(pub Arc<Peer>, pub usize);
+
+/// Where a promise's messages can go before it has resolved.
+pub(crate) enum Route {
+    /// With the guard that the call went through.
+    Question(Arc<Session>, u64, Option<Box<Membrane>>),
+    /// See [`Responder::pipeline`](crate::Responder::pipeline).
+    Object(Cap),
+}
+
+/// The right to say what a promise stands for. Dropping it breaks the promise.
+pub struct Resolver(pub(crate) Option<Arc<Promise>>);
 
 const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
 /// A promise's first few messages count as part of it, so that a share takes no lock to charge them.

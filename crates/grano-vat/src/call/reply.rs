@@ -9,14 +9,41 @@ use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::call::held::{self, Held};
-use crate::call::slot::{self, Notice, unanswered};
-use crate::flat;
+use crate::call::slot::{self, Giver, Notice, unanswered};
+use crate::call::{Control, Message, Passing, Payload, Promise, Resolver, Route, Stage};
+use crate::cap::{Cap, Session};
 use crate::gate::Gates;
-use crate::model::{
-    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Session, Stage,
-    Tables,
-};
-use crate::turn;
+use crate::membrane::{Exit, Membrane};
+use crate::peer::Peer;
+use crate::vat::Tables;
+use crate::{flat, turn};
+
+/// The right to answer one call. Dropping it fails the call.
+#[derive(Default)]
+pub struct Responder(pub(crate) Recipient);
+
+#[derive(Default)]
+pub(crate) enum Recipient {
+    #[default]
+    Nobody,
+    Future(Giver<Payload>),
+    Promise(Resolver),
+    Remote(Arc<Session>, u64),
+    Callback(Box<dyn FnOnce(Result<Payload>) + Send + Sync>),
+    Controlled(Arc<Control>),
+    /// A peer on this node, which takes over the references in the result.
+    Peer(Box<(Arc<Peer>, Responder)>),
+    /// A caller whose access can be taken back.
+    Outside(Box<Exit>),
+    /// One on the inner side, who called a guarded reference.
+    Inside(Box<(Membrane, Responder)>),
+    /// A method that serves a call through these membranes. What its own peer mints for it depends on them.
+    Serving(Box<(Result<Gates>, Responder)>),
+    /// A saved method that has dropped the reply.
+    Gone,
+    /// A method whose call may be passing a one-way message on.
+    PassedOn(Box<(Passing, Responder)>),
+}
 
 /// The result of a call that is already on its way. Dropping this discards only the result.
 pub type Reply = slot::Reply<Payload>;

@@ -8,17 +8,18 @@ use grano_wire::{Behalf, CallOptions, Deadline, Error, ErrorKind, MAX_MESSAGE, O
 
 use crate::call::held::{self, Held};
 use crate::call::reply::Reply;
+use crate::call::{Message, Payload, Recipient, Responder, Route, Stage};
 use crate::cap::holder::sender_removed;
 use crate::cap::object::FORWARDS;
-use crate::flat;
+use crate::cap::{Cap, Kind, Session};
 use crate::gate::Gate;
 use crate::mailbox::queue::Deliver;
-use crate::model::{
-    Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage, Tables,
-};
+use crate::mailbox::{Delivery, Source};
 use crate::owed::Reach;
+use crate::peer::Peer;
 use crate::relay::party::Slip;
-use crate::turn;
+use crate::vat::Tables;
+use crate::{flat, turn};
 
 impl Cap {
     /// Sends a one-way message. An error means that it was not queued.

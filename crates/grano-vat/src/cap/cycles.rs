@@ -20,8 +20,23 @@ use std::sync::{Arc, Weak};
 use grano_proto::rules::mark;
 use grano_wire::Time;
 
+use crate::cap::{Cap, Kind, Object, Servant};
 use crate::flat::contain_panic;
-use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
+use crate::peer::Peer;
+use crate::run::Command;
+use crate::vat::Vat;
+
+#[derive(Default)]
+pub(crate) struct Books {
+    pub listed: Vec<Weak<Object>>,
+    /// Suspects that were touched.
+    pub touched: Vec<u32>,
+    /// The current pass has decided that all remaining suspects are garbage.
+    pub condemned: bool,
+    /// [`Time::NEVER`] during a pass.
+    pub next_pass: Time,
+    pub neighbourly: crate::cap::dead::Neighbourly,
+}
 
 /// Nodes handled by one job.
 const SLICE: usize = 64;

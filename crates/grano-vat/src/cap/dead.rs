@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use grano_wire::Time;
 
-use crate::model::{Gated, Vat};
+use crate::cap::Gated;
+use crate::vat::Vat;
 
 const EVERY: Duration = Duration::from_secs(5);
 

@@ -7,9 +7,10 @@ use std::sync::{Arc, Weak};
 
 use grano_wire::{Error, ErrorKind, Result};
 
+use crate::cap::{Cap, Gated, Kind};
 use crate::flat;
 use crate::gate::{Entered, Gate, GateSpec, Gates, OnItsWay};
-use crate::model::{Cap, Gated, Kind, Peer};
+use crate::peer::Peer;
 use crate::wait::{either, notify_all};
 
 /// A gate that closes when its peer is removed.

@@ -7,12 +7,15 @@ use std::time::Duration;
 use grano_wire::{Error, ObjectId, Time};
 use parking_lot::RwLock;
 
+use crate::call::Payload;
 use crate::call::reply::Reply;
 use crate::cap::cycles::PLAIN;
 use crate::cap::object::{FLAGS, HOLLOW};
 use crate::cap::once_arc::OnceArc;
+use crate::cap::{Cap, Gated, Kind, Object};
 use crate::gate::{Gate, GateSpec, Gates};
-use crate::model::{Cap, Gated, Kind, Object, Past, Payload, Peer};
+use crate::membrane::Past;
+use crate::peer::Peer;
 
 /// Every object answers this call. See [`Cap::ask_for_witness`].
 pub(crate) const WITNESS: &str = "$witness";

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, fence};
+use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 use std::sync::{Arc, Weak};
 
 use grano_proto::prefetch;
@@ -11,9 +11,22 @@ use parking_lot::RwLock;
 
 use crate::cap::cycles::standing_of;
 use crate::cap::once_arc::OnceArc;
+use crate::cap::{Cap, Kind, Servant};
 use crate::flat::{self, contain_panic};
-use crate::model::{Cap, Command, Kind, Object, Peer, Servant};
+use crate::peer::Peer;
+use crate::run::Command;
 use crate::turn;
+
+pub(crate) struct Object {
+    pub owner: OnceArc<Peer>,
+    /// The random identifier, and flags that change only under the vat's lock.
+    pub word: AtomicU64,
+    /// Its place in the cycle collector's books.
+    pub standing: AtomicU32,
+    /// The slot of one of its exports, plus one. It changes only under the vat's lock.
+    pub export_slot: AtomicU32,
+    pub servant: RwLock<Option<Box<dyn Servant>>>,
+}
 
 /// A turn is starting, or an async `&mut self` method is running.
 pub(crate) const BUSY: u64 = 1;

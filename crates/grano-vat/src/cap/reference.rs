@@ -1,17 +1,64 @@
 //! The untyped reference: making one, and asking what it is.
 
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
+use std::sync::{Arc, OnceLock};
 
 use grano_proto::{Import, prefetch};
-use grano_wire::{Error, ErrorKind, Identity, PublicKey, Result};
+use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
 
+use crate::call::{Awaits, Promise, Resolver};
+use crate::cap::{Object, Servant, Session};
 use crate::gate::{Gate, Gates};
-use crate::model::{
-    Awaits, Cap, Command, Gated, Kind, Object, Past, Peer, Promise, Remote, Resolver, Servant, Session,
-};
+use crate::membrane::{Membrane, Past};
+use crate::peer::Peer;
+use crate::run::Command;
 use crate::turn;
+
+/// A reference to an object: local, remote, promised or broken. Dropping the last copy releases it.
+#[derive(Clone)]
+pub struct Cap(pub(crate) Kind);
+
+#[derive(Clone)]
+pub(crate) enum Kind {
+    Object(Arc<Object>),
+    Gated(Arc<Gated>),
+    /// There are millions of these, so they do without a weak count.
+    Remote(triomphe::Arc<Remote>),
+    Promise(Arc<Promise>),
+    Wrapped(Arc<Wrapped>),
+    Broken(Error),
+}
+
+pub(crate) struct Gated {
+    pub object: Arc<Object>,
+    pub gates: Gates,
+    pub past: Past,
+    /// The neighbour of its host that it was passed to. See `holder`.
+    pub holder: Option<Arc<Peer>>,
+}
+
+/// A reference with something that only its holder takes notice of.
+pub(crate) struct Wrapped {
+    pub cap: Cap,
+    pub role: Role,
+    /// Where its messages go once a guard has ended with no revocation.
+    pub fence: OnceLock<Cap>,
+}
+
+pub(crate) enum Role {
+    /// It came in through this membrane. `earlier` is what guarded it before that.
+    Guard { membrane: Membrane, earlier: Gates },
+    /// The call with this number gives it outright.
+    Outright(u64),
+}
+
+/// One handle to a row of the import table.
+pub(crate) struct Remote {
+    pub session: Arc<Session>,
+    pub export: ExportId,
+    pub object: ObjectId,
+}
 
 impl Cap {
     /// A new object. Its host is the running peer, or else the first peer that passes it on.

@@ -9,10 +9,14 @@ use event_listener::EventListener;
 use grano_proto::TICK;
 use grano_wire::{Error, Time};
 
+use crate::call::Responder;
 use crate::cap::object::{BACKLOGGED, PAUSED};
+use crate::cap::{Cap, Kind, Remote};
 use crate::gate::{Gate, Gates};
-use crate::model::{Cap, Command, Kind, Peer, Remote, Responder, Vat};
+use crate::peer::Peer;
+use crate::run::Command;
 use crate::turn;
+use crate::vat::Vat;
 use crate::wait::{any, either, until};
 
 /// As much of a reference as shows when it breaks, which is less than would keep its object alive.

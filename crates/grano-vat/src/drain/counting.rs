@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use grano_proto::PeerId;
 
+use crate::call::{Message, Pending, Promise, Resolver};
+use crate::cap::{Cap, Kind};
 use crate::flat::{self, Section};
-use crate::model::{Account, Cap, Kind, Message, Peer, Pending, Promise, Resolver, Vat};
-use crate::owed::{Reach, Rounds, Token, Tokens};
+use crate::owed::{Account, Reach, Rounds, Token, Tokens};
+use crate::peer::Peer;
+use crate::vat::Vat;
 
 /// How long an answer that a one-way message has as an argument counts. It may be a long poll's.
 pub const FOR_ARGUMENTS: Duration = Duration::from_secs(10);

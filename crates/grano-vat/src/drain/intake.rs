@@ -11,11 +11,15 @@ use std::time::Duration;
 use grano_proto::{PeerId, Reason, Stake, moving};
 use grano_wire::{Error, Result};
 
+use crate::call::{Message, Pending};
 use crate::cap::hollow::WITNESS;
+use crate::cap::{Cap, Kind};
 use crate::gate::tenure::Tenure;
-use crate::model::{Cap, Delivery, Kind, Message, Peer, Pending, State, Tables, Vat};
+use crate::mailbox::Delivery;
 use crate::owed::{Cause, Extent, LONGEST_CHAIN, PATIENCE, Reach, Scope, Step, Token};
+use crate::peer::Peer;
 use crate::turn;
+use crate::vat::{State, Tables, Vat};
 use crate::wait::until;
 
 /// What becomes of the messages from other nodes to one object.

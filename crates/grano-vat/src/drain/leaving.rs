@@ -1,17 +1,36 @@
 //! What a node does after its drain: delivering what it has sent, and dropping what is left.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use event_listener::Event;
 use grano_proto::LONGEST_LEAVE;
 use grano_wire::{PublicKey, Time};
 
 use crate::gate::tenure::Errand;
-use crate::model::{Peer, Tenant, Vat};
-use crate::owed::Reach;
+use crate::owed::{Callbacks, Reach};
+use crate::peer::Peer;
+use crate::run::Tenant;
+use crate::vat::Vat;
 use crate::wait::until;
+
+/// See `drain::leaving`.
+#[derive(Default)]
+pub(crate) struct Stopping {
+    pub began: OnceLock<Time>,
+    /// When the node must have left its links. It is set at the cut.
+    pub deadline: OnceLock<Time>,
+    pub has_committed: AtomicBool,
+    /// Each [`Errand`](crate::Errand) is a copy of one of these.
+    pub errands: Arc<()>,
+    pub other_wires: Arc<()>,
+    pub callbacks: Arc<Callbacks>,
+    /// A drain has gone on to its next step.
+    pub changed: Event,
+}
 
 /// How long the tasks of a node that has closed have to tell of its breaks.
 const FOR_BREAKS: Duration = Duration::from_millis(250);

@@ -5,8 +5,10 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use grano_wire::PublicKey;
 
-use crate::model::{Delivery, Peer, Vat};
+use crate::mailbox::Delivery;
+use crate::peer::Peer;
 use crate::turn;
+use crate::vat::Vat;
 
 /// Whether the running method is owed work, whose loss nobody would hear of.
 pub fn is_owed_work() -> bool {

@@ -21,5 +21,6 @@ mod steps;
 pub use self::counting::FOR_ARGUMENTS;
 pub use self::intake::host_leaving;
 pub(crate) use self::intake::{Intake, tick};
+pub(crate) use self::leaving::Stopping;
 pub use self::losses::is_owed_work;
 pub use self::steps::{Behind, Drain, Progress};

@@ -14,7 +14,9 @@ use grano_proto::PeerId;
 use grano_wire::ObjectId;
 
 use super::intake::Intake;
-use crate::model::{Cap, Delivery, Mailbox, Source, Tables};
+use crate::cap::Cap;
+use crate::mailbox::{Delivery, Mailbox, Source};
+use crate::vat::Tables;
 
 impl Mailbox {
     /// The number of the last held message that this one must follow. With no cut on record, it follows them all.

@@ -8,8 +8,11 @@ use std::time::Duration;
 use grano_proto::{GatedSends, PeerId, Resource, SessionId, TICK};
 
 use crate::gate::tenure::Tenure;
-use crate::model::{Delivery, Peer, Source, State, Tables, Tenant, Vat};
+use crate::mailbox::{Delivery, Source};
 use crate::owed::{Extent, PATIENCE, Reach, Scope, Step};
+use crate::peer::Peer;
+use crate::run::Tenant;
+use crate::vat::{State, Tables, Vat};
 use crate::wait::notify_all;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(4);

@@ -2,11 +2,23 @@
 //! import to itself as it would to her (`offer`).
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use crate::cap::Cap;
 use crate::gate::Gates;
-use crate::model::{Cap, GatedImport, Membrane, Peer};
+use crate::membrane::Membrane;
+use crate::peer::Peer;
+
+/// An import as a facet's forwards reach it, behind their caller's gates. See `forward`.
+pub(crate) struct GatedImport {
+    /// It is a promise until its host holds the gates.
+    pub gated: Cap,
+    pub is_used: AtomicBool,
+    /// They keep its key in [`Peer::gated_imports`] from coming to mean others.
+    pub _keys: (Cap, Gates),
+}
 
 /// A [`GatedImport`] that has not been used for this long is let go, since it keeps its object.
 const KEPT_FOR: Duration = Duration::from_secs(20);

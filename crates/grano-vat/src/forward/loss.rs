@@ -2,17 +2,32 @@
 //!
 //! A peer's own reference to its facet cannot break. That takes no more one-way messages, and fails every flush.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use event_listener::Event;
 use grano_proto::rules::mark;
 use grano_wire::{Error, Result};
+use parking_lot::Mutex;
 
+use crate::call::{Responder, Upstream};
+use crate::cap::{Cap, Gated};
 use crate::flat::Section;
-use crate::model::{Cap, Responder, Trail, Upstream};
+use crate::forward::Trail;
 use crate::turn::Turn;
 use crate::wait::notify_all;
+
+/// A peer's references to its neighbours' objects that have broken, since a call for a one-way message was refused.
+#[derive(Default)]
+pub(crate) struct Gaps {
+    pub has_any: AtomicBool,
+    /// By their addresses. There are millions of others, so they have no flag of their own.
+    pub references: Mutex<BTreeMap<usize, Weak<Gated>>>,
+    pub changed: Event,
+}
 
 /// How often to look whether a loss can be forgotten.
 const REVIEW: Duration = Duration::from_secs(5);

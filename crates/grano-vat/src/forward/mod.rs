@@ -17,14 +17,20 @@ use grano_proto::rules::mark;
 use grano_proto::{Duty, Resource, Stake, cancelled};
 use grano_wire::{Error, ErrorKind, Result};
 
+pub(crate) use self::gated_import::GatedImport;
+pub(crate) use self::loss::Gaps;
+pub(crate) use self::ring::{Stuck, StuckKey};
+pub(crate) use self::room::{InboxRoom, Window};
 use self::room::{Lane, Unanswered};
+pub(crate) use self::trail::Trail;
 use crate::call::held::spawn_late;
 use crate::call::reply::Reply;
+use crate::call::{Charge, Control, Message, Passing, Payload, Responder, Upstream};
+use crate::cap::{Cap, Kind, Session};
 use crate::gate::Gates;
-use crate::model::{
-    Cap, Charge, Command, Control, Hold, Kind, Message, Passing, Payload, Peer, Responder, Session, Trail,
-    Upstream,
-};
+use crate::mailbox::Hold;
+use crate::peer::Peer;
+use crate::run::Command;
 use crate::turn::{self, Options, Origin, Turn};
 use crate::wait::{either, until};
 

@@ -4,15 +4,29 @@
 //! goes on to where that forward waits, and so on. One that comes back has found a ring.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use event_listener::Event;
 use grano_proto::TICK;
 use grano_proto::rules::mark;
 use grano_wire::{ObjectId, Probe};
 
-use crate::model::{Cap, Kind, Peer, Sender, Stuck};
+use crate::cap::{Cap, Kind};
+use crate::mailbox::Sender;
+use crate::peer::Peer;
 use crate::wait::{either, notify_all, until};
+
+/// A forward that waits for room. See `forward::ring`.
+pub(crate) struct Stuck {
+    pub route: Cap,
+    pub is_in_ring: AtomicBool,
+    pub found: Event,
+}
+
+/// Its caller and facet, and its label.
+pub(crate) type StuckKey = ((Sender, ObjectId), u64);
 
 /// The most facets in a ring. A probe from outside one would otherwise go round for ever.
 const LONGEST_RING: u8 = 64;

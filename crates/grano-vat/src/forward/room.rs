@@ -11,8 +11,21 @@ use std::task::{Context, Waker};
 use grano_proto::{Resource, WINDOW};
 use grano_wire::{Error, ObjectId, Result};
 
-use crate::model::{Cap, Peer, Sender, Window};
+use crate::cap::Cap;
+use crate::mailbox::Sender;
+use crate::peer::Peer;
 use crate::wait::either;
+
+/// One caller's forwards at one facet. See `forward::room`.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Window {
+    pub unanswered: usize,
+    /// The bytes that may go whatever is unanswered, since its forwards were waiting in a ring.
+    pub extra: usize,
+}
+
+/// Bytes of a peer's inbox, until this is dropped.
+pub(crate) struct InboxRoom(pub Arc<Peer>, pub usize);
 
 /// What a lane may forward each time that it is found in a ring. That makes room for as much at the facet before.
 const FOR_RING: usize = 8 * WINDOW;

@@ -3,21 +3,78 @@
 //! Nobody waits for their answers. So a flush waits for them, and if one is lost the reference breaks (`loss`).
 
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
+use event_listener::Event;
 use grano_proto::{Duty, Stake};
 use grano_wire::{Error, ErrorKind, Result};
+use parking_lot::Mutex;
 
-use crate::call::held;
+use crate::call::{Passing, Payload, Responder, Upstream, held};
 use crate::cap::hollow::WITNESS;
 use crate::cap::object::FORWARDS;
-use crate::model::{
-    Cap, Kind, Passing, Payload, Responder, RouteKey, Trail, TrailKey, Trails, Unconfirmed, Upstream,
-};
+use crate::cap::{Cap, Kind, Object};
+use crate::gate::Gates;
+use crate::membrane::Past;
 use crate::turn::{self, Turn};
 use crate::wait::{notify_all, until};
+
+/// The one-way messages that a facet has forwarded for one reference. See `forward::trail`.
+pub(crate) struct Trail {
+    pub key: TrailKey,
+    pub trails: Arc<Trails>,
+    /// That reference, which is not kept, and its holder unless that is the facet's own peer.
+    pub facet: (Weak<Object>, Past, Gates),
+    pub came_by: Option<Upstream>,
+    pub state: Mutex<TrailState>,
+    /// Why the reference has ended, if one of them was lost.
+    pub loss: Mutex<Option<Error>>,
+    pub changed: Event,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TrailKey {
+    /// The address of [`Trail::came_by`], and the reference's [path](Cap::path_hash).
+    pub holder: usize,
+    pub path: u64,
+}
+
+/// A keepsake of a facet.
+#[derive(Default)]
+pub(crate) struct Trails {
+    pub all: Mutex<BTreeMap<TrailKey, Weak<Trail>>>,
+    /// How many `&mut self` methods it has run.
+    pub changes: AtomicU64,
+}
+
+#[derive(Default)]
+pub(crate) struct TrailState {
+    /// The messages are numbered from one. Those after `left` wait for a save.
+    pub counted: u64,
+    pub left: u64,
+    pub routes: BTreeMap<RouteKey, Unconfirmed>,
+    /// [`Tables::posted`](crate::vat::Tables::posted) when the export was cut.
+    pub last_queued: Option<u64>,
+    /// A call or a flush has failed with the loss.
+    pub is_told: bool,
+}
+
+/// A reference's address, and the serials of its gates and of its guard.
+pub(crate) type RouteKey = (usize, u64, u64);
+
+/// The messages of a trail that went on one reference, and may not have started.
+pub(crate) struct Unconfirmed {
+    pub route: Cap,
+    pub numbers: BTreeSet<u64>,
+    /// A flush has followed those up to this one.
+    pub asked: u64,
+    /// [`Trails::changes`] when the last was sent.
+    pub changes: u64,
+}
 
 impl TrailKey {
     pub fn of(facet: &Cap, came_by: Option<&Upstream>) -> TrailKey {

@@ -7,9 +7,13 @@ use grano_proto::rules::Rule;
 use grano_proto::{Arrival, Change, Gatekeeper, HoldId, Outward};
 use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
 
+use crate::cap::Cap;
 use crate::gate::term::Term;
 use crate::gate::{Gate, GateSpec, Gates, Held, expired};
-use crate::model::{Caller, Cap, Command, Effect, Peer, Tables, Vat};
+use crate::peer::Peer;
+use crate::run::{Command, Effect};
+use crate::turn::Caller;
+use crate::vat::{Tables, Vat};
 use crate::wait::{any, either, notify_all};
 
 /// About what it takes to wait for makers: a promise, a task and a timer.

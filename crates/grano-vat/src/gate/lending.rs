@@ -10,7 +10,7 @@ use grano_wire::{Error, Result, Time};
 
 use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, Gates, Lent};
-use crate::model::Vat;
+use crate::vat::Vat;
 use crate::wait::{any, either};
 
 /// With less than this to go, an expiry is not sent again. The holder is then early by a fiftieth of a second.

@@ -4,13 +4,68 @@
 //! in the line of whoever sent its first message, and senders take one message each in turn.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use grano_wire::ObjectId;
 
 use crate::cap::object::{BACKLOGGED, PAUSED};
-use crate::model::{Backlog, Backlogs, Delivery, Line, Metered, Sender, Source};
+use crate::mailbox::{Delivery, Metered, Sender, Source};
 use crate::overload::meter::Meter;
+
+/// One object's part of [`Backlogs`]. It is never empty.
+#[derive(Default)]
+pub(crate) struct Backlog {
+    pub messages: VecDeque<Delivery>,
+    pub bytes: usize,
+    /// How many are steps of hand-offs, and whether it is in [`Backlogs::head_starts`].
+    pub urgent: u32,
+    pub has_head_start: bool,
+    /// The number with which it stands in a [`Line`]. Its other places there are void.
+    pub listed: Option<u64>,
+    /// Its object has been found busy. Its messages then count as waiting there, but for the last `unmoved`.
+    pub is_stuck: bool,
+    pub unmoved: usize,
+    pub was_paused: bool,
+    /// How far the last sweep got among its messages.
+    pub swept: usize,
+}
+
+/// One sender's part of [`Backlogs`].
+#[derive(Default)]
+pub(crate) struct Line {
+    /// The objects whose first message is hers, by its number.
+    pub objects: BinaryHeap<Reverse<(u64, ObjectId)>>,
+    /// The last of those to have had a turn, and how many in a row.
+    pub train: (ObjectId, u32),
+    /// [`Backlogs::turns`] at her last.
+    pub last_turn: u64,
+    /// How many of her messages go ahead of their turn.
+    pub head_starts: u32,
+    /// For those that wait for their turn, and for those at each busy object, by her name for it.
+    pub meter: Meter,
+    pub at_objects: BTreeMap<ObjectId, (ObjectId, Meter)>,
+}
+
+/// Its order depends only on what was done to it, so a simulation repeats. No stranger chooses a key.
+type Rows<K, V> = indexmap::IndexMap<K, V, foldhash::fast::FixedState>;
+
+/// The messages that could not start at once. See `backlogs`.
+#[derive(Default)]
+pub(crate) struct Backlogs {
+    pub objects: Rows<ObjectId, Backlog>,
+    pub lines: Rows<Sender, Line>,
+    /// The senders with objects in line, and how many turns they have had.
+    pub rotation: VecDeque<Sender>,
+    pub turns: u64,
+    /// The objects that have steps of hand-offs waiting, and those that are stuck.
+    pub head_starts: VecDeque<ObjectId>,
+    pub stuck: BTreeSet<ObjectId>,
+    pub len: usize,
+    /// The cost of this node's own messages that wait for their turn.
+    pub local_bytes: usize,
+    pub spare_rings: Vec<VecDeque<Delivery>>,
+}
 
 /// How many messages one hold of the lock moves or refuses.
 pub(crate) const SLICE: usize = 256;

@@ -3,14 +3,27 @@
 //! A recipient never overtakes his giver's messages. So when one of those must wait, his wait too, and so do those of
 //! whomever he has passed the object on to. Its other holders go on.
 
-use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use grano_proto::rules::mark;
 use grano_proto::{Hand, PeerId};
 use grano_wire::ObjectId;
 
-use crate::model::{Handed, Mailbox, Sender, Tables, Tenant};
+use crate::mailbox::{Mailbox, Sender};
+use crate::run::Tenant;
+use crate::vat::Tables;
+
+/// The latest times that a peer's objects were passed on behind messages that wait. See `handed`.
+#[derive(Default)]
+pub(crate) struct Handed {
+    /// Each object, its giver and its recipient.
+    pub latest: VecDeque<(ObjectId, Sender, Sender)>,
+    /// How often each is a recipient among those.
+    pub recipients: HashMap<(Sender, ObjectId), usize, foldhash::fast::FixedState>,
+    /// Of all so far. It wraps.
+    pub count: u32,
+}
 
 /// A message that has waited through more than this holds up everybody, since its followers are no longer known.
 const REMEMBERED: usize = 1024;

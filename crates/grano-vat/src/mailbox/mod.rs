@@ -1,7 +1,14 @@
 //! Messages that wait for their turn.
 
 pub(crate) mod backlogs;
+mod delivery;
 pub(crate) mod handed;
 pub(crate) mod parking;
 pub(crate) mod queue;
 pub(crate) mod sweep;
+
+pub(crate) use self::backlogs::{Backlogs, Line};
+pub(crate) use self::delivery::{Delivery, Metered, Sender, Source};
+pub(crate) use self::handed::Handed;
+pub(crate) use self::parking::{Hold, HoldKey, Parked};
+pub(crate) use self::queue::Mailbox;

@@ -5,12 +5,31 @@
 
 use std::cmp::max_by_key;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use grano_proto::rules::mark;
 use grano_wire::ObjectId;
 
-use crate::model::{Cap, Delivery, Hold, Mailbox, Parked, Sender, Source, Tables};
+use crate::cap::Cap;
+use crate::mailbox::{Delivery, Mailbox, Sender, Source};
+use crate::peer::Peer;
 use crate::turn::{self, Origin, Turn};
+use crate::vat::Tables;
+
+/// Keeps one sender's messages to an object from starting, until this is dropped. See `parking`.
+pub(crate) struct Hold(pub Arc<Peer>, pub HoldKey);
+
+/// The object, the sender, and a number that no other hold has.
+pub(crate) type HoldKey = (ObjectId, Sender, u64);
+
+/// What a mailbox knows of a [`Hold`].
+pub(crate) struct Parked {
+    /// [`Delivery::handed`] of the message whose method took it, and the object on this node that sent that.
+    pub handed: u32,
+    pub from: ObjectId,
+    /// The object that it waits for, as a [giver](crate::cap::Object::giver), if that is on this node.
+    pub target: Option<ObjectId>,
+}
 
 impl Turn {
     /// Its message's sender and object.

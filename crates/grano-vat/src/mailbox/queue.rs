@@ -3,6 +3,7 @@
 //! While a peer keeps up, its messages start in the order of their arrival, from one queue. Once one has waited for a
 //! moment, or finds its object busy, they are sorted into [`backlogs`](crate::mailbox::backlogs), where senders take turns.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,17 +12,60 @@ use grano_proto::rules::{Rule, mark};
 use grano_proto::{Activity, Duty, PeerId, Reason, Resource, Verdict, WINDOW, absent};
 use grano_wire::{Error, ObjectId, Result, Time};
 
+use crate::call::Payload;
 use crate::cap::object::{BACKLOGGED, BUSY, PAUSED, READ};
+use crate::cap::{Cap, Object};
 use crate::drain::Intake;
 use crate::gate::Entered;
 use crate::mailbox::backlogs::SLICE;
-use crate::model::{
-    Cap, Delivery, Effect, Mailbox, Metered, Object, Payload, Sender, Source, State, Tables, Tenant,
-};
+use crate::mailbox::{Backlogs, Delivery, Handed, HoldKey, Metered, Parked, Sender, Source};
 use crate::owed::{Token, count_down};
 use crate::relay::party::Slip;
 use crate::relay::screen::Screen;
+use crate::run::{Effect, Tenant};
+use crate::vat::{State, Tables};
 use crate::wait::notify_all;
+
+/// A peer's undelivered messages.
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    /// The newest. While the peer keeps up, they start from here.
+    pub queue: VecDeque<Delivery>,
+    pub queue_bytes: usize,
+    /// How many in the queue are steps of hand-offs.
+    pub urgent: usize,
+    pub backlogs: Backlogs,
+    /// Messages that wait for something other than their object, and the lanes that they hold up.
+    pub aside: VecDeque<Delivery>,
+    pub aside_lanes: BTreeSet<(Sender, ObjectId)>,
+    /// Lanes that stay held up even when those have been put back.
+    pub parked: BTreeMap<HoldKey, Parked>,
+    /// Those are being moved to their backlogs, and nothing starts meanwhile.
+    pub is_putting_back: bool,
+    /// Some of those wait until the peer has nothing else to do, and how often that has ended such a wait.
+    pub has_yielded: bool,
+    pub idles: u32,
+    /// How many of its messages are from this node.
+    pub from_here: usize,
+    /// Some of those wait for a ledger's lease, or for a party, and are looked at on each tick.
+    pub awaits_lease: bool,
+    pub handed: Handed,
+    /// For objects that have had messages since a stop or a move began, the number of the last that may be followed.
+    pub cuts: BTreeMap<ObjectId, u64>,
+    /// The number of each object's first message that a stop or a move has set aside. See `drain::order`.
+    pub first_held: BTreeMap<ObjectId, u64>,
+    /// How many async `&self` methods, and how many pauses, each object has.
+    pub readers: BTreeMap<ObjectId, usize>,
+    pub pauses: BTreeMap<ObjectId, usize>,
+    /// The least time between deliveries, and when the next is due.
+    pub throttle: Option<(Duration, Time)>,
+    pub delivered: u64,
+    /// See `sweep`. It goes on from this object's backlog.
+    pub is_sweep_due: bool,
+    pub sweep_from: u64,
+    /// Somebody waits in [`Cap::ready`].
+    pub wants_room: bool,
+}
 
 const SPARE_QUEUES: usize = 64;
 /// A peer is behind once a message has waited this long.

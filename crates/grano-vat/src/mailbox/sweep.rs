@@ -9,7 +9,8 @@ use grano_proto::rules::Rule;
 use grano_wire::{Error, ObjectId, Time};
 
 use crate::mailbox::queue::Deliver;
-use crate::model::{Delivery, Source, State, Tables};
+use crate::mailbox::{Delivery, Source};
+use crate::vat::{State, Tables};
 
 const BACKLOGS: usize = 32;
 /// In all of those, besides the first of each.

@@ -10,9 +10,25 @@ use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, ErrorKind, Result};
 
+use crate::call::Awaits;
+use crate::cap::{Cap, Kind};
 use crate::gate::Gates;
-use crate::model::{Awaits, Borrowing, Cap, Kind, Membrane, Outcome, Peer};
+use crate::membrane::Membrane;
+use crate::peer::Peer;
 use crate::wait::{notify_all, until};
+
+/// One argument's borrowing, which all its copies share. See `borrow`.
+pub(crate) struct Borrowing {
+    pub peer: Arc<Peer>,
+    pub outcome: OnceLock<Outcome>,
+    pub changed: Event,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum Outcome {
+    Kept,
+    Over,
+}
 
 /// A reference, and the gates that its holder checks on it.
 pub struct Parts {

@@ -10,9 +10,26 @@ use grano_proto::Resource;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{ObjectId, Result};
 
+use crate::call::{Awaits, Payload, Promise, Responder};
+use crate::cap::{Cap, Kind};
 use crate::gate::Gates;
+use crate::membrane::Borrowing;
 use crate::membrane::restore::Comeback;
-use crate::model::{Awaits, Borrowing, Cap, Command, Kind, Membrane, Payload, Peer, Promise, Responder};
+use crate::peer::Peer;
+use crate::run::Command;
+
+/// Gates that references cross, and the peer on their inner side.
+#[derive(Clone)]
+pub(crate) struct Membrane {
+    pub peer: Arc<Peer>,
+    pub gates: Gates,
+    /// The [giver](crate::cap::Object::giver) that hands references out through them, or takes them in. A guard at rest has none.
+    pub object: Option<ObjectId>,
+    /// What that went by before it was named.
+    pub formerly: Option<ObjectId>,
+    /// Present on the guard of a borrowed reference.
+    pub borrowing: Option<Arc<Borrowing>>,
+}
 
 impl Membrane {
     /// What a message to this hosted object crosses. It may have no gates.

@@ -8,13 +8,39 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::rules::{Rule, mark};
-use grano_wire::{Error, Result};
+use grano_wire::{Error, ObjectId, Result};
 
+use crate::call::{Payload, Recipient, Responder};
+use crate::cap::{Call, Cap};
 use crate::gate::{Excused, Gates};
+use crate::membrane::Membrane;
 use crate::membrane::crossing::Keeping;
-use crate::model::{Call, Cap, Exit, Judgement, Membrane, Payload, Peer, Recipient, Responder};
+use crate::peer::Peer;
 use crate::turn::{self, Origin, Turn};
 use crate::wait::either;
+
+/// The way out for a call's result. See `exit`.
+pub(crate) struct Exit {
+    /// Those that the call came through.
+    pub gates: Gates,
+    /// The object that was called, as a [giver](crate::cap::Object::giver), and its host.
+    pub object: ObjectId,
+    pub peer: Arc<Peer>,
+    /// Whether the caller is on this node, and which peer it is if not the host.
+    pub is_local: bool,
+    pub caller: Option<Arc<Peer>>,
+    pub call: u64,
+    pub judgement: Option<Judgement>,
+    pub responder: Responder,
+}
+
+pub(crate) enum Judgement {
+    Final,
+    /// The result was made while a ledger lacked its lease.
+    AwaitsLease(Excused),
+    /// The result is withheld because of a break, which its caller may not be told of yet.
+    AwaitsBreak,
+}
 
 /// The method ran, and its own error could carry data too.
 fn withheld() -> Error {

@@ -11,9 +11,12 @@ use grano_proto::rules::{Rule, mark};
 use grano_proto::{TICK, absent};
 use grano_wire::{Error, ErrorKind, Result, Time};
 
+use crate::call::{Message, Payload, Recipient, Responder};
+use crate::cap::{Cap, Kind, Role, Wrapped};
 use crate::gate::{Entered, Gates};
+use crate::membrane::Membrane;
 use crate::membrane::crossing::Keeping;
-use crate::model::{Cap, Kind, Membrane, Message, Payload, Peer, Recipient, Responder, Role, Wrapped};
+use crate::peer::Peer;
 use crate::turn;
 use crate::wait::until;
 

@@ -11,9 +11,23 @@ use grano_proto::rules::{Rule, mark};
 use grano_proto::{Charge, Named, Tab};
 use grano_wire::{Error, Result, Time};
 
+use crate::call::{Message, Payload, Responder};
+use crate::cap::{Cap, Kind, Remote};
 use crate::gate::holding::is_answered;
 use crate::gate::{Entered, Gate, Gates};
-use crate::model::{Cap, Inherited, Kind, Membrane, Message, Payload, Peer, Remote, Responder};
+use crate::membrane::Membrane;
+use crate::peer::Peer;
+
+/// What a handle to an import checks before it sends. The vat keeps these by address, so other handles pay nothing.
+pub(crate) struct Inherited {
+    pub guard: Membrane,
+    /// Another handle, which checks nothing.
+    pub bare: Cap,
+    /// That behind an ordinary guard, which knows when and how it has ended.
+    pub guarded: Cap,
+    /// `None` if it is the holder's own doing.
+    pub _charge: Option<grano_proto::Charge>,
+}
 
 /// About what an inherited guard takes, or the wait for its makers.
 const INHERITED_BYTES: usize = 1536;

@@ -9,3 +9,11 @@ pub(crate) mod offer;
 pub(crate) mod passing;
 pub(crate) mod restore;
 pub(crate) mod stall;
+
+pub(crate) use self::borrow::Borrowing;
+pub(crate) use self::crossing::Membrane;
+pub(crate) use self::exit::Exit;
+pub(crate) use self::inherit::Inherited;
+pub(crate) use self::offer::Offer;
+pub(crate) use self::restore::Past;
+pub(crate) use self::stall::Stalled;

@@ -3,6 +3,7 @@
 //! Only its host can put gates on it. So it leaves as an *offer*: a promise that becomes a hand-off which names the
 //! gates. An offer that is used before it has been passed on is redeemed by the peer that made it.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
@@ -10,8 +11,23 @@ use grano_proto::rules::mark;
 use grano_proto::{Change, Named, Outward};
 use grano_wire::{Error, GateId, GateName, MAX_NAMED_GATES, Result};
 
+use crate::call::{Awaits, Promise, Resolver};
+use crate::cap::{Cap, Kind};
 use crate::gate::{Gate, Gates};
-use crate::model::{Awaits, Cap, Kind, Membrane, Offer, Peer, Promise, Resolver, Vat};
+use crate::membrane::Membrane;
+use crate::peer::Peer;
+use crate::vat::Vat;
+
+/// An import that has gone out through a membrane. Its host is asked to add the gates by whoever gets it.
+pub(crate) struct Offer {
+    pub import: Cap,
+    pub gates: Gates,
+    pub outward: Outward<Arc<Gate>>,
+    /// What its recipient inherits.
+    pub guards: grano_proto::Named<Arc<Gate>>,
+    /// It was used on this node, and so is being redeemed here.
+    pub is_taken: AtomicBool,
+}
 
 impl Membrane {
     /// `import`, which was behind `guard`, as it is after gaining `gates`.

@@ -9,7 +9,9 @@ use grano_proto::Reason;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, ErrorKind, PublicKey, Result};
 
-use crate::model::{Awaits, Cap, Kind, Message, Peer, Promise, Route, Session};
+use crate::call::{Awaits, Message, Promise, Route};
+use crate::cap::{Cap, Kind, Session};
+use crate::peer::Peer;
 
 fn came_in() -> Error {
     mark("a guarded reference was not passed on");

@@ -9,10 +9,42 @@ use std::sync::Arc;
 
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Change, Charge, Tab};
-use grano_wire::{Error, GateName, Identity, KeptNote, MAX_NOTED_BYTES, Note, ObjectId, Result, encode};
+use grano_wire::{
+    Error, GateName, Identity, KeptNote, MAX_NOTED_BYTES, Note, ObjectId, PublicKey, Result, encode,
+};
 
+use crate::call::{Awaits, Promise};
+use crate::cap::{Cap, Kind, Object};
 use crate::gate::{Gate, Gates};
-use crate::model::{Awaits, Caller, Cap, Kind, Membrane, Object, Past, Place, Promise, Record};
+use crate::membrane::Membrane;
+use crate::turn::Caller;
+
+/// What a local reference was before its gates last changed.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) enum Past {
+    #[default]
+    Unknown,
+    /// This object, of its own host's, handed it out with no gate or guard. That is usual, and takes no record.
+    Bare(ObjectId),
+    Recorded(Arc<Record>),
+}
+
+pub(crate) struct Record {
+    /// Of the gates, the past and the place.
+    pub hash: u64,
+    pub gates: Gates,
+    pub past: Past,
+    pub place: Place,
+    /// Present if another node caused it.
+    pub charge: Option<grano_proto::Charge>,
+}
+
+/// Where a reference went out through a membrane.
+#[derive(PartialEq, Hash)]
+pub(crate) enum Place {
+    Here { peer: PublicKey, by: Option<ObjectId>, through: Gates, guard: Gates },
+    Elsewhere { giver: Caller, note: KeptNote },
+}
 
 /// A seal starts with a hash of this length that says which membrane it is of. That decides only on borrowing.
 const MEMBRANE_SEAL: usize = 4;

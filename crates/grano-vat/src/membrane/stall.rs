@@ -3,15 +3,33 @@
 //! Without the lease, a keeper may have acknowledged a revocation that this node knows nothing of. A peer has one
 //! queue for them all, since one reference may be in several guards.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::rules::mark;
 use grano_proto::{Reason, Resource};
-use grano_wire::Result;
+use grano_wire::{ObjectId, Result};
 
-use crate::model::{Cap, Charge, Kind, Message, Peer, Stalled, Step};
+use crate::call::{Charge, Message, Payload, Resolver};
+use crate::cap::{Cap, Kind};
+use crate::owed::Token;
+use crate::peer::Peer;
 use crate::wait::{either, until};
+
+/// What a peer has sent on guarded references while it lacked a ledger's lease. See `stall`.
+#[derive(Default)]
+pub(crate) struct Stalled {
+    pub steps: VecDeque<Step>,
+    /// The objects that those messages are for, as far as is known.
+    pub objects: BTreeSet<ObjectId>,
+}
+
+pub(crate) enum Step {
+    Send(Cap, Message, (Charge, Option<Token>), Option<Arc<Payload>>),
+    /// A reference that was passed on behind those messages.
+    Pass(Resolver, Cap),
+}
 
 impl Peer {
     #[inline]

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use event_listener::EventListener;
 use grano_proto::rules::mark;
 
-use crate::model::Session;
+use crate::cap::Session;
 
 /// For one call from another node.
 pub(crate) struct Brake {

@@ -6,9 +6,10 @@ use std::time::Duration;
 use grano_proto::{Allowance, Duty, PeerId, Reason, SessionId};
 use grano_wire::{ObjectId, Ration, Result};
 
-use crate::model::{Backlogs, Delivery, Line, Sender, Source, State};
+use crate::mailbox::{Backlogs, Delivery, Line, Sender, Source};
 use crate::overload::fullness::Reading;
 use crate::overload::meter::{Crowd, Meter, Word};
+use crate::vat::State;
 
 /// What a tick has found at all the peers so far.
 #[derive(Default)]

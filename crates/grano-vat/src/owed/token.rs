@@ -4,14 +4,25 @@
 //! waits for hold none, and so cost nothing here.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
 
+use grano_proto::PeerId;
 use grano_wire::PublicKey;
 use parking_lot::Mutex;
 
 use crate::gate::tenure::Tenure;
+use crate::vat::Vat;
+
+/// The owed work of one tenant, or that of a node's program outside any. See `drain`.
+pub(crate) struct Account {
+    pub vat: Weak<Vat>,
+    pub peer: Option<PeerId>,
+    pub tokens: Tokens,
+    /// Until this [`Time`](crate::Time), its new one-way messages on promises are refused, for another node's sake.
+    pub promised_sends_resume: AtomicU64,
+}
 
 /// One piece of owed work, until it is dropped.
 #[derive(Clone)]

@@ -6,14 +6,15 @@ use std::sync::atomic::Ordering::SeqCst;
 use grano_proto::Resource;
 use grano_wire::{Error, ErrorKind, Result};
 
+use crate::call::{Awaits, Control, Message, Payload, Promise, Responder, Stage};
+use crate::cap::{Cap, Kind};
 use crate::flat::Section;
 use crate::gate::{Gates, Lent};
-use crate::model::{
-    Awaits, Cap, Control, Delivery, Kind, Message, Payload, Peer, Promise, Responder, Sender, Source, Stage,
-    Vat,
-};
+use crate::mailbox::{Delivery, Sender, Source};
+use crate::peer::Peer;
 use crate::relay::party::Party;
 use crate::turn::{self, Context};
+use crate::vat::Vat;
 
 impl Peer {
     /// Says that its objects stand for other parties' objects, so that it has no right to them of its own. What it

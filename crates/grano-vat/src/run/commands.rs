@@ -1,11 +1,35 @@
 //! Carrying out what was asked of the vat where its lock could not be taken.
 
-use grano_proto::Resource;
+use std::sync::Arc;
+
+use async_task::Runnable;
+use grano_proto::{HoldId, Import, PeerId, Resource, WatchId};
 
 use crate::cap::object::{BUSY, PAUSED, READ};
-use crate::model::{Command, Effect, Object, Tables, Vat};
+use crate::cap::{Method, Object};
+use crate::peer::Peer;
+use crate::run::Effect;
 use crate::run::schedule::forget_if_done;
-use crate::vat::Links;
+use crate::vat::{Links, Tables, Vat};
+
+/// What may be asked of the vat at any moment, even under its lock.
+pub(crate) enum Command {
+    DropImport(Import),
+    Unwatch(WatchId),
+    Unhold(HoldId),
+    /// A peer's task, or one of the node's own.
+    Task(Option<PeerId>, Runnable),
+    /// What a freed object has left to drop.
+    Dispose(PeerId, Box<dyn Send>),
+    /// An async method or a late answer has ended, with this many bytes of arguments.
+    MethodEnded(Arc<Peer>, usize, Option<(Arc<Object>, Method)>),
+    /// For what is taken where the lock may be held, and cannot be refused.
+    Charge(Arc<Peer>, Resource, usize),
+    Refund(Arc<Peer>, Resource, usize),
+    Unpause(Arc<Object>),
+    ForgetPeer(PeerId),
+    Chore(Box<dyn FnOnce() + Send>),
+}
 
 const COMMANDS_PER_STEP: usize = 256;
 

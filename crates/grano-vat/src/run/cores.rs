@@ -4,12 +4,25 @@
 //! which a job will do. So a peer whose jobs are quick always gets a thread, and one whose jobs are slow waits in
 //! line while too many threads compute.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use grano_proto::PeerId;
 use grano_wire::Time;
 
-use crate::model::{Tables, Tenant, Vat};
+use crate::run::Tenant;
+use crate::vat::{Tables, Vat};
+
+/// The threads that are running peers' jobs. See `cores`.
+#[derive(Default)]
+pub(crate) struct Cores {
+    pub running: usize,
+    /// How many of those were last seen not to use their core.
+    pub blocked: usize,
+    /// Peers that wait for a core, and when the last of them got one.
+    pub line: VecDeque<PeerId>,
+    pub moved_at: Time,
+}
 
 /// After a job of this many nanoseconds, the peer's next one is expected to be slow too.
 const SLOW: u64 = 2_000_000;

@@ -8,16 +8,18 @@ use std::task::ready;
 use grano_proto::{Duty, PeerId, Reason, Resource, Start};
 use grano_wire::{CallOptions, Error, ErrorKind, ObjectId, Result};
 
+use crate::call::{Recipient, Responder, Upstream};
 use crate::cap::hollow::WITNESS;
 use crate::cap::object::{BACKLOGGED, FORWARDS, READ};
+use crate::cap::{Call, Cap, Kind, Method, Object};
 use crate::flat::contain_panic;
 use crate::gate::OnItsWay;
-use crate::model::{
-    Call, Cap, Command, Delivery, Kind, Method, Object, Peer, Recipient, Responder, Source, State, Upstream,
-};
+use crate::mailbox::{Delivery, Source};
+use crate::peer::Peer;
 use crate::relay::party::Slip;
+use crate::run::Command;
 use crate::turn::{Came, Context, Origin, Provenance, Tally, Turn};
-use crate::vat::Links;
+use crate::vat::{Links, State};
 
 /// State beyond this many bytes is charged separately.
 const USUAL_STATE: usize = 256;

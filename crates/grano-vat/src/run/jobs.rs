@@ -2,21 +2,31 @@
 
 use std::time::Duration;
 
-use grano_proto::{PeerId, Resource};
-use grano_wire::Time;
+use grano_proto::{Declined, PeerId, Resource};
+use grano_wire::{Result, Time};
 
+use crate::call::slot::Notice;
+use crate::call::{Payload, Responder};
+use crate::cap::Call;
 use crate::flat::contain_panic;
 use crate::gate::Entered;
 use crate::mailbox::queue::Deliver;
 use crate::mailbox::sweep::sweep;
-use crate::model::{Call, Effect, State, Tables, Vat};
 use crate::run::invoke::{self, Underway};
 use crate::run::schedule::{
     Job, REMAINS_PER_JOB, URGENT, Work, has_protocol_jobs, next_check, next_job, next_slow_job,
     next_urgent_job,
 };
 use crate::turn::Context;
-use crate::vat::Links;
+use crate::vat::{Links, State, Tables, Vat};
+
+/// Work that may run user code, and so waits until the lock is released.
+pub(crate) enum Effect {
+    Complete(Responder, Result<Payload>, Option<Vec<Declined<Tables>>>),
+    /// A result is in its slot already.
+    Tell(Notice<Payload>),
+    Chore(Box<dyn FnOnce() + Send>),
+}
 
 /// A slice may overrun until it has had this many jobs, so that their output shares packets and ledger entries.
 const FEW_JOBS: usize = 64;

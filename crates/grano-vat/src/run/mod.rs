@@ -9,3 +9,8 @@ pub(crate) mod schedule;
 pub(crate) mod spawn;
 pub(crate) mod tasks;
 pub(crate) mod timers;
+
+pub(crate) use self::commands::Command;
+pub(crate) use self::cores::Cores;
+pub(crate) use self::jobs::Effect;
+pub(crate) use self::schedule::Tenant;

@@ -1,12 +1,48 @@
 //! Choosing the next job, fairly between peers.
 
+use std::collections::VecDeque;
+use std::sync::Weak;
 use std::time::Duration;
 
+use async_task::Runnable;
 use grano_proto::{Check, PeerId, TICK};
 use grano_wire::Time;
 
+use crate::cap::Cap;
 use crate::cap::object::BUSY;
-use crate::model::{Cap, Effect, State, Tables, Tenant};
+use crate::mailbox::Mailbox;
+use crate::peer::Peer;
+use crate::run::Effect;
+use crate::vat::{State, Tables};
+
+/// The part of a peer that is behind the vat's lock.
+#[derive(Default)]
+pub(crate) struct Tenant {
+    pub peer: Weak<Peer>,
+    pub mailbox: Mailbox,
+    pub tasks: VecDeque<Runnable>,
+    /// What freed objects have left to drop.
+    pub remains: Vec<Box<dyn Send>>,
+    /// Whether it is in each of [`Tables::runnable`].
+    pub is_listed: [bool; 3],
+    /// Takes its kinds of work in turn.
+    pub rotation: u8,
+    /// How many more polls come before its next message.
+    pub polls_due: usize,
+    /// Threads that are running its jobs, and how many of those jobs are turns.
+    pub running: usize,
+    pub starting: usize,
+    /// A slow job raises it, and each quick one lowers it.
+    pub slowness: u8,
+    /// It is in [`Cores::line`](super::Cores::line).
+    pub awaits_core: bool,
+    /// When a one-way message last came from another node, on [`Tables::awake`].
+    pub last_send: Option<Duration>,
+    /// Set when no more turns are cleared: what waits for the last ones to start.
+    pub ending: Option<Vec<Box<dyn FnOnce() + Send>>>,
+    /// The peer has been freed, and this goes once it has no work left.
+    pub is_dropped: bool,
+}
 
 pub(crate) const URGENT: usize = 0;
 const ALL: usize = 1;

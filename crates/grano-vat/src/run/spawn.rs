@@ -10,8 +10,10 @@ use grano_proto::PeerId;
 use grano_proto::rules::Rule;
 use pin_project_lite::pin_project;
 
-use crate::model::{Command, Peer, Tables, Vat};
+use crate::peer::Peer;
+use crate::run::Command;
 use crate::turn::Context;
+use crate::vat::{Tables, Vat};
 
 /// Takes a task that is woken by a thread which has its vat's lock.
 struct Catch {

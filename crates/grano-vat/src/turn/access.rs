@@ -8,8 +8,10 @@ use grano_wire::{Error, ErrorKind, Result};
 
 use super::context::{Serving, gates, is_for_share, with_call};
 use super::tally::Undecided;
+use crate::call::Promise;
+use crate::cap::Cap;
 use crate::gate::{Excused, Gate, Gates};
-use crate::model::{Cap, Membrane, Promise};
+use crate::membrane::Membrane;
 
 /// Why nothing can be minted for a share by code that is not told its gates.
 pub fn out_of_reach() -> Error {

@@ -5,12 +5,23 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use grano_proto::{absent, withdrawn};
-use grano_wire::Error;
+use grano_wire::{Error, PublicKey};
 
 use super::access::excused;
 use super::context::{Context, Departure, Origin, Turn, call_number, gates, peer, with, with_turn};
-use crate::model::{Caller, Cap, Control, Peer, Responder, Session};
+use crate::call::{Control, Responder};
+use crate::cap::{Cap, Session};
+use crate::peer::Peer;
 use crate::wait::{either, notify_all, until};
+
+/// Who sent a message from another node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Caller {
+    /// The node, as its connection proved.
+    pub node: PublicKey,
+    /// The peer, which has signed that the node speaks for it.
+    pub peer: PublicKey,
+}
 
 /// The sender of the message being served, unless it is on this node. For an OCapN client it is the endpoint's peer.
 pub fn caller() -> Option<Caller> {

@@ -10,9 +10,12 @@ use grano_proto::Stake;
 use grano_wire::{CallOptions, Error, ObjectId, TraceContext};
 
 use super::tally::Tally;
+use crate::call::{Control, Upstream};
+use crate::cap::{Cap, Session};
 use crate::gate::Gates;
-use crate::model::{Caller, Cap, Control, Peer, Session, Upstream};
 use crate::overload::brake::Brake;
+use crate::peer::Peer;
+use crate::turn::Caller;
 
 pub(crate) enum Context {
     Turn(Turn),
@@ -40,7 +43,7 @@ pub(super) struct Serving<'a> {
 }
 
 pub(crate) struct Turn {
-    /// See [`Delivery::target`](crate::model::Delivery::target).
+    /// See [`Delivery::target`](crate::mailbox::Delivery::target).
     pub target: Cap,
     pub origin: Origin,
     pub options: Option<Box<CallOptions>>,

@@ -9,9 +9,10 @@ use grano_wire::{ObjectId, TraceContext};
 
 use super::access::known_membranes;
 use super::context::{Context, Serving, call_number, is_for_share, trace, with, with_call};
-use crate::model::{Cap, Control, Message, Payload, Peer, Recipient, Responder};
-use crate::owed::Cause;
-use crate::owed::Token;
+use crate::call::{Control, Message, Payload, Recipient, Responder};
+use crate::cap::Cap;
+use crate::owed::{Cause, Token};
+use crate::peer::Peer;
 
 /// For a payload that running code is giving out.
 ///

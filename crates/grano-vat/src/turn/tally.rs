@@ -10,11 +10,14 @@ use grano_proto::Stake;
 use grano_wire::{Error, ObjectId, Result};
 use parking_lot::Mutex;
 
+use crate::call::Upstream;
 use crate::cap::once_arc::OnceArc;
+use crate::cap::{Cap, Kind};
 use crate::gate::Gates;
 use crate::membrane::borrow::Borrowed;
-use crate::model::{Borrowing, Cap, Kind, Membrane, Peer, Upstream};
+use crate::membrane::{Borrowing, Membrane};
 use crate::owed::{Given, Streak, Token};
+use crate::peer::Peer;
 
 /// One thread at a time changes it.
 #[derive(Default)]
@@ -43,10 +46,10 @@ pub(crate) struct Came {
     pub is_for_share: bool,
     pub wants_reply: bool,
     pub cost: u32,
-    /// See [`Parked`](crate::model::Parked).
+    /// See [`Parked`](crate::mailbox::Parked).
     pub handed: u32,
     pub from: ObjectId,
-    /// [`Delivery::number`](crate::model::Delivery::number).
+    /// [`Delivery::number`](crate::mailbox::Delivery::number).
     pub posted: u64,
 }
 

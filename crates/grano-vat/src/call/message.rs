@@ -1,0 +1,35 @@
+//! What is sent.
+
+use std::sync::Arc;
+
+use grano_proto::Duty;
+use grano_wire::{ObjectId, PartyId, TraceContext};
+
+use crate::call::Responder;
+use crate::cap::Cap;
+use crate::owed::Cause;
+use crate::peer::Peer;
+use crate::relay::party::Slip;
+
+/// MessagePack bytes, and the references that they name by index.
+pub type Payload = grano_wire::Payload<Cap>;
+
+/// A payload on its way to an object.
+pub(crate) struct Message {
+    pub payload: Payload,
+    pub responder: Responder,
+    /// The peer whose method or task sent it, if that may matter.
+    pub sender: Option<Arc<Peer>>,
+    /// The object whose call sent it, as a [giver](Object::giver).
+    pub from: Option<ObjectId>,
+    pub trace: Option<Box<TraceContext>>,
+    /// See [`turn::is_for_share`](crate::turn::is_for_share).
+    pub is_for_share: bool,
+    pub duty: Duty,
+    /// Present if owed work has sent it. See `drain`.
+    pub cause: Option<Cause>,
+    /// Present if it is a [party's](crate::Party).
+    pub slip: Option<Box<Slip>>,
+    /// What other nodes call that party. It outlasts the slip, for a message that has left and been declined.
+    pub party: Option<PartyId>,
+}

@@ -1,0 +1,32 @@
+//! A session, as the handles to its imports know it.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+
+use event_listener::Event;
+use grano_proto::{LinkId, SessionId};
+use grano_wire::{Error, PublicKey};
+
+use crate::peer::Peer;
+use crate::vat::Vat;
+
+/// As much of a session as its handles need without the vat's lock.
+pub struct Session {
+    pub(crate) id: SessionId,
+    pub(crate) link: LinkId,
+    pub(crate) local: Arc<Peer>,
+    /// The peer's own, which saves each message a read of the peer.
+    pub(crate) vat: Arc<Vat>,
+    pub(crate) node: PublicKey,
+    pub(crate) remote: PublicKey,
+    pub(crate) failure: OnceLock<Error>,
+    /// Its peer has come back as another, which has the endpoint's session now.
+    pub(crate) is_superseded: AtomicBool,
+    /// A watcher has heard that one of its imports broke.
+    pub(crate) has_broken_import: AtomicBool,
+    /// One of its handles has had an inherited guard.
+    pub(crate) has_inherited: AtomicBool,
+    pub(crate) room: Event,
+    /// The bytes of its messages that wait for a save.
+    pub(crate) held: AtomicUsize,
+}
