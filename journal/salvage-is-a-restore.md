@@ -22,5 +22,4 @@ The index has each block's last key, and a range now ends there. Blocks are foun
 
 Sound grants stay too, and their indexes are made again from their records. The index of facets cannot be, so where that may be lost, only grants for saved objects stay.
 
-**What is left.** An object whose rows would lie inside the lost block's own range is still marked, since a filter cannot say whether *any* key with a prefix was there.
-The cure is for each object's record to count its rows. Sequence numbers would spare only tenants that are younger than the table.
+That still marked an object whose rows would lie inside the lost block's own range. [Lists of keys](bug-1.44-lists-of-keys.md) ended that.

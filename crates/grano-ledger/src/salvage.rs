@@ -2,7 +2,7 @@
 //!
 //! The new store has only the node's own group, marked as a copy. Nothing older shows through where a block was lost.
 
-use std::{fs, ops::Range, path::Path};
+use std::{collections::BTreeSet, fs, ops::Range, path::Path};
 
 use openraft::LogIdOptionExt;
 
@@ -19,6 +19,7 @@ use crate::{
 };
 
 /// The prefix of the records that a salvage adds, one for each [range of keys](lost_range) that it could not read.
+/// That is a single key, unless the table's list of keys was lost too.
 /// Whoever serves the group deletes them, once it has dealt with the loss.
 pub const LOST: &[u8] = b"\0lost";
 
@@ -68,14 +69,18 @@ impl Rescue<'_> {
     fn fill(&mut self, old: &Path, me: MemberId) -> Result<(), Fault> {
         let own = [keys::OWNER.to_vec(), keys::vote(me), keys::history(me), keys::machine(me)];
         let (records, log) = (keys::generations(me), keys::entry(me, 0)..keys::entry(me, u64::MAX));
-        let mut gaps = Vec::new();
+        let is_wanted = |key: &Vec<u8>| own.contains(key) || key.starts_with(&records) || log.contains(key);
+        let (mut gaps, mut lost) = (Vec::new(), BTreeSet::new());
         remains::read(old, &mut |remnant| match remnant {
-            Remnant::Put((key, value))
-                if own.contains(&key) || key.starts_with(&records) || log.contains(&key) =>
-            {
+            Remnant::Put((key, value)) if is_wanted(&key) => {
+                lost.remove(&key);
                 self.put(key, value)
             }
-            Remnant::Put(_) => Ok(()),
+            Remnant::Lost(key) if is_wanted(&key) => {
+                lost.insert(key.clone());
+                self.put(key, None)
+            }
+            Remnant::Put(_) | Remnant::Lost(_) => Ok(()),
             Remnant::Gap(gap) => {
                 self.erase_if(gap.keys.clone(), |key| gap.may_hide(key)).map(|()| gaps.push(gap.keys))
             }
@@ -85,6 +90,7 @@ impl Rescue<'_> {
         let generation = self.mend_group(me)?;
 
         let records = keys::records(me, generation);
+        gaps.extend(lost.iter().map(|key| key.clone()..keys::after(key)));
         gaps.retain(|gap| gap.start < keys::end_of(&records) && gap.end > records);
         for (number, gap) in (0u32..).zip(&gaps) {
             let inside =

@@ -2,7 +2,9 @@
 
 use std::{
     fs::{self, File},
+    ops::Range,
     os::unix::fs::FileExt,
+    path::PathBuf,
 };
 
 use futures_util::FutureExt;
@@ -168,11 +170,15 @@ async fn salvaged() -> Cluster {
     cluster
 }
 
+fn lost_ranges(leadership: &Leadership) -> Vec<Range<Vec<u8>>> {
+    let marks = leadership.scan(LOST, None, 100).unwrap();
+    marks.iter().map(|(_, value)| lost_range(value).unwrap()).collect()
+}
+
 /// Checks that the records are marked stale, and that each row is right or is said to be lost.
 fn lost_rows(leadership: &Leadership) -> Vec<usize> {
     assert!(leadership.may_be_stale());
-    let marks = leadership.scan(LOST, None, 100).unwrap();
-    let ranges: Vec<_> = marks.iter().map(|(_, value)| lost_range(value).unwrap()).collect();
+    let ranges = lost_ranges(leadership);
     let is_lost = |row: &usize| {
         let key = format!("row{row}").into_bytes();
         let found = leadership.get(&key).unwrap();
@@ -234,7 +240,7 @@ async fn a_salvage_loses_little_wherever_a_table_is_damaged() {
 
 #[tokio::test]
 async fn no_older_value_shows_through_where_a_salvage_has_lost_a_block() {
-    for is_in_header in [false, true] {
+    for (is_in_header, has_list) in [(false, false), (true, false), (false, true), (true, true)] {
         let cluster = Cluster::new(&[]);
         cluster.start(0);
         let leadership = cluster.leadership(0).await;
@@ -256,13 +262,67 @@ async fn no_older_value_shows_through_where_a_salvage_has_lost_a_block() {
         let record = find(&bytes, &value(42)[..16]);
         let offset = if is_in_header { find(&bytes[..record], b"LSM") } else { record };
         File::options().write(true).open(table).unwrap().write_all_at(b"1", offset as u64).unwrap();
+        if !has_list {
+            damage_lists_of_keys(&cluster);
+        }
         fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
         cluster.start(0);
         let leadership = cluster.leadership(0).await;
         assert_eq!(lost_rows(&leadership), [42]);
         // The damaged table never had these, though its filter may be wrong about a few.
         assert!(neighbours().filter(|key| get(&leadership, key).is_some()).count() >= 17);
+        if has_list {
+            assert!(neighbours().all(|key| get(&leadership, &key).is_some()));
+            assert_eq!(lost_ranges(&leadership), [b"row42".to_vec()..b"row42\0".to_vec()]);
+        }
     }
+}
+
+fn lists_of_keys(cluster: &Cluster) -> PathBuf {
+    cluster.path(0).join(TABLES).with_file_name("keys")
+}
+
+fn damage_lists_of_keys(cluster: &Cluster) {
+    for list in walk(&lists_of_keys(cluster)) {
+        File::options().write(true).open(list).unwrap().write_all_at(b"DAMAGE", 20).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_or_missing_list_of_keys_is_written_again() {
+    let cluster = Cluster::new(&[]);
+    cluster.start(0);
+    fill(&cluster, &cluster.leadership(0).await).await;
+    cluster.stop(0).await;
+    let list = walk(&lists_of_keys(&cluster)).pop().unwrap();
+    let (sound, stray) = (fs::read(&list).unwrap(), list.with_file_name("stray"));
+    for is_missing in [false, true] {
+        damage_lists_of_keys(&cluster);
+        fs::write(&stray, "").unwrap();
+        if is_missing {
+            fs::remove_dir_all(lists_of_keys(&cluster)).unwrap();
+        }
+        cluster.start(0);
+        until(|| fs::read(&list).is_ok_and(|bytes| bytes == sound)).await;
+        cluster.stop(0).await;
+        assert!(!stray.exists());
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_value_that_was_replaced_since_is_no_loss() {
+    let cluster = Cluster::new(&[]);
+    cluster.start(0);
+    let leadership = cluster.leadership(0).await;
+    fill(&cluster, &leadership).await;
+    leadership.write(put("row42", "newer")).await.unwrap();
+    cluster.stop(0).await;
+    damage_a_record(&cluster);
+    fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
+    cluster.start(0);
+    let leadership = cluster.leadership(0).await;
+    assert!(leadership.may_be_stale());
+    assert_eq!((lost_ranges(&leadership), get(&leadership, "row42").unwrap()), (vec![], "newer".into()));
 }
 
 #[tokio::test]

@@ -18,6 +18,7 @@ const BATCH_BYTES: usize = 1 << 20;
 
 struct Loss<'a> {
     term: &'a LeaderTerm,
+    /// In the order of their starts, and of their ends.
     ranges: Vec<Range<Vec<u8>>>,
     batch: Batch,
 }
@@ -28,7 +29,10 @@ pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
         return Ok(());
     }
     let ranges = marks.iter().map(|(_, value)| lost_range(value).map_err(ledger_error));
-    let mut loss = Loss { term, ranges: ranges.collect::<Result<_>>()?, batch: Batch::new() };
+    let mut ranges: Vec<_> = ranges.collect::<Result<_>>()?;
+    ranges.sort_by(|a, b| a.start.cmp(&b.start));
+    ranges.dedup_by(|inner, outer| inner.end <= outer.end);
+    let mut loss = Loss { term, ranges, batch: Batch::new() };
     if loss.touches(records::PEERS) {
         tracing::warn!(
             "the salvage may have lost whole tenants, so keep the damaged store until you have checked"
@@ -64,9 +68,8 @@ pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
 
 impl Loss<'_> {
     fn touches(&self, prefix: &[u8]) -> bool {
-        self.ranges
-            .iter()
-            .any(|lost| *lost.end > *prefix && (*lost.start < *prefix || lost.start.starts_with(prefix)))
+        let next = self.ranges.get(self.ranges.partition_point(|lost| *lost.end <= *prefix));
+        next.is_some_and(|lost| *lost.start < *prefix || lost.start.starts_with(prefix))
     }
 
     fn touches_grants(&self, space: Space) -> bool {

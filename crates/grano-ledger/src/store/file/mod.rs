@@ -3,6 +3,7 @@
 mod count;
 mod fault;
 mod journal;
+mod key_list;
 mod recover;
 pub(crate) mod remains;
 mod tables;

@@ -1,6 +1,7 @@
 //! Reading what is left of a store whose tables are damaged. Nothing here changes it.
 
 use std::{
+    cell::OnceCell,
     collections::BTreeMap,
     fs::File,
     io::{BufReader, Read, Seek, SeekFrom},
@@ -19,15 +20,23 @@ use lsm_tree::{
     },
 };
 
-use super::{count, fault::Fault, journal, recover, tables};
+use super::{
+    count,
+    fault::Fault,
+    journal,
+    key_list::{KeyList, Listed},
+    recover, tables,
+};
 use crate::{keys, store::Put};
 
 pub(crate) enum Remnant {
     Put(Put),
+    /// This key was given a value that cannot be read.
+    Lost(Vec<u8>),
     Gap(Gap),
 }
 
-/// The part of a table that cannot be read.
+/// The part of a table that cannot be read, where its list of keys cannot either.
 pub(crate) struct Gap {
     pub keys: Range<Vec<u8>>,
     table: Option<Table>,
@@ -48,10 +57,12 @@ type Take<'a> = &'a mut dyn FnMut(Remnant) -> Result<(), Fault>;
 pub(crate) fn read(store: &Path, take: Take<'_>) -> Result<(), Fault> {
     // The number of the last write in the tables, unless that is lost.
     let mut written = Some(0);
-    for table in listed_tables(&recover::tree(store))?.iter().rev() {
-        read_table(table, &mut |remnant| {
+    for (table, list) in listed_tables(&recover::tree(store))?.iter().rev() {
+        read_table(table, list, &mut |remnant| {
             match &remnant {
-                Remnant::Put((key, Some(_))) => written = journal::number_of_link(key).or(written),
+                Remnant::Put((key, Some(_))) | Remnant::Lost(key) => {
+                    written = journal::number_of_link(key).or(written)
+                }
                 Remnant::Gap(gap) if *gap.keys.start < *keys::FIRST => written = None,
                 _ => {}
             }
@@ -77,13 +88,11 @@ pub(crate) fn read(store: &Path, take: Take<'_>) -> Result<(), Fault> {
 }
 
 /// The tables that the manifest lists, the newest first. Others may hold what has since been removed.
-fn listed_tables(tree: &Path) -> Result<Vec<PathBuf>, Fault> {
+fn listed_tables(tree: &Path) -> Result<Vec<(PathBuf, KeyList)>, Fault> {
     fn bytes<const N: usize>(list: &mut impl Read) -> Result<[u8; N], Fault> {
         let mut bytes = [0; N];
         Ok(list.read_exact(&mut bytes).map(|()| bytes)?)
     }
-    /// A table's kind of checksum, its checksum and a sequence number.
-    const AFTER_ID: usize = 1 + 16 + 8;
     let manifest = tree.join(tables::checked_manifest(tree)?);
     let sections = sfa::Reader::new(&manifest).map_err(lsm_tree::Error::from)?;
     let mut list =
@@ -92,9 +101,11 @@ fn listed_tables(tree: &Path) -> Result<Vec<PathBuf>, Fault> {
     for _level in 0..u8::from_le_bytes(bytes(&mut list)?) {
         for _run in 0..u8::from_le_bytes(bytes(&mut list)?) {
             for _table in 0..u32::from_le_bytes(bytes(&mut list)?) {
-                listed
-                    .push(tree.join(tables::TABLES).join(u64::from_le_bytes(bytes(&mut list)?).to_string()));
-                bytes::<AFTER_ID>(&mut list)?;
+                let id = u64::from_le_bytes(bytes(&mut list)?);
+                let [_kind_of_checksum] = bytes(&mut list)?;
+                let checksum = u128::from_le_bytes(bytes(&mut list)?);
+                let _sequence_number = bytes::<8>(&mut list)?;
+                listed.push((tree.join(tables::TABLES).join(id.to_string()), KeyList::new(tree, checksum)));
             }
         }
     }
@@ -103,7 +114,7 @@ fn listed_tables(tree: &Path) -> Result<Vec<PathBuf>, Fault> {
 
 /// Without a whole index it walks from one block's header to the next. Past a damaged header it reads backwards, since
 /// a search for the next header could find one inside a user's value.
-fn read_table(path: &Path, take: Take<'_>) -> Result<(), Fault> {
+fn read_table(path: &Path, list: &KeyList, take: Take<'_>) -> Result<(), Fault> {
     let mut file = BufReader::new(File::open(path).map_err(|error| Fault::from(error).at(path))?);
     let table = open_table(path);
     let index = table.as_ref().and_then(|table| last_keys(table, &mut file));
@@ -115,7 +126,14 @@ fn read_table(path: &Path, take: Take<'_>) -> Result<(), Fault> {
     };
     let bounds = table.as_ref().map(|table| &table.metadata.key_range);
     let bounds = bounds.map_or(Vec::new()..keys::END.to_vec(), |it| it.min().to_vec()..keys::after(it.max()));
-    let mut cursor = Cursor { next: bounds.start, is_in_gap: false, table: table.clone(), take };
+    let mut cursor = Cursor {
+        next: bounds.start,
+        is_in_gap: false,
+        table: table.clone(),
+        list,
+        keys: OnceCell::new(),
+        take,
+    };
     for offset in offsets {
         file.seek(SeekFrom::Start(offset))?;
         match Block::from_reader(&mut file, compression).map(DataBlock::new) {
@@ -171,6 +189,8 @@ struct Cursor<'a> {
     next: Vec<u8>,
     is_in_gap: bool,
     table: Option<Table>,
+    list: &'a KeyList,
+    keys: OnceCell<Option<Vec<Listed>>>,
     take: Take<'a>,
 }
 
@@ -197,11 +217,17 @@ impl Cursor<'_> {
     }
 
     fn end_gap(&mut self, at: &[u8]) -> Result<(), Fault> {
-        if std::mem::take(&mut self.is_in_gap) && *self.next < *at {
-            (self.take)(Remnant::Gap(Gap {
-                keys: self.next.clone()..at.to_vec(),
-                table: self.table.clone(),
-            }))?;
+        if !std::mem::take(&mut self.is_in_gap) || *self.next >= *at {
+            return Ok(());
+        }
+        let Some(keys) = self.keys.get_or_init(|| self.list.read()) else {
+            let keys = self.next.clone()..at.to_vec();
+            return (self.take)(Remnant::Gap(Gap { keys, table: self.table.clone() }));
+        };
+        let [start, end] = [&self.next, at].map(|bound| keys.partition_point(|it| *it.key < *bound));
+        for Listed { key, is_removal } in &keys[start..end] {
+            let key = key.clone();
+            (self.take)(if *is_removal { Remnant::Put((key, None)) } else { Remnant::Lost(key) })?;
         }
         Ok(())
     }

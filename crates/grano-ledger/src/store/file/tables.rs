@@ -4,7 +4,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
-    ops::Range,
+    ops::{Range, RangeBounds},
     os::unix::fs::{FileExt, symlink},
     path::{Path, PathBuf},
     sync::{
@@ -23,7 +23,7 @@ use lsm_tree::{
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{fault::Fault, journal::Record};
+use super::{fault::Fault, journal::Record, key_list::KeyList};
 use crate::{folder::write_atomically, store::Visit};
 
 const CACHE_BYTES: u64 = 16 << 20;
@@ -154,6 +154,19 @@ impl Tables {
             }
         }
         Ok(())
+    }
+
+    /// An id that is above every present table's.
+    pub(super) fn next_id(&self) -> u64 {
+        self.tree.current_version().iter_tables().map(|table| table.id() + 1).max().unwrap_or(0)
+    }
+
+    /// Sees that the tables with these ids have their lists of keys, and that no list outlives its table.
+    pub(super) fn list_keys(&self, ids: impl RangeBounds<u64>) -> Result<(), Fault> {
+        let version = self.tree.current_version();
+        KeyList::keep_only(&self.path, version.iter_tables())?;
+        let mut tables = version.iter_tables().filter(|table| ids.contains(&table.id()));
+        tables.try_for_each(|table| KeyList::ensure(&self.path, table))
     }
 
     pub(super) fn verify_all(&self) -> Result<(), Fault> {

@@ -1,7 +1,8 @@
-//! The store's background work: flushing writes to tables, merging tables, and checking them.
+//! The store's background work: flushing writes to tables, merging tables, listing their keys, and checking them.
 
 use std::{
     fs::{self, File},
+    ops::RangeBounds,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -30,12 +31,15 @@ pub(super) struct Upkeep {
     compact_at: Instant,
     verify_at: Instant,
     verify_from: u64,
+    /// Tables from this id on are new, and their keys are yet to be listed.
+    list_from: u64,
 }
 
 impl Upkeep {
     pub(super) fn new(writer: Arc<Writer>) -> Self {
         let now = Instant::now();
         let mut upkeep = Self {
+            list_from: writer.tables.next_id(),
             writer,
             spare: Vec::new(),
             flushing: None,
@@ -83,6 +87,11 @@ impl Upkeep {
         }
         let now = Instant::now();
         let merged = now >= self.compact_at && self.compact()?;
+        let next_id = self.writer.tables.next_id();
+        if merged || next_id > self.list_from {
+            self.list_keys(self.list_from..)?;
+            self.list_from = next_id.max(self.list_from);
+        }
         if now >= self.verify_at {
             self.verify()?;
         }
@@ -128,11 +137,21 @@ impl Upkeep {
         let verified = self.writer.tables.verify(self.verify_from).or_else(|fault| {
             self.bear(fault, "some of the ledger's records cannot be read").map(|()| None)
         })?;
+        if let Some(id) = verified {
+            // A crash or an earlier release may have left it without a list.
+            self.list_keys(id..=id)?;
+        }
         (self.verify_from, self.verify_at) = match verified {
             Some(id) => (id + 1, Instant::now() + start.elapsed() * VERIFY_REST),
             None => (0, start + VERIFY_EVERY),
         };
         Ok(())
+    }
+
+    fn list_keys(&self, ids: impl RangeBounds<u64>) -> Result<(), Fault> {
+        Fault::catch(|| self.writer.tables.list_keys(ids)).or_else(|fault| {
+            self.bear(fault.of_writing(), "the ledger cannot list a table's keys, which a salvage would need")
+        })
     }
 
     /// Passes on a fault that waiting or a repair will cure. Any other is only logged, since the
