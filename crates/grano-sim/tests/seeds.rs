@@ -28,3 +28,9 @@ fn a_world_of_hundreds_of_nodes_keeps_every_promise() {
     let summary = run_large_seed(0, 300, false).unwrap_or_else(|failure| panic!("{failure} --nodes 300"));
     assert!(summary.deliveries > 10_000 && summary.errors > 1000 && summary.frees > 3000, "{summary:?}");
 }
+
+/// In this world a reference has two possible paths. The one that it took cannot be passed on, and is revoked.
+#[test]
+fn a_revoked_reference_that_cannot_be_passed_on_arrives_revoked() {
+    run_sharing_seed(33376, false).unwrap_or_else(|failure| panic!("{failure}"));
+}

@@ -176,7 +176,13 @@ impl Model {
     fn may_depend_on(&mut self, handle: HandleId) -> GateSet {
         let known = self.makers(handle, |model, maker| !model.paths(maker).is_empty());
         let counts_shed = !self[handle].has_settled;
-        let paths = known.into_iter().flat_map(|maker| self.paths(maker));
+        let paths = known.into_iter().flat_map(|maker| match self[maker].origin {
+            // One that cannot be passed on arrives broken, with its own error if it has one.
+            Origin::Argument(message, place, _) if !self[maker].has_settled => {
+                [self.paths(maker), self.paths_kept_back(message, place)].concat()
+            }
+            _ => self.paths(maker),
+        });
         let paths = paths.flat_map(|path| path.routes(counts_shed)).collect();
         self.gates_of(paths, counts_shed)
     }

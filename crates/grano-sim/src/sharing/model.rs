@@ -204,9 +204,14 @@ impl Model {
 
     /// Whether that argument may be the cause, or arrive broken.
     fn may_be_kept_back(&mut self, message: MessageId, place: usize) -> bool {
+        !self.paths_kept_back(message, place).is_empty()
+    }
+
+    /// Those of an argument's paths that cannot go with its message.
+    pub fn paths_kept_back(&mut self, message: MessageId, place: usize) -> Vec<Path> {
         let given = self[message].arguments[place].clone();
-        let from = self[given.handle].holder;
-        self.pairs(message, &given).into_iter().any(|(target, path)| !path.may_be_passed(from, target.host))
+        let (from, pairs) = (self[given.handle].holder, self.pairs(message, &given).into_iter());
+        pairs.filter(|(target, path)| !path.may_be_passed(from, target.host)).map(|(_, path)| path).collect()
     }
 
     /// Whether that may have befallen a message that had a part in making a handle.
