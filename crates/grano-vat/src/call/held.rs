@@ -201,6 +201,7 @@ impl Output {
 
     /// Sends everything, in the order in which it was made. It takes nothing from any call that is running.
     pub fn release(self, peer: &Arc<Peer>) {
+        let waiter = Arc::downgrade(&peer.owed);
         Context::Task(peer.clone()).enter(|| {
             for held in self.held {
                 match held {
@@ -209,7 +210,7 @@ impl Output {
                         peer.note_unrefusable(&target, &message);
                         let _until_sent = (room.copy.take(), room.token.take());
                         drop(room);
-                        let _ = target.dispatch_new(message.accept());
+                        message.accept().send_on(&waiter, |it| target.dispatch_new(it));
                     }
                     Held::Reply(responder, result) => responder.pass_on(result),
                     Held::Resolution(resolver, target) => resolver.resolve(target),

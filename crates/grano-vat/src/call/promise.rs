@@ -250,8 +250,9 @@ impl Promise {
         }
         if let Some(target) = self.resolution() {
             // Its caller gave up on it.
+            let waiter = pending.account.clone();
             drop((pending, _section));
-            return declined.into_iter().for_each(|message| _ = target.dispatch(message));
+            return declined.into_iter().for_each(|it| it.send_on(&waiter, |it| target.dispatch(it)));
         }
         pending.parked_bytes += declined.iter().map(|message| message.payload.cost()).sum::<usize>();
         (pending.route, pending.has_piped) = (None, false);
@@ -274,11 +275,16 @@ impl Promise {
             let held = pending.rare.as_mut().map(|rare| std::mem::take(&mut rare.held)).unwrap_or_default();
             if pending.parked.is_empty() && held.is_empty() && !cyclic {
                 let _ = self.resolution.set(end);
-                break std::mem::take(&mut *pending);
+                let account = std::mem::take(&mut pending.account);
+                let done = std::mem::take(&mut *pending);
+                // Piped messages may yet come back.
+                pending.account = account;
+                break done;
             }
             // Senders keep parking meanwhile, so none of them overtakes these.
             let (parked, _route) = (std::mem::take(&mut pending.parked), pending.route.take());
             (pending.parked_bytes, pending.is_resolving) = (0, true);
+            let waiter = pending.account.clone();
             drop((pending, joining));
             if cyclic {
                 mark("promise resolved to itself");
@@ -289,7 +295,7 @@ impl Promise {
                 if let Err(why) = target.screen(&message).and_then(|()| target.expect_host(&message)) {
                     target = Cap::broken(Error::not_delivered(why.message()));
                 }
-                let _ = target.dispatch(message);
+                message.send_on(&waiter, |it| target.dispatch(it));
             }
             if let Err(why) = held.iter().filter_map(Weak::upgrade).try_for_each(|it| target.screen_copy(&it))
             {
@@ -377,7 +383,8 @@ impl Pending {
 
     /// Sends the oldest message ahead on the route, or parks it in front. Returns whether it went.
     fn pipe_one(&mut self, promise: &Arc<Promise>, mut message: Message) -> bool {
-        let Pending { parked, parked_bytes, has_piped, stand_ins, route: Some(route), .. } = self else {
+        let Pending { parked, parked_bytes, has_piped, stand_ins, account, route: Some(route), .. } = self
+        else {
             self.parked.push_front(message);
             return false;
         };
@@ -403,7 +410,7 @@ impl Pending {
             // What stays parked is bounded, and slows its sender.
             Route::Object(via) if !via.has_room() => Err((message, ())),
             Route::Object(via) => {
-                let _ = via.dispatch(message);
+                message.send_on(account, |it| via.dispatch(it));
                 Ok(())
             }
         };

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use grano_proto::PeerId;
+use grano_wire::PublicKey;
 
 use crate::call::{Message, Pending, Promise, Resolver};
 use crate::cap::{Cap, Kind};
@@ -29,8 +30,9 @@ impl Reach {
 }
 
 impl Account {
-    pub fn new(vat: Weak<Vat>, peer: Option<PeerId>, rounds: Arc<Rounds>) -> Arc<Account> {
-        Arc::new(Account { vat, peer, tokens: Tokens::new(rounds), promised_sends_resume: 0.into() })
+    pub fn new(vat: Weak<Vat>, peer: Option<(PeerId, PublicKey)>, rounds: Arc<Rounds>) -> Arc<Account> {
+        let (peer, key) = peer.unzip();
+        Arc::new(Account { vat, peer, key, tokens: Tokens::new(rounds), promised_sends_resume: 0.into() })
     }
 
     /// Its node, if that is refusing its one-way messages on promises.
@@ -46,6 +48,10 @@ impl Message {
     #[inline]
     pub fn is_owed(&self) -> bool {
         self.cause.is_some() || self.duty.stake.is_unheard()
+    }
+
+    pub(super) fn account_or(&self, waiter: &Weak<Account>) -> Option<Arc<Account>> {
+        self.sender.as_ref().map(|sender| sender.owed.clone()).or_else(|| waiter.upgrade())
     }
 }
 
@@ -69,7 +75,7 @@ impl Cap {
 impl Pending {
     /// Whose work a message on this promise is: its sender's, or else that of whoever waits for the promise.
     pub(crate) fn account_for(&self, message: &Message) -> Option<Arc<Account>> {
-        message.sender.as_ref().map(|sender| sender.owed.clone()).or_else(|| self.account.upgrade())
+        message.account_or(&self.account)
     }
 
     pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {

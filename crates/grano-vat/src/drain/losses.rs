@@ -1,11 +1,14 @@
-//! The owed work that ends without having been done, because its ledger has failed. A stop reports it too.
+//! The owed work that ends undone, because its ledger or its reference has failed. A stop reports it too.
 
 use std::collections::BTreeMap;
+use std::sync::Weak;
 use std::sync::atomic::Ordering::SeqCst;
 
-use grano_wire::PublicKey;
+use grano_wire::{PublicKey, Result};
 
+use crate::call::Message;
 use crate::mailbox::Delivery;
+use crate::owed::Account;
 use crate::peer::Peer;
 use crate::turn;
 use crate::vat::Vat;
@@ -18,28 +21,53 @@ pub fn is_owed_work() -> bool {
 impl Peer {
     /// Counts one piece of its owed work as lost, if the node is stopping.
     pub fn note_lost(&self) {
-        if self.vat.stopping.began.get().is_some() {
-            *self.vat.rounds.lost.lock().entry(self.key()).or_default() += 1;
+        self.vat.note_lost(Some(self.key()));
+    }
+}
+
+impl Message {
+    /// Sends on an accepted message that has been waiting. Its sender cannot hear of a failure, so a stop counts that:
+    /// for the sender, or else for `waiter`.
+    pub(crate) fn send_on(self, waiter: &Weak<Account>, send: impl FnOnce(Message) -> Result<()>) {
+        let account = self.duty.stake.is_for_one_way().then(|| self.account_or(waiter)).flatten();
+        if send(self).is_err()
+            && let Some(account) = account
+        {
+            account.note_dropped();
+        }
+    }
+}
+
+impl Account {
+    /// For work that has held a token until now. What was left at the end of a stop's drain has been counted already.
+    fn note_dropped(&self) {
+        if let Some(vat) = self.vat.upgrade().filter(|vat| !vat.rounds.is_counted.load(SeqCst)) {
+            vat.note_lost(self.key);
         }
     }
 }
 
 impl Delivery {
-    /// It will never start. What is left once a stop has committed has been counted as unfinished.
+    /// It will never start.
     pub(crate) fn note_refused(&self) {
         if self.token.is_some()
             && self.target.leaderships().any(|tenure| tenure.is_ended())
             && let Some((_, host)) = self.target.hosted()
-            && !host.vat.stopping.has_committed.load(SeqCst)
         {
-            host.note_lost();
+            host.owed.note_dropped();
         }
     }
 }
 
 impl Vat {
-    /// Each tenant's count since the stop began.
-    pub fn take_lost(&self) -> BTreeMap<PublicKey, usize> {
+    fn note_lost(&self, tenant: Option<PublicKey>) {
+        if self.stopping.began.get().is_some() {
+            *self.rounds.lost.lock().entry(tenant).or_default() += 1;
+        }
+    }
+
+    /// Each tenant's count since the stop began. `None` is the program outside any peer.
+    pub fn take_lost(&self) -> BTreeMap<Option<PublicKey>, usize> {
         std::mem::take(&mut self.rounds.lost.lock())
     }
 }

@@ -181,6 +181,9 @@ impl Drain {
                 None => behind.push(Behind { peer: Some(peer), messages: 1 }),
             }
         }
+        if self.extent.is_stop() && self.outcome.is_some() {
+            self.vat.rounds.is_counted.store(true, SeqCst);
+        }
         behind
     }
 

@@ -98,7 +98,7 @@ impl Peer {
     }
 
     async fn send_when_leased(&self, target: &Cap, message: Message) {
-        let _ = loop {
+        let (unwrapped, now) = loop {
             let (tick, now) = (self.vat.ticked.listen(), self.vat.now());
             match target.unwrap() {
                 Ok((end, guard))
@@ -108,11 +108,14 @@ impl Peer {
                 {
                     either(tick, self.removed()).await;
                 }
-                Ok((end, Some(guard))) => break guard.send_now(target, end, message, now),
-                Ok((end, None)) => break end.dispatch_leased(message, now),
-                Err(error) => break message.responder.refuse(error),
+                unwrapped => break (unwrapped, now),
             }
         };
+        message.send_on(&Arc::downgrade(&self.owed), |message| match unwrapped {
+            Ok((end, Some(guard))) => guard.send_now(target, end, message, now),
+            Ok((end, None)) => end.dispatch_leased(message, now),
+            Err(error) => message.responder.refuse(error),
+        });
     }
 
     pub(crate) async fn unstalled(&self) {

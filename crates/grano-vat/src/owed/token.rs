@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use grano_proto::PeerId;
@@ -19,6 +19,7 @@ use crate::vat::Vat;
 pub(crate) struct Account {
     pub vat: Weak<Vat>,
     pub peer: Option<PeerId>,
+    pub key: Option<PublicKey>,
     pub tokens: Tokens,
     /// Until this [`Time`](crate::Time), its new one-way messages on promises are refused, for another node's sake.
     pub promised_sends_resume: AtomicU64,
@@ -71,8 +72,10 @@ pub(crate) struct Rounds {
     pub current: AtomicU32,
     /// How many drains are under way.
     pub drains: AtomicUsize,
-    /// How much of each tenant's work has been lost with a ledger's lease or with a save, during a stop.
-    pub lost: Mutex<BTreeMap<PublicKey, usize>>,
+    /// How much of each tenant's work has been lost with a ledger's lease, a save or a reference, during a stop.
+    pub lost: Mutex<BTreeMap<Option<PublicKey>, usize>>,
+    /// A stop has counted the tokens that its drain has left.
+    pub is_counted: AtomicBool,
     /// Each [`Promised`] has a copy.
     promised: Arc<()>,
 }

@@ -10,13 +10,8 @@ use crate::wait::until;
 
 type Counts = BTreeMap<Option<PublicKey>, Unfinished>;
 
-fn count_of(tenants: &mut Counts, key: PublicKey) -> &mut Unfinished {
-    tenants.entry(Some(key)).or_insert(Unfinished {
-        peer: Some(key),
-        name: None,
-        messages: 0,
-        unconfirmed: 0,
-    })
+fn count_of(tenants: &mut Counts, key: Option<PublicKey>) -> &mut Unfinished {
+    tenants.entry(key).or_insert(Unfinished { peer: key, name: None, messages: 0, unconfirmed: 0 })
 }
 
 impl Node {
@@ -91,7 +86,7 @@ impl Node {
         self.0.lock.lock().take();
         let unconfirmed = self.raw().links().take_unconfirmed();
         for (key, unconfirmed) in unconfirmed {
-            count_of(&mut tenants, key).unconfirmed = unconfirmed;
+            count_of(&mut tenants, Some(key)).unconfirmed = unconfirmed;
         }
         for (key, lost) in self.raw().take_lost() {
             count_of(&mut tenants, key).messages += lost;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use grano::testing::{Network, give};
-use grano::{Bytes, Node, Ref, Reply, Result, Trace};
+use grano::{Bytes, Node, PublicKey, Ref, Reply, Result, Trace};
+use grano_vat::untyped::Raw;
 use tokio::time::{Instant, sleep};
 
 use crate::drains::Worker;
@@ -20,6 +21,11 @@ impl Shop {
     pub async fn till(&self) -> Result<Ref<Worker>> {
         sleep(SECOND / 3).await;
         self.0.find(0, &self.0).await
+    }
+
+    pub async fn closed_till(&self) -> Result<Ref<Worker>> {
+        sleep(SECOND / 3).await;
+        Err(grano::Error::failed("the till is closed"))
     }
 
     pub async fn take_stock(&self, shelves: u32) -> Result<()> {
@@ -221,5 +227,59 @@ async fn a_stop_counts_the_unconfirmed_calls_that_pass_one_way_messages_on() -> 
         let counts: Vec<_> = node.shutdown().await.iter().map(|it| (it.peer, it.unconfirmed)).collect();
         assert_eq!(counts, Vec::from_iter(is_cut_off.then_some((Some(alice.key()), 3))));
     }
+    Ok(())
+}
+
+/// What a stop returns: each tenant with its unfinished and its unconfirmed messages.
+async fn counts_of(node: &Node) -> Vec<(Option<PublicKey>, usize, usize)> {
+    node.shutdown().await.iter().map(|it| (it.peer, it.messages, it.unconfirmed)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_counts_the_sends_on_a_promise_that_breaks_meanwhile() -> Result<()> {
+    for is_piped in [false, true] {
+        let network = Network::new();
+        let node = network.node(Node::builder()).await?;
+        let alice = node.transient_peer();
+        let carol = if is_piped { network.peer().await } else { alice.clone() };
+        let shop = give(&carol, &carol.host(Shop(carol.host(Worker::default()))), &alice).await?;
+        let till = shop.closed_till();
+        (0..3).try_for_each(|_| till.oneway().work(0, Bytes::new()))?;
+        till.find(0, &till).oneway().work(0, Bytes::new())?;
+        assert_eq!(counts_of(&node).await, [(Some(alice.key()), 4, 0)], "piped: {is_piped}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_counts_the_sends_on_a_promise_whose_host_it_loses() -> Result<()> {
+    let network = Network::new();
+    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let alice = node.transient_peer();
+    let directory = give(&carol, &carol.host(Worker::default()), &alice).await?;
+    network.isolate(&carol);
+    let worker = directory.find(0, &directory);
+    // Only the small one is piped.
+    [0, 1 << 20, 1 << 20]
+        .into_iter()
+        .try_for_each(|size| worker.oneway().work(0, Bytes::from(vec![7; size])))?;
+    assert_eq!(counts_of(&node).await, [(Some(alice.key()), 2, 1)]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_counts_a_send_whose_reference_breaks_while_it_waits_for_a_save() -> Result<()> {
+    let network = Network::new();
+    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let alice = node.transient_peer();
+    let worker = give(&carol, &carol.host(Worker::default()), &alice).await?;
+    let (sent, output) = grano_vat::turn::hold_output(|| worker.oneway().work(0, Bytes::new()));
+    sent?;
+    network.isolate(&carol);
+    let (counts, ()) = tokio::join!(counts_of(&node), async {
+        Ref::broken(&worker).await;
+        output.release(Raw::raw(&alice));
+    });
+    assert_eq!(counts, [(Some(alice.key()), 1, 0)]);
     Ok(())
 }
