@@ -22,7 +22,7 @@ The plan was to list a post as undelivered when it is revoked. That makes money:
 Calling all such posts unknown is safe, but after any crash of the sender that is every waiting post, and no refund would ever be made. Only asking is not enough either, since a deposed keeper may still be delivering a copy.
 
 So giving up is a write at the receiver. A *withdrawal* passes no gate and runs no method. It takes the object's turn, answers with the verdict if there is one, and otherwise uses the number up.
-A revoked holder learns only what became of her own posts. For that, a hidden grant now outlasts its revocation or its object by a week after its last post. Panics use the same step, after three tries, since "undone" is also what a stop says.
+A revoked holder learns only what became of her own posts. For that, a hidden grant now outlasts its revocation or its object by 30 days. Panics use the same step, after three tries, since "undone" is also what a stop says.
 
 ## A sender that goes back unawares
 
@@ -40,7 +40,28 @@ Runs are ordered by the sender's clock, since a count would go back with the dis
 New posts meet that only if the sender's clock is behind the start of 8 runs that it has lost. Numbers still go on from run to run, so a restored receiver can count its gap.
 A courier deletes one run's delivered posts before it starts on the next, or a backlog of over 8 runs and one more crash would have listed posts that had run.
 
-A machine that is resumed from a snapshot of its memory (13.4) keeps its run too, and is not helped.
+A machine that is resumed from a snapshot of its memory (13.4) keeps its run too. Staged by putting a running term's records back, it lost two posts of three in silence.
+So each post also has a *stamp*, its time of writing, which rises within a stream, and names the stamp before it. A repeat is a post whose stamp is not above the receiver's latest, which no clock can make run twice.
+The answer names that latest stamp, and a sender that never wrote it knows that it has gone back, and lists the post. With a right clock new posts run. With one that is behind they are listed.
+A hash for each post in the window would tell those apart too, at up to 2 KiB in each receipt. A flag for a first copy fails once that copy is lost, as it would be on a resumed machine's dead link.
+One case is left: the clock is behind, and the node restarts again before it reaches the receiver. Its posts then look like a backup's, and are taken to have run.
+
+## A refund that never came
+
+An ended grant was kept for a week after its last post, and otherwise swept within the hour. A sender that was down for that hour could then withdraw nothing, and a post that had never left was listed as unknown.
+
+| Option | Verdict |
+|---|---|
+| The sender records which posts have left | A sync before each send. |
+| "No record" means that nothing ran this week | Makes money after a clock's step, or when a restored sender asks about a reference that it has released. |
+| A tombstone for each grant that has had a post | Never freed. |
+| Count the time from the grant's end | Chosen. The sweep notes that, and takes the grant out of the indexes and the quota. |
+
+## Removing a tenant
+
+A removal deleted the tenant's waiting posts with its other records. It now waits for them, and is refused if any is left. To count and then remove would lose a post that is saved in between.
+Refusing the tenant's writes first would break its references though the removal may be refused. So the removal takes all of the tenant's room in the ledger's queue, which only makes its saves wait.
+`--force` is needed for any tenant that has an object, so everybody types it. Dropping posts has a flag of its own.
 
 ## Alarms
 
@@ -91,6 +112,6 @@ Taking out any one of these fails its test: the check for repeats, the withdrawa
 
 ## What is left
 
-The list of failed posts has no command yet, and no limit but its 90 days.
+The list of failed posts has no limit but its 90 days.
 
 Keyed retries for clients are not built. They need more than these receipts: a client calls through facets, which take no posts, and a key must be scoped to a whole path, which a turn cannot name without a round trip.

@@ -263,7 +263,12 @@ pub(crate) enum TenantCommand {
         /// Also when it has objects or tickets, which are then lost for good
         #[arg(long)]
         force: bool,
+        /// Also when it has posts that cannot be delivered first, which then never arrive
+        #[arg(long, requires = "force")]
+        drop_posts: bool,
     },
+    /// List a tenant's failed posts, its alarms and its posts that wait
+    Posts { name: String },
 }
 
 /// An object as operators name it.

@@ -22,18 +22,20 @@ pub(crate) struct GrantRow {
     pub parents: Vec<String>,
 }
 
+pub(super) fn date(time: SystemTime) -> String {
+    // The end of the year 9999, which is the last that can be written.
+    let last = SystemTime::UNIX_EPOCH + Duration::from_secs(253_402_300_799);
+    humantime::format_rfc3339_seconds(time.min(last)).to_string()
+}
+
 impl GrantRow {
     pub(super) fn new(grant: GrantInfo, kinds: &Kinds) -> Self {
-        // The end of the year 9999, which is the last that can be written.
-        let last = SystemTime::UNIX_EPOCH + Duration::from_secs(253_402_300_799);
         let expired = grant.expires.is_some_and(|expires| expires <= SystemTime::now());
         Self {
             id: grant.id.to_string(),
             kind: kinds.name_of(&grant.type_name),
             name: grant.key,
-            expires: grant
-                .expires
-                .map(|expires| humantime::format_rfc3339_seconds(expires.min(last)).to_string()),
+            expires: grant.expires.map(date),
             state: match (expired, grant.closed) {
                 (true, _) => "expired",
                 (false, true) => "closed",

@@ -6,7 +6,7 @@ use grano::{GrantId, Ref, Reply};
 use grano_ocapn::{Locator, SturdyRef};
 use serde_json::json;
 
-use crate::admin::{Admin, GrantRow, ObjectRow, TenantRow, TreeRow};
+use crate::admin::{Admin, GrantRow, ObjectRow, PostRow, TenantRow, TreeRow};
 use crate::args::{GrantOptions, ObjectCommand, ObjectName, TenantCommand, TicketCommand};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, progress, short, table};
@@ -34,9 +34,21 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
             let row = |TenantRow { name, key, home }: &TenantRow| [name.clone(), key.clone(), short(home)];
             table(["NAME", "KEY", "HOME NODE"], tenants.iter().map(row))
         }),
-        TenantCommand::Remove { name, force } => {
-            answer(admin.remove_tenant(&name, force)).await?;
-            output.show(&json!({ "removed": name }), |_| format!("Removed tenant {name}."))
+        TenantCommand::Remove { name, force, drop_posts } => {
+            let dropped = answer(admin.remove_tenant(&name, force, drop_posts)).await?;
+            output.show(&json!({ "removed": name, "dropped_posts": dropped }), |_| match dropped {
+                0 => format!("Removed tenant {name}."),
+                _ => format!("Removed tenant {name}. Posts dropped: {dropped}."),
+            })
+        }
+        TenantCommand::Posts { name } => {
+            let rows = answer(admin.posts(name)).await?;
+            let row = |PostRow { state, kind, name, method, arguments, time, error }: &PostRow| {
+                let [time, error] = [time, error].map(|it| it.as_deref().unwrap_or("-"));
+                [state, time, kind, name, method, arguments, error].map(String::from)
+            };
+            let heading = ["STATE", "TIME", "KIND", "NAME", "METHOD", "ARGUMENTS", "ERROR"];
+            output.show_pages(heading, row, async || Ok(rows.next().await?)).await
         }
     }
 }

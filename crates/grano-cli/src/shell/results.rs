@@ -30,7 +30,7 @@ pub(super) fn show(value: Value, output: Output) -> Outcome {
     }
 }
 
-fn to_json(value: &Value) -> String {
+pub(crate) fn to_json(value: &Value) -> String {
     serde_json::to_string(&Shown(value)).expect("its keys are text")
 }
 

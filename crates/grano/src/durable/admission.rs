@@ -13,6 +13,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// The largest write in the small lane.
 const SMALL: usize = 64 << 10;
 
+/// One tenant's room in that lane.
+const SMALL_OF_A_TENANT: usize = 2 << 20;
+
 /// What the ledger's bookkeeping adds to each write.
 const OVERHEAD: usize = 128;
 
@@ -29,7 +32,7 @@ impl Budget {
     }
 
     pub fn of_a_tenant() -> Self {
-        Self::new(2 << 20, MAX_BATCH)
+        Self::new(SMALL_OF_A_TENANT, MAX_BATCH)
     }
 
     fn new(small: usize, large: usize) -> Self {
@@ -57,6 +60,15 @@ impl Admission {
     pub fn try_admit(&self, batch: &Batch) -> Option<Place> {
         let take = |budget: &Budget| budget.lane(batch).try_acquire_many_owned(cost(batch)).ok();
         Some(Place { _permits: [take(&self.tenant)?, take(&self.ledger)?] })
+    }
+
+    /// All of the tenant's room, which keeps its writes waiting.
+    pub async fn monopolize(&self) -> Place {
+        let take = async |lane: &Arc<Semaphore>, all: usize| {
+            lane.clone().acquire_many_owned(all as u32).await.expect("lanes are never closed")
+        };
+        let Budget { small, large } = &self.tenant;
+        Place { _permits: [take(large, MAX_BATCH).await, take(small, SMALL_OF_A_TENANT).await] }
     }
 
     pub async fn admit(&self, batch: &Batch) -> Place {

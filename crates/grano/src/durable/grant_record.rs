@@ -156,6 +156,10 @@ impl GrantRecord {
         if self.hidden.is_some() {
             batch.put(&records::trash_key(&key.space().receipts(key.id)), &[]);
         }
+        self.unindex(key, batch);
+    }
+
+    pub fn unindex(&self, key: GrantKey, batch: &mut Batch) {
         self.entries(key, |entry, _| batch.delete(entry));
     }
 

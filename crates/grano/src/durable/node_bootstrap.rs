@@ -17,7 +17,7 @@ use super::fleet::seeds::{self, ANNOUNCE};
 use super::group::Group;
 use super::hand_over::{PUT_OFF, hear_put_off};
 use super::quorum::OUTLOOK;
-use super::{contact, grants, peers, removal, stays, within};
+use super::{contact, grants, peers, records, removal, stays, within};
 use crate::data;
 use crate::tickets::follow::WHERE_IS;
 use crate::tickets::requests::{IS_CHANGING_HANDS, IS_REMOVED, SERVED_BY, request};
@@ -70,9 +70,9 @@ pub(super) fn forget_call(home: PublicKey, peer: PublicKey) -> Payload {
     request(FORGET, &[&home.0, &peer.0])
 }
 
-/// From a home to a keeper: remove this peer. Replies whether there was one, or `None` if the keeper does not serve.
-pub(super) fn remove_call(name: &str) -> Payload {
-    request(REMOVE, &[name.as_bytes()])
+/// From a home to a keeper: remove this peer. Replies with the outcome, or `None` if the keeper does not serve.
+pub(super) fn remove_call(name: &str, choice: removal::IfPostsWait) -> Payload {
+    request(REMOVE, &[name.as_bytes(), &records::to_bytes(&choice)])
 }
 
 /// From a keeper to the other members: it still delivers for these peers. See [`stays`].
@@ -108,13 +108,15 @@ impl NodeBootstrap {
         let group = from.and_then(|home| self.groups.get(&home)).filter(|group| !group.is_own());
         let group =
             group.ok_or_else(|| Error::new(ErrorKind::Refused, "only a peer's home may remove it"))?;
-        let [name] = arguments(&call)?;
+        let [name, choice] = arguments(&call)?;
         let name = String::from_utf8(name.to_vec()).map_err(|_| malformed())?;
         let found = match group.leased() {
-            Some(term) => Some(removal::remove(group.clone(), term, name).await?),
+            Some(term) => {
+                Some(removal::remove(group.clone(), term, name, records::from_bytes(choice)?).await?)
+            }
             None => None,
         };
-        data::encode(&found)
+        data::encode(&bytes::Bytes::from(records::to_bytes(&found)))
     }
 
     async fn forget(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
@@ -333,8 +335,11 @@ mod tests {
         let keeper = network.node(builder().data_dir(data.path()).keeps_for([home.contact()])).await?;
         let ask = async |caller: &Arc<Peer>| {
             let root = caller.root_of(&keeper.contact(), keeper.key());
-            let calls = [forget_call(home.key(), PublicKey([7; 32])), remove_call("carol")]
-                .map(|call| root.call(call));
+            let calls = [
+                forget_call(home.key(), PublicKey([7; 32])),
+                remove_call("carol", removal::IfPostsWait::Refuse),
+            ]
+            .map(|call| root.call(call));
             let answers = futures_util::future::join_all(calls).await.into_iter();
             answers.map(|answer| answer.map(drop).map_err(|error| error.kind())).collect::<Vec<_>>()
         };

@@ -7,37 +7,56 @@ use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Result, SecretKey};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::admission::Place;
 use super::group::Group;
 use super::node_bootstrap::remove_call;
 use super::records::{self, Space};
 use super::term::LeaderTerm;
-use super::{Durable, PATIENCE, stays, task_error, within};
+use super::{Durable, PATIENCE, posts, stays, task_error, within};
 use crate::data;
 
 /// How long a home waits for its ledger before it asks a keeper, and before it asks again.
 const FOR_HAND_BACK: Duration = Duration::from_secs(2);
 
+/// How long a removal waits for the peer's posts. In that time each is tried again, and deleted if it has run.
+const FOR_POSTS: Duration = Duration::from_secs(12);
+
+/// What a removal does about the posts that it cannot deliver first.
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) enum IfPostsWait {
+    Refuse,
+    Drop,
+}
+
+/// How many posts it has dropped, if there was such a peer.
+pub(super) type Removed = Option<u64>;
+
 impl Durable {
-    pub async fn remove_peer(&self, name: &str) -> Result<bool> {
+    pub async fn remove_peer(&self, name: &str, choice: IfPostsWait) -> Result<Removed> {
         records::check_name("the peer's name", name)?;
         let (group, runtime) = (&self.own, &self.services.runtime);
         let (mut serving, mut is_unsure) = (pin!(group.serving()), false);
         let outcome = loop {
             if let Some(term) = within(runtime, FOR_HAND_BACK, &mut serving).await {
-                break async { remove(group.clone(), term?, name.to_owned()).await }.await;
+                break async { remove(group.clone(), term?, name.to_owned(), choice).await }.await;
             }
             // In a task, so that it is the node's own call, and ends even if its caller gives up.
-            match runtime.spawn(ask_keeper(group.clone(), name.to_owned())).await.map_err(task_error)? {
+            match runtime
+                .spawn(ask_keeper(group.clone(), name.to_owned(), choice))
+                .await
+                .map_err(task_error)?
+            {
                 Ok(Some(found)) => break Ok(found),
                 Ok(None) => {}
                 Err(error) if error.kind() == ErrorKind::NotDelivered => {}
+                Err(error) if error.kind() == ErrorKind::Refused => break Err(error),
                 Err(_) => is_unsure = true,
             }
         };
         match outcome {
-            Ok(false) | Err(_) if is_unsure => {
+            Ok(None) | Err(_) if is_unsure => {
                 let why = outcome.err().map_or("its answer was lost".into(), |it| it.message().to_owned());
                 Err(Error::new(ErrorKind::OutcomeUnknown, format!("a keeper may have removed it: {why}")))
             }
@@ -47,12 +66,12 @@ impl Durable {
 }
 
 /// `None` if no keeper serves.
-async fn ask_keeper(group: Arc<Group>, name: String) -> Result<Option<bool>> {
+async fn ask_keeper(group: Arc<Group>, name: String, choice: IfPostsWait) -> Result<Option<Removed>> {
     let node = group.services.core.peer(&group.services.key);
     let Some((keeper, node)) = group.stand_in().zip(node) else { return Ok(None) };
     let at_home = group.peer(&name);
-    let found: Option<bool> =
-        data::decode(node.root_of(&keeper, keeper.key).call(remove_call(&name)).await?)?;
+    let answer = node.root_of(&keeper, keeper.key).call(remove_call(&name, choice)).await?;
+    let found: Option<Removed> = records::from_bytes(&data::decode::<bytes::Bytes>(answer)?)?;
     if let Some(peer) = found.and(at_home) {
         group.evict(|_, other| other.key() == peer.key());
         peer.raw().removed().await;
@@ -62,7 +81,12 @@ async fn ask_keeper(group: Arc<Group>, name: String) -> Result<Option<bool>> {
 }
 
 /// At the member that serves.
-pub(super) async fn remove(group: Arc<Group>, term: Arc<LeaderTerm>, name: String) -> Result<bool> {
+pub(super) async fn remove(
+    group: Arc<Group>,
+    term: Arc<LeaderTerm>,
+    name: String,
+    choice: IfPostsWait,
+) -> Result<Removed> {
     let services = group.services.clone();
     let patience = term.patience_for_revoking(&services.core);
     let patience = patience.max(term.stays_end(|_| true).duration_since(Instant::now()) + PATIENCE / 3);
@@ -73,16 +97,27 @@ pub(super) async fn remove(group: Arc<Group>, term: Arc<LeaderTerm>, name: Strin
             // An earlier leader may have died in the middle of removing it.
             let unmet = [stays::unmet(&group), vec![stays::DROPPED]].concat();
             tokio::join!(term.outlast_old_peers(), sleep_until(term.stays_end(|key| unmet.contains(key))));
-            return Ok(false);
+            return Ok(Ok(None));
         };
         let public = SecretKey::from_seed(seed).public();
         let space = Space::of(&public);
+        let (waiting, no_writes) = await_posts(&group, &term, space).await?;
+        if waiting > 0 && choice == IfPostsWait::Refuse {
+            return Ok(Err(Error::refused(format_args!(
+                "`{name}` has posts waiting ({waiting}), which its removal would lose"
+            ))));
+        }
         let mut batch = Batch::new();
         batch.delete(&key);
         batch.put(&records::tombstone_key(&public), &[]);
         batch.put(&records::trash_key(space.all()), &[]);
         let peer = group.peer(&name);
-        term.write_removal(space, batch)?.await?;
+        let commit = term.write_removal(space, batch)?;
+        drop(no_writes);
+        commit.await?;
+        if waiting > 0 {
+            tracing::warn!(peer = name, posts = waiting, "a forced removal has dropped posts");
+        }
         let peer = group.peer(&name).or(peer);
         group.evict(|other, _| other == name);
         term.forget(space);
@@ -94,7 +129,29 @@ pub(super) async fn remove(group: Arc<Group>, term: Arc<LeaderTerm>, name: Strin
         }
         term.close_grants_of(public).await;
         tokio::join!(stays::end_all(&group, &term, public), term.outlast_old_peers());
-        Ok(true)
+        Ok(Ok(Some(waiting)))
     };
-    services.finish_within(patience, removing).await
+    services.finish_within(patience + FOR_POSTS, removing).await?
+}
+
+/// Returns how many of a peer's posts still wait. It can save no more until the place is dropped.
+async fn await_posts(group: &Group, term: &Arc<LeaderTerm>, space: Space) -> Result<(u64, Place)> {
+    let count = |most| {
+        let term = term.clone();
+        group.services.blocking(move || posts::owed(term, space, most))
+    };
+    let end = Instant::now() + FOR_POSTS;
+    loop {
+        let is_last = Instant::now() >= end;
+        if is_last || count(1).await? == 0 {
+            let no_writes = term.admission(space).monopolize().await;
+            // An object that has given up on a save has given up its place too.
+            term.settle().await?;
+            let waiting = count(usize::MAX).await?;
+            if is_last || waiting == 0 {
+                return Ok((waiting, no_writes));
+            }
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
 }

@@ -1,6 +1,7 @@
 //! Housekeeping during a term: forgetting what is freed, and deleting records that nothing can use.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use grano_ledger::Batch;
@@ -104,19 +105,20 @@ fn ended() -> Error {
 }
 
 async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()> {
-    let delete = |dead: Vec<Stored>| async move {
-        let mut batch = Batch::new();
-        for (key, record) in dead {
-            if record.hidden.is_some() && posts::has_recent_receipts(term, key)? {
-                continue;
-            }
-            record.delete(key, &mut batch);
-            // With its record gone, no revocation could close these.
-            term.gates.all(key.id).into_iter().for_each(|gate| gate.close(ended()));
-        }
-        if batch.is_empty() { Ok(()) } else { term.write(batch)?.await }
-    };
     for tenant in tenants(group) {
+        let unused = &AtomicUsize::new(0);
+        let delete = |dead: Vec<Stored>| async move {
+            let mut batch = Batch::new();
+            for (key, record) in dead {
+                if posts::outlasts_its_end(term, (key, &record), unused, &mut batch)? {
+                    continue;
+                }
+                record.delete(key, &mut batch);
+                // With its record gone, no revocation could close these.
+                term.gates.all(key.id).into_iter().for_each(|gate| gate.close(ended()));
+            }
+            if batch.is_empty() { Ok(()) } else { term.write(batch)?.await }
+        };
         tenant.for_dead_grants(term, delete).await?;
     }
     Ok(())

@@ -31,8 +31,18 @@ impl Node {
     ///
     /// If a keeper has just served the peer, this waits up to 10 s until that must have stopped. It waits up to 18.4 s
     /// for a silent keeper that may still be delivering what the peer had sent. While a keeper serves the peer, this asks that keeper.
+    ///
+    /// # Errors
+    ///
+    /// It first waits up to 12 s for the peer's [posts](crate::Post) to be delivered, and is `Refused` if any is left.
+    /// Only the alarms that an object has set for itself, and that are not due, end with it.
     pub async fn remove_peer(&self, name: &str) -> Result<bool> {
-        self.durable().remove_peer(name).await
+        Ok(self.durable().remove_peer(name, crate::durable::IfPostsWait::Refuse).await?.is_some())
+    }
+
+    /// Like [`remove_peer`](Self::remove_peer), but drops the posts that are left. Returns how many, if there was such a peer.
+    pub async fn remove_peer_dropping_posts(&self, name: &str) -> Result<Option<u64>> {
+        self.durable().remove_peer(name, crate::durable::IfPostsWait::Drop).await
     }
 
     /// Tells of named peers coming to this node and leaving it, starting with those that are here.

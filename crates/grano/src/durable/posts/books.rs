@@ -76,7 +76,8 @@ impl Books {
             Entry::Vacant(place) => {
                 let stored: Option<Stream> = term.read(&Keys::of(tenant.space, name).stream(to))?;
                 let (generation, end) = (term.generation, stored.map_or(0, |it| it.end));
-                let new = || Stream { id: rand::random(), generation, run: Run::default(), start: end, end };
+                let (run, stamp) = Default::default();
+                let new = || Stream { id: rand::random(), generation, run, start: end, end, stamp };
                 let mut stream = stored.filter(|it| it.generation == generation).unwrap_or_else(new);
                 if stream.run.mark != term.posts.mark {
                     let began = millis(term.core.date()).max(stream.run.began + 1);
@@ -150,9 +151,13 @@ impl Desk {
         for draft in take(&mut self.drafts) {
             match draft {
                 Draft::Letter { to, is_for_share, content } => {
-                    let Stream { id, run, start, end, .. } = &mut books.outgoing(outbox, &to.id)?.stream;
+                    let Stream { id, run, start, end, stamp, .. } =
+                        &mut books.outgoing(outbox, &to.id)?.stream;
                     let (sender, number) = (sender.clone(), *end - *start);
-                    let letter = Letter { sender, stream: *id, run: *run, number, is_for_share, content };
+                    let follows = replace(stamp, stamp.next(outbox.term.core.date()));
+                    let (stream, run, stamp) = (*id, *run, *stamp);
+                    let letter =
+                        Letter { sender, stream, run, number, stamp, follows, is_for_share, content };
                     batch.put(&keys.letter(&to.id, *end), &records::to_bytes(&letter));
                     streams.entry(to.id).or_insert(*end);
                     *end += 1;

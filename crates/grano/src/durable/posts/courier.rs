@@ -140,19 +140,23 @@ impl<'a> Courier<'a> {
         let (peer, secret) = (self.worker.tenant.peer()?, self.handle.ticket()?.secret().0);
         let send = |(_, letter): &(u64, Letter)| {
             let (first, call) = (letters[0].1.number, has_calls.then(|| letter.content.call.clone()));
-            let Letter { stream, run, number, .. } = *letter;
-            let envelope = Envelope { secret, stream, run, first, number, call };
+            let Letter { stream, run, number, stamp, follows, .. } = *letter;
+            let envelope = Envelope { secret, stream, run, first, number, stamp, follows, call };
             let call = || receiver.call(sealed(LETTER, &envelope));
             if letter.is_for_share { peer.raw().enter_for_share(call) } else { peer.raw().enter(call) }
         };
         let mut outcomes = Vec::new();
         for reply in Vec::from_iter(letters.iter().map(send)) {
             let early = || Error::overloaded("an earlier post has yet to arrive");
-            let Verdict { fate, missing } = match reply.await.and_then(verdict_in) {
+            let (Verdict { fate, missing }, latest) = match reply.await.and_then(verdict_in) {
                 Ok(Some(verdict)) => verdict,
                 other => return Ok((outcomes, Some(other.err().unwrap_or_else(early)))),
             };
+            // After a restart, a letter that is behind the receiver is one of a backup's, and its number holds.
+            let has_gone_back = letters[0].1.run.mark == self.worker.term.posts.mark
+                && letters.binary_search_by_key(&latest, |(_, letter)| letter.stamp).is_err();
             let outcome = match fate {
+                _ if has_gone_back => Err(forgotten()),
                 Fate::Ran => Ok(()),
                 Fate::Failed(why) => Err(Error::failed(why)),
                 Fate::Invalid(why) => Err(Error::new(ErrorKind::Invalid, why)),

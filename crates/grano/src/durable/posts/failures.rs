@@ -112,6 +112,13 @@ pub(super) fn outdated(term: &LeaderTerm, space: Space) -> impl Iterator<Item = 
         .map(move |entry| Ok([rows::failures(space), entry?.0].concat()))
 }
 
+pub(super) fn method_and_arguments(call: Bytes) -> Result<(String, Vec<Value>)> {
+    match Payload::of_bytes(call.into()).split_call() {
+        Some((method, rest)) => Ok((method.to_owned(), data::decode(Payload::of_bytes(rest.to_vec()))?)),
+        None => Ok(Default::default()),
+    }
+}
+
 impl Peer {
     /// Up to `limit` of this peer's posts that have failed in the last 90 days, oldest first, from after `after`.
     ///
@@ -123,11 +130,7 @@ impl Peer {
         let posts = entries.take(limit).map(|entry| {
             let (key, record) = entry?;
             let (sender, call, why): (_, Bytes, Reason) = records::from_bytes(&record)?;
-            let call = Payload::of_bytes(call.into());
-            let (method, arguments) = match call.split_call() {
-                Some((method, rest)) => (method.to_owned(), data::decode(Payload::of_bytes(rest.to_vec()))?),
-                None => Default::default(),
-            };
+            let (method, arguments) = method_and_arguments(call)?;
             let time = UNIX_EPOCH + Duration::from_millis(rows::leading_number(&key)?);
             Ok(FailedPost { sender, method, arguments, error: why.into(), time, key })
         });

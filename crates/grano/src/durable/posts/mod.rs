@@ -15,6 +15,9 @@ mod office;
 mod opening;
 mod receipts;
 mod rows;
+#[cfg(test)]
+mod tests;
+mod waiting;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -27,8 +30,10 @@ pub use self::drafts::post;
 pub use self::failures::FailedPost;
 pub(super) use self::office::{Office, Ringers, run};
 pub(super) use self::opening::{method, open};
-pub(super) use self::receipts::has_recent_receipts;
+pub(super) use self::receipts::outlasts_its_end;
 pub(super) use self::rows::{forget_saved_ref, uses_saved_ref};
+pub use self::waiting::WaitingPost;
+pub(super) use self::waiting::owed;
 
 /// Milliseconds since 1970.
 type Millis = u64;

@@ -86,13 +86,13 @@ fn take_letter(
     let (envelope, outbox): (Envelope, _) = (unsealed(call)?, desk.borrow().outbox.clone());
     let (mut receipt, access) = match envelope.arrive(&outbox, desk.borrow_mut().books.pages())? {
         Arrival::Next(receipt, access) => (receipt, access),
-        Arrival::Repeat(verdict) => return answer(Some(&verdict)),
+        Arrival::Repeat(known) => return answer(Some(known)),
         Arrival::Early => return answer(None),
     };
     desk.borrow_mut().access = Some(access);
     let verdict = receipt.give(envelope.call.map_or(Ok(Fate::Withdrawn), |call| Fate::of(run(&call)))?);
-    desk.borrow_mut().cause = Some(Box::new(Cause::Letter(receipt)));
-    answer(Some(&verdict))
+    desk.borrow_mut().cause = Some(Box::new(Cause::Letter(*receipt)));
+    answer(Some((verdict, envelope.stamp)))
 }
 
 fn take_alarm(

@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -17,10 +19,10 @@ use serde::{Deserialize, Serialize};
 use super::books::Pages;
 use super::failures::brief;
 use super::opening::{LETTER, sealed, unsealed};
-use super::rows::{Run, StreamId};
+use super::rows::{Run, Stamp, StreamId};
 use super::{DAY, Millis, invalid, millis};
 use crate::data;
-use crate::durable::grant_record::GrantKey;
+use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::grants::{OneMethod, SavedAccess};
 use crate::durable::group::Tenant;
 use crate::durable::outbox::Outbox;
@@ -37,8 +39,11 @@ const MAX_STREAMS: u32 = 1_000_000;
 /// How many of a stream's runs are remembered. Only a sender with an old disk asks about any but the last.
 const MAX_RUNS: usize = 8;
 
-/// How long receipts outlast their last letter, if their grant has ended. A sender that lost one can still ask.
-const KEPT: Millis = 7 * DAY;
+/// How long a hidden grant outlasts its end, so that a sender who was away can still withdraw its letters.
+const KEPT: Millis = 30 * DAY;
+
+/// How many a tenant keeps so that have never had a letter. They count against no quota.
+const MOST_KEPT_UNUSED: usize = 100_000;
 
 /// A letter on its way.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +55,8 @@ pub(super) struct Envelope {
     /// The sender has a verdict on each letter before this one, and has saved all but the plain ones.
     pub first: u64,
     pub number: u64,
+    pub stamp: Stamp,
+    pub follows: Stamp,
     /// `None` withdraws the letter, unless it has run.
     pub call: Option<Bytes>,
 }
@@ -86,12 +93,15 @@ impl Fate {
     }
 }
 
-/// The answer to an envelope. It is `None` for one that has come before its turn.
-pub(super) fn answer(verdict: Option<&Verdict>) -> Result<Payload> {
+/// With the stamp of the run's latest letter. If its sender never wrote that one, the verdict may be another letter's.
+pub(super) type Answer = (Verdict, Stamp);
+
+/// It is `None` for an envelope that has come before its turn.
+pub(super) fn answer(verdict: Option<Answer>) -> Result<Payload> {
     data::encode(&Bytes::from(records::to_bytes(&verdict)))
 }
 
-pub(super) fn verdict_in(answer: Payload) -> Result<Option<Verdict>> {
+pub(super) fn verdict_in(answer: Payload) -> Result<Option<Answer>> {
     records::from_bytes(&data::decode::<Bytes>(answer)?)
 }
 
@@ -99,8 +109,8 @@ pub(super) fn verdict_in(answer: Payload) -> Result<Option<Verdict>> {
 struct Streams {
     /// It may lack those that began within one commit of each other.
     count: u32,
-    /// When a letter last ran, to within a day.
-    used: Millis,
+    /// When the grant was found to have ended.
+    ended: Option<Millis>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -109,6 +119,7 @@ pub(super) struct Receipts(BTreeMap<Run, Progress>);
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Progress {
     next: u64,
+    latest: Stamp,
     /// The verdicts that are not plain, until the sender has saved them.
     unusual: BTreeMap<u64, Verdict>,
     /// No verdict from this number on has been dropped from those.
@@ -126,13 +137,14 @@ impl Progress {
 }
 
 impl Receipts {
-    fn verdict_on(&self, run: Run, number: u64) -> Option<Verdict> {
-        let Some(Progress { next, unusual, known_from }) = self.0.get(&run) else {
+    fn answer_to(&self, &Envelope { run, number, stamp, .. }: &Envelope) -> Option<Answer> {
+        let Some(Progress { next, latest, unusual, known_from }) = self.0.get(&run) else {
             let is_too_old = self.0.range(run..).count() == MAX_RUNS;
-            return is_too_old.then_some(Verdict { fate: Fate::Forgotten, missing: 0 });
+            return is_too_old.then_some((Verdict { fate: Fate::Forgotten, missing: 0 }, stamp));
         };
-        let fate = if number < *known_from { Fate::Forgotten } else { Fate::Ran };
-        (number < *next).then(|| unusual.get(&number).cloned().unwrap_or(Verdict { fate, missing: 0 }))
+        let fate = if (*known_from..*next).contains(&number) { Fate::Ran } else { Fate::Forgotten };
+        let verdict = || unusual.get(&number).cloned().unwrap_or(Verdict { fate, missing: 0 });
+        (stamp <= *latest).then(|| (verdict(), *latest))
     }
 
     /// Takes a run's progress out. A new run goes on from the one before it, or from `first` if its sender has gone back.
@@ -160,8 +172,8 @@ pub(super) struct Receipt {
 }
 
 pub(super) enum Arrival {
-    Next(Receipt, SavedAccess),
-    Repeat(Verdict),
+    Next(Box<Receipt>, SavedAccess),
+    Repeat(Answer),
     Early,
 }
 
@@ -177,15 +189,21 @@ impl Envelope {
             return Err(invalid("this post is not one of a saved reference to this object"));
         }
         let (is_new, mut receipts) = (known.is_none(), known.unwrap_or_default());
-        if let Some(verdict) = receipts.verdict_on(self.run, self.number) {
-            return Ok(Arrival::Repeat(verdict));
+        if let Some(known) = receipts.answer_to(self) {
+            return Ok(Arrival::Repeat(known));
         }
         let mut progress = receipts.take(self.run, self.first);
-        if self.number > progress.next.max(self.first) {
+        if self.number > self.first && self.follows != progress.latest {
             return Ok(Arrival::Early);
         }
-        let missing = self.number - progress.next;
+        let missing =
+            if self.follows > progress.latest { self.number.saturating_sub(progress.next) } else { 0 };
+        if self.follows != progress.latest {
+            // One of the two has gone back, so what is known of earlier numbers is of other letters.
+            progress = Progress { known_from: self.number, ..Progress::default() };
+        }
         progress.forget_before(self.first);
+        progress.latest = self.stamp;
         progress.next = self.number.checked_add(1).ok_or_else(|| invalid("the post's number is too high"))?;
 
         let before: Streams = term.read(&all)?.unwrap_or_default();
@@ -194,12 +212,9 @@ impl Envelope {
                 "{MAX_STREAMS} objects post on this saved reference"
             )));
         }
-        let used =
-            if self.call.is_some() { millis(term.core.date()).next_multiple_of(DAY) } else { before.used };
-        let after = Streams { count: before.count + u32::from(is_new), used };
-        let streams = (is_new || used != before.used).then_some((all, after));
+        let streams = is_new.then_some((all, Streams { count: before.count + 1, ..before }));
         let receipt = Receipt { key, receipts, run: self.run, progress, missing, streams };
-        Ok(Arrival::Next(receipt, grant.access(tenant.key)))
+        Ok(Arrival::Next(Box::new(receipt), grant.access(tenant.key)))
     }
 }
 
@@ -220,10 +235,27 @@ impl Receipt {
     }
 }
 
-/// Whether a hidden grant that has ended must be kept for its receipts.
-pub(in crate::durable) fn has_recent_receipts(term: &LeaderTerm, grant: GrantKey) -> Result<bool> {
-    let streams: Option<Streams> = term.read(&grant.space().receipts(grant.id))?;
-    Ok(streams.is_some_and(|it| millis(term.core.date()) < it.used + KEPT))
+/// Whether a grant that has ended is kept for its holder's withdrawals. `unused` counts for one sweep of a tenant.
+pub(in crate::durable) fn outlasts_its_end(
+    term: &LeaderTerm,
+    (grant, record): (GrantKey, &GrantRecord),
+    unused: &AtomicUsize,
+    batch: &mut Batch,
+) -> Result<bool> {
+    if record.hidden.is_none() {
+        return Ok(false);
+    }
+    let (key, now) = (grant.space().receipts(grant.id), millis(term.core.date()));
+    let Streams { count, ended } = term.read(&key)?.unwrap_or_default();
+    if ended.is_some_and(|ended| ended + KEPT < now)
+        || count == 0 && unused.fetch_add(1, Relaxed) >= MOST_KEPT_UNUSED
+    {
+        return Ok(false);
+    } else if ended.is_none() {
+        batch.put(&key, &records::to_bytes(&Streams { count, ended: Some(now) }));
+        record.unindex(grant, batch);
+    }
+    Ok(true)
 }
 
 impl Tenant {
@@ -239,13 +271,14 @@ impl Tenant {
             Some(ObjectRecord::Deleted) | None => None,
         };
         let (tenant, term, secret) = (self.clone(), term.clone(), secret.0);
-        let read = move |Envelope { stream, run, number, .. }| {
+        let read = move |envelope: Envelope| {
             let receipts =
-                term.read::<Receipts>(&[&tenant.space.receipts(grant.id)[..], &stream].concat())?;
+                term.read::<Receipts>(&[&tenant.space.receipts(grant.id)[..], &envelope.stream].concat())?;
             tenant.check_hidden(&term, &Secret(secret))?;
             let withdrawn = Verdict { fate: Fate::Withdrawn, missing: 0 };
-            let verdict = receipts.and_then(|it| it.verdict_on(run, number)).unwrap_or(withdrawn);
-            if tenant.group.is_leased(&term) { answer(Some(&verdict)) } else { Err(moved()) }
+            let verdict =
+                receipts.and_then(|it| it.answer_to(&envelope)).unwrap_or((withdrawn, envelope.stamp));
+            if tenant.group.is_leased(&term) { answer(Some(verdict)) } else { Err(moved()) }
         };
         let withdraw = move |call: Payload| {
             let envelope = unsealed(&call).map(|it| Envelope { secret, call: None, ..it });

@@ -13,6 +13,8 @@
 //!
 //! A sender is the hash of an object's name.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use bytes::Bytes;
 use grano_ledger::Batch;
 use grano_vat::Result;
@@ -37,6 +39,18 @@ pub(super) struct Run {
     pub mark: u64,
 }
 
+/// Tells the letters of a run apart where their numbers cannot: a machine that is resumed from a snapshot of its memory
+/// uses those again. A stream's stamps rise, whatever its clock does.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Stamp(u128);
+
+impl Stamp {
+    pub fn next(self, now: SystemTime) -> Self {
+        let now = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+        Self(self.0.max(now) + rand::random_range(1..1024))
+    }
+}
+
 /// What the program has posted.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Content {
@@ -56,6 +70,8 @@ pub(super) struct Stream {
     pub start: u64,
     /// The position of the next letter.
     pub end: u64,
+    /// That of the last one.
+    pub stamp: Stamp,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +80,9 @@ pub(super) struct Letter {
     pub stream: StreamId,
     pub run: Run,
     pub number: u64,
+    pub stamp: Stamp,
+    /// That of the letter before it.
+    pub follows: Stamp,
     /// Its method cannot mint for a caller, whose share it does not know.
     pub is_for_share: bool,
     pub content: Content,

@@ -70,6 +70,84 @@ async fn after_a_revocation_just_the_posts_that_never_ran_come_back() -> Result<
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_that_never_left_comes_back_however_long_ago_the_last_one_ran() -> Result<()> {
+    for earlier in [&[][..], &["long ago"]] {
+        let (network, mut carol, dave, ticket) = linked().await?;
+        for text in earlier {
+            carol.bureau().await.tell(*text).await?;
+        }
+        dave.assert_notes(earlier).await;
+        [&carol, &dave].iter().for_each(|home| home.skip(100 * DAY));
+        network.cut(&carol.node, &dave.node);
+        carol.bureau().await.tell("unsent").await?;
+        carol.node.close().await;
+        dave.peer.revoke(ticket.grant_id()).await?;
+        sleep(Duration::from_secs(2 * 3700)).await;
+        network.heal();
+        carol.start().await?;
+        carol.assert_notes(&["returned unsent"]).await;
+        dave.assert_notes(earlier).await;
+        assert_eq!(carol.failures().await, []);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_delivers_the_waiting_posts_first_or_is_refused() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    network.cut(&carol.node, &dave.node);
+    let bureau = carol.bureau().await;
+    bureau.tell("one").await?;
+    bureau.remind(carol.time_in(DAY), "ends with its object", true).await?;
+    assert_says(carol.node.remove_peer("owner").await, "waiting (1)");
+    bureau.tell("two").await?;
+    network.heal();
+    assert!(carol.node.remove_peer("owner").await?);
+    dave.assert_notes(&["one", "two"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_removal_says_how_many_it_drops() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    let bureau = carol.bureau().await;
+    bureau.tell("delivered").await?;
+    sleep(Duration::from_millis(100)).await;
+    network.cut(&carol.node, &dave.node);
+    bureau.tell_at(carol.time_in(DAY), "rent").await?;
+    assert_says(carol.node.remove_peer("owner").await, "waiting (1)");
+    bureau.remind(carol.time_in(2 * DAY), "own", true).await?;
+    try_join_all(["one", "two"].map(|text| bureau.tell(text))).await?;
+
+    let (mut listed, mut last) = (Vec::new(), None);
+    while let Some(post) = carol.peer.waiting_posts(last.as_ref(), 1).await?.pop() {
+        listed.push(last.insert(post).arguments[0].to::<String>()?);
+    }
+    assert_eq!(listed, ["rent", "own", "one", "two"]);
+    assert_eq!(carol.node.remove_peer_dropping_posts("owner").await?, Some(3));
+    assert_eq!(carol.node.remove_peer_dropping_posts("owner").await?, None);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_post_that_races_a_removal_arrives_if_it_was_confirmed() -> Result<()> {
+    for head_start in 0..12 {
+        let (network, carol, dave, _) = linked().await?;
+        let bureau = carol.bureau().await;
+        network.cut(&carol.node, &dave.node);
+        let telling = async {
+            for _ in 0..head_start {
+                tokio::task::yield_now().await;
+            }
+            bureau.tell("one").await
+        };
+        let (told, removed) = tokio::join!(telling, carol.node.remove_peer("owner"));
+        assert_ne!(told.is_ok(), removed.is_ok());
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn so_they_do_after_the_receiver_is_deleted() -> Result<()> {
     let (network, carol, dave, _) = linked().await?;
     lose_a_receipt(&carol, &dave).await?;
