@@ -73,7 +73,7 @@ impl Duty {
         let row = match self.stake {
             //                   Ration Pace Backlog Room Calls References Stop
             Stake::Call        => [yes, new, new,    yes, yes,  yes,       new],
-            Stake::Fence       => [no,  no,  no,     no,  yes,  yes,       no ],
+            Stake::Fence       => [no,  no,  no,     no,  yes,  yes,       new],
             Stake::Relayed     => [new, new, new,    yes, yes,  yes,       new],
             Stake::Forwarded   => [no,  no,  no,     no,  yes,  yes,       no ],
             Stake::PassedOn    => [no,  no,  no,     no,  no,   yes,       new],

@@ -31,7 +31,7 @@ mod tab;
 mod table;
 
 pub use accounts::{Accounts, Resource};
-pub use allowance::Allowance;
+pub use allowance::{Allowance, Claim, Room};
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use duty::{Duty, Reason, Stake};
 pub use endpoint::Endpoint;

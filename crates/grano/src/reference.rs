@@ -70,8 +70,8 @@ impl<T: ?Sized> Ref<T> {
     /// A one-way message has no reply, so this is how its sender learns that it was not lost in a break. After an error,
     /// the last of them may not have started. It is sent at once, like a call, and runs no method.
     pub fn flush(this: &Self) -> impl Future<Output = Result<()>> + Send + use<T> {
-        let witness = this.cap.ask_for_witness();
-        async move { witness.await.map(drop) }
+        let reply = this.cap.flush();
+        async move { reply.await.map(drop) }
     }
 
     /// Waits until a promised object is known. Any other reference gives itself.

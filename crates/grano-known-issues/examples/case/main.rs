@@ -6,12 +6,10 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
-    pub mod flush_is_rationed;
     pub mod forwards_overfill_inbox;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
-    pub mod ready_starves;
     pub mod revoked_looks_broken;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
@@ -26,12 +24,10 @@ fn main() -> Fallible<()> {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
-        "flush_is_rationed" => finish(real_time()?, flush_is_rationed::run()),
         "forwards_overfill_inbox" => finish(virtual_time()?, forwards_overfill_inbox::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
-        "ready_starves" => finish(real_time()?, ready_starves::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),

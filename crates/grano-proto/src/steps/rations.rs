@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use grano_wire::{Frame, ObjectId, Payload, Ration, Result, Time};
 
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, Claim, Room};
 use crate::endpoint::Endpoint;
 use crate::host::{Described, Host};
 use crate::ids::{Import, Lane, SessionId};
@@ -48,11 +48,13 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Whether the next message on this import is within its ration. If so, it keeps its place there.
-    pub fn promise_ration(&mut self, import: Import) -> bool {
-        let Some(s) = self.live_session(import.session) else { return true };
-        let Some(key) = self.allowance_key(Lane { session: s, object: import.object }) else { return true };
+    pub fn promise_ration(&mut self, import: Import, claim: &mut Claim) -> Room {
+        let Some(s) = self.live_session(import.session) else { return Room::Promised };
+        let Some(key) = self.allowance_key(Lane { session: s, object: import.object }) else {
+            return Room::Promised;
+        };
         let (allowance, _) = self.links[self.sessions[s].link].allowances.get_mut(&key).expect("just found");
-        allowance.promise(import.object)
+        allowance.promise(import.object, claim)
     }
 
     pub(crate) fn on_pace(

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use grano_proto::Stake;
 use grano_wire::{Error, ObjectId, Time};
 use parking_lot::RwLock;
 
-use crate::call::Payload;
 use crate::call::reply::Reply;
+use crate::call::{Payload, Responder};
 use crate::cap::cycles::PLAIN;
 use crate::cap::object::{FLAGS, HOLLOW};
 use crate::cap::once_arc::OnceArc;
@@ -66,6 +67,14 @@ impl Cap {
     /// are no gates. A watch on this one would see no gate of another node's close once it has been dropped.
     pub fn ask_for_witness(&self) -> Reply {
         self.call(Payload::call(WITNESS))
+    }
+
+    /// The same call, for a sender who only wants to learn that her earlier messages have started. They may be using
+    /// up her room, so it needs none.
+    pub fn flush(&self) -> Reply {
+        let (responder, reply) = Responder::pair();
+        let _ = self.post_as(Payload::call(WITNESS), responder, |message| message.duty.stake = Stake::Fence);
+        reply
     }
 
     /// That result, for a hosted object.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use event_listener::EventListener;
-use grano_proto::TICK;
+use grano_proto::{Claim, Room, TICK};
 use grano_wire::{Error, Time};
 
 use crate::call::Responder;
@@ -164,7 +164,11 @@ impl Cap {
         if crate::call::held::holds_much() {
             futures_lite::future::yield_now().await;
         }
+        let (mut claim, mut room) = (Claim::default(), Room::Promised);
         loop {
+            if std::mem::replace(&mut room, Room::Promised) == Room::AfterOthers {
+                futures_lite::future::yield_now().await;
+            }
             let Ok((cap, guard)) = self.unwrap() else { return };
             if let Some(guard) = guard.filter(|guard| guard.gates.needs_lease()) {
                 guard.peer.unstalled().await;
@@ -190,10 +194,16 @@ impl Cap {
                         let mut state = vat.lock();
                         is_ready = remote.session.local.is_removed() || state.has_shared_room(import);
                         remote.session.failure.get().is_some()
-                            || state.has_room(import) && (!is_ready || state.promise_ration(import))
+                            || state.has_room(import)
+                                && (!is_ready || {
+                                    room = state.promise_ration(import, &mut claim);
+                                    room != Room::InLine
+                                })
                     };
                     until(&remote.session.room, has_room).await;
-                    if is_ready {
+                    if room == Room::AfterOthers {
+                        continue;
+                    } else if is_ready {
                         return;
                     }
                     either(
@@ -217,9 +227,14 @@ impl Cap {
                     let sender = turn::peer().or_else(|| cap.holder().cloned()).map(|peer| peer.id);
                     let has_ration = || {
                         let mut state = host.vat.lock();
-                        state.host.tenant(host.id).mailbox.backlogs.promise_ration(sender, object.id())
+                        let backlogs = &mut state.host.tenant(host.id).mailbox.backlogs;
+                        room = backlogs.promise_ration(sender, object.id(), &mut claim);
+                        room != Room::InLine
                     };
-                    return either(until(&host.vat.ticked, has_ration), host.removed()).await;
+                    either(until(&host.vat.ticked, has_ration), host.removed()).await;
+                    if room != Room::AfterOthers {
+                        return;
+                    }
                 }
                 _ => return,
             }

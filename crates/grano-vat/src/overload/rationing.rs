@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use grano_proto::{Allowance, Duty, PeerId, Reason, SessionId};
+use grano_proto::{Allowance, Claim, Duty, PeerId, Reason, Room, SessionId};
 use grano_wire::{ObjectId, Ration, Result};
 
 use crate::mailbox::{Backlogs, Delivery, Line, Sender, Source};
@@ -108,7 +108,7 @@ impl Backlogs {
     }
 
     /// Whether such a sender's next message to this object is within its ration. If so, it keeps its place there.
-    pub fn promise_ration(&mut self, sender: Option<PeerId>, object: ObjectId) -> bool {
-        self.allowance(sender, object).is_none_or(|allowance| allowance.promise(object))
+    pub fn promise_ration(&mut self, sender: Option<PeerId>, object: ObjectId, claim: &mut Claim) -> Room {
+        self.allowance(sender, object).map_or(Room::Promised, |allowance| allowance.promise(object, claim))
     }
 }

@@ -11,9 +11,12 @@ mod net;
 mod node;
 mod stage;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use net::{GATEWAY, HOST, THIRD};
+use grano_vat::{ErrorKind, Payload};
+use net::{GATEWAY, HOST, THIRD, ready};
 use stage::{Callers, FITS, Manner, Stage};
 
 #[track_caller]
@@ -154,6 +157,58 @@ fn callers_who_await_ready_keep_the_host_busy_and_their_waits_short() {
     stage.run(5., &mut [(&mut polite, 5.)]);
     assert_served(&polite, 300);
     assert!(polite.served() as f64 > 0.95 * 5. * FITS, "it served {}", polite.served());
+}
+
+/// One peer's tasks. Three send all that they may, two of them to one object. The last two send every 0.2 s.
+#[test]
+fn tasks_that_await_ready_share_their_peers_ration() {
+    for node in [GATEWAY, HOST] {
+        let mut stage = Stage::new(1);
+        let alice = stage.net.peer(node);
+        let objects = stage.net.ask_each(&vec![alice.clone(); 3], &stage.tenants[0], "new");
+        let tasks = [(0, 0), (1, 0), (1, 0), (2, 200), (0, 200)].map(|(object, pause)| {
+            let (object, vat, sent) =
+                (objects[object].clone(), alice.vat().clone(), Arc::new(AtomicUsize::new(0)));
+            let count = sent.clone();
+            let task = alice.spawn(async move {
+                loop {
+                    object.ready().await;
+                    object.send(Payload::call("work")).unwrap();
+                    count.fetch_add(1, Relaxed);
+                    if pause > 0 {
+                        vat.sleep_until(vat.now() + Duration::from_millis(pause)).await;
+                    }
+                }
+            });
+            (sent, task)
+        });
+        stage.run(10., &mut []);
+        tasks.iter().for_each(|(sent, _)| sent.store(0, Relaxed));
+        stage.run(5., &mut []);
+        let sent = tasks.each_ref().map(|(sent, _)| sent.load(Relaxed));
+        assert!(sent[..3].iter().all(|&it| it as f64 > 0.3 * 5. * FITS), "{sent:?}");
+        assert!(sent[3..].iter().all(|&it| it >= 15), "{sent:?}");
+    }
+}
+
+#[test]
+fn a_sender_who_has_used_up_her_ration_can_flush() {
+    for node in [GATEWAY, HOST] {
+        let mut stage = Stage::new(1);
+        let mut greedy = stage.callers(node, 1, 1, Manner::Call);
+        stage.run(2., &mut [(&mut greedy, 3.)]);
+        let object = &greedy.objects[0][0];
+        let mut last_call =
+            (0..1000).map(|_| object.call(Payload::call("work"))).collect::<Vec<_>>().remove(999);
+        let mut flush = object.flush();
+        stage.run(3., &mut []);
+        assert_eq!(
+            ready(&mut last_call).unwrap().unwrap_err().kind(),
+            ErrorKind::Overloaded,
+            "from node {node}"
+        );
+        ready(&mut flush).expect("the backlog has gone").unwrap();
+    }
 }
 
 #[test]
