@@ -152,7 +152,7 @@ impl Cap {
             }
         } else if let Some((_, host)) = end.hosted() {
             let state = host.vat.lock();
-            message.duty.check(Reason::Stop, || state.host.admit_local(end, !is_call).map(drop))?;
+            message.duty.check(Reason::Stop, || state.host.admit_local(end, message.duty.stake).map(drop))?;
             unless_owed(state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0))?;
         }
         let Some(sender) = turn::peer() else {

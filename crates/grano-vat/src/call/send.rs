@@ -357,8 +357,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
             return Err(absent());
         }
         target.gates().visible_failure(state.host.last_seen).map_or(Ok(()), Err)?;
-        let counts =
-            !duty.may_refuse(Reason::Stop) || state.host.admit_local(target, !responder.wants_reply())?;
+        let counts = !duty.may_refuse(Reason::Stop) || state.host.admit_local(target, duty.stake)?;
         duty.check(Reason::Room, || {
             state.accounts.admit_many(host.id, Resource::InboxBytes, payload.cost(), 0)
         })?;

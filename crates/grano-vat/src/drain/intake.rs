@@ -116,11 +116,12 @@ impl Tables {
 
     /// Whether a local object takes a new message from the running code, and if so whether that counts as owed work.
     #[inline]
-    pub(crate) fn admit_local(&self, target: &Cap, is_one_way: bool) -> Result<bool> {
-        if self.drains.is_empty() { Ok(true) } else { self.admit_in_drain(target, is_one_way) }
+    pub(crate) fn admit_local(&self, target: &Cap, stake: Stake) -> Result<bool> {
+        if self.drains.is_empty() { Ok(true) } else { self.admit_in_drain(target, stake) }
     }
 
-    fn admit_in_drain(&self, target: &Cap, is_one_way: bool) -> Result<bool> {
+    fn admit_in_drain(&self, target: &Cap, stake: Stake) -> Result<bool> {
+        let (is_one_way, sender) = (stake.is_unheard(), turn::with_peer(|peer| peer.map(|peer| peer.id)));
         let ((object, host), now) = (target.hosted().expect("the target is local"), self.awake);
         let is_to_itself = is_one_way && turn::with_tally(|sender, _| sender == object.id()) == Some(true);
         let mut counts = true;
@@ -135,7 +136,10 @@ impl Tables {
                 }
                 _ => scope.refuses(Some(host.id), is_one_way, ends && scope.has_held_long(now), now),
             };
-            if is_refused {
+            // That would break a bystander's reference. So the call is only not owed, like one from another node.
+            if is_refused && stake == Stake::PassedOn && !scope.extent.has(sender) {
+                counts = false;
+            } else if is_refused {
                 return Err(scope.extent.refusal());
             }
         }

@@ -11,13 +11,14 @@ mod net;
 mod node;
 mod stage;
 
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use grano_vat::{ErrorKind, Payload};
+use grano_vat::{ErrorKind, Payload, Progress, Tenure, Time};
 use net::{GATEWAY, HOST, THIRD, ready};
-use stage::{Callers, FITS, Manner, Stage};
+use stage::{Callers, FITS, Manner, Stage, WORK};
 
 #[track_caller]
 fn assert_served(callers: &Callers, within_ms: u64) {
@@ -255,4 +256,24 @@ fn a_host_that_is_short_of_its_core_refuses_its_usual_load_only_if_that_lasts() 
         }
         assert_eq!(calls.refused() > 0, is_refused, "{} were refused", calls.refused());
     }
+}
+
+/// Bob stays on a keeper whose guest is too busy to leave at once. Alice shares one of the guest's objects with him.
+#[test]
+fn a_slow_move_breaks_no_reference_to_a_neighbour_who_uses_a_share() {
+    let (mut stage, tenure) = (Stage::new(2), Tenure::new());
+    let (alice, [guest, bob]) = (stage.net.peer(GATEWAY), [0, 1].map(|it| stage.tenants[it].clone()));
+    tenure.extend(Time(u64::MAX / 2));
+    guest.keep_for(tenure.clone());
+    let [gift, desk] = [&guest, &bob].map(|it| stage.net.ask_each(from_ref(&alice), it, "new").remove(0));
+    let mut drain = guest.vat().begin_move(tenure, from_ref(&guest));
+    drain.skip_to_hold();
+    stage.run(1.5, &mut []);
+
+    let began = guest.vat().now();
+    desk.send(Payload { caps: [gift].into_iter().collect(), ..Payload::call("try") }).unwrap();
+    stage.net.flow();
+    assert_eq!(desk.failure(), None);
+    assert_eq!((guest.vat().now() - began).as_micros(), WORK.as_micros(), "his call did not run");
+    assert_eq!(drain.poll(), Progress::Done);
 }

@@ -26,7 +26,7 @@ type Unsaved = Arc<Mutex<VecDeque<Pause>>>;
 
 impl Servant for Worker {
     fn method(&self, name: &str) -> Option<Method> {
-        let index = ["new", "work", "save", "use"].iter().position(|it| *it == name)? as u32;
+        let index = ["new", "work", "save", "use", "try"].iter().position(|it| *it == name)? as u32;
         Some(Method { index, exclusive: false, is_async: false })
     }
 
@@ -41,7 +41,8 @@ impl Servant for Worker {
                 self.unsaved.lock().unwrap().extend(turn::this().unwrap().pause());
                 responder.reply(Ok(Payload::default()));
             }
-            _ => payload.caps[0].deliver(Payload::call("work"), responder),
+            3 => payload.caps[0].deliver(Payload::call("work"), responder),
+            _ => drop(payload.caps[0].call(Payload::call("work"))),
         }
     }
 }
