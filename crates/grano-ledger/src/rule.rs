@@ -26,6 +26,8 @@ pub(crate) enum Rule {
     CountVouchers,
     /// Log entries are synced before they are acknowledged.
     SyncLog,
+    /// A leadership's writes take effect once each, and with no gap.
+    NumberWrites,
     /// A member's process is refused once a later one has started.
     RefuseOldRuns,
     /// A start tells each member of the processes that the others know to be replaced.

@@ -65,6 +65,8 @@ pub(crate) enum Request {
     Append {
         request: AppendEntriesRequest<Types>,
         goal: Option<Goal>,
+        /// The entries before these were still on their way when it was sent.
+        follows: bool,
     },
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
@@ -77,16 +79,26 @@ pub(crate) enum Request {
     },
 }
 
-/// Some bytes of a large [`Envelope`]. The reply to the last part is the reply to that.
+impl Request {
+    /// Whether it carries records, or must not pass one that does.
+    pub(crate) fn takes_turn(&self) -> bool {
+        match self {
+            Self::Append { request, follows, .. } => *follows || !request.entries.is_empty(),
+            other => matches!(other, Self::Snapshot(_)),
+        }
+    }
+}
+
+/// Some bytes of a large [`Envelope`]. The reply to the part that completes it is the reply to that.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Part {
     pub transfer: u64,
     pub offset: usize,
     pub bytes: Bytes,
-    pub is_last: bool,
+    pub total: usize,
 }
 
-/// Piece `number` of the snapshot `transfer`. The last carries `end`.
+/// Piece `number` of the snapshot `transfer`. The first opens it, and the last carries `end`. Others come in any order.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SnapshotPiece {
     pub vote: Vote,

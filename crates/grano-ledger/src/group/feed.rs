@@ -7,10 +7,11 @@
 //!
 //! Raft allows any message to be delayed, so nothing here bears on safety.
 
-use std::time::Duration;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt};
 use openraft::{EntryPayload, raft::AppendEntriesRequest};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Group;
@@ -36,34 +37,40 @@ pub(super) struct Feed<S> {
     bytes_since_announced: usize,
     /// The latest entry that is no plain write. Nothing waits until its commit has been announced.
     pressing: Option<LogId>,
-    /// How long the follower has lately taken to acknowledge entries.
-    round_trip: Option<Duration>,
+    round_trip: RoundTrip,
+}
+
+/// How long a follower has lately taken to acknowledge entries.
+#[derive(Clone, Default)]
+pub(super) struct RoundTrip(Arc<Mutex<Option<Duration>>>);
+
+impl RoundTrip {
+    pub(super) fn record(&self, took: Duration) {
+        let mut lately = self.0.lock();
+        // It falls at once and rises slowly, so one slow sync does not make a follower slow to step in.
+        *lately = Some(took.min((lately.unwrap_or(took) * 7 + took) / 8));
+    }
 }
 
 impl<S: Stream<Item = Append> + Unpin> Feed<S> {
-    pub(super) fn new(input: S, to: MemberId) -> Self {
-        Self { input, to, announced: None, bytes_since_announced: 0, pressing: None, round_trip: None }
-    }
-
-    pub(super) fn record_round_trip(&mut self, took: Duration) {
-        // It falls at once and rises slowly, so one slow sync does not make a follower slow to step in.
-        self.round_trip = Some(took.min((self.round_trip.unwrap_or(took) * 7 + took) / 8));
+    pub(super) fn new(input: S, to: MemberId, round_trip: RoundTrip) -> Self {
+        Self { input, to, announced: None, bytes_since_announced: 0, pressing: None, round_trip }
     }
 
     /// The next request to send. It covers all that was taken from the input.
     pub(super) async fn next(&mut self, group: &Group) -> Option<Append> {
         let mut request = self.input.next().await?;
         let mut bytes = self.note(&request.entries);
-        // When the oldest and the newest of its entries came.
-        let mut came = (!request.entries.is_empty()).then(|| (Instant::now(), Instant::now()));
+        // When its first entries came, and when each of those did that are not committed yet.
+        let mut first = (!request.entries.is_empty()).then(Instant::now);
+        let mut awaited = VecDeque::from_iter(first.map(|now| (request.last_log_id(), now)));
         while bytes < BATCH_BYTES && self.is_routine(group) {
-            let is_committed = request.last_log_id() <= request.leader_commit;
-            let deadline = match came {
-                None => None,
-                Some((oldest, _)) if is_committed => Some(oldest + BATCH_TIME),
-                Some(_) if group.is_favourite(self.to) => break,
-                Some((oldest, newest)) => Some((oldest + BATCH_TIME).min(newest + self.patience())),
-            };
+            awaited.retain(|(entry, _)| *entry > request.leader_commit);
+            let late_at = awaited.front().map(|&(_, came)| came + self.patience());
+            if late_at.is_some() && group.is_favourite(self.to) {
+                break;
+            }
+            let deadline = first.map(|came| came + BATCH_TIME).into_iter().chain(late_at).min();
             let next = match deadline {
                 Some(deadline) => tokio::time::timeout_at(deadline, self.input.next()).await,
                 None => Ok(self.input.next().await),
@@ -73,15 +80,16 @@ impl<S: Stream<Item = Append> + Unpin> Feed<S> {
                     bytes += self.note(&next.entries);
                     if !next.entries.is_empty() {
                         let now = Instant::now();
-                        came = Some((came.map_or(now, |(oldest, _)| oldest), now));
+                        first.get_or_insert(now);
+                        awaited.push_back((next.last_log_id(), now));
                     }
                     request.entries.extend(next.entries);
                     request.leader_commit = next.leader_commit;
                 }
                 Ok(None) => break,
                 Err(_) => {
-                    if !is_committed && came.is_some_and(|(_, newest)| newest.elapsed() >= self.patience()) {
-                        group.favour(Some(self.to));
+                    if late_at.is_some_and(|time| Instant::now() >= time) {
+                        group.favour(self.to);
                     }
                     break;
                 }
@@ -119,6 +127,6 @@ impl<S: Stream<Item = Append> + Unpin> Feed<S> {
 
     /// A write that takes longer than this would have been quicker through this follower.
     fn patience(&self) -> Duration {
-        self.round_trip.unwrap_or_default() * 5 / 4 + ms(1)
+        self.round_trip.0.lock().unwrap_or_default() * 5 / 4 + ms(1)
     }
 }

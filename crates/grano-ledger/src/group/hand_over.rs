@@ -60,7 +60,7 @@ impl Trial {
         group.state.lock().making_way_in = Some(term);
         let Some(leadership) = group.leadership().filter(|_| self.0.is_none()) else { return Some(ready) };
         self.0 = Some(TrialWrite { term, after, time: group.host.now() });
-        let nothing = Command::Write { epoch: leadership.term(), changes: Bytes::new() };
+        let nothing = Command::Write { epoch: leadership.term(), changes: Bytes::new(), number: 0 };
         let _ = raft.client_write_ff(nothing, None).await;
         None
     }

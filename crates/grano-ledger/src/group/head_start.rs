@@ -97,7 +97,7 @@ impl Group {
         if held.is_some() && entries.first().is_some_and(|first| first.log_id.index == held.next_index()) {
             let request = AppendEntriesRequest { vote, prev_log_id: held, entries, leader_commit: goal };
             // With no goal it is never in step, and so does not pass for a member.
-            match self.call(keeper, Request::Append { request, goal: None }, TIMEOUT).await? {
+            match self.call(keeper, Request::Append { request, goal: None, follows: false }, TIMEOUT).await? {
                 Response::Append { result: Appended::Upto(upto), .. } if upto > held => {
                     return Ok(Progress::Holds(upto));
                 }
@@ -110,7 +110,7 @@ impl Group {
             self.machine.clone().get_current_snapshot().await.map_err(|error| error.to_string())?;
         let snapshot = snapshot.ok_or("this member has no records")?;
         let holds = Progress::Holds(snapshot.meta.last_log_id);
-        let mut client = Network(self.clone(), self.history_id()).new_client(keeper.id, keeper).await;
+        let client = Network(self.clone(), self.history_id()).new_client(keeper.id, keeper).await;
         let theirs = client.send_snapshot(vote, snapshot).await.map_err(|error| error.to_string())?;
         Ok(if theirs == vote { holds } else { Progress::Outvoted })
     }

@@ -136,7 +136,9 @@ impl Group {
     pub(crate) fn acknowledged(&self, by: MemberId, term: u64, sent: Time, stance: Stance) {
         let ack = Ack { term, sent, received: self.host.now(), stance };
         let mut state = self.state.lock();
-        state.favourite.get_or_insert(by);
+        if state.stepping_in.remove(&by) || state.favourite.is_none() {
+            state.favourite = Some(by);
+        }
         let latest = state.acks.entry(by).or_insert(ack);
         if (term, sent) >= (latest.term, latest.sent) {
             *latest = ack;
@@ -166,9 +168,14 @@ impl Group {
         self.state.lock().favourite.is_none_or(|favourite| favourite == follower)
     }
 
-    /// With `None`, every follower is the favourite until one of them has answered.
-    pub(crate) fn favour(&self, follower: Option<MemberId>) {
-        self.state.lock().favourite = follower;
+    /// Makes it the favourite once it has answered.
+    pub(crate) fn favour(&self, follower: MemberId) {
+        self.state.lock().stepping_in.insert(follower);
+    }
+
+    /// Every follower is the favourite until one of them has answered.
+    pub(crate) fn favour_all(&self) {
+        self.state.lock().favourite = None;
     }
 
     /// Any other leader is looking for a successor, who must be kept up to date.

@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{FutureExt, Stream, StreamExt, stream};
+use futures_util::{
+    FutureExt, Stream, StreamExt,
+    stream::{self, FuturesOrdered},
+};
 use openraft::{
     AnyError, RaftNetworkFactory, RaftNetworkV2,
     base::{BoxFuture, BoxStream},
@@ -20,10 +23,15 @@ use openraft::{
     },
 };
 
-use super::{Group, feed::Feed, hand_over::SILENCE, origin::NOBODY};
+use super::{
+    Group, MAX_WINDOW,
+    feed::{Feed, RoundTrip},
+    hand_over::SILENCE,
+    origin::NOBODY,
+};
 use crate::{
     Batch, Member, MemberId, keys,
-    raft::{Image, Snapshot, Types, Vote},
+    raft::{Image, Snapshot, Types, Vote, size_of_entry},
     time::{GIVE_UP, HUNG, LEASE, ms},
     wire::{Appended, Request, Response, SnapshotPiece},
 };
@@ -34,6 +42,9 @@ const ASK_AGAIN: Duration = ms(200);
 /// How long one piece of a snapshot is offered to a member that runs, but whose store keeps it waiting.
 const PIECE_PATIENCE: Duration = ms(60_000);
 const PIECE_BYTES: usize = 2 << 20;
+/// One more than fills the window, so that the next is ready when there is room.
+const PIECES_IN_FLIGHT: usize = MAX_WINDOW / PIECE_BYTES + 1;
+const APPENDS_IN_FLIGHT: usize = 256;
 
 /// With the history that this Raft belongs to, since its last messages may leave after the group has gone on.
 pub(crate) struct Network(pub Arc<Group>, pub Option<u64>);
@@ -44,7 +55,7 @@ pub(crate) struct Client {
     to: Member,
     timeout: Duration,
     /// Whether the last call failed.
-    is_silent: bool,
+    is_silent: AtomicBool,
     /// Whether a heartbeat has been answered late, but within a lease, since the last one left.
     was_late: Arc<AtomicBool>,
 }
@@ -53,13 +64,13 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, _: MemberId, to: &Member) -> Client {
-        self.0.favour(None);
+        self.0.favour_all();
         Client {
             group: self.0.clone(),
             history: self.1,
             to: to.clone(),
             timeout: TIMEOUT,
-            is_silent: false,
+            is_silent: false.into(),
             was_late: Arc::default(),
         }
     }
@@ -70,7 +81,7 @@ impl RaftNetworkFactory<Types> for Network {
             history: self.1,
             to: to.clone(),
             timeout: HEARTBEAT_TIMEOUT,
-            is_silent: false,
+            is_silent: false.into(),
             was_late: Arc::default(),
         }
     }
@@ -85,7 +96,7 @@ fn mismatch() -> Unreachable<Types> {
 }
 
 impl Client {
-    async fn call(&mut self, request: Request) -> Result<Response, Unreachable<Types>> {
+    async fn call(&self, request: Request) -> Result<Response, Unreachable<Types>> {
         let heartbeat_term = match &request {
             Request::Append { request, .. } if self.timeout == HEARTBEAT_TIMEOUT => {
                 Some(request.vote.leader_id.term)
@@ -96,12 +107,13 @@ impl Client {
             Some(term) => self.beat(request, term).left_future(),
             None => self.group.call_within(self.history, &self.to, request, self.timeout).right_future(),
         };
-        let reply = if self.is_silent { self.unless_it_returns(call).await } else { call.await };
-        if let (Err(why), true, false) = (&reply, heartbeat_term.is_some(), self.is_silent) {
+        let reply =
+            if self.is_silent.load(Relaxed) { self.unless_it_returns(call).await } else { call.await };
+        if let (Err(why), true, false) = (&reply, heartbeat_term.is_some(), self.is_silent.load(Relaxed)) {
             let (home, member) = (self.group.home, self.to.id);
             tracing::warn!(%home, %member, ?why, "a member of a ledger group has stopped taking its writes");
         }
-        self.is_silent = reply.is_err();
+        self.is_silent.store(reply.is_err(), Relaxed);
         reply.map_err(unreachable)
     }
 
@@ -163,7 +175,7 @@ impl Client {
     }
 
     /// A store that takes in much at once stalls now and then. To begin again would only lead to the same stall.
-    async fn send_piece(&mut self, piece: SnapshotPiece) -> Result<Response, Unreachable<Types>> {
+    async fn send_piece(&self, piece: SnapshotPiece) -> Result<Response, Unreachable<Types>> {
         let (group, to) = (self.group.clone(), self.to.id);
         let latest_run = || group.state.lock().runs.latest(to);
         let (run, deadline) = (latest_run(), group.host.now() + PIECE_PATIENCE);
@@ -182,7 +194,7 @@ impl Client {
     }
 
     pub(super) async fn send_snapshot(
-        &mut self,
+        &self,
         vote: Vote,
         snapshot: Snapshot,
     ) -> Result<Vote, Unreachable<Types>> {
@@ -194,6 +206,7 @@ impl Client {
         let prefix = keys::records(self.group.home, generation);
         let (mut from, to) = (prefix.clone(), keys::end_of(&prefix));
         let (transfer, mut number) = (self.group.host.random(), 0);
+        let mut answers = FuturesOrdered::new();
         loop {
             let (mut records, mut rest) = (Batch::new(), None);
             let scanned = view.scan(&from, &to, &mut |key, value| {
@@ -209,35 +222,43 @@ impl Client {
             let records = records.into_bytes().map_err(unreachable)?.into();
             let end = rest.is_none().then(|| (snapshot.meta.clone(), tenure));
             let piece = SnapshotPiece { vote, transfer, number, records, end };
-            let Response::Snapshot(theirs) = self.send_piece(piece).await? else {
-                return Err(mismatch());
-            };
-            match rest {
-                Some(rest) if theirs <= vote => (from, number) = (rest, number + 1),
-                _ if theirs == vote => return Ok(vote),
-                _ => return Ok(self.disown(theirs)),
+            let mut piece = Some(piece);
+            // The first piece and the last go alone.
+            let most = if number == 0 || rest.is_none() { 1 } else { PIECES_IN_FLIGHT };
+            loop {
+                if let Some(piece) = piece.take_if(|_| answers.len() < most) {
+                    answers.push_back(self.send_piece(piece));
+                }
+                if answers.len() < most {
+                    break;
+                }
+                match answers.next().await.transpose()? {
+                    Some(Response::Snapshot(theirs)) if theirs == vote => {}
+                    Some(Response::Snapshot(theirs)) => return Ok(self.disown(theirs)),
+                    _ => return Err(mismatch()),
+                }
             }
+            let Some(rest) = rest else { return Ok(vote) };
+            (from, number) = (rest, number + 1);
         }
     }
-}
 
-impl RaftNetworkV2<Types> for Client {
-    type SnapshotData = Image;
-
-    async fn append_entries(
-        &mut self,
+    async fn append(
+        &self,
         request: AppendEntriesRequest<Types>,
-        _: RPCOption,
+        follows: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         if self.group.has_fallen_silent(request.vote.leader_id.term, SILENCE) {
             return Err(unreachable("this member has fallen silent").into());
         }
-        if self.is_silent && !request.entries.is_empty() {
+        if self.is_silent.load(Relaxed) && !request.entries.is_empty() {
             self.await_running().await?;
         }
         let (term, sent) = (request.vote.leader_id.term, self.group.host.now());
         let goal = self.group.goal_for(self.to.id, term);
-        let Response::Append { result, stance } = self.call(Request::Append { request, goal }).await? else {
+        let Response::Append { result, stance } =
+            self.call(Request::Append { request, goal, follows }).await?
+        else {
             return Err(mismatch().into());
         };
         let result = match result {
@@ -250,28 +271,63 @@ impl RaftNetworkV2<Types> for Client {
         self.group.acknowledged(self.to.id, term, sent, stance);
         Ok(result)
     }
+}
 
-    /// One request at a time. Anything but a full acknowledgement ends the stream.
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Image;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.append(request, false).await
+    }
+
+    /// Requests leave without waiting for answers, unless the last one failed. Anything but a full acknowledgement ends the stream.
     fn stream_append<'s, S>(
         &'s mut self,
         input: S,
-        option: RPCOption,
+        _: RPCOption,
     ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let feed = Feed::new(input.fuse(), self.to.id);
-        let replies = stream::unfold(Some((self, feed, option)), async |state| {
-            let (client, mut feed, option) = state?;
-            let request = feed.next(&client.group).await?;
-            let (last, has_entries, sent) =
-                (request.last_log_id(), !request.entries.is_empty(), tokio::time::Instant::now());
-            let reply = client.append_entries(request, option.clone()).await;
-            if has_entries {
-                feed.record_round_trip(sent.elapsed());
+        let (client, round_trip) = (&*self, RoundTrip::default());
+        let feed = Feed::new(input.fuse(), client.to.id, round_trip.clone());
+        let requests =
+            stream::unfold(
+                feed,
+                move |mut feed| async move { Some((feed.next(&client.group).await?, feed)) },
+            );
+        let state = (requests.boxed().fuse(), FuturesOrdered::new(), 0, round_trip);
+        let replies = stream::unfold(Some(state), move |state| async move {
+            let (mut requests, mut answers, mut bytes, round_trip) = state?;
+            loop {
+                let most = if client.is_silent.load(Relaxed) { 1 } else { APPENDS_IN_FLIGHT };
+                let has_room = answers.len() < most && bytes <= MAX_WINDOW;
+                tokio::select! {
+                    biased;
+                    Some((reply, size, goes_on)) = answers.next() => {
+                        return Some((reply, bool::then_some(goes_on, (requests, answers, bytes - size, round_trip))));
+                    }
+                    Some(request) = requests.next(), if has_room => {
+                        let size: usize = request.entries.iter().map(size_of_entry).sum();
+                        let (follows, round_trip) = (!answers.is_empty(), round_trip.clone());
+                        bytes += size;
+                        answers.push_back(async move {
+                            let (last, sent) = (request.last_log_id(), tokio::time::Instant::now());
+                            let reply = client.append(request, follows).await;
+                            if size > 0 {
+                                round_trip.record(sent.elapsed());
+                            }
+                            let goes_on = matches!(reply, Ok(Ok(matched)) if matched == last);
+                            (reply, size, goes_on)
+                        }.boxed());
+                    }
+                    else => return None,
+                }
             }
-            let goes_on = matches!(reply, Ok(Ok(matched)) if matched == last);
-            Some((reply, goes_on.then_some((client, feed, option))))
         });
         std::future::ready(Ok(replies.boxed())).boxed()
     }

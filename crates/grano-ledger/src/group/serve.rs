@@ -12,12 +12,18 @@ use crate::{
     MemberId, Phase,
     raft::{Raft, Types},
     rule::Rule,
-    time::LEASE,
+    time::{GIVE_UP, LEASE},
     wire::{Appended, Claim, Envelope, Goal, Reply, Request, Response, Stance},
 };
 
 impl Group {
     pub(crate) async fn serve(self: Arc<Self>, from: MemberId, envelope: Envelope) -> Reply {
+        // To all that follows, this wait is only a longer path.
+        if let Request::Append { request, follows: true, .. } = &envelope.request
+            && self.has_member(from)
+        {
+            let _ = tokio::time::timeout(GIVE_UP, self.log.reaches(request.prev_log_id)).await;
+        }
         let is_known = self.has_member(from) || self.state.lock().runs.latest(from).is_some();
         let speaker = envelope.speaker.clone();
         if self.state.lock().runs.doubts(from, &speaker) {
@@ -75,7 +81,7 @@ impl Group {
                 }
                 Ok(Response::Farewell)
             }
-            Request::Append { request, goal } => self.append(&raft?, request, goal).await,
+            Request::Append { request, goal, .. } => self.append(&raft?, request, goal).await,
             Request::Vote(request) if request.last_log_id < self.floor() && Rule::VoteFloor.holds() => {
                 Err("the candidate's log is behind one that this member may have acknowledged".into())
             }

@@ -1,6 +1,6 @@
 //! Compacting the log, and receiving the snapshot that a member needs when it is too far behind.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use openraft::LogIdOptionExt;
 
@@ -48,11 +48,11 @@ impl Compaction {
 /// A snapshot on its way in. Its records go into a generation that nothing reads yet.
 pub(super) struct Incoming {
     transfer: u64,
-    next_piece: u64,
+    saved_pieces: BTreeSet<u64>,
     /// `None` once the last piece has been dealt with.
     generation: Option<u64>,
-    /// The number of the latest piece that was answered, and the answer, for a sender that missed it.
-    answered: Option<(u64, Vote)>,
+    /// The answer to the last piece, for a sender that missed it.
+    answer: Option<Vote>,
 }
 
 impl Group {
@@ -68,27 +68,29 @@ impl Group {
         }
         if piece.number == 0 && incoming.as_ref().is_none_or(|current| current.transfer != piece.transfer) {
             let generation = Some(self.host.random());
-            *incoming =
-                Some(Incoming { transfer: piece.transfer, next_piece: 0, generation, answered: None });
+            *incoming = Some(Incoming {
+                transfer: piece.transfer,
+                saved_pieces: BTreeSet::new(),
+                generation,
+                answer: None,
+            });
             tokio::spawn(self.clone().sweep());
         }
         let out_of_order = "the piece of the snapshot is out of order";
         let current = incoming.as_mut().filter(|it| it.transfer == piece.transfer).ok_or(out_of_order)?;
-        if let Some((_, answer)) = current.answered.filter(|(number, _)| *number == piece.number) {
-            return Ok(answer);
+        let Some(generation) = current.generation else { return Ok(current.answer.ok_or(out_of_order)?) };
+        if !current.saved_pieces.contains(&piece.number) {
+            self.save_records(generation, &piece.records).await.map_err(|error| error.to_string())?;
+            current.saved_pieces.insert(piece.number);
         }
-        let generation =
-            current.generation.filter(|_| current.next_piece == piece.number).ok_or(out_of_order)?;
-        self.save_records(generation, &piece.records).await.map_err(|error| error.to_string())?;
-        current.next_piece += 1;
-        let Some((meta, tenure)) = piece.end else {
-            current.answered = Some((piece.number, piece.vote));
-            return Ok(piece.vote);
-        };
+        let Some((meta, tenure)) = piece.end else { return Ok(piece.vote) };
+        if !current.saved_pieces.iter().copied().eq(0..=piece.number) {
+            return Err(out_of_order.into());
+        }
         let snapshot = Snapshot { meta, snapshot: Image { tenure, generation, view: None } };
         let response =
             raft.install_full_snapshot(piece.vote, snapshot).await.map_err(|error| error.to_string())?;
-        (current.generation, current.answered) = (None, Some((piece.number, response.vote)));
+        (current.generation, current.answer) = (None, Some(response.vote));
         tokio::spawn(self.clone().sweep());
         Ok(response.vote)
     }

@@ -12,7 +12,7 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 
 use super::{Command, Entry, LogId, Membership, Pledge, Types, Vote};
 use crate::{
@@ -36,6 +36,7 @@ pub(crate) struct Log {
     store: Arc<dyn Store>,
     state: Arc<Mutex<State>>,
     pub pledge: Arc<Pledge>,
+    appended: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -100,7 +101,13 @@ impl Log {
         let purged: Option<LogId> = store::load(&*store, &keys::purged(home))?;
         let vote = store::load(&*store, &keys::vote(home))?;
         let mut state = State { vote, purged, last: purged, ..State::default() };
-        let log = Self { home, store, state: Arc::default(), pledge: Arc::new(Pledge::new(None)) };
+        let log = Self {
+            home,
+            store,
+            state: Arc::default(),
+            pledge: Arc::new(Pledge::new(None)),
+            appended: Arc::default(),
+        };
         log.visit_stored(purged.next_index()..u64::MAX, |entry| {
             state.push(&entry);
             true
@@ -127,6 +134,17 @@ impl Log {
     /// Includes entries that are not synced yet, since others may already have acknowledged them.
     pub(crate) fn last(&self) -> Option<LogId> {
         self.state.lock().last
+    }
+
+    /// Waits for that entry, or a later one.
+    pub(crate) async fn reaches(&self, entry: Option<LogId>) {
+        loop {
+            let appended = self.appended.notified();
+            if self.last() >= entry {
+                return;
+            }
+            appended.await;
+        }
     }
 
     pub(crate) fn is_synced(&self) -> bool {
@@ -297,6 +315,7 @@ impl RaftLogStorage<Types> for Log {
             state.push(&entry);
             state.tail.push_back(entry);
         }
+        self.appended.notify_waiters();
         let (state, count) = (self.state.clone(), puts.len());
         let (pledge, last) = (self.pledge.clone(), self.last());
         let done = move |result: io::Result<()>| {

@@ -46,6 +46,9 @@ pub(crate) struct Tenure {
     /// `None` once it has been released.
     pub holder: Option<Holder>,
     pub stale: bool,
+    /// The number of its latest write.
+    #[serde(default)]
+    pub written: u64,
 }
 
 impl Tenure {
@@ -60,7 +63,7 @@ impl Tenure {
             Command::Begin { term: waited_in, .. } if waited_in != term => return Ok(Outcome::Fenced),
             Command::Begin { holder, stale, .. } => {
                 let epoch = (self.epoch + 1).max(term << 20);
-                *self = Self { epoch, holder: Some(holder), stale: self.stale || stale };
+                *self = Self { epoch, holder: Some(holder), stale: self.stale || stale, written: 0 };
                 return Ok(Outcome::Begun { epoch });
             }
             Command::Write { epoch, .. } | Command::Release { epoch }
@@ -70,7 +73,13 @@ impl Tenure {
             }
             Command::MarkStale => self.stale = true,
             Command::Release { .. } => self.holder = None,
-            Command::Write { changes, .. } => {
+            Command::Write { number: number @ 1.., .. }
+                if number != self.written + 1 && Rule::NumberWrites.holds() =>
+            {
+                return Ok(if number > self.written { Outcome::Early } else { Outcome::Done });
+            }
+            Command::Write { changes, number, .. } => {
+                self.written = self.written.max(number);
                 for change in batch::changes(&changes)? {
                     match change {
                         Change::Put(key, value) => puts.push(([prefix, key].concat(), Some(value.to_vec()))),

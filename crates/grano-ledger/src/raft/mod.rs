@@ -41,8 +41,15 @@ pub(crate) enum Command {
     /// Starts a leadership, if the entry has the term in which the old lease was waited out.
     /// Only entries of earlier formats set `stale`.
     Begin { term: u64, holder: Holder, stale: bool },
-    /// The batches of one group commit. A retry lands before the next write, so a repeat does no harm.
-    Write { epoch: u64, changes: Bytes },
+    /// The batches of one group commit.
+    Write {
+        epoch: u64,
+        changes: Bytes,
+        /// Its place in its leadership, from 1. It takes effect only once, and only after the one before.
+        /// An empty write, and one of an earlier format, has 0.
+        #[serde(default)]
+        number: u64,
+    },
     /// The holder has stopped serving, so the next need not wait.
     Release { epoch: u64 },
     /// Begins a history that may lack acknowledged writes.
@@ -64,8 +71,12 @@ impl fmt::Display for Command {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Done,
-    Begun { epoch: u64 },
+    Begun {
+        epoch: u64,
+    },
     Fenced,
+    /// An earlier write was lost or refused, so this one did nothing.
+    Early,
 }
 
 /// Elections and compaction are started by the group, which knows more than openraft does.

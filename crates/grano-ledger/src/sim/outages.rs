@@ -459,7 +459,7 @@ fn an_older_process_gets_no_acknowledgement_that_its_successor_has_not_heard_of(
         };
         // The question is answered while the entry waits for Raft's task.
         let (appended, reported) =
-            tokio::join!(biased; send(older, Request::Append { request, goal: None }), last_log(!older));
+            tokio::join!(biased; send(older, Request::Append { request, goal: None, follows: false }), last_log(!older));
         assert!(reported < Some(log_id), "the race was not staged");
         assert!(matches!(appended, Response::Replaced));
         Ok(())

@@ -1,3 +1,5 @@
+mod writes;
+
 use std::{
     collections::VecDeque,
     pin::Pin,
@@ -5,21 +7,18 @@ use std::{
     task::{Context, Poll},
 };
 
-use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, oneshot, watch};
 
 use crate::{
     Batch, Error, MAX_KEY, Member, MemberId, Result, keys,
-    raft::{Command, Machine, Outcome, Raft},
+    raft::{Machine, Raft},
     time::{BUSY_TICK, Time},
 };
 
 /// The most that may wait to be written. Each batch counts for its size and its bookkeeping.
 const QUEUE_BYTES: usize = 64 << 20;
 const BATCH_OVERHEAD: usize = 128;
-/// Batches share a log entry up to this size.
-const ENTRY_BYTES: usize = 1 << 20;
 const SCAN_BYTES: usize = 4 << 20;
 
 /// Until when a leadership may act on what it reads.
@@ -185,10 +184,13 @@ impl Leadership {
         match self.check().and_then(|()| batch.into_bytes()) {
             Ok(bytes) if queue.bytes + bytes.len() > room => drop(waiter.send(Err(Error::Busy))),
             Ok(bytes) => {
-                queue.bytes += bytes.len() + BATCH_OVERHEAD;
+                let (before, after) = (queue.bytes, queue.bytes + bytes.len() + BATCH_OVERHEAD);
+                queue.bytes = after;
                 queue.batches.push_back((bytes, waiter));
                 drop(queue);
-                self.0.queued.notify_one();
+                if writes::is_news(before, after) {
+                    self.0.queued.notify_one();
+                }
             }
             Err(error) => drop(waiter.send(Err(error))),
         }
@@ -312,61 +314,6 @@ impl Leadership {
         let waiting = std::mem::take(&mut *self.0.queue.lock());
         waiting.batches.into_iter().for_each(|(_, waiter)| drop(waiter.send(Err(error.clone()))));
         let _ = self.0.ended.set(error);
-    }
-
-    /// Whatever queued up while one entry was being committed becomes the next entry.
-    async fn commit_writes(self, raft: Raft) {
-        loop {
-            let (changes, waiters) = tokio::select! {
-                biased;
-                _ = self.ended() => return,
-                next = self.next_entry() => next,
-            };
-            let command = Command::Write { epoch: self.0.epoch, changes: changes.into() };
-            let outcome = tokio::select! {
-                biased;
-                error = self.ended() => Err(error),
-                () = self.commit(&raft, command) => self.check(),
-            };
-            waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
-        }
-    }
-
-    async fn next_entry(&self) -> (Vec<u8>, Vec<Waiter>) {
-        while self.0.queue.lock().batches.is_empty() {
-            self.0.queued.notified().await;
-        }
-        let (mut changes, mut waiters) = (Vec::new(), Vec::new());
-        let mut queue = self.0.queue.lock();
-        while let Some((bytes, waiter)) = queue
-            .batches
-            .pop_front_if(|(bytes, _)| changes.is_empty() || changes.len() + bytes.len() <= ENTRY_BYTES)
-        {
-            queue.bytes -= bytes.len() + BATCH_OVERHEAD;
-            changes.extend(bytes);
-            waiters.push(waiter);
-        }
-        (changes, waiters)
-    }
-
-    /// Proposes until the write is applied or fenced. If Raft itself fails, the group ends us.
-    ///
-    /// Only an election can lose a proposal. Short of one, a second copy would just queue behind the first.
-    async fn commit(&self, raft: &Raft, command: Command) {
-        let mut elections = raft.server_metrics();
-        loop {
-            drop(elections.borrow_and_update());
-            let outcome = tokio::select! {
-                biased;
-                response = raft.client_write(command.clone()) => response.ok().map(|response| response.data),
-                _ = elections.changed() => None,
-            };
-            match outcome {
-                Some(Outcome::Fenced) => return self.end(superseded()),
-                Some(_) => return,
-                None => tokio::time::sleep(BUSY_TICK).await,
-            }
-        }
     }
 }
 

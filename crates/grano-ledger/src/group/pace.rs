@@ -1,0 +1,109 @@
+//! How much may be on its way to one member: what its path carries in about a quarter of a second.
+//!
+//! A heartbeat then waits little, and a request that is given up soon stops using the path.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{
+    time::{Time, ms},
+    wire::MAX_PART,
+};
+
+const MIN_WINDOW: usize = 2 << 10;
+pub(super) const FIRST_WINDOW: usize = 8 << 10;
+pub(crate) const MAX_WINDOW: usize = 4 << 20;
+/// How much a full window should add to a round trip.
+const AIM: Duration = ms(250);
+/// A busy member is slow whatever it is sent, so a window this small shrinks only when heartbeats are at risk.
+const SMALL_WINDOW: usize = 32 << 10;
+const SMALL_AIM: Duration = ms(800);
+/// How long a measure of the path is believed.
+const FRESH: Duration = ms(1000);
+
+#[derive(Default)]
+pub(super) struct Path {
+    /// Held by the request whose parts are leaving.
+    pub turn: tokio::sync::Mutex<()>,
+    pub landed: Notify,
+    in_flight: Mutex<usize>,
+    pace: Mutex<Pace>,
+}
+
+/// A message's place in the window.
+pub(super) struct Flight {
+    path: Arc<Path>,
+    pub size: usize,
+    /// What was in flight once it had left.
+    load: usize,
+    sent: Time,
+}
+
+impl Path {
+    /// Room for up to `wanted` bytes, unless something must land first.
+    pub(super) fn room(self: &Arc<Self>, wanted: usize, now: Time) -> Option<Flight> {
+        let window = self.pace.lock().window(now);
+        let size = wanted.min(window).min(MAX_PART);
+        let fits = *self.in_flight.lock() + size <= window;
+        fits.then(|| {
+            let mut in_flight = self.in_flight.lock();
+            *in_flight += size;
+            Flight { path: self.clone(), size, load: *in_flight, sent: now }
+        })
+    }
+
+    /// For a small message that waits for nothing.
+    pub(super) fn pass(self: &Arc<Self>, now: Time) -> Flight {
+        Flight { path: self.clone(), size: 0, load: 0, sent: now }
+    }
+}
+
+impl Flight {
+    pub(super) fn answered(self, is_inner: bool, now: Time) {
+        self.path.pace.lock().measure(self.load, is_inner, self.sent, now);
+    }
+
+    pub(super) fn failed(self) {
+        *self.path.pace.lock() = Pace::default();
+    }
+}
+
+impl Drop for Flight {
+    fn drop(&mut self) {
+        *self.path.in_flight.lock() -= self.size;
+        self.path.landed.notify_waiters();
+    }
+}
+
+/// What is known of the path, since the last call that failed.
+struct Pace {
+    window: usize,
+    measured: Time,
+    round_trip: Duration,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { window: FIRST_WINDOW, measured: Time::ZERO, round_trip: Duration::MAX }
+    }
+}
+
+impl Pace {
+    fn window(&self, now: Time) -> usize {
+        if now < self.measured + FRESH { self.window } else { self.window.min(FIRST_WINDOW) }
+    }
+
+    /// Any but an inner part may have waited for the member's disk, so it can show only that the path is fast.
+    fn measure(&mut self, load: usize, is_inner: bool, sent: Time, now: Time) {
+        self.round_trip = self.round_trip.min(now - sent);
+        let added = now - sent - self.round_trip;
+        let fits = |time: Duration| (load as f64 * time.div_duration_f64(added.max(AIM / 4))) as usize;
+        let window =
+            fits(AIM).max(fits(SMALL_AIM).min(SMALL_WINDOW).min(4 * load)).clamp(MIN_WINDOW, MAX_WINDOW);
+        if (is_inner && added > AIM / 4) || window >= self.window(now) {
+            (self.window, self.measured) = (window, now);
+        }
+    }
+}

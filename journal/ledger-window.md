@@ -1,0 +1,55 @@
+# A window of writes
+
+## The problem
+
+The manual advises keepers in other regions. With them 40 ms away a node saved 2.2 MB a second, and a wiped keeper took 36 s for 100 MB.
+Four layers each waited for an answer before going on: a leadership's entries, the appends to one follower, the parts of one request, and a snapshot's pieces.
+The roof is the path and the disk, and 25 MB/s needs only 1 MB in flight.
+
+## Entries
+
+One entry at a time was also what kept writes in order. After an election it was proposed again, and a repeat of the last write does no harm. With several, a repeat takes the records back in time.
+And openraft refuses a write while its own lease has lapsed, so it can hold the first, refuse the second and take the third.
+
+| Option | Verdict |
+|---|---|
+| Larger entries, one at a time. | A small save still waits for two round trips. |
+| End the leadership when a proposal is in doubt. | An outage of 4 s would break every reference. |
+| After an election, read the log to see what has survived. | It misses the refusal, and a snapshot may have replaced that log. |
+| **Number the writes, and apply only the next.** | Chosen. It is three lines of the state machine, and the proposer can then repeat everything. |
+
+An entry costs the three members about 500,000 instructions, so small writes must still share one. An entry that is not full waits for the commit of the one before, but 4 ms at most.
+Near keepers therefore see no change, and far ones at most 250 small entries a second.
+
+## Appends and parts
+
+The transport may reorder, and does: large messages go to another object, so that heartbeats pass them. Raft takes an early append for a conflict, and starts probing.
+So an append says whether its predecessor was unanswered, and the follower then holds it until its log has that. The wait comes before every check, so for safety it is only a slower network.
+
+The rule that sized one part now sizes the window: what adds 0.25 s to a round trip. Below 256 KiB that is still one part at a time, so slow paths behave as they did.
+The cost is that a path which slows suddenly can have 4 MiB on it, where it had 256 KiB.
+
+A snapshot's pieces are puts into a fresh generation, so they need no order. The receiver checks at the last that it has them all. A count would not do, since a late copy of the first piece can reopen a transfer after a restart.
+
+## Results
+
+Three nodes, a client and three relays in Python shared four cores of a loaded machine, without link-time optimisation. The client is 40 ms away too. These are single runs.
+
+| Keepers 40 ms away | Before | After |
+|---|---|---|
+| Saves of 500 kB, four at a time, MB/s | 2.2 | 11 |
+| Eight; sixteen at a time | | 23; 29 |
+| A bystander's median save beside those, with a floor of 80 ms | | 144; 226 ms |
+| Small saves a second, 8,192 at a time; their median | 15,200; 506 ms | 45,800; 165 ms |
+| The same, 1,024 at a time | 5,200; 187 ms | 7,300; 135 ms |
+| A wiped keeper gets 100 MB | 36 s | 4.3 s |
+
+Four saves at a time cannot reach 25 MB/s, since each takes the client's round trip too. In the simulation, where work takes no time, a small write beside 25 MB/s commits within 80 ms on a path of 40 to 50.
+On real cores it also waits for the encoding and applying of the writes ahead of it.
+
+## Wrong guesses
+
+- The second keeper stepped in when the *newest* write was late. Under a window there is always a newer one, so it now goes by the oldest that is not committed.
+- A write was proposed again at any change of openraft's server metrics, which include the members. So adding keepers sent a large write three times. Only a change of vote or role counts now.
+- A seed no longer replayed: two followers' tasks, which tokio wakes in a random order, could now change the favourite at the same instant. It now changes when an answer arrives.
+- My first counterexample for the numbers cut the home off across an election. It passed without them, since the repeats were applied in one step. The refused write shows the gap.
