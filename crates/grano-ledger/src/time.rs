@@ -29,6 +29,8 @@ pub(crate) const LEASE: Duration = ms(2500);
 pub(crate) const LEASE_WAIT: Duration = ms(2600);
 /// The silence after which a follower looks for a new leader.
 pub(crate) const ELECTION: Duration = ms(3000);
+/// How long a follower stands by a silent leader when the other asks, which may have last heard a round earlier.
+pub(crate) const LOYALTY: Duration = ms(2900);
 /// The least silence of the home after which a keeper serves: an outage of 4 s, a heartbeat before it, and time to be heard.
 pub(crate) const TAKEOVER: Duration = ms(4850);
 /// A leadership whose lease has been lapsed this long ends, so that its callers stop waiting.

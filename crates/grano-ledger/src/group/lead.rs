@@ -31,11 +31,11 @@ const PROPOSAL_CHECK: Duration = ms(2000);
 /// A member's latest acknowledgement of this one as leader.
 #[derive(Clone, Copy)]
 pub(super) struct Ack {
-    term: u64,
+    pub term: u64,
     /// When the acknowledged message was sent.
-    sent: Time,
+    pub sent: Time,
     received: Time,
-    stance: Stance,
+    pub stance: Stance,
 }
 
 #[derive(Default)]

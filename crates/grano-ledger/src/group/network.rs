@@ -255,6 +255,11 @@ impl Client {
             self.await_running().await?;
         }
         let (term, sent) = (request.vote.leader_id.term, self.group.host.now());
+        // openraft cannot skip a follower, so it is given that one's last answer again. That can
+        // only prolong its own idea of a lease, which nothing here relies on.
+        if self.timeout == HEARTBEAT_TIMEOUT && self.group.can_sit_out(self.to.id, term) {
+            return Ok(Ok(request.prev_log_id));
+        }
         let goal = self.group.goal_for(self.to.id, term);
         let Response::Append { result, stance } =
             self.call(Request::Append { request, goal, follows }).await?

@@ -238,16 +238,6 @@ fn a_failed_disk_does_not_stall_another_members_restart() {
 }
 
 #[test]
-fn an_idle_group_sends_two_heartbeats_a_second_to_each_keeper() {
-    let mut sim = Sim::new(0, true);
-    sim.checker.writing = false;
-    sim.run(2000);
-    let before = sim.net.sent();
-    sim.run(10_000);
-    assert!((70..=84).contains(&(sim.net.sent() - before)), "{} packets", sim.net.sent() - before);
-}
-
-#[test]
 fn a_home_that_restarts_without_an_entry_that_it_sent_serves_soon() {
     for_each_seed(true, |sim| {
         sim.checker.writing = false;

@@ -271,3 +271,14 @@ fn writes_that_outrun_the_copy_wait_only_for_the_records_when_the_keepers_join()
     sim.expect(has_keepers(&sim), "they have joined");
     assert_eq!(sim.finish(), Ok(()));
 }
+
+#[test]
+fn an_idle_group_sends_four_messages_a_second_and_stays_whole() {
+    let mut sim = Sim::new(0, true);
+    sim.checker.writing = false;
+    sim.run(3000);
+    let before = sim.net.sent();
+    assert!(!sim.run_until(20_000, |sim| !sim.is_whole()));
+    assert!((78..=82).contains(&(sim.net.sent() - before)), "{}", sim.net.sent() - before);
+    expect_first_leadership(sim);
+}
