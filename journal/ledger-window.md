@@ -53,3 +53,4 @@ On real cores it also waits for the encoding and applying of the writes ahead of
 - A write was proposed again at any change of openraft's server metrics, which include the members. So adding keepers sent a large write three times. Only a change of vote or role counts now.
 - A seed no longer replayed: two followers' tasks, which tokio wakes in a random order, could now change the favourite at the same instant. It now changes when an answer arrives.
 - My first counterexample for the numbers cut the home off across an election. It passed without them, since the repeats were applied in one step. The refused write shows the gap.
+- A window that no answer had matched for a second fell to 8 KiB, so a steady flow below its peak stalled for a round trip. It now falls to what the latest answer showed.

@@ -81,18 +81,26 @@ impl Drop for Flight {
 struct Pace {
     window: usize,
     measured: Time,
+    /// What the latest answer has shown, and when. A steady flow falls back on that, and does not start again.
+    latest: (usize, Time),
     round_trip: Duration,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { window: FIRST_WINDOW, measured: Time::ZERO, round_trip: Duration::MAX }
+        Self {
+            window: FIRST_WINDOW,
+            measured: Time::ZERO,
+            latest: (0, Time::ZERO),
+            round_trip: Duration::MAX,
+        }
     }
 }
 
 impl Pace {
     fn window(&self, now: Time) -> usize {
-        if now < self.measured + FRESH { self.window } else { self.window.min(FIRST_WINDOW) }
+        let fresh = |(window, time): (usize, Time)| if now < time + FRESH { window } else { 0 };
+        fresh((self.window, self.measured)).max(fresh(self.latest)).max(FIRST_WINDOW).min(self.window)
     }
 
     /// Any but an inner part may have waited for the member's disk, so it can show only that the path is fast.
@@ -104,6 +112,9 @@ impl Pace {
             fits(AIM).max(fits(SMALL_AIM).min(SMALL_WINDOW).min(4 * load)).clamp(MIN_WINDOW, MAX_WINDOW);
         if (is_inner && added > AIM / 4) || window >= self.window(now) {
             (self.window, self.measured) = (window, now);
+        }
+        if load > 0 {
+            self.latest = (window, now);
         }
     }
 }
