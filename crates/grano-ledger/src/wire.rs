@@ -18,6 +18,8 @@ use crate::{
 /// The largest request that a [`Transport`](crate::Transport) is asked to carry, in bytes.
 pub const MAX_MESSAGE: usize = MAX_PART + 1024;
 pub(crate) const MAX_PART: usize = 256 << 10;
+/// The most that may be on its way to one member.
+pub(crate) const MAX_WINDOW: usize = 4 << 20;
 /// The most that is read from a node that is no member. That is enough to ask for a report.
 pub(crate) const MAX_FROM_STRANGER: usize = 4096;
 

@@ -24,7 +24,7 @@ use openraft::{
 };
 
 use super::{
-    Group, MAX_WINDOW,
+    Group,
     feed::{Feed, RoundTrip},
     hand_over::SILENCE,
     origin::NOBODY,
@@ -33,7 +33,7 @@ use crate::{
     Batch, Member, MemberId, keys,
     raft::{Image, Snapshot, Types, Vote, size_of_entry},
     time::{GIVE_UP, HUNG, LEASE, ms},
-    wire::{Appended, Request, Response, SnapshotPiece},
+    wire::{Appended, MAX_WINDOW, Request, Response, SnapshotPiece},
 };
 
 const HEARTBEAT_TIMEOUT: Duration = ms(1500);

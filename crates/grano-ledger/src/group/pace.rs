@@ -9,12 +9,11 @@ use tokio::sync::Notify;
 
 use crate::{
     time::{Time, ms},
-    wire::MAX_PART,
+    wire::{MAX_PART, MAX_WINDOW},
 };
 
 const MIN_WINDOW: usize = 2 << 10;
 pub(super) const FIRST_WINDOW: usize = 8 << 10;
-pub(crate) const MAX_WINDOW: usize = 4 << 20;
 /// How much a full window should add to a round trip.
 const AIM: Duration = ms(250);
 /// A busy member is slow whatever it is sent, so a window this small shrinks only when heartbeats are at risk.

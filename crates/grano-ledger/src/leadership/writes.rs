@@ -9,9 +9,9 @@ use tokio::time::Instant;
 
 use super::{BATCH_OVERHEAD, Leadership, Waiter, superseded};
 use crate::{
-    group::MAX_WINDOW,
     raft::{Command, Outcome, Raft, Types},
     time::{BUSY_TICK, ms},
+    wire::MAX_WINDOW,
 };
 
 /// Batches share a log entry up to this size.
