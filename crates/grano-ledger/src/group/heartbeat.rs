@@ -24,9 +24,10 @@ impl Group {
         if !self.means_to_stay() || self.is_changing_members() {
             return false;
         }
-        let now = self.host.now();
+        let (now, membership) = (self.host.now(), self.membership());
         let state = self.state.lock();
-        let answers = state.acks.iter().filter(|(_, ack)| ack.term == term && now < ack.sent + TWO_ROUNDS);
+        let of_members = state.acks.iter().filter(|(id, _)| membership.get_node(id).is_some());
+        let answers = of_members.filter(|(_, ack)| ack.term == term && now < ack.sent + TWO_ROUNDS);
         let is_needed = answers.clone().all(|(_, ack)| now >= ack.sent + STANDS_IN);
         let turn = answers.min_by_key(|(_, ack)| ack.sent).map(|(&id, _)| id).filter(|_| is_needed);
         let is_fresh = |ack: &Ack| ack.term == term && now < ack.sent + ONE_ROUND && ack.stance.is_in_step;
