@@ -308,3 +308,16 @@ fn a_key_that_cannot_be_honoured_is_named() {
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("`cert_ttl_s`"));
 }
+
+#[test]
+fn a_ramp_reports_each_step_and_stops_after_two_that_are_not_carried() {
+    let folder = TempDir::new().unwrap();
+    let mut command = bench(folder.path(), "ramp", &["hot_nodes=[1, 0.5, 0.6]"]);
+    // No share is quicker than its path.
+    let output = command.args(["--rise=100", "--seconds=1", "--steps=5", "--limit-ms=-1"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    let starts: Vec<_> = text.lines().skip(1).filter_map(|line| line.split_whitespace().next()).collect();
+    assert_eq!(starts, ["300", "600", "carried"]);
+    assert!(text.ends_with("carried 0 messages a second\n"));
+}

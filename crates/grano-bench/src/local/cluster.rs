@@ -15,7 +15,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use tempfile::TempDir;
 
 use super::nap;
-use crate::check::Records;
+use crate::check::{Histogram, Latency, Records};
 use crate::clock::{Clock, Nanos};
 use crate::conditions::Network;
 use crate::load::Rig;
@@ -48,8 +48,8 @@ impl Drop for Process {
 pub struct NodeOptions<'a> {
     pub history: Option<&'a Path>,
     pub rig: Rig,
-    /// One for each node, or none to leave them free.
-    pub cores: &'a [usize],
+    /// Those of each node. Any further nodes are left free.
+    pub cores: &'a [Vec<usize>],
 }
 
 pub struct Cluster<'a> {
@@ -115,9 +115,9 @@ impl<'a> Cluster<'a> {
         // Its own group keeps Ctrl-C for the supervisor, which then cleans up.
         command.stdin(self.record_files[node].try_clone()?).stdout(Stdio::null()).process_group(0);
         self.network.attach(node, &mut command);
-        if let Some(&core) = self.options.cores.get(node) {
+        if let Some(cores) = self.options.cores.get(node) {
             let mut only = CpuSet::new();
-            only.set(core);
+            cores.iter().for_each(|&core| only.set(core));
             // SAFETY: the closure makes one system call and neither allocates nor locks.
             unsafe { command.pre_exec(move || Ok(sched_setaffinity(None, &only)?)) };
         }
@@ -149,6 +149,21 @@ impl<'a> Cluster<'a> {
             }
             nap(self.clock.now(), deadline);
         }
+    }
+
+    /// Fails if a node has seen a promise broken so far.
+    pub fn check_promises(&self) -> Result<()> {
+        let mut notes = self.records.iter().flat_map(|records| records.board.violation_notes.read());
+        notes.next().map_or(Ok(()), |note| bail!("a promise was broken: {note}"))
+    }
+
+    /// Those of all the nodes so far.
+    pub fn latencies(&self, latency: Latency) -> Histogram {
+        let mut all = Histogram::default();
+        self.records
+            .iter()
+            .for_each(|records| all.merge(&records.board.latencies[latency as usize].snapshot()));
+        all
     }
 
     fn signal(&mut self, node: usize, signal: Signal, state: State) -> Result<()> {

@@ -163,16 +163,10 @@ impl Trial<'_> {
     /// Waits until `at`, and fails if a promise has been broken.
     fn read(&self, cluster: &mut Cluster, at: Nanos) -> Result<Reading> {
         cluster.wait(at, |_| false)?;
-        let boards = || cluster.records.iter().map(|records| records.board);
-        let violations: Vec<_> = boards().flat_map(|board| board.violation_notes.read()).collect();
-        ensure!(violations.is_empty(), "a promise was broken: {}", violations[0]);
+        cluster.check_promises()?;
         let of = |records: &Records, count: Count| records.board.counts[count as usize].load(Relaxed);
         let sum = |count| cluster.records.iter().map(|records| of(records, count)).sum();
-        let times = |latency: Latency| {
-            let mut all = Histogram::default();
-            boards().for_each(|board| all.merge(&board.latencies[latency as usize].snapshot()));
-            all
-        };
+        let times = |latency| cluster.latencies(latency);
         let (served, calls, bystander_calls) = match self.target {
             Target::AllNodes => (sum(Count::MessagesDone), Latency::Call, None),
             Target::BusyHost => {
@@ -284,7 +278,8 @@ impl Trial<'_> {
             busy_host: self.target == Target::BusyHost,
             plant: None,
         };
-        let options = NodeOptions { cores: self.cores, rig, history: None };
+        let cores = Vec::from_iter(self.cores.iter().map(|&core| vec![core]));
+        let options = NodeOptions { cores: &cores, rig, history: None };
         let mut cluster = Cluster::start(&plan, Network::start(&plan.workload.network)?, options)?;
         cluster
             .wait(NEVER, |cluster| cluster.records.iter().all(|records| records.phase() == Phase::Ready))?;

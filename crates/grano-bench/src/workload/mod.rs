@@ -27,6 +27,7 @@ pub struct Workload {
     pub community: Community,
     pub contacts: u32,
     pub hot_objects: HotObjects,
+    pub hot_nodes: Option<HotNodes>,
     pub msg_rate: f64,
     pub msg_mix: Vec<MessageRow>,
     pub share_rate: f64,
@@ -56,6 +57,16 @@ pub struct Community {
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 pub struct HotObjects {
     pub count: u32,
+    pub prob: f64,
+}
+
+/// The first nodes, which are made busier than the rest.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct HotNodes {
+    pub count: usize,
+    /// Their peers' part of all the weight.
+    pub weight: f64,
+    /// The probability that a contact of any other peer is on them.
     pub prob: f64,
 }
 
@@ -171,6 +182,10 @@ pub const WARM_UP_S: usize = 10;
 impl Workload {
     pub fn node_of(&self, peer: u32) -> usize {
         peer as usize % self.nodes
+    }
+
+    pub fn is_on_hot_node(&self, peer: u32) -> bool {
+        self.hot_nodes.is_some_and(|hot| self.node_of(peer) < hot.count)
     }
 
     pub fn peers_on(&self, node: usize) -> impl Iterator<Item = u32> + use<> {

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 
-use super::{Community, Fault, FaultKind, LifetimeRow, MessageRow, Reshare, Workload};
+use super::{Community, Fault, FaultKind, HotNodes, LifetimeRow, MessageRow, Reshare, Workload};
 use crate::conditions::Spec;
 
 /// The keys not yet read.
@@ -92,6 +92,7 @@ impl Workload {
             community: keys.or("community", Community { size: 1, locality: 0.0 })?,
             contacts: keys.or("contacts", 100)?,
             hot_objects: keys.or("hot_objects", Default::default())?,
+            hot_nodes: keys.optional("hot_nodes")?,
             msg_rate: keys.required("msg_rate")?,
             msg_mix: keys.or("msg_mix", vec![small_calls])?,
             share_rate,
@@ -127,6 +128,12 @@ impl Workload {
         ensure!(self.contacts > 0, "`contacts` must be at least 1");
         ensure!(self.community.size > 0, "`community` needs a size of at least 1");
         ensure!(self.hot_objects.count <= self.peers, "`hot_objects` has more objects than there are peers");
+        if let Some(HotNodes { count, weight, prob }) = self.hot_nodes {
+            let used_nodes = self.nodes.min(self.peers as usize);
+            ensure!((1..used_nodes).contains(&count), "`hot_nodes` must be some of the nodes, but not all");
+            let is_part = |part| 0.0 < part && part < 1.0;
+            ensure!(is_part(weight) && is_part(prob), "`hot_nodes` needs two parts between 0 and 1");
+        }
         ensure!(self.cert_ttl_s > 0.0 && self.cert_ttl_s <= 3600.0, "`cert_ttl_s` must be from 0 to 3,600");
         let cert_ttl = std::time::Duration::from_secs_f64(self.cert_ttl_s);
         crate::load::check_cert_ttl(cert_ttl).context("cannot honour `cert_ttl_s`")?;

@@ -110,3 +110,14 @@ fn brief_faults_are_harmless_unless_they_add_up_or_run_into_a_worse_one() {
     assert_eq!(harmless("[10, 'pause', [1], 4, 0], [14, 'kill', [2], 1, 0]"), [false, false]);
     assert_eq!(harmless("[5, 'kill', [2], 20, 0], [10, 'pause', [1], 4, 0]"), [false, true]);
 }
+
+#[test]
+fn hot_nodes_get_their_part_of_the_weight_and_of_the_others_contacts() {
+    let workload = with("hot_nodes = [2, 0.4, 0.6]").unwrap();
+    let graph = Graph::new(&workload);
+    assert!((graph.weight_of_node(&workload, 0) + graph.weight_of_node(&workload, 1) - 0.4).abs() < 1e-9);
+    let contacts = Vec::from_iter(workload.peers_on(5).flat_map(|peer| &graph.contacts[peer as usize]));
+    let hot = contacts.iter().filter(|peer| workload.is_on_hot_node(***peer)).count();
+    assert!((55..65).contains(&(100 * hot / contacts.len())));
+    assert!(with("hot_nodes = [10, 0.4, 0.6]").is_err() && with("hot_nodes = [1, 1.0, 0.6]").is_err());
+}
