@@ -54,3 +54,13 @@ On real cores it also waits for the encoding and applying of the writes ahead of
 - A seed no longer replayed: two followers' tasks, which tokio wakes in a random order, could now change the favourite at the same instant. It now changes when an answer arrives.
 - My first counterexample for the numbers cut the home off across an election. It passed without them, since the repeats were applied in one step. The refused write shows the gap.
 - A window that no answer had matched for a second fell to 8 KiB, so a steady flow below its peak stalled for a round trip. It now falls to what the latest answer showed.
+
+## A second reading
+
+Another model reviewed the window and the heartbeats' turns, and ran 600 seeds of each of the five random simulations. The window had no fault. Two others showed.
+
+- **A replaced keeper kept its turn at heartbeats,** because its last answer was the oldest. The home was then silent for a second, and an outage of 4 s after that looks like its death.
+  `sim/heartbeats.rs` now bounds the silence itself at 0.6 s, through rare writes and a replacement.
+- **An empty keeper could stay in a dead history for ever.** Mending the first fault shifted seed 2 of the disasters onto this older one. A former keeper was forced, and an empty one joined its history before any record came.
+  The home was then forced too. The empty keeper's vouching kept both histories in dispute, so it waited, and its status said only that it was catching up.
+  It now leaves a history of which it has no record, once all who hold that have stopped and the home leads another. That is as safe as wiping it.

@@ -63,6 +63,9 @@ impl<'a> Hearing<'a> {
             return Verdict::Outside;
         }
         let history = self.prevailing();
+        if history.is_none() && self.has_joined_in_vain() {
+            return Verdict::SetAside;
+        }
         if history.is_none() && self.holders().next().is_some() {
             return Verdict::Wait(self.holders().map(|(id, _)| id).collect());
         }
@@ -118,6 +121,16 @@ impl<'a> Hearing<'a> {
     pub(super) fn is_left(&self) -> bool {
         let is_left = |history: &History| self.reports.values().any(|it| it.left.contains(&history.id()));
         self.prevailing().is_some_and(is_left)
+    }
+
+    /// Whether this member has no record of its history, whose holders have all stopped, while the home leads another
+    /// and wants it there. Its own vouching may be all that keeps the two in dispute.
+    fn has_joined_in_vain(&self) -> bool {
+        let own = &self.reports[&self.me];
+        let Some(joined) = own.history.as_ref().filter(|_| own.held().is_none()) else { return false };
+        let is_wanted =
+            self.reports.get(&self.home).is_some_and(|it| it.leads(self.home) && it.names(self.me));
+        is_wanted && self.holders().all(|(_, it)| it.held() != Some(joined) || it.running.is_none())
     }
 
     /// Whether `id` has stopped until an operator chooses between its records and others'.
