@@ -200,7 +200,7 @@ Examples:
 /// Commands that need a running node's admin file.
 #[derive(Subcommand)]
 pub(crate) enum AdminCommand {
-    /// Add, list and remove tenants
+    /// Add, list, move and remove tenants
     #[command(subcommand)]
     Tenant(TenantCommand),
     /// Create, list and delete saved objects
@@ -244,6 +244,9 @@ pub(crate) enum AdminCommand {
         #[arg(long, value_name = "HOST:PORT")]
         listen: Option<String>,
     },
+    /// List, add and retire your nodes
+    #[command(subcommand)]
+    Fleet(FleetCommand),
     /// Replace a keeper, or go on without those that are gone
     #[command(subcommand)]
     Keeper(KeeperCommand),
@@ -257,6 +260,21 @@ pub(crate) enum TenantCommand {
     Add { name: String },
     /// List the tenants
     List,
+    /// Make another node of the fleet a tenant's home. Its tickets go on working
+    Move {
+        /// The tenant's name, or the start of its key
+        name: String,
+        /// That node's address or id, or the start of its key
+        #[arg(value_name = "NODE")]
+        to: String,
+    },
+    /// Serve a tenant that stays `arriving`, because the ledger that it was leaving is lost for good
+    Force {
+        name: String,
+        /// Confirm that it would have two homes if that ledger came back, and that its grants are closed until reopened
+        #[arg(long, required = true)]
+        accept_loss: bool,
+    },
     /// Remove a tenant
     Remove {
         name: String,
@@ -356,12 +374,37 @@ pub(crate) enum TicketCommand {
 }
 
 #[derive(Subcommand)]
+pub(crate) enum FleetCommand {
+    /// List the nodes
+    List,
+    /// Write a new node's folder, and tell every node of it
+    Add {
+        /// Where to write
+        folder: PathBuf,
+        /// Where others will reach it
+        #[arg(short, long, value_name = "HOST:PORT")]
+        address: Address,
+        /// One of its two keepers [default: the last two nodes of the fleet that answer]
+        #[arg(long = "keeper", value_name = "NODE")]
+        keepers: Vec<String>,
+    },
+    /// Move a node's keeping and its tenants to other nodes, and take it out of the fleet for good
+    Retire {
+        /// Its address or id, or the start of its key. Run this on it, or if it is lost on the keeper that serves its ledger
+        node: String,
+        /// A node to take its tenants [default: all the others, in turn]
+        #[arg(long, value_name = "NODE")]
+        to: Vec<String>,
+    },
+}
+
+#[derive(Subcommand)]
 pub(crate) enum KeeperCommand {
     /// Move a replica of this node's ledger to another node, and update the configuration file
     Replace {
         /// The key of the keeper to drop, or its first digits as `grano status` shows them
         old: String,
-        /// The new keeper, as `grano id` prints it there. Its `keeps_for` must name this node
+        /// The new keeper, as `grano id` prints it there. It must be in the fleet, or its `keeps_for` must name this node
         #[arg(value_parser = parse_contact, value_name = "KEY@HOST:PORT")]
         new: Contact,
     },

@@ -241,6 +241,11 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
     builder = builder.keepers(config.keepers.clone()).keeps_for(config.keeps_for.clone());
     builder = builder.witness(config.witness()).dial_policy(config.dial);
     builder = builder.memory_budget(config.memory_budget).quotas(config.quotas.clone());
+    let files = config.clone();
+    builder = builder.on_fleet_change(move |change| {
+        tracing::info!(?change, "the fleet changes this node's settings");
+        files.save_change(&change).map_err(|failure| grano::Error::failed(failure.message))
+    });
     for address in &config.advertise {
         builder = builder.advertise(address.to_string());
     }

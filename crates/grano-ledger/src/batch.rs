@@ -56,6 +56,15 @@ impl Batch {
         self.bytes.len()
     }
 
+    /// The keys that it puts or deletes.
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        let mut bytes = &self.bytes[..];
+        std::iter::from_fn(move || take_change(&mut bytes)).filter_map(|change| match change {
+            Change::Put(key, _) | Change::Delete(key) => Some(key),
+            Change::ClearStale => None,
+        })
+    }
+
     fn push(&mut self, tag: u8, key: &[u8], value: &[u8]) {
         self.longest_key = self.longest_key.max(key.len());
         self.bytes.reserve(9 + key.len() + value.len());

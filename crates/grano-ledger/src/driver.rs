@@ -163,6 +163,7 @@ impl Driver {
             }
             drop(disk);
             self.config.keepers = shared.current.read().0.host.keepers();
+            self.config.keeps_for = shared.current.read().0.host.keeps_for.lock().clone();
             let Some(repaired) = self.repair(shared) else { return };
             let mut current = shared.current.write();
             repaired.node.set_draining(current.0.host.is_draining());

@@ -57,6 +57,8 @@ pub(crate) struct Host {
     pub unfit_for: Mutex<BTreeSet<MemberId>>,
     /// Those of the configuration, until one is replaced.
     keepers: Mutex<Vec<Member>>,
+    /// The same, until one is added or dropped.
+    pub keeps_for: Mutex<Vec<Member>>,
     clock: Arc<dyn Clock>,
     rng: Mutex<fastrand::Rng>,
     draining: AtomicBool,
@@ -83,6 +85,7 @@ impl Host {
             left: Mutex::new(left),
             folder,
             keepers: Mutex::new(config.keepers.clone()),
+            keeps_for: Mutex::new(config.keeps_for.clone()),
             failed: SetOnce::new(),
             unfit_for: Mutex::default(),
             config,
@@ -109,8 +112,8 @@ impl Host {
 
     /// The address that the operator gives for `id` today, which beats one recorded earlier.
     pub(crate) fn find(&self, id: MemberId) -> Option<Member> {
-        let (config, keepers) = (&self.config, self.keepers.lock());
-        [&config.me].into_iter().chain(&*keepers).chain(&config.keeps_for).find(|it| it.id == id).cloned()
+        let (keepers, homes) = (self.keepers.lock(), self.keeps_for.lock());
+        [&self.config.me].into_iter().chain(&*keepers).chain(&*homes).find(|it| it.id == id).cloned()
     }
 
     pub(crate) fn now(&self) -> Time {

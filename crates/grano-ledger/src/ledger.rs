@@ -79,6 +79,21 @@ impl Ledger {
         self.node().host.keepers()
     }
 
+    /// The homes whose groups this node may keep.
+    pub fn keeps_for(&self) -> Vec<Member> {
+        self.node().host.keeps_for.lock().clone()
+    }
+
+    /// Adds one of those, until a restart. The ledger must have a folder.
+    pub async fn keep_for(&self, home: Member) -> Result<()> {
+        self.run(move |node| async move { node.keep_for(home) }).await
+    }
+
+    /// Drops one of those, until a restart. Its records stay in the store.
+    pub async fn stop_keeping(&self, home: MemberId) -> Result<()> {
+        self.run(move |node| async move { node.stop_keeping(home).await }).await
+    }
+
     /// Hands every leadership to another member, with no wait for the lease, and takes no more
     /// until [`undrain`](Self::undrain) or a restart. One that no member can take is kept. That is an error,
     /// except for the own group of a keeper that has no keepers itself.

@@ -8,6 +8,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::{
@@ -36,9 +37,13 @@ pub(crate) fn is_owned(store: &dyn Read, me: MemberId) -> Result<bool> {
     }
 }
 
+fn is_untouched(store: &dyn Read, home: MemberId) -> Result<bool> {
+    Ok(store.get(&keys::vote(home))?.is_none() && Doubt::load(store, home)?.is_none())
+}
+
 pub(crate) struct Node {
     pub host: Arc<Host>,
-    groups: BTreeMap<MemberId, Arc<Group>>,
+    groups: Mutex<BTreeMap<MemberId, Arc<Group>>>,
 }
 
 impl Node {
@@ -51,7 +56,7 @@ impl Node {
         let doubt = if is_new && is_replaced { Doubt::Refilling(None) } else { Doubt::Unasked };
         let mut doubts = BTreeMap::new();
         for &home in homes.iter().filter(|_| is_new || is_copy) {
-            if store.get(&keys::vote(home))?.is_none() && Doubt::load(&**store, home)?.is_none() {
+            if is_untouched(&**store, home)? {
                 doubts.insert(home, doubt);
             }
         }
@@ -66,13 +71,44 @@ impl Node {
         for home in homes {
             groups.insert(home, Group::spawn(home, host.clone(), doubts.get(&home).copied())?);
         }
-        Ok((Self { host, groups }, leaderships))
+        Ok((Self { host, groups: Mutex::new(groups) }, leaderships))
     }
 
     pub(crate) fn group(&self, home: MemberId) -> Result<Arc<Group>> {
         let me = self.host.config.me.id;
         let refusal = || Error::Config(format!("node {me} is not configured to keep the ledger of {home}"));
-        self.groups.get(&home).cloned().ok_or_else(refusal)
+        self.groups.lock().get(&home).cloned().ok_or_else(refusal)
+    }
+
+    /// The same as a restart with `home` in `keeps_for`.
+    pub(crate) fn keep_for(&self, home: Member) -> Result<()> {
+        let (id, store) = (home.id, &*self.host.store);
+        if self.group(id).is_err() {
+            let is_copy = Doubt::load(store, self.host.config.me.id)? == Some(Doubt::Copied);
+            let doubt = (is_copy && is_untouched(store, id)?).then_some(Doubt::Unasked);
+            if doubt.is_some() {
+                drop(store.write(vec![Doubt::record(id, doubt)], Until::Visible));
+            }
+            self.host.keeps_for.lock().push(home);
+            self.groups.lock().insert(id, Group::spawn(id, self.host.clone(), doubt)?);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn stop_keeping(&self, home: MemberId) -> Result<()> {
+        if self
+            .host
+            .keeps_for
+            .lock()
+            .extract_if(.., |it| it.id == home && home != self.host.config.me.id)
+            .count()
+            > 0
+        {
+            let group = self.group(home)?;
+            self.groups.lock().remove(&home);
+            group.dismiss().await;
+        }
+        Ok(())
     }
 
     #[cfg(test)]
@@ -81,7 +117,7 @@ impl Node {
     }
 
     fn groups(&self) -> Vec<Arc<Group>> {
-        self.groups.values().cloned().collect()
+        self.groups.lock().values().cloned().collect()
     }
 
     pub(crate) async fn handle(&self, from: MemberId, request: Vec<u8>) -> Vec<u8> {
@@ -198,7 +234,7 @@ impl Node {
 
     /// Stops each running group in a way that lets its next start do without a dead member.
     pub(crate) async fn leave(&self) {
-        let leaving = join_all(self.groups.values().map(|group| group.ask_to_leave()));
+        let leaving = join_all(self.groups().into_iter().map(async |group| group.ask_to_leave().await));
         let _ = tokio::time::timeout(FAREWELL_TIMEOUT, leaving).await;
     }
 

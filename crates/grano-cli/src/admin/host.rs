@@ -97,9 +97,13 @@ impl Host {
 
     async fn own_tenant(&self, name: &str) -> Outcome<Peer> {
         self.check_not_away()?;
-        let missing =
-            || bad_input(format!("no tenant `{name}`; see `grano tenant list`, or `grano tenant add`"));
-        self.node.find_peer(name).await?.ok_or_else(missing)
+        if let Some(peer) = self.node.find_peer(name).await? {
+            return Ok(peer);
+        }
+        Err(bad_input(match self.node.moved_to(name).await? {
+            Some(home) => format!("`{name}` has moved to node {home}"),
+            None => format!("no tenant `{name}`; see `grano tenant list`, or `grano tenant add`"),
+        }))
     }
 
     /// Fails at once, rather than after a wait for tenants that are elsewhere.

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use clap::CommandFactory;
-use grano::Contact;
+use grano::{Contact, Fleet};
 use serde::Serialize;
 use serde_json::json;
 
@@ -12,12 +12,20 @@ use crate::config::layout::{self, Site};
 use crate::config::{Address, NodeConfig, fleet, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{self, Output, shell_word, table};
-use crate::secrets::{self, PrivateFile};
+use crate::secrets;
 
 #[derive(Serialize)]
 struct NewNode {
     folder: String,
     id: String,
+}
+
+pub(super) fn check_dialable(address: &Address) -> Outcome {
+    if address.is_wildcard() || address.port == 0 {
+        let message = format!("nobody can dial {address}; give the address that other machines will use");
+        return Err(Failure::new(Exit::Usage, message));
+    }
+    Ok(())
 }
 
 pub(super) fn init(folder: &Path, addresses: Vec<Address>, output: Output) -> Outcome {
@@ -26,11 +34,7 @@ pub(super) fn init(folder: &Path, addresses: Vec<Address>, output: Output) -> Ou
         return usage("a node needs two keepers, so give one --address, or three or more".to_owned());
     }
     for (index, address) in addresses.iter().enumerate() {
-        if address.is_wildcard() || address.port == 0 {
-            return usage(format!(
-                "nobody can dial {address}; give the address that other machines will use"
-            ));
-        }
+        check_dialable(address)?;
         if addresses[..index].contains(address) {
             return usage(format!("two nodes cannot both be at {address}"));
         }
@@ -46,12 +50,10 @@ pub(super) fn init(folder: &Path, addresses: Vec<Address>, output: Output) -> Ou
     };
     let site = |(index, address)| Site { folder: folder_of(index), address, metrics: metrics(index) };
     let sites: Vec<_> = addresses.into_iter().enumerate().map(site).collect();
-    let names_fleet = format!("\n# The list of all your nodes.\nfleet = \"{}\"\n", fleet::FILE_NAME);
-    let contacts = layout::write(&sites, several, if several { &names_fleet } else { "" })?;
-    for site in sites.iter().filter(|_| several) {
-        PrivateFile::stage(&site.folder.join(fleet::FILE_NAME))?
-            .create(fleet::render(&contacts).as_bytes())?;
-    }
+    let contacts = layout::write(&sites, several, if several { fleet::CONFIG_LINES } else { "" })?;
+    let mut all = Fleet::default();
+    contacts.iter().for_each(|node| all.add(node.clone()));
+    sites.iter().filter(|_| several).try_for_each(|site| fleet::write(&site.folder, &all))?;
 
     let written = |(site, contact): (&Site, _)| NewNode {
         folder: site.folder.display().to_string(),

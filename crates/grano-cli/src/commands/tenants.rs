@@ -34,6 +34,18 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
             let row = |TenantRow { name, key, home }: &TenantRow| [name.clone(), key.clone(), short(home)];
             table(["NAME", "KEY", "HOME NODE"], tenants.iter().map(row))
         }),
+        TenantCommand::Move { name, to } => {
+            let home = progress("Moving the tenant", admin.move_tenant(&name, to)).await??;
+            output.show(&json!({ "moved": name, "home": home }), |_| {
+                format!("The home of {name} is now {}. Back that node up.", short(&home))
+            })
+        }
+        TenantCommand::Force { name, .. } => {
+            answer(admin.force_arrival(&name)).await?;
+            output.show(&json!({ "forced": name }), |_| {
+                format!("{name} is served here. Its grants are closed until `grano ticket reopen`.")
+            })
+        }
         TenantCommand::Remove { name, force, drop_posts } => {
             let dropped = answer(admin.remove_tenant(&name, force, drop_posts)).await?;
             output.show(&json!({ "removed": name, "dropped_posts": dropped }), |_| match dropped {

@@ -2,16 +2,17 @@
 
 use std::path::Path;
 
-use grano::{Contact, Fleet};
+use grano::Fleet;
 
 use super::layout::list;
 use super::table::{Key, Table};
 use super::{FLEET, contact};
 use crate::failure::Outcome;
+use crate::secrets::PrivateFile;
 
-pub(crate) const FILE_NAME: &str = "fleet.toml";
-/// A ticket names two seeds that are not among its three nodes.
-const NEW_SEEDS: usize = 5;
+const FILE_NAME: &str = "fleet.toml";
+/// What a new node's configuration says of it.
+pub(crate) const CONFIG_LINES: &str = "\n# The list of all your nodes.\nfleet = \"fleet.toml\"\n";
 
 const SEEDS: Key = Key { name: "seeds", example: r#"["KEY@HOST:PORT", "KEY@HOST:PORT"]"# };
 const NODES: Key = Key { name: "nodes", example: r#"["KEY@HOST:PORT"]"# };
@@ -28,13 +29,14 @@ pub(crate) fn load(config: &Path, path: &Path) -> Outcome<Fleet> {
     Ok(fleet)
 }
 
-pub(crate) fn render(nodes: &[Contact]) -> String {
-    let (seeds, others) = nodes.split_at(NEW_SEEDS.min(nodes.len()));
-    format!(
+/// Into a new node's folder.
+pub(crate) fn write(folder: &Path, Fleet { seeds, nodes }: &Fleet) -> Outcome {
+    let text = format!(
         "# One operator's nodes. Give each the same file. They notice a change without a restart.\n\n\
          # These know where every tenant is. Tickets name them, so choose addresses that last.\n{}\n\
          # All the others.\n{}",
         list(SEEDS.name, seeds),
-        list(NODES.name, others),
-    )
+        list(NODES.name, nodes),
+    );
+    PrivateFile::stage(&folder.join(FILE_NAME))?.replace(text.as_bytes())
 }

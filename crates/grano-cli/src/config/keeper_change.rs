@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use grano::{Contact, PublicKey};
 
-use super::{NodeConfig, format_contact};
+use super::NodeConfig;
+use super::fleet_change::save_lists;
 use crate::failure::{Exit, Failure, Outcome};
 use crate::secrets::PrivateFile;
 
@@ -43,16 +44,10 @@ impl KeeperChange {
 
     /// Returns the key of the keeper that left.
     pub(crate) fn save(self, keepers: &[Contact]) -> Outcome<String> {
-        let text = std::fs::read_to_string(&self.path).map_err(Failure::io("read", &self.path))?;
-        let mut document: toml_edit::DocumentMut =
-            text.parse().map_err(|error| Failure::new(Exit::Config, error))?;
         // The keeper that stays keeps its place.
-        let (mut keepers, earlier) =
-            (keepers.to_vec(), document.get("keepers").map(ToString::to_string).unwrap_or_default());
-        keepers.sort_by_key(|keeper| !earlier.contains(&keeper.key.to_string()));
-        let keepers: toml_edit::Array = keepers.iter().map(format_contact).collect();
-        document["keepers"] = toml_edit::value(keepers);
-        PrivateFile::stage(&self.path)?.replace(document.to_string().as_bytes())?;
+        let (mut keepers, earlier) = (keepers.to_vec(), NodeConfig::load(&self.path)?.keepers);
+        keepers.sort_by_key(|keeper| earlier.iter().all(|it| it.key != keeper.key));
+        save_lists(&self.path, &[("keepers", &keepers)])?;
         Ok(self.old.to_string())
     }
 }

@@ -35,10 +35,19 @@ pub(crate) fn write(sites: &[Site], keepers: bool, extra_lines: &str) -> Outcome
     }
     for (index, site) in sites.iter().enumerate() {
         let (keepers, wards) = if keepers { ring(&contacts, index) } else { Default::default() };
-        let text = render(site, &keepers, &wards) + extra_lines;
-        PrivateFile::stage(&site.folder.join(FILE_NAME))?.create(text.as_bytes())?;
+        write_config(site, &keepers, &wards, extra_lines)?;
     }
     Ok(contacts)
+}
+
+pub(crate) fn write_config(
+    site: &Site,
+    keepers: &[Contact],
+    wards: &[Contact],
+    extra_lines: &str,
+) -> Outcome {
+    PrivateFile::stage(&site.folder.join(FILE_NAME))?
+        .create((render(site, keepers, wards) + extra_lines).as_bytes())
 }
 
 /// A node's keepers, and the nodes that it keeps for.

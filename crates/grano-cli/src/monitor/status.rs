@@ -43,6 +43,7 @@ pub(crate) struct TenantStatus {
     pub name: String,
     pub key: String,
     pub delivered: u64,
+    pub bytes_saved: u64,
     pub objects: u64,
     pub exports: u64,
     pub sessions: u64,
@@ -104,6 +105,8 @@ pub(crate) struct LedgerStatus {
     pub members: Vec<MemberStatus>,
     /// The keys of configured keepers that have yet to become members.
     pub unjoined: Vec<String>,
+    /// The tenants that wait here for the word of the node that they are leaving.
+    pub arriving: Vec<String>,
 }
 
 /// A member of a ledger other than this node.

@@ -21,7 +21,7 @@ pub(crate) fn render(now: &Status, earlier: Option<&Status>, height: Option<usiz
         height.map_or(usize::MAX, |height| height.saturating_sub(FIXED_LINES + now.ledgers.len()).max(2));
     let links = now.links.len().min((room / 2).max(room.saturating_sub(now.tenants.len())));
     let tenants = span.tenants();
-    let messages = tenants.iter().map(|(rate, _)| rate).sum();
+    let messages = tenants.iter().map(|(load, _)| load.messages).sum();
     [
         span.summary(messages),
         ledgers(&now.ledgers),
@@ -36,20 +36,36 @@ struct Span<'a> {
     earlier: &'a Status,
 }
 
+/// What a tenant does in a second.
+#[derive(Clone, Copy)]
+struct Load {
+    messages: u64,
+    bytes_saved: u64,
+}
+
+impl Load {
+    /// To save a kilobyte costs about as much as a message does.
+    fn weight(self) -> u64 {
+        self.messages + self.bytes_saved / 1024
+    }
+}
+
 impl Span<'_> {
     fn rate(&self, now: u64, earlier: u64) -> u64 {
         (now.saturating_sub(earlier) as f64 / (self.now.uptime_s - self.earlier.uptime_s)).round() as u64
     }
 
-    /// Each tenant with its messages a second, the busiest first.
-    fn tenants(&self) -> Vec<(u64, &TenantStatus)> {
-        let before: HashMap<_, _> =
-            self.earlier.tenants.iter().map(|tenant| (&tenant.key, tenant.delivered)).collect();
-        let rate = |tenant: &TenantStatus| {
-            self.rate(tenant.delivered, before.get(&tenant.key).copied().unwrap_or(0))
+    /// Each tenant with its load, the busiest first.
+    fn tenants(&self) -> Vec<(Load, &TenantStatus)> {
+        let before: HashMap<_, _> = self.earlier.tenants.iter().map(|tenant| (&tenant.key, tenant)).collect();
+        let load = |tenant: &TenantStatus| {
+            let rate = |total: fn(&TenantStatus) -> u64| {
+                self.rate(total(tenant), before.get(&tenant.key).copied().map_or(0, total))
+            };
+            Load { messages: rate(|it| it.delivered), bytes_saved: rate(|it| it.bytes_saved) }
         };
-        let mut tenants: Vec<_> = self.now.tenants.iter().map(|tenant| (rate(tenant), tenant)).collect();
-        tenants.sort_by_key(|(rate, tenant)| Reverse((tenant.inbox_messages, *rate)));
+        let mut tenants: Vec<_> = self.now.tenants.iter().map(|tenant| (load(tenant), tenant)).collect();
+        tenants.sort_by_key(|(load, tenant)| Reverse((tenant.inbox_messages, load.weight())));
         tenants
     }
 
@@ -112,7 +128,10 @@ fn ledgers(ledgers: &[LedgerStatus]) -> String {
                 [] => "-".to_owned(),
                 members => members.join(", "),
             },
-            with_short_keys(&ledger.phase),
+            ledger
+                .arriving
+                .iter()
+                .fold(with_short_keys(&ledger.phase), |text, name| text + "; " + name + " is arriving"),
             ledger.term.to_string(),
             ledger.applied.to_string(),
         ]
@@ -128,10 +147,10 @@ fn with_short_keys(text: &str) -> String {
     text.split(' ').map(shorten).collect::<Vec<_>>().join(" ")
 }
 
-fn tenant_table(tenants: &[(u64, &TenantStatus)], rows: usize) -> String {
-    let row = |&(rate, tenant): &(u64, &TenantStatus)| {
+fn tenant_table(tenants: &[(Load, &TenantStatus)], rows: usize) -> String {
+    let row = |&(load, tenant): &(Load, &TenantStatus)| {
         let counts = [
-            rate,
+            load.messages,
             tenant.objects,
             tenant.exports,
             tenant.sessions,
@@ -142,6 +161,7 @@ fn tenant_table(tenants: &[(u64, &TenantStatus)], rows: usize) -> String {
         [
             tenant.name.clone(),
             rate,
+            BinaryBytes(load.bytes_saved).to_string(),
             objects,
             exports,
             sessions,
@@ -150,7 +170,8 @@ fn tenant_table(tenants: &[(u64, &TenantStatus)], rows: usize) -> String {
             BinaryBytes(tenant.bytes_awaiting_credit).to_string(),
         ]
     };
-    let heading = ["TENANT", "MSG/S", "OBJECTS", "EXPORTS", "SESSIONS", "INBOX", "CALLS OUT", "HELD UP"];
+    let heading =
+        ["TENANT", "MSG/S", "SAVED/S", "OBJECTS", "EXPORTS", "SESSIONS", "INBOX", "CALLS OUT", "HELD UP"];
     table(heading, tenants.iter().take(rows).map(row)) + &left_out(tenants.len(), rows)
 }
 

@@ -94,6 +94,18 @@ fn a_ticket_with_no_seed_follows_by_a_given_seed_or_by_the_heir_of_its_address()
 }
 
 #[test]
+fn a_node_that_advertises_nine_addresses_is_followed_to_the_first() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.stop(0, Signal::TERM);
+    site.set(0, "listen", &format!("{:?}", site.address(10)));
+    site.set(0, "advertise", &format!("{:?}", Vec::from_iter((10..19).map(|index| site.address(index)))));
+    site.start(0);
+    site.await_ready(0);
+    site.run("call plan.ticket read").text();
+}
+
+#[test]
 fn an_address_that_cannot_work_changes_nothing() {
     let site = Site::running(1);
     let (before, _taken) =

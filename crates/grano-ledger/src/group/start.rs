@@ -258,7 +258,7 @@ impl Group {
         if self.is_home() || self.last_log().is_some() {
             return Reports::new();
         }
-        let mut neighbours = [self.host.keepers(), self.host.config.keeps_for.clone()].concat();
+        let mut neighbours = [self.host.keepers(), self.host.keeps_for.lock().clone()].concat();
         neighbours.retain(|neighbour| neighbour.id != self.home);
         let asking =
             neighbours.iter().map(async |it| Some((it.id, self.ask(it, ANSWER_TIMEOUT).await.ok()?)));

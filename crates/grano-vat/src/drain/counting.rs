@@ -21,11 +21,8 @@ impl Reach {
     /// That of a message to a local object.
     #[inline]
     pub fn of(target: &Cap) -> Reach {
-        target.leaderships().map(Reach::through).fold(Reach::Nobody, |so_far, next| match so_far {
-            Reach::Nobody => next,
-            _ if so_far == next => next,
-            _ => Reach::Tenures,
-        })
+        let Some((_, host)) = target.hosted() else { return Reach::Nobody };
+        target.leaderships().fold(Reach::Nobody, |so_far, tenure| so_far.through(tenure, host.id))
     }
 }
 

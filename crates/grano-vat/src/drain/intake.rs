@@ -37,11 +37,14 @@ pub(crate) enum Intake {
 }
 
 impl Extent {
-    /// Whether the cut breaks this reference. At its home, a tenant's objects that are behind no ticket stay.
+    /// Whether the cut breaks this reference. A tenant's objects that are behind no ticket stay while it does.
     pub fn ends(&self, target: &Cap) -> bool {
         match self {
             Extent::Node { .. } => self.has(target.hosted().map(|(_, host)| host.id)),
-            Extent::Ledger { tenure, .. } => target.leaderships().any(|it| Arc::ptr_eq(it, tenure)),
+            Extent::Ledger { tenure, .. } => {
+                target.leaderships().any(|it| Arc::ptr_eq(it, tenure) || Arc::ptr_eq(it.whole(), tenure))
+                    || target.hosted().is_some_and(|(_, host)| Some(host.id) == tenure.tenant())
+            }
         }
     }
 }

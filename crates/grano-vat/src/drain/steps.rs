@@ -201,7 +201,7 @@ impl Drain {
             let messages = account.tokens.count(|count| match count.reach {
                 _ if is_inside => count.round < round,
                 // A stranger may never cease to send those.
-                Reach::Promise => count.round < self.round,
+                Reach::Promise => count.round < self.round && self.extent.is_within(Reach::Promise),
                 reach => count.round < round && self.extent.is_within(reach),
             });
             (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))

@@ -41,7 +41,8 @@ impl Vat {
     /// Says that the gate is open, once that is certain. The results count the loan in the gate, and in its ledger.
     async fn open_loan(self: &Arc<Self>, gates: &Gates, hold: HoldId) -> Result<(Lent, impl Send + use<>)> {
         loop {
-            let mut changes: Vec<_> = gates.tenures().map(|tenure| tenure.loans_changed.listen()).collect();
+            let mut changes: Vec<_> =
+                gates.tenures().map(|tenure| tenure.whole().loans_changed.listen()).collect();
             changes.extend(gates.changes().chain([self.ticked.listen()]));
             if let Some(opened) = self.try_to_open(gates, hold)? {
                 return Ok(opened);
@@ -69,8 +70,8 @@ impl Vat {
                 return Ok(None);
             }
             counted.push(tenure.clone());
-            if !state.host.lenders.iter().any(|known| Arc::ptr_eq(known, tenure)) {
-                state.host.lenders.push(tenure.clone());
+            if !state.host.lenders.iter().any(|known| Arc::ptr_eq(known, tenure.whole())) {
+                state.host.lenders.push(tenure.whole().clone());
             }
         }
         state.open_loan(hold, gates.expiry());

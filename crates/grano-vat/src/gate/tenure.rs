@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, fence};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use event_listener::Event;
-use grano_proto::LinkId;
 use grano_proto::rules::Rule;
+use grano_proto::{LinkId, PeerId};
 use grano_wire::{Error, Time};
 use parking_lot::Mutex;
 
+use crate::Peer;
 use crate::wait::{notify_all, until};
 
 /// For this long after a lease has lapsed, the gates that other nodes hold of it are still renewed.
@@ -21,12 +22,15 @@ pub const LONGEST_LAPSE: Duration = Duration::from_secs(8);
 #[derive(Clone)]
 pub struct Errand(#[expect(dead_code, reason = "it is counted")] pub(crate) Arc<()>);
 
-/// The lease of one leadership of a ledger.
+/// The lease of one leadership of a ledger, or one tenant's [part](Self::part) of that.
 ///
 /// While it has lapsed, messages through its gates wait. Once it has ended, they fail.
 #[derive(Debug, Default)]
 pub struct Tenure {
-    until: AtomicU64,
+    until: Arc<AtomicU64>,
+    /// Present in a part.
+    part_of: Option<(Arc<Tenure>, PeerId)>,
+    parts: Mutex<Vec<Weak<Tenure>>>,
     ended: AtomicBool,
     reason: OnceLock<Error>,
     pub(crate) changed: Event,
@@ -56,6 +60,36 @@ impl Tenure {
         Arc::default()
     }
 
+    /// A tenure for one tenant's gates. It has this one's lease and ends with it, and can also end alone.
+    pub fn part(self: &Arc<Self>, tenant: &Peer) -> Arc<Tenure> {
+        let part_of = Some((self.clone(), tenant.id));
+        let part = Arc::new(Tenure { until: self.until.clone(), part_of, ..Tenure::default() });
+        let mut parts = self.parts.lock();
+        if parts.len() == parts.capacity() {
+            parts.retain(|part| part.strong_count() > 0);
+        }
+        parts.push(Arc::downgrade(&part));
+        drop(parts);
+        self.failure().into_iter().for_each(|why| part.end(why));
+        part
+    }
+
+    /// That of its whole ledger.
+    #[inline]
+    pub(crate) fn whole(self: &Arc<Self>) -> &Arc<Tenure> {
+        self.part_of.as_ref().map_or(self, |(whole, _)| whole)
+    }
+
+    /// Whose part it is.
+    #[inline]
+    pub(crate) fn tenant(&self) -> Option<PeerId> {
+        self.part_of.as_ref().map(|&(_, tenant)| tenant)
+    }
+
+    fn parts(&self) -> Vec<Arc<Tenure>> {
+        self.parts.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
     /// Lets messages through until `until`.
     pub fn extend(&self, until: Time) {
         self.until.fetch_max(until.0, SeqCst);
@@ -63,9 +97,10 @@ impl Tenure {
 
     /// Breaks every reference through this tenure's gates.
     pub fn end(&self, why: Error) {
-        let _ = self.reason.set(why);
+        let why = self.reason.get_or_init(|| why);
         self.ended.store(true, SeqCst);
         notify_all(&self.changed);
+        self.parts().iter().for_each(|part| part.end(why.clone()));
     }
 
     /// Why the tenure ended, if it has.
@@ -86,13 +121,14 @@ impl Tenure {
     pub(crate) fn has_errands(&self) -> bool {
         // Either this sees a new errand, or its owner sees that the work has stopped.
         fence(SeqCst);
-        Arc::strong_count(&self.errands) > 1
+        Arc::strong_count(&self.errands) > 1 || self.parts().iter().any(|part| part.has_errands())
     }
 
     /// Whether a move has made its cut. An errand that is taken after this has been seen is not waited for.
     pub fn has_stopped_work(&self) -> bool {
         fence(SeqCst);
-        self.has_stopped_work.load(SeqCst)
+        let has_stopped = |tenure: &Tenure| tenure.has_stopped_work.load(SeqCst);
+        has_stopped(self) || self.part_of.as_ref().is_some_and(|(whole, _)| has_stopped(whole))
     }
 
     pub(crate) fn stop_work(&self) {
@@ -132,7 +168,11 @@ impl Tenure {
     /// Counts a loan if that is allowed, and otherwise asks for it to be.
     pub(crate) fn open_loan(&self, link: LinkId) -> bool {
         let mut loans = self.loans.lock();
-        if loans.is_allowed || !Rule::MarkBeforeLending.holds() {
+        let is_allowed = match &self.part_of {
+            Some((whole, _)) => whole.open_loan(link),
+            None => loans.is_allowed || !Rule::MarkBeforeLending.holds(),
+        };
+        if is_allowed {
             *loans.open.entry(link).or_default() += 1;
             return true;
         } else if !std::mem::replace(&mut loans.is_wanted, true) {
@@ -147,14 +187,18 @@ impl Tenure {
         loans.open.entry(link).and_modify(|open| *open -= 1);
         loans.open.extract_if(link..=link, |_, open| *open == 0).for_each(drop);
         loans.last_closed = now;
+        self.part_of.iter().for_each(|(whole, _)| whole.close_loan(link, now));
     }
 
     /// Whether another node may start anything through one of its gates, open or closed.
     pub fn has_holders(&self) -> bool {
-        self.has_loans() || Arc::strong_count(&self.holders) > 1
+        self.has_loans()
+            || Arc::strong_count(&self.holders) > 1
+            || self.parts().iter().any(|it| it.has_holders())
     }
 
-    pub(crate) fn has_loans(&self) -> bool {
+    /// Whether another node has yet to be sent the closing of one of its gates.
+    pub fn has_loans(&self) -> bool {
         !self.loans.lock().open.is_empty()
     }
 

@@ -19,7 +19,7 @@ pub(crate) const LONGEST_CHAIN: u8 = 16;
 pub(crate) enum Extent {
     /// All but the node's own peer, which carries the ledger's traffic.
     Node { own: Option<PeerId> },
-    /// The tenants of one ledger, and whatever else is reached through its gates.
+    /// The tenants of one ledger or just one of them, and whatever else is reached through their gates.
     Ledger { tenure: Arc<Tenure>, tenants: BTreeSet<PeerId> },
 }
 
@@ -51,8 +51,10 @@ impl Extent {
     pub fn is_within(&self, reach: Reach) -> bool {
         self.tenure().is_some_and(|tenure| match reach {
             Reach::Nobody => false,
-            Reach::Tenure(_) => reach == Reach::through(tenure),
-            Reach::Tenures | Reach::Promise => true,
+            Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
+            Reach::Tenures => true,
+            // One tenant's move must not wait for every promise of its neighbours.
+            Reach::Promise => tenure.tenant().is_none(),
         })
     }
 

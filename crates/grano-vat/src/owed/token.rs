@@ -52,8 +52,8 @@ pub(crate) struct Count {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Reach {
     Nobody,
-    /// It came through a gate of the tenure at this address.
-    Tenure(usize),
+    /// It came through gates of the tenures at these addresses: a ledger's, and another tenant's part of that or 0.
+    Tenure([usize; 2]),
     /// Or through those of several.
     Tenures,
     /// It waits on a promise, which may settle on any object.
@@ -94,9 +94,18 @@ impl Token {
 }
 
 impl Reach {
+    /// This, and one more gate on the way to an object of `host`.
     #[inline]
-    pub fn through(tenure: &Arc<Tenure>) -> Reach {
-        Reach::Tenure(Arc::as_ptr(tenure).addr())
+    pub fn through(self, tenure: &Arc<Tenure>, host: grano_proto::PeerId) -> Reach {
+        let ledger = Arc::as_ptr(tenure.whole()).addr();
+        let part = if tenure.tenant().is_some_and(|it| it != host) { Arc::as_ptr(tenure).addr() } else { 0 };
+        match self {
+            Reach::Nobody => Reach::Tenure([ledger, part]),
+            Reach::Tenure([same, other]) if same == ledger && (other == part || other.min(part) == 0) => {
+                Reach::Tenure([ledger, other.max(part)])
+            }
+            _ => Reach::Tenures,
+        }
     }
 }
 

@@ -28,7 +28,7 @@ impl Bootstrap {
     async fn open(&self, method: &str, call: Payload) -> Result<Cap> {
         let [secret] = arguments(&call)?;
         let secret = Secret(fixed(secret)?);
-        let term = self.0.group.leased().ok_or_else(moved)?;
+        let term = self.0.leased()?;
         let opened = match method {
             PARENT => self.0.lender(&term, &secret).await,
             REOPEN => self.0.reopen_saved(&term, &secret).await.map_err(ended_as_revoked),
@@ -55,7 +55,7 @@ impl Bootstrap {
             return Err(Error::refused("only a peer's home node may revoke its grants"));
         }
         let [id] = arguments(&call)?;
-        let term = self.0.group.leased().ok_or_else(moved)?;
+        let term = self.0.leased()?;
         self.0.revoke_one(&term, GrantId(fixed(id)?)).await
     }
 }

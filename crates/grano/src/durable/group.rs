@@ -5,20 +5,51 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result, SecretKey, Vat};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::grant_record::GrantKey;
 use super::hand_over::PutOff;
+use super::moves::RollCall;
 use super::objects::Loaded;
-use super::records::{self, ObjectName, Space};
+use super::records::{ObjectName, Space};
 use super::slots::Slots;
 use super::term::{LeaderTerm, moved};
 use super::{PATIENCE, PeerEvent, Services, bootstrap, contact, stays, within};
 use crate::Peer;
 use crate::tickets::GrantId;
 use crate::tickets::address::{Address, Notice};
+
+/// A node's own group, and those that it keeps.
+pub(super) struct Groups {
+    pub own: Arc<Group>,
+    all: RwLock<HashMap<PublicKey, Arc<Group>>>,
+}
+
+impl Groups {
+    pub fn new(services: Arc<Services>) -> Self {
+        let own = Group::new(services.clone(), services.key);
+        Self { all: RwLock::new([(own.home, own.clone())].into()), own }
+    }
+
+    pub fn add(&self, home: PublicKey) {
+        self.all.write().entry(home).or_insert_with(|| Group::new(self.own.services.clone(), home));
+    }
+
+    pub fn remove(&self, home: &PublicKey) {
+        let group = self.all.write().remove(home);
+        group.inspect(|group| group.stop_serving());
+    }
+
+    pub fn get(&self, home: &PublicKey) -> Option<Arc<Group>> {
+        self.all.read().get(home).cloned()
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = Arc<Group>> + use<> {
+        Vec::from_iter(self.all.read().values().cloned()).into_iter()
+    }
+}
 
 pub(super) struct Group {
     pub services: Arc<Services>,
@@ -29,9 +60,10 @@ pub(super) struct Group {
     /// Held while a peer of that name is created or removed.
     pub names: Slots<String, ()>,
     pub put_off: PutOff,
+    pub roll_call: RollCall,
     term: watch::Sender<Serving>,
     peers: Mutex<HashMap<String, Peer>>,
-    /// Those that have left this keeper. Each lasts while the node delivers what it had sent.
+    /// Those that have left this node. Each lasts while the node delivers what it had sent.
     moved: Mutex<Vec<Weak<grano_vat::Peer>>>,
 }
 
@@ -51,8 +83,10 @@ pub(super) struct Tenant {
     /// Minted objects that cannot be rebuilt. No other node can have changed them, so they
     /// outlast terms.
     pub unrestorable: Slots<ObjectName, Option<Loaded>>,
+    /// How many homes it has left.
+    pub moves: u64,
     peer: Weak<grano_vat::Peer>,
-    secret: SecretKey,
+    pub secret: SecretKey,
 }
 
 impl Tenant {
@@ -76,9 +110,9 @@ impl Tenant {
         GrantKey { host: self.key, id }
     }
 
-    /// Its word that it is to be found there. No tenant has left a home yet.
+    /// Its word that it is to be found there.
     pub fn sign(&self, address: Address) -> Vec<u8> {
-        Notice::sign(&self.secret, 0, address)
+        Notice::sign(&self.secret, self.moves, address)
     }
 
     pub fn services(&self) -> &Services {
@@ -86,13 +120,24 @@ impl Tenant {
     }
 
     pub async fn serving(&self) -> Result<Arc<LeaderTerm>> {
-        let term = self.group.serving().await?;
-        self.peer().map(|_| term)
+        self.term_in(&*self.group.serving().await?)
+    }
+
+    /// Its own term, if that holds the lease right now.
+    pub fn leased(&self) -> Result<Arc<LeaderTerm>> {
+        self.term_in(&*self.group.leased().ok_or_else(moved)?)
+    }
+
+    /// Its own term within the ledger's, or beside a neighbour's.
+    pub fn term_in(&self, term: &LeaderTerm) -> Result<Arc<LeaderTerm>> {
+        // In this order, so that one which has left never gets the term of its return.
+        let own = term.of(self.space);
+        self.peer().and(own.ok_or_else(moved))
     }
 }
 
 impl Group {
-    pub fn new(services: Arc<Services>, home: PublicKey) -> Arc<Self> {
+    fn new(services: Arc<Services>, home: PublicKey) -> Arc<Self> {
         let (term_lock, names, peers, moved) = Default::default();
         Arc::new(Self {
             services,
@@ -101,6 +146,7 @@ impl Group {
             term_lock,
             names,
             put_off: PutOff::default(),
+            roll_call: RollCall::default(),
             term: watch::Sender::new(Serving::No),
             peers,
             moved,
@@ -165,7 +211,8 @@ impl Group {
         within(runtime, PATIENCE, waiting).await.unwrap_or_else(|| {
             let status =
                 self.services.ledger.status().into_iter().find(|status| status.home.0 == self.home.0);
-            let phase = status.map_or("not started".to_owned(), |status| status.describe());
+            let phase = self.roll_call.describe().or(status.map(|it| it.describe()));
+            let phase = phase.unwrap_or_else(|| "not started".to_owned());
             let why = format!("this node has not been able to serve its ledger for {PATIENCE:?} ({phase})");
             Err(Error::new(ErrorKind::NotDelivered, why))
         })
@@ -174,12 +221,7 @@ impl Group {
     /// Brings the hosted peers in line with the ledger, and starts serving.
     pub fn install(self: &Arc<Self>, term: Arc<LeaderTerm>) -> Result<()> {
         stays::allow_for_unmet(self, &term);
-        let mut keys = HashMap::new();
-        for record in term.scan(records::PEERS.to_vec()) {
-            let (name, seed) = record?;
-            let name = String::from_utf8(name).map_err(records::unreadable)?;
-            keys.insert(name, SecretKey::from_seed(records::from_bytes(&seed)?));
-        }
+        let keys = term.peer_keys()?;
         self.evict(|name, peer| keys.get(name).is_none_or(|key| key.public() != peer.key()));
         for (name, key) in keys {
             self.adopt(&term, name, key)?;
@@ -229,10 +271,13 @@ impl Group {
         if term.is_ended() {
             return Err(moved());
         }
+        let arrival = term.arrival(&key.public())?;
         if let Some(peer) = peers.get(&name) {
+            term.take_in(peer.raw(), arrival);
             return Ok(peer.clone());
         }
         let raw = self.services.core.add_peer(key.clone());
+        term.take_in(&raw, arrival);
         if !self.is_own() {
             raw.keep_for(term.tenure.clone());
         }
@@ -242,6 +287,7 @@ impl Group {
             space: Space::of(&raw.key()),
             group: self.clone(),
             unrestorable: Slots::default(),
+            moves: arrival.moves,
             peer: Arc::downgrade(&raw),
             secret: key,
         });
@@ -261,13 +307,17 @@ impl Group {
         self.let_go(leaves, Vat::remove_peer);
     }
 
-    pub fn evict_moved(&self) {
+    /// For a peer that is leaving its ledger. It fails if a later term may have taken the peer up.
+    pub fn see_off(&self, term: &LeaderTerm, key: PublicKey) -> Result<()> {
+        self.evict_moved(|peer| peer.key() == key && !term.is_ended());
+        if term.is_ended() { Err(moved()) } else { Ok(()) }
+    }
+
+    pub fn evict_moved(&self, has_moved: impl Fn(&Peer) -> bool) {
         let mut moved = self.moved.lock();
         moved.retain(|peer| peer.strong_count() > 0);
-        let leaves = |_: &str, peer: &Peer| {
-            moved.push(Arc::downgrade(peer.raw()));
-            true
-        };
+        let leaves =
+            |_: &str, peer: &Peer| has_moved(peer).then(|| moved.push(Arc::downgrade(peer.raw()))).is_some();
         self.let_go(leaves, |core, peer| {
             // A node that is stopping starts none of its methods, and has yet to deliver what it has sent.
             if !core.has_stopped_work() {

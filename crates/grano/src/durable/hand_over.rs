@@ -81,11 +81,15 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
     }
 }
 
-/// Ends the node's drain, if there is one, and returns why.
-fn give_up(group: &Group, drain: &mut Drain) -> String {
+pub(super) fn why_given_up(group: &Group, drain: &mut Drain) -> String {
     let behind = drain.behind().into_iter().take(MOST_NAMED).map(|it| Unfinished::from(it).to_string());
     let (behind, grace) = (behind.collect::<Vec<_>>().join(", "), group.services.core.config().grace);
-    let why = format!("one-way messages were not done within the grace of {grace:?}: {behind}");
+    format!("one-way messages were not done within the grace of {grace:?}: {behind}")
+}
+
+/// Ends the node's drain, if there is one, and returns why.
+fn give_up(group: &Group, drain: &mut Drain) -> String {
+    let why = why_given_up(group, drain);
     tracing::warn!(home = %group.home, "the ledger stays here for now, since {why}");
     if group.services.ledger.is_draining() {
         // Before the notice is declined, or the ledger would give it again.

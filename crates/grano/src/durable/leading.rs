@@ -1,6 +1,5 @@
 //! Follows the ledger's leaderships, and serves each as a term.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,32 +7,32 @@ use grano_ledger::{Leadership, Ledger};
 use grano_vat::{LONGEST_LAPSE, PublicKey, Result};
 use tokio::task::JoinSet;
 
-use super::group::Group;
+use super::group::{Group, Groups};
 use super::term::LeaderTerm;
 use super::versions::Versions;
-use super::{fleet, grants, hand_over, records, stays, sweep};
+use super::{fleet, grants, hand_over, moves, records, stays, sweep};
 
 /// How long an outdated member lets opens search on, before it serves the types that it can.
 const FOR_A_NEWER_MEMBER: Duration = Duration::from_secs(3);
 
-pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
+pub(super) async fn run(ledger: Ledger, groups: Arc<Groups>) {
     let mut serving = JoinSet::new();
     while let Some(leadership) = ledger.next_leadership().await {
         while serving.try_join_next().is_some() {}
         if let Some(group) = groups.get(&PublicKey(leadership.home().0)) {
-            serving.spawn(serve(group.clone(), leadership));
+            serving.spawn(serve(groups.clone(), group, leadership));
         }
     }
     serving.join_all().await;
 }
 
-async fn serve(group: Arc<Group>, leadership: Leadership) {
+async fn serve(groups: Arc<Groups>, group: Arc<Group>, leadership: Leadership) {
     let _one_at_a_time = group.term_lock.lock().await;
     let (home, number) = (group.home, leadership.term());
     tokio::select! {
         biased;
         reason = leadership.ended() => tracing::info!(%home, term = number, %reason, "stopped serving a ledger"),
-        Err(error) = host_peers(&group, &leadership) => tracing::error!(%home, term = number, %error, "cannot serve a ledger"),
+        Err(error) = host_peers(&groups, &group, &leadership) => tracing::error!(%home, term = number, %error, "cannot serve a ledger"),
     }
     group.stop_serving();
     if !group.is_own() {
@@ -47,7 +46,7 @@ fn see_off(group: &Arc<Group>) {
     let outstayed = peers.iter().filter_map(|peer| peer.raw().outstays_at());
     let expiry = outstayed.fold(group.services.core.now() + LONGEST_LAPSE, Ord::min);
     let leaving = peers.iter().map(|peer| Arc::downgrade(peer.raw())).collect();
-    group.evict_moved();
+    group.evict_moved(|_| true);
     tokio::spawn(stays::keep_leased(group.clone(), leaving, expiry));
 }
 
@@ -66,7 +65,7 @@ async fn make_way_if_outdated(group: &Group, term: &LeaderTerm) -> Result<()> {
 }
 
 /// Returns only if it cannot begin.
-async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
+async fn host_peers(groups: &Arc<Groups>, group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
     if leadership.may_be_stale() {
         tracing::warn!(
             home = %group.home,
@@ -75,13 +74,16 @@ async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
         );
     }
     let term = Arc::new(LeaderTerm::begin(leadership.clone(), &group.services.core).await?);
+    scopeguard::defer!(term.end());
     make_way_if_outdated(group, &term).await?;
     grants::bring_up_to_date(&group.services, &term).await?;
+    moves::call_the_roll(groups, group, &term).await?;
     let notice = leadership.ask_for_notice();
     group.install(term.clone())?;
     tracing::info!(home = %group.home, term = leadership.term(), "serving a ledger");
     tokio::join!(
         sweep::run(group, &term),
+        moves::attend(groups, group, &term),
         hand_over::prepare(group, &term, notice),
         fleet::seeds::announce(group, &term)
     );

@@ -28,9 +28,20 @@ fn with_margin(span: Duration) -> Duration {
     span + span / 50
 }
 
+/// For how long a gate may stay open at a holder with this lease, once it is no longer renewed.
+pub(super) fn longest_loan(lease: Duration) -> Duration {
+    with_margin(lease + LONGEST_LAPSE)
+}
+
 impl LeaderTerm {
     fn old_loans_end(&self) -> Option<Instant> {
-        self.old_lease.map(|lease| self.began + with_margin(lease + LONGEST_LAPSE))
+        let brought = self.tenancy.as_ref().and_then(|it| it.old_loans_end());
+        self.old_lease.map(|lease| self.began + longest_loan(lease)).max(brought)
+    }
+
+    /// Whether an earlier leader or home may still run anything for a peer, or another node through its gates.
+    pub fn has_old_loans(&self) -> bool {
+        self.old_loans_end().max(Some(self.keeping_ends())) > Some(Instant::now())
     }
 
     /// Waits until no gate of an earlier leadership can be open on any node.
@@ -54,7 +65,7 @@ impl LeaderTerm {
         let renewals = stays.iter().filter(|(keeper, _)| is_meant(keeper)).map(|(_, renewal)| *renewal);
         // An earlier leader may have granted one.
         let last = renewals.chain(self.was_kept.then_some(self.began)).max();
-        last.map_or(self.began, |last| last + with_margin(self.longest_lease(&self.core) + LONGEST_LAPSE))
+        last.map_or(self.began, |last| last + longest_loan(self.longest_lease(&self.core)))
     }
 
     /// Waits until no earlier leader runs anything for a peer, on its own node or through a gate on another.
@@ -65,11 +76,12 @@ impl LeaderTerm {
 
     /// How long a caller waits for a revocation. A long lease makes it longer than for other writes.
     pub fn patience_for_revoking(&self, core: &Vat) -> Duration {
-        PATIENCE.max(with_margin(self.longest_lease(core) + LONGEST_LAPSE) + PATIENCE / 3)
+        PATIENCE.max(longest_loan(self.longest_lease(core)) + PATIENCE / 3)
     }
 
     pub fn longest_lease(&self, core: &Vat) -> Duration {
-        core.config().lease.max(self.old_lease.unwrap_or_default())
+        let brought = self.tenancy.as_ref().and_then(|it| it.arrival.lent);
+        core.config().lease.max(self.old_lease.max(brought).unwrap_or_default())
     }
 
     /// Ends the term's gates before a hand-over or a stop. If their holders confirm that at once, the next leader need

@@ -1,22 +1,23 @@
 //! The root object of a node's own peer. It carries the ledger's messages and removals between members, tells
 //! openers whether a peer is gone for good and who serves it, and tells a node that is starting where it is known to be.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use grano_ledger::{Ledger, Member, MemberId, Phase, Transport};
 use grano_vat::wire::GateId;
 use grano_vat::{
-    BoxFuture, Call, Cap, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
+    BoxFuture, Call, Cap, Contact, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
 };
 
 use super::fleet::Directory;
 use super::fleet::greetings::{self, GREET};
+use super::fleet::requests::{self, FLEET};
 use super::fleet::seeds::{self, ANNOUNCE};
-use super::group::Group;
+use super::group::{Group, Groups};
 use super::hand_over::{PUT_OFF, hear_put_off};
 use super::quorum::OUTLOOK;
+use super::records::Space;
 use super::{contact, grants, peers, records, removal, stays, within};
 use crate::data;
 use crate::tickets::follow::WHERE_IS;
@@ -29,7 +30,8 @@ const FORGET: &str = "forget";
 const RENEW: &str = "renew";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 15] = [
+const METHODS: [&str; 16] = [
+    FLEET,
     GREET,
     ANNOUNCE,
     WHERE_IS,
@@ -47,14 +49,14 @@ const METHODS: [&str; 15] = [
     OUTLOOK,
 ];
 
-/// A longer message of the ledger goes to a second object. Messages to one object keep their order,
+/// A longer message goes to a second object. Messages to one object keep their order,
 /// so a heartbeat would wait behind it if the path had just become slow.
 const LONGEST_AT_ROOT: usize = 16 << 10;
 
 /// How long a member that is about to serve keeps an opener waiting, so that it need not poll.
 const ABOUT_TO_SERVE: Duration = Duration::from_secs(1);
 
-pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
+pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<Groups>) {
     let host =
         |bulk| system.host(Box::new(NodeBootstrap { ledger: ledger.clone(), groups: groups.clone(), bulk }));
     system.set_root(host(Some(host(None))));
@@ -87,7 +89,7 @@ pub(super) fn vouch_call(gate: GateId) -> Payload {
 
 struct NodeBootstrap {
     ledger: Ledger,
-    groups: Arc<HashMap<PublicKey, Arc<Group>>>,
+    groups: Arc<Groups>,
     /// In the root: another of the same.
     bulk: Option<Cap>,
 }
@@ -132,7 +134,7 @@ impl NodeBootstrap {
         let [home, peers] = arguments(call)?;
         let (keeper, group) = from.zip(self.groups.get(&PublicKey(fixed(home)?))).ok_or_else(not_a_member)?;
         let peers = peers.chunks(32).map(|key| fixed(key).map(PublicKey)).collect::<Result<Vec<_>>>()?;
-        data::encode(&stays::renew(group, keeper, &peers)?)
+        data::encode(&stays::renew(&group, keeper, &peers)?)
     }
 
     async fn vouch(call: Payload) -> Result<Payload> {
@@ -147,7 +149,7 @@ impl NodeBootstrap {
     }
 
     fn own(&self) -> &Arc<Group> {
-        self.groups.values().find(|group| group.is_own()).expect("a node has a ledger")
+        &self.groups.own
     }
 
     async fn greet(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
@@ -162,7 +164,7 @@ impl NodeBootstrap {
 
     fn where_is(&self, call: &Payload) -> Result<Payload> {
         let [home, host] = arguments(call)?;
-        seeds::where_is(&self.own().services, PublicKey(fixed(home)?), PublicKey(fixed(host)?))
+        seeds::where_is(&self.groups, PublicKey(fixed(home)?), PublicKey(fixed(host)?))
     }
 
     fn hints_of(&self, member: Member) -> Vec<String> {
@@ -174,17 +176,24 @@ impl NodeBootstrap {
         data::encode(&shared.and_then(|group| group.services.core.outlook()))
     }
 
-    fn is_removed(&self, call: &Payload) -> Result<Payload> {
-        let [home, peer] = arguments(call)?;
+    async fn fleet(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let [request] = arguments(&call)?;
+        requests::answer(&self.groups, from, request).await
+    }
+
+    async fn is_removed(&self, call: Payload) -> Result<Payload> {
+        let [home, peer] = arguments(&call)?;
         let (home, peer) = (PublicKey(fixed(home)?), PublicKey(fixed(peer)?));
-        let removed = self.groups.get(&home).is_some_and(|group| {
-            group.leased().is_some_and(|term| {
-                group.services.core.peer(&peer).is_none()
-                    && peers::was_removed(&term, &peer).is_ok_and(|removed| removed)
-                    && group.is_leased(&term)
-            })
+        let Some(group) = self.groups.get(&home) else { return data::encode(&false) };
+        if let Some(term) = group.leased() {
+            within(&group.services.runtime, ABOUT_TO_SERVE, term.moves.until_settled(peer)).await;
+        }
+        let removed = group.leased().is_some_and(|term| {
+            term.of(Space::of(&peer)).is_none()
+                && peers::was_removed(&term, &peer).is_ok_and(|removed| removed)
+                && group.is_leased(&term)
         });
-        data::encode(&removed)
+        data::encode(&group.forwarding_notice(&peer).is_none().then_some(removed))
     }
 
     async fn served_by(&self, call: Payload) -> Result<Payload> {
@@ -248,7 +257,8 @@ impl Servant for NodeBootstrap {
                 GREET => self.greet(from, call.payload).await,
                 ANNOUNCE => self.announce(from, call.payload).await,
                 WHERE_IS => self.where_is(&call.payload),
-                _ => self.is_removed(&call.payload),
+                FLEET => self.fleet(from, call.payload).await,
+                _ => self.is_removed(call.payload).await,
             });
         })
     }
@@ -256,6 +266,12 @@ impl Servant for NodeBootstrap {
     fn type_name(&self) -> &'static str {
         "NodeBootstrap"
     }
+}
+
+/// The object of a node that takes a message of this length.
+pub(super) fn target(own: &Arc<Peer>, node: &Contact, length: usize) -> Cap {
+    let root = own.root_of(node, node.key);
+    if length > LONGEST_AT_ROOT { root.call_for_cap(request(BULK, &[])) } else { root }
 }
 
 /// Sends the ledger's messages over the node's links.
@@ -268,10 +284,7 @@ impl Transport for Links {
         message: Vec<u8>,
     ) -> grano_ledger::BoxFuture<'static, Result<Vec<u8>, String>> {
         let node = self.1.to_dial(contact(to.clone()));
-        let root = self.0.root_of(&node, node.key);
-        let target =
-            if message.len() > LONGEST_AT_ROOT { root.call_for_cap(request(BULK, &[])) } else { root };
-        let reply = target.call(request(LEDGER, &[&message]));
+        let reply = target(&self.0, &node, message.len()).call(request(LEDGER, &[&message]));
         Box::pin(async move {
             reply
                 .await

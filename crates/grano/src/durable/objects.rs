@@ -181,6 +181,7 @@ impl Tenant {
         name: &ObjectName,
         kind: &Arc<SavedType>,
     ) {
+        let Ok(term) = &self.term_in(term) else { return };
         let slot = self.slot(term, name).await;
         if !slot.as_ref().is_some_and(Loaded::is_fit) {
             let _ = self.load(slot, term, name, kind).await;

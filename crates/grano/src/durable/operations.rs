@@ -5,7 +5,7 @@ use std::time::Duration;
 use grano_ledger::{MemberId, Phase};
 use grano_vat::{Contact, Error, PublicKey, Result};
 
-use super::{Durable, contact, ledger_error, member, stays};
+use super::{Durable, contact, ledger_error};
 use crate::Peer;
 
 /// How long a drain waits for a keeper to serve, which takes several syncs, and perhaps the wait for a lease.
@@ -45,6 +45,8 @@ pub struct LedgerStatus {
     pub applied: u64,
     /// How many of the ledger's peers this node hosts.
     pub peers: usize,
+    /// The names of the peers that have been copied here, and wait for the word of the node that they are leaving.
+    pub arriving: Vec<String>,
 }
 
 impl Durable {
@@ -52,10 +54,11 @@ impl Durable {
         let key = |member: MemberId| PublicKey(member.0);
         let describe = |status: grano_ledger::GroupStatus| {
             let group = self.groups.get(&key(status.home));
+            let group = group.as_ref();
             let is_away = status.serving.is_some_and(|server| server != status.home);
             LedgerStatus {
                 home: key(status.home),
-                phase: status.describe(),
+                phase: group.and_then(|it| it.roll_call.describe()).unwrap_or_else(|| status.describe()),
                 leader: status.leader.map(key),
                 served_by: status.serving.map(key),
                 is_serving: group.is_some_and(|group| group.leased().is_some()),
@@ -66,6 +69,7 @@ impl Durable {
                 is_hung: status.phase == Phase::Hung,
                 term: status.term,
                 applied: status.applied,
+                arriving: group.and_then(|it| it.leased()?.ready_names().ok()).unwrap_or_default(),
                 peers: group.map_or(0, |group| group.peers().len()),
                 members: status
                     .members
@@ -144,22 +148,27 @@ impl Durable {
     }
 
     pub async fn replace_keeper(&self, old: PublicKey, new: Contact) -> Result<()> {
-        let group = self.own.clone();
-        self.spawn(async move {
-            stays::before_dropping(&group, old).await?;
-            group.services.ledger.replace_keeper(MemberId(old.0), member(new)).await.map_err(ledger_error)
-        })
-        .await
+        let groups = self.groups.clone();
+        self.spawn(async move { groups.replace_keeper(old, new).await }).await
     }
 
-    /// Runs `work` on the node's runtime with no time limit, so that any executor may await it.
-    pub async fn spawn(&self, work: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
-        self.services.runtime.spawn(work).await.map_err(super::task_error)?
+    pub async fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.services.spawn(work).await
     }
 
     pub async fn force_ledger(&self, home: PublicKey) -> Result<()> {
-        let ledger = self.services.ledger.clone();
-        self.services.finish(async move { ledger.force(MemberId(home.0)).await.map_err(ledger_error) }).await
+        let (ledger, group) = (self.services.ledger.clone(), self.groups.get(&home));
+        let forcing = async move {
+            if group.as_ref().is_some_and(|group| group.roll_call.force(true)) {
+                return Ok(());
+            }
+            let forced = ledger.force(MemberId(home.0)).await.map_err(ledger_error);
+            forced.inspect_err(|_| _ = group.map(|group| group.roll_call.force(false)))
+        };
+        self.services.finish(forcing).await
     }
 
     pub async fn reopen_grants(&self) -> Result<usize> {

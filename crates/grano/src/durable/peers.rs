@@ -27,13 +27,10 @@ impl Durable {
             let key = records::peer_key(&name);
             let stored: Option<[u8; 32]> = term.read(&key)?;
             let seed = stored.unwrap_or_else(rand::random);
+            let _not_retiring = term.moves.may_add_peer()?;
             if stored.is_none() {
-                let mut batch = Batch::new();
-                batch.put(&key, &records::to_bytes(&seed));
-                if !has_peers(&term)? {
-                    batch.put(records::RECORDS_REMOVALS, &[]);
-                }
-                term.write(batch)?.await?;
+                term.check_unclaimed(&name)?;
+                term.write(entering(&term, &name, seed)?)?.await?;
             }
             group.adopt(&term, name, SecretKey::from_seed(seed))
         };
@@ -46,6 +43,10 @@ impl Durable {
             group.serving().await?;
         }
         Ok(group.peer(name))
+    }
+
+    pub async fn moved_to(&self, name: &str) -> Result<Option<PublicKey>> {
+        self.own.serving().await?.moved_to(name)
     }
 
     pub async fn peers(&self) -> Result<Vec<Peer>> {
@@ -71,7 +72,17 @@ pub(super) fn was_removed(term: &LeaderTerm, peer: &PublicKey) -> Result<bool> {
         return Ok(true);
     }
     // In a ledger from before tombstones, absence is the only sign.
-    Ok(term.read::<()>(records::RECORDS_REMOVALS)?.is_none() && has_peers(term)?)
+    Ok(term.read::<()>(records::RECORDS_REMOVALS)?.is_none() && has_peers(term)? && !term.is_ready(peer)?)
+}
+
+/// The write that makes a peer one of this ledger's.
+pub(super) fn entering(term: &LeaderTerm, name: &str, seed: [u8; 32]) -> Result<Batch> {
+    let mut batch = Batch::new();
+    batch.put(&records::peer_key(name), &records::to_bytes(&seed));
+    if !has_peers(term)? {
+        batch.put(records::RECORDS_REMOVALS, &[]);
+    }
+    Ok(batch)
 }
 
 fn has_peers(term: &LeaderTerm) -> Result<bool> {
@@ -94,9 +105,9 @@ impl Peer {
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub enum PeerEvent {
-    /// The peer was created, loaded after a start, or taken over from its home.
+    /// The peer was created, loaded after a start, moved here, or taken over from its home.
     Arrived(Peer),
-    /// The peer was removed, or has gone back to its home.
+    /// The peer was removed, has moved, or has gone back to its home.
     Left(Peer),
 }
 

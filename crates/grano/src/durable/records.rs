@@ -23,6 +23,8 @@
 //! | `k` | nothing: a keeper may still host the peers |
 //! | `K` | nothing: so may one that is no longer a member |
 //! | `W` any tenant's public key | at a seed: that tenant's signed address |
+//! | `A` or `M` and a peer's public key, `G` or `R` and a name | what [moves](super::moves) leave |
+//! | `U` | nothing: the ledger was restored, and has yet to ask the fleet which of its peers have moved since |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
 //! | `c` | [`Closing`]: which grants the latest closing closed |
 
@@ -43,6 +45,7 @@ pub(super) const LENT: &[u8] = b"l";
 pub(super) const KEPT: &[u8] = b"k";
 pub(super) const DROPPED: &[u8] = b"K";
 pub(super) const NOTICES: &[u8] = b"W";
+pub(super) const UNASKED: &[u8] = b"U";
 pub(super) const GENERATION: &[u8] = b"n";
 pub(super) const CLOSING: &[u8] = b"c";
 
@@ -86,6 +89,12 @@ pub(super) fn trash_key(prefix: &[u8]) -> Vec<u8> {
 
 pub(super) fn deletion_key(host: &PublicKey, object: &ObjectName) -> Vec<u8> {
     [DELETIONS, &to_bytes(&(host, object))].concat()
+}
+
+/// The prefixes of all that goes with a peer when it moves, apart from its key.
+pub(super) fn belongings(peer: &PublicKey) -> [Vec<u8>; 3] {
+    let space = Space::of(peer);
+    [space.all().to_vec(), [DELETIONS, &to_bytes(peer)].concat(), trash_key(space.all())]
 }
 
 /// The prefix of everything that one peer owns.

@@ -94,6 +94,7 @@ pub(super) async fn remove(
         let _name = group.names.lock(name.clone()).await;
         let key = records::peer_key(&name);
         let Some(seed) = term.read(&key)? else {
+            term.check_unclaimed(&name)?;
             // An earlier leader may have died in the middle of removing it.
             let unmet = [stays::unmet(&group), vec![stays::DROPPED]].concat();
             tokio::join!(term.outlast_old_peers(), sleep_until(term.stays_end(|key| unmet.contains(key))));

@@ -59,7 +59,8 @@ pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
     }
     // Only now, since one tenant's index has the children that are another's.
     for host in tenants {
-        generation = generation.max(loss.settle_grants(host).await?);
+        generation =
+            generation.max(loss.settle_grants(host).await? + term.arrival(&host)?.ledgers_generation);
     }
     loss.batch.put(records::GENERATION, &records::to_bytes(&generation));
     marks.iter().for_each(|(number, _)| loss.batch.delete(&[LOST, number].concat()));

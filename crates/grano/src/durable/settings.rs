@@ -34,6 +34,7 @@ pub(crate) struct Settings {
     pub takeover: Option<bool>,
     pub(super) trust: Option<Trust>,
     pub(super) kinds: Kinds,
+    pub recorder: Option<super::fleet::membership::Recorder>,
 }
 
 impl Settings {

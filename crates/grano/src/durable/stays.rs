@@ -31,22 +31,26 @@ pub(super) const DROPPED: PublicKey = PublicKey([0; 32]);
 /// The peers among those asked about that have been removed. `None` from a member that does not serve.
 type Renewal = Option<Vec<[u8; 32]>>;
 
-fn status(group: &Group) -> GroupStatus {
-    let status = group.services.ledger.status().into_iter().find(|status| status.home.0 == group.home.0);
-    status.expect("the ledger has each of the node's groups")
+/// `None` once its home has retired.
+fn status(group: &Group) -> Option<GroupStatus> {
+    group.services.ledger.status().into_iter().find(|status| status.home.0 == group.home.0)
+}
+
+fn members(group: &Group) -> impl Iterator<Item = Contact> {
+    status(group).into_iter().flat_map(|status| status.members).map(contact)
 }
 
 fn other_members(group: &Group) -> Vec<Contact> {
-    status(group).members.into_iter().map(contact).filter(|member| member.key != group.services.key).collect()
+    members(group).filter(|member| member.key != group.services.key).collect()
 }
 
 pub(super) fn is_member(group: &Group, node: PublicKey) -> bool {
-    node == group.home || status(group).members.iter().any(|member| member.id.0 == node.0)
+    node == group.home || members(group).any(|member| member.key == node)
 }
 
 /// The members that may still go by an earlier process's word that it had stopped.
 pub(super) fn unmet(group: &Group) -> Vec<PublicKey> {
-    status(group).unmet.into_iter().map(|member| PublicKey(member.0)).collect()
+    status(group).into_iter().flat_map(|status| status.unmet).map(|member| PublicKey(member.0)).collect()
 }
 
 /// The last renewal that such a word can give. It took at most a link's lease to arrive.
@@ -93,7 +97,7 @@ pub(super) async fn keep_leased(group: Arc<Group>, mut peers: Vec<Weak<Peer>>, m
             return;
         }
         let (now, peers) = (core.now(), peers.iter().filter_map(Weak::upgrade));
-        if status(&group).deserted_for.is_some_and(|span| span < DESERTED) {
+        if status(&group).and_then(|it| it.deserted_for).is_some_and(|span| span < DESERTED) {
             expiry = now + LONGEST_LAPSE;
         }
         match answer {
@@ -126,7 +130,7 @@ impl Durable {
             let mut own: Vec<_> = group.peers().iter().map(|peer| peer.raw().clone()).collect();
             own.extend(group.moved_peers().into_iter().filter(|peer| peer.may_still_deliver()));
             if !own.is_empty() {
-                members.extend(other_members(group).iter().map(|member| member.key));
+                members.extend(other_members(&group).iter().map(|member| member.key));
                 guests.extend(own);
             }
         }

@@ -11,7 +11,7 @@ use super::grants::Stored;
 use super::group::{Group, Tenant};
 use super::objects::Loaded;
 use super::term::{LeaderTerm, PAGE};
-use super::{grants, load_check, posts, records, saved_refs};
+use super::{grants, load_check, moves, posts, records, saved_refs};
 
 const MEMORY_EVERY: Duration = Duration::from_secs(5);
 
@@ -39,7 +39,7 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
         for tenant in tenants(group) {
             tenant.unrestorable.sweep(Loaded::age).await;
         }
-        Ok(())
+        moves::forget_old_loans(group, term).await
     });
     let clock = every(CLOCK_EVERY, || async {
         term.gates.follow_wall_clock(&group.services.core);
@@ -91,13 +91,22 @@ pub(super) fn tenants(group: &Group) -> impl Iterator<Item = Arc<Tenant>> + use<
     group.peers().into_iter().filter_map(|peer| Tenant::find(&peer).cloned())
 }
 
-async fn empty_trash(term: &LeaderTerm) -> Result<()> {
+pub(super) async fn empty_trash(term: &LeaderTerm) -> Result<()> {
     for entry in term.scan(records::TRASH.to_vec()) {
         let (prefix, _) = entry?;
-        let keys = term.scan(prefix.clone()).map(|record| Ok([&prefix[..], &record?.0].concat()));
-        delete(term, keys.chain([Ok(records::trash_key(&prefix))])).await?;
+        let (sweeping, mark) = (term.moves.sweeping(prefix.clone()), records::trash_key(&prefix));
+        if sweeping.is_some() && term.read::<()>(&mark)?.is_some() {
+            delete(term, keys_under(term, prefix).chain([Ok(mark)])).await?;
+        }
     }
     Ok(())
+}
+
+pub(super) fn keys_under(
+    term: &LeaderTerm,
+    prefix: Vec<u8>,
+) -> impl Iterator<Item = Result<Vec<u8>>> + use<> {
+    term.scan(prefix.clone()).map(move |record| Ok([&prefix[..], &record?.0].concat()))
 }
 
 fn ended() -> Error {
@@ -106,6 +115,7 @@ fn ended() -> Error {
 
 async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()> {
     for tenant in tenants(group) {
+        let Ok(term) = &tenant.term_in(term) else { continue };
         let unused = &AtomicUsize::new(0);
         let delete = |dead: Vec<Stored>| async move {
             let mut batch = Batch::new();

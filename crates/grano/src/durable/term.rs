@@ -2,12 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use grano_ledger::{Batch, Leadership, Lease};
-use grano_vat::{Error, ErrorKind, Gate, GateSpec, PublicKey, Result, Tenure, Time, Vat};
+use grano_vat::{Error, ErrorKind, Gate, GateSpec, PublicKey, Result, SecretKey, Tenure, Time, Vat};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
@@ -21,11 +22,13 @@ use super::grants::Shares;
 use super::ledger_error;
 use super::load_check::Findings;
 use super::migration::Verdicts;
+use super::moves::Moves;
 use super::objects::Loaded;
 use super::posts::{Office, Ringers};
 use super::records::{self, Closing, Space};
 use super::saved_refs::SavedRefs;
 use super::slots::Slots;
+use super::tenancy::Tenancy;
 use crate::tickets::GrantId;
 
 /// How many records a scan reads at a time.
@@ -36,14 +39,35 @@ pub(super) type Commit = BoxFuture<'static, Result<()>>;
 
 /// Gates and loaded objects end with their leadership, because the next member to lead may
 /// change what they stand for.
+///
+/// Each tenant works under a [term of its own](super::tenancy), which also ends if that tenant moves.
 pub(super) struct LeaderTerm {
-    pub leadership: Leadership,
-    pub core: Arc<Vat>,
+    common: Arc<Common>,
     /// Grants of any other generation are closed.
     pub generation: u64,
+    pub tenure: Arc<Tenure>,
+    /// Drawn at random for each tenant's term.
+    pub mark: u64,
+    /// Present in a tenant's term.
+    pub tenancy: Option<Arc<Tenancy>>,
+    /// Present in a [still](Self::still).
+    pub still: Option<Still>,
+}
+
+impl std::ops::Deref for LeaderTerm {
+    type Target = Common;
+
+    fn deref(&self) -> &Common {
+        &self.common
+    }
+}
+
+/// What a ledger's term shares with those of its tenants.
+pub(super) struct Common {
+    pub leadership: Leadership,
+    pub core: Arc<Vat>,
     /// As it was when this term began.
     pub closing: Option<Closing>,
-    pub tenure: Arc<Tenure>,
     pub began: Instant,
     /// Present if other nodes may hold gates of an earlier leadership, over links with this lease.
     pub old_lease: Option<Duration>,
@@ -62,15 +86,17 @@ pub(super) struct LeaderTerm {
     budget: Budget,
     /// The peers whose removal has been queued. Nothing would sweep away a record that was written after that.
     removed: RwLock<HashSet<Space>>,
-    /// Present in a [still](Self::still).
-    pub still: Option<Still>,
+    pub moves: Moves,
+    /// Empty after the end.
+    pub tenancies: RwLock<HashMap<Space, Arc<LeaderTerm>>>,
     /// `None` after the end, because loaded objects hold their term.
-    memories: Arc<RwLock<Option<Memories>>>,
+    memories: RwLock<Option<Memories>>,
 }
 
 type Memories = HashMap<Space, Arc<Memory>>;
 
 /// What has committed, while later writes wait for the keepers.
+#[derive(Clone)]
 pub(super) struct Still {
     version: u64,
     /// Completes when those writes can be read.
@@ -108,12 +134,10 @@ impl LeaderTerm {
                 Lease::Ended(_) => tenure.end(moved()),
             }
         });
-        let mut term = Self {
+        let common = Common {
             leadership,
             core: core.clone(),
-            generation: 0,
             closing: None,
-            tenure,
             began: Instant::now(),
             old_lease: None,
             was_kept: false,
@@ -126,65 +150,69 @@ impl LeaderTerm {
             cluttered: Notify::new(),
             budget: Budget::of_a_ledger(),
             removed: RwLock::default(),
-            still: None,
-            memories: Arc::new(RwLock::new(Some(HashMap::new()))),
+            moves: Moves::default(),
+            tenancies: RwLock::default(),
+            memories: RwLock::new(Some(HashMap::new())),
         };
+        let mut term =
+            Self { common: Arc::new(common), generation: 0, tenure, mark: 0, tenancy: None, still: None };
         super::salvage::settle(&term).await?;
         term.generation = term.read(records::GENERATION)?.unwrap_or(0);
-        term.closing = term.read(records::CLOSING)?;
-        term.old_lease = term.read(records::LENT)?;
-        term.was_kept = term.read::<()>(records::KEPT)?.is_some();
+        let (mut closing, mut old_lease) =
+            (term.read::<Closing>(records::CLOSING)?, term.read(records::LENT)?);
+        let mut was_kept = term.read::<()>(records::KEPT)?.is_some();
         // A force may have dropped both keepers.
-        term.has_dropped =
-            term.read::<()>(records::DROPPED)?.is_some() || term.was_kept && term.leadership.may_be_stale();
-        if !term.is_at_home(core) && !std::mem::replace(&mut term.was_kept, true) {
+        let has_dropped =
+            term.read::<()>(records::DROPPED)?.is_some() || was_kept && term.leadership.may_be_stale();
+        if !term.is_at_home(core) && !std::mem::replace(&mut was_kept, true) {
             let mut batch = Batch::new();
             batch.put(records::KEPT, &[]);
             term.write(batch)?.await?;
         }
         if term.leadership.may_be_stale() {
-            let untouched = term.closing.filter(|closing| !closing.has_granted);
-            let closing = untouched.unwrap_or(Closing { from: term.generation, has_granted: false });
-            term.closing = Some(closing);
+            closing.take_if(|closing| closing.has_granted);
+            let closing = closing.get_or_insert(Closing { from: term.generation, has_granted: false });
             term.generation += 1;
-            let mut batch = term.generation_record();
-            batch.put(records::CLOSING, &records::to_bytes(&closing));
+            let mut batch = Batch::new();
+            batch.put(records::GENERATION, &records::to_bytes(&term.generation));
+            batch.put(records::CLOSING, &records::to_bytes(closing));
             // The records may be from before the mark was made.
-            let lease = *term.old_lease.get_or_insert(core.config().lease);
-            batch.put(records::LENT, &records::to_bytes(&lease));
-            if term.has_dropped {
+            batch.put(records::LENT, &records::to_bytes(old_lease.get_or_insert(core.config().lease)));
+            if has_dropped {
                 batch.put(records::DROPPED, &[]);
             }
+            batch.put(records::UNASKED, &[]);
             batch.clear_stale();
             term.write(batch)?.await?;
         }
+        let it = Arc::get_mut(&mut term.common).expect("it has no tenant yet");
+        (it.closing, it.old_lease, it.was_kept, it.has_dropped) = (closing, old_lease, was_kept, has_dropped);
         Ok(term)
+    }
+
+    /// The same term, for making one that differs in part.
+    pub fn copy(&self) -> Self {
+        let Self { common, tenure, tenancy, .. } = self;
+        Self {
+            common: common.clone(),
+            tenure: tenure.clone(),
+            tenancy: tenancy.clone(),
+            still: None,
+            ..*self
+        }
     }
 
     /// This term for an object that may still have a save in the queue. It writes nothing, and reads only until
     /// the records change. `None` if they are changing now.
     pub fn still(&self, settled: Shared<Commit>) -> Option<Arc<Self>> {
-        Some(Arc::new(Self {
-            still: Some(Still { version: self.leadership.version()?, settled }),
-            leadership: self.leadership.clone(),
-            core: self.core.clone(),
-            tenure: self.tenure.clone(),
-            stays: Mutex::default(),
-            gates: GrantGates::default(),
-            findings: Findings::default(),
-            verdicts: Verdicts::default(),
-            posts: Office::default(),
-            cluttered: Notify::new(),
-            budget: self.budget.clone(),
-            removed: RwLock::default(),
-            memories: self.memories.clone(),
-            ..*self
-        }))
+        let still = Some(Still { version: self.leadership.version()?, settled });
+        Some(Arc::new(Self { still, ..self.copy() }))
     }
 
     /// An earlier release did not record its closings, nor what was granted between them.
     pub fn latest_closing(&self) -> Option<Closing> {
-        self.closing.or(self.generation.checked_sub(1).map(|from| Closing { from, has_granted: false }))
+        let generation = self.tenancy.as_ref().map_or(self.generation, |it| it.ledgers_generation);
+        self.closing.or(generation.checked_sub(1).map(|from| Closing { from, has_granted: false }))
     }
 
     /// For a batch that mints or reopens a grant.
@@ -194,12 +222,6 @@ impl LeaderTerm {
         }
     }
 
-    fn generation_record(&self) -> Batch {
-        let mut batch = Batch::new();
-        batch.put(records::GENERATION, &records::to_bytes(&self.generation));
-        batch
-    }
-
     pub fn is_ended(&self) -> bool {
         self.tenure.failure().is_some()
     }
@@ -207,25 +229,34 @@ impl LeaderTerm {
     pub fn end(&self) {
         self.tenure.end(moved());
         let memories = self.memories.write().take();
-        drop(memories);
+        let tenancies = std::mem::take(&mut *self.tenancies.write());
+        drop((memories, tenancies));
     }
 
     /// A gate that is open only while this term holds the lease.
     pub fn gate(&self, tag: u128) -> Arc<Gate> {
+        debug_assert!(self.tenancy.is_some(), "a gate must end when its tenant moves");
         Gate::new(GateSpec { tenure: Some(self.tenure.clone()), tag, ..GateSpec::default() })
     }
 
     pub fn memory_in_use(&self, space: Space) -> Option<Arc<Memory>> {
-        self.memories.read().as_ref()?.get(&space).cloned()
+        self.memories.read().as_ref()?.get(&space).filter(|_| !self.is_over()).cloned()
     }
 
     pub fn memory(&self, space: Space) -> Arc<Memory> {
-        self.memory_in_use(space)
-            .or_else(|| Some(self.memories.write().as_mut()?.entry(space).or_default().clone()))
-            .unwrap_or_default()
+        let new = || {
+            let mut memories = self.memories.write();
+            Some(memories.as_mut().filter(|_| !self.is_over())?.entry(space).or_default().clone())
+        };
+        self.memory_in_use(space).or_else(new).unwrap_or_default()
     }
 
     pub fn forget(&self, space: Space) {
+        let _tenancy = self.tenancies.write().remove(&space);
+        self.forget_memory(space);
+    }
+
+    pub fn forget_memory(&self, space: Space) {
         let memory = self.memories.write().as_mut().and_then(|memories| memories.remove(&space));
         drop(memory);
         self.findings.forget(space);
@@ -249,13 +280,21 @@ impl LeaderTerm {
         self.queue(batch, Leadership::write)
     }
 
+    /// Like [`Self::write`], for a small write that a full queue must not refuse.
+    pub fn write_regardless(&self, batch: Batch) -> Result<Commit> {
+        self.queue(batch, Leadership::write_admitted)
+    }
+
     fn queue(&self, batch: Batch, write: fn(&Leadership, Batch) -> grano_ledger::Commit) -> Result<Commit> {
         if self.still.is_some() {
             return Err(Error::failed("an earlier save still waits for the ledger: are its keepers up?"));
         }
+        let noted = self.moves.note(self, &batch)?;
+        self.tenancy.iter().for_each(|it| _ = it.bytes_saved.fetch_add(batch.size() as u64, Relaxed));
         // The locks that order writes live in the memories, so none may be made without them.
         let commit =
             self.memories.read().as_ref().map(|_| write(&self.leadership, batch)).ok_or_else(moved)?;
+        drop(noted);
         let hold = self.core.hold_clock();
         let commit = commit.map(|outcome| outcome.map_err(ledger_error)).inspect(move |_| drop(hold));
         // Unconstrained, or tokio could hide a refusal that is ready.
@@ -298,16 +337,29 @@ impl LeaderTerm {
     }
 
     pub fn settling(&self) -> Result<Commit> {
-        self.write(self.generation_record())
+        self.write(Batch::new())
     }
 
     pub fn read<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
-        let value = checked(&self.leadership, self.version(), self.leadership.get(key))?;
+        let value = self.checked(self.leadership.get(key))?;
         value.map(|bytes| records::from_bytes(&bytes)).transpose()
     }
 
-    fn version(&self) -> Option<u64> {
-        self.still.as_ref().map(|still| still.version)
+    /// What a read found, unless the records may no longer be those of this term.
+    fn checked<T>(&self, found: grano_ledger::Result<T>) -> Result<T> {
+        if self.still.as_ref().is_some_and(|still| self.leadership.version() != Some(still.version)) {
+            return Err(Error::failed("the ledger changed while it was being read"));
+        }
+        if self.is_over() { Err(moved()) } else { found.map_err(ledger_error) }
+    }
+
+    /// The ledger's peers, by name.
+    pub fn peer_keys(&self) -> Result<HashMap<String, SecretKey>> {
+        let read = |(name, seed): (_, Vec<u8>)| {
+            let name = String::from_utf8(name).map_err(records::unreadable)?;
+            Ok((name, SecretKey::from_seed(records::from_bytes(&seed)?)))
+        };
+        self.scan(records::PEERS.to_vec()).map(|record| record.and_then(read)).collect()
     }
 
     /// Whether the ledger has recorded the removal of this peer.
@@ -332,17 +384,16 @@ impl LeaderTerm {
         after: Option<&[u8]>,
         wanted: usize,
     ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<> {
-        let (leadership, version) = (self.leadership.clone(), self.version());
+        let term = Self { still: self.still.clone(), ..self.copy() };
         let mut page = Vec::new().into_iter();
         let (mut last, mut more) = (after.map(|after| [&prefix, after].concat()), true);
         let mut size = wanted.clamp(1, PAGE);
         std::iter::from_fn(move || {
             if page.len() == 0 && std::mem::take(&mut more) {
-                let records =
-                    match checked(&leadership, version, leadership.scan(&prefix, last.as_deref(), size)) {
-                        Ok(records) => records,
-                        Err(error) => return Some(Err(error)),
-                    };
+                let records = match term.checked(term.leadership.scan(&prefix, last.as_deref(), size)) {
+                    Ok(records) => records,
+                    Err(error) => return Some(Err(error)),
+                };
                 more = !records.is_empty();
                 size = PAGE.min(2 * size);
                 last = records.last().map(|(key, _)| key.clone());
@@ -351,14 +402,6 @@ impl LeaderTerm {
             page.next().map(|(key, value)| Ok((key[prefix.len()..].to_vec(), value)))
         })
     }
-}
-
-/// What a read found, unless it was for a `version` of the records that has passed.
-fn checked<T>(leadership: &Leadership, version: Option<u64>, found: grano_ledger::Result<T>) -> Result<T> {
-    if version.is_some() && leadership.version() != version {
-        return Err(Error::failed("the ledger changed while it was being read"));
-    }
-    found.map_err(ledger_error)
 }
 
 /// The error of a call that met the end of a term before it started.

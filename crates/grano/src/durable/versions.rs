@@ -118,6 +118,21 @@ impl SavedType {
         stored.insert(self.version, Version { schema: self.schema.clone(), route: None });
     }
 
+    /// For objects that come from a ledger with the record `theirs`. Returns whether this one must take that record.
+    pub fn can_take(&self, stored: &Versions, theirs: &Versions) -> Result<bool> {
+        self.preparation(theirs)?;
+        let only =
+            |versions| Some(&Versions::get(versions, &self.version).filter(|_| versions.len() == 1)?.schema);
+        match only(theirs).zip(only(stored)).map(|(theirs, ours)| theirs.compare(ours)) {
+            Some(Difference::NoWider) => Ok(false),
+            Some(Difference::Wider) => Ok(true),
+            _ => Err(Error::failed(format!(
+                "the two nodes store {} differently: run the same program on both, and let its migration end",
+                self.name
+            ))),
+        }
+    }
+
     fn route(&self, version: u32) -> Option<Route> {
         let conversions = self.conversions.iter().copied().filter(|from| *from >= version).collect();
         Some(Route { reads: Schema::read_by((self.shape_at)(version)?), conversions })

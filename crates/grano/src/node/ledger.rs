@@ -12,6 +12,7 @@ impl Node {
     /// The peer of this name, which is created on first use and has the same key ever after.
     ///
     /// A node with keepers can answer only once they are up. This waits up to 30 s for them.
+    /// It fails for a peer that has [moved](Self::moved_to), so that no namesake takes its place.
     pub async fn peer(&self, name: &str) -> Result<Peer> {
         self.durable().peer(name).await
     }
@@ -43,6 +44,33 @@ impl Node {
     /// Like [`remove_peer`](Self::remove_peer), but drops the posts that are left. Returns how many, if there was such a peer.
     pub async fn remove_peer_dropping_posts(&self, name: &str) -> Result<Option<u64>> {
         self.durable().remove_peer(name, crate::durable::IfPostsWait::Drop).await
+    }
+
+    /// Makes another node of the [fleet](crate::NodeBuilder::fleet) the home of a peer that this one serves.
+    ///
+    /// Its key, grants, saved objects, saved references and posts go with it, and its tickets follow. It is served
+    /// here while they are copied. Then its live references break, as in a restart, and this handle is of no more use.
+    ///
+    /// # Errors
+    ///
+    /// After [`OutcomeUnknown`](crate::ErrorKind::OutcomeUnknown) the two nodes finish the move or undo it by
+    /// themselves. After any other error the peer is still here, and has lost nothing.
+    pub async fn move_peer(&self, peer: &Peer, to: PublicKey) -> Result<()> {
+        self.durable().move_peer(peer, to).await
+    }
+
+    /// The node that the peer of this name has [moved](Self::move_peer) to from here. It may have moved on since.
+    pub async fn moved_to(&self, name: &str) -> Result<Option<PublicKey>> {
+        self.durable().moved_to(name).await
+    }
+
+    /// Serves an [arriving](LedgerStatus::arriving) peer without the word of the node that it was leaving. Returns
+    /// whether there was one.
+    ///
+    /// Use it only if that node's ledger is lost for good. The peer may have revoked grants there since, so they are
+    /// all closed until they are [reopened](Peer::reopen_all).
+    pub async fn force_arrival(&self, name: &str) -> Result<bool> {
+        self.durable().force_arrival(name).await
     }
 
     /// Tells of named peers coming to this node and leaving it, starting with those that are here.
@@ -86,7 +114,7 @@ impl Node {
         self.durable().undrain();
     }
 
-    /// Moves this node's ledger off one keeper, dead or alive, and onto a running node that names
+    /// Moves this node's ledger off one keeper, dead or alive, and onto a running node of its fleet, or one that names
     /// this one in [`keeps_for`](crate::NodeBuilder::keeps_for). That node must answer at the address in `new`.
     pub async fn replace_keeper(&self, old: PublicKey, new: Contact) -> Result<()> {
         if matches!(self.0.transport, Transport::Sockets(_)) {
@@ -100,10 +128,34 @@ impl Node {
         self.durable().set_fleet(fleet);
     }
 
+    /// The node's fleet, with the addresses that it knows its nodes to have now.
+    pub fn fleet(&self) -> crate::Fleet {
+        self.durable().fleet()
+    }
+
+    /// Adds a node to the fleet of every node in this one's. Returns those that did not take the change, and why.
+    ///
+    /// When the new node starts, it asks its keepers to keep for it.
+    pub async fn add_node(&self, node: Contact) -> Result<Vec<(PublicKey, Error)>> {
+        self.durable().add_node(node).await
+    }
+
+    /// Retires a node for good: this one, or a lost one whose ledger this one serves as its keeper.
+    ///
+    /// Other nodes take its place as a keeper, and its peers [move](Self::move_peer) to `heirs`, or with none to the
+    /// whole fleet in turn. Then it is taken out of every node's fleet. Returns the nodes that did not take that
+    /// change, and why. After an error, call it again.
+    pub async fn retire_node(&self, node: PublicKey, heirs: &[PublicKey]) -> Result<Vec<(PublicKey, Error)>> {
+        self.durable().retire_node(node, heirs).await
+    }
+
     /// Makes the ledger of `home` go on without the members that do not answer.
     ///
     /// They may have held revocations that this node lacks, in which case every grant is closed
     /// until [`reopen_grants`](Self::reopen_grants). Use it only if they are gone for good.
+    ///
+    /// A restored ledger that waits for other nodes of the fleet goes on without those. A peer that had moved to
+    /// one of them then has two homes.
     ///
     /// If this node's status says that its records and another member's are of different histories, this
     /// sets its own aside, as a backup in the data folder, and takes the others'.

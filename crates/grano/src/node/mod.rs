@@ -338,7 +338,7 @@ impl Node {
     }
 
     #[cfg(feature = "ledger")]
-    fn durable(&self) -> &Durable {
+    pub(crate) fn durable(&self) -> &Durable {
         &self.0.durable
     }
 

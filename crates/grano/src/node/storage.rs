@@ -46,6 +46,19 @@ impl NodeBuilder {
         self
     }
 
+    /// Lets the fleet change this node's `fleet`, `keepers` and `keeps_for`, as nodes are [added](crate::Node::add_node)
+    /// and [retired](crate::Node::retire_node).
+    ///
+    /// `save` must store the new value, so that the program gives it at its next start. It may block. If it fails, the
+    /// node refuses the change.
+    pub fn on_fleet_change(
+        mut self,
+        save: impl Fn(crate::FleetChange) -> Result<()> + Send + Sync + 'static,
+    ) -> Self {
+        self.durable.recorder = Some(std::sync::Arc::new(save));
+        self
+    }
+
     /// Whether a keeper serves this node's peers while it is down. On by default.
     ///
     /// The price is that this node stops serving tickets while it hears from neither keeper.

@@ -26,7 +26,7 @@ const MAX_ASKED: usize = 16;
 const FOR_ANSWER: Duration = Duration::from_secs(3);
 
 /// Asks once around, and passes on each address that the host has signed.
-pub(super) async fn ask_around(peer: &Peer, ticket: &Ticket, known: Vec<Address>, found: impl Fn(Address)) {
+pub(super) async fn ask_around(peer: &Peer, ticket: &Ticket, known: Vec<Address>, found: impl Fn(Notice)) {
     let vat = peer.raw().vat();
     let routes = Routes::of(vat);
     let answers = |node: &&Contact| {
@@ -60,7 +60,12 @@ pub(super) async fn ask_around(peer: &Peer, ticket: &Ticket, known: Vec<Address>
 }
 
 /// Returns whom else to ask.
-async fn ask(peer: &Peer, ticket: &Ticket, node: Contact, found: &impl Fn(Address)) -> Option<Vec<Contact>> {
+pub(super) async fn ask(
+    peer: &Peer,
+    ticket: &Ticket,
+    node: Contact,
+    found: &impl Fn(Notice),
+) -> Option<Vec<Contact>> {
     let question = request(WHERE_IS, &[&ticket.nodes()[0].key.0, &ticket.host().0]);
     let answer = tokio::select! {
         answer = peer.raw().root_of(&node, node.key).call(question) => answer,
@@ -68,7 +73,7 @@ async fn ask(peer: &Peer, ticket: &Ticket, node: Contact, found: &impl Fn(Addres
     };
     let (signed, others): Whereabouts = answer.and_then(data::decode).ok()?;
     if let Some(notice) = signed.and_then(|it| Notice::check(&it)).filter(|it| it.host == ticket.host().0) {
-        found(notice.address);
+        found(notice);
     }
     Some(contacts(others).collect())
 }

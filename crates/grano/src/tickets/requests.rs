@@ -53,7 +53,7 @@ pub fn revoke_call(id: GrantId) -> Payload {
     request(REVOKE, &[&id.0])
 }
 
-/// Asks a node whether it serves a ticket's ledger, and knows its peer to be removed. Replies a `bool`.
+/// Asks a node whether it serves a ticket's ledger, and knows its peer to be removed. Replies a `bool`, or `None` if it has moved.
 pub fn is_removed_call(ticket: &Ticket) -> Payload {
     request(IS_REMOVED, &[&ticket.nodes()[0].key.0, &ticket.host().0])
 }

@@ -24,6 +24,7 @@ mod paused;
 mod payments;
 mod peers;
 mod posts;
+mod rehoming;
 mod resolutions;
 mod saved;
 mod saved_refs;

@@ -37,13 +37,12 @@ pub(in crate::durable) struct Directory {
     trust: Option<Trust>,
 }
 
-impl Entry {
-    fn is_sound(&self) -> bool {
-        let fits = |hint: &String| {
-            (1..=MAX_HINT_BYTES).contains(&hint.len()) && hint.bytes().all(|it| it.is_ascii_graphic())
-        };
-        self.hints.len() <= MAX_HINTS && self.hints.iter().all(fits)
-    }
+/// The hints that a link would dial. The others must not make a node's neighbours ignore these.
+fn usable(hints: &[String]) -> Vec<String> {
+    let fits = |hint: &&String| {
+        (1..=MAX_HINT_BYTES).contains(&hint.len()) && hint.bytes().all(|it| it.is_ascii_graphic())
+    };
+    hints.iter().filter(fits).take(MAX_HINTS).cloned().collect()
 }
 
 fn parse(line: &str) -> Option<(PublicKey, Entry)> {
@@ -70,8 +69,9 @@ impl Directory {
         let text = file.as_ref().and_then(|file| std::fs::read_to_string(file).ok()).unwrap_or_default();
         let mut entries: Entries = text.lines().filter_map(parse).collect();
         let serial = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-        if entries.get(&own).is_none_or(|entry| entry.hints != settings.advertised) {
-            entries.insert(own, Entry { serial, hints: settings.advertised.clone() });
+        let hints = usable(&settings.advertised);
+        if entries.get(&own).is_none_or(|entry| entry.hints != hints) {
+            entries.insert(own, Entry { serial, hints });
         }
         let fleet = watch::Sender::new(settings.fleet.clone());
         Self {
@@ -115,7 +115,8 @@ impl Directory {
     /// Returns whether any of it was news.
     pub(super) fn learn(&self, told: Entries) -> bool {
         let (mut entries, mut has_changed) = (self.entries.write(), false);
-        for (key, entry) in told.into_iter().filter(|(_, entry)| entry.is_sound()) {
+        for (key, mut entry) in told {
+            entry.hints = usable(&entry.hints);
             match entries.get_mut(&key) {
                 Some(known) if known.serial >= entry.serial => continue,
                 // Its clock has been set back since it last moved.

@@ -8,7 +8,8 @@ use grano_ledger::Batch;
 use grano_vat::{Contact, Error, ErrorKind, Payload, PublicKey, Result};
 use tokio::time::{sleep, timeout};
 
-use crate::durable::group::{Group, Tenant};
+use crate::durable::group::{Group, Groups, Tenant};
+use crate::durable::sweep::tenants;
 use crate::durable::term::LeaderTerm;
 use crate::durable::{Services, contact, ledger_error, records};
 use crate::tickets::address::{Address, Notice, written};
@@ -68,11 +69,9 @@ pub(in crate::durable) async fn announce(group: &Group, term: &LeaderTerm) {
 async fn tell(group: &Group, term: &LeaderTerm, seed: &Contact, address: &Address) {
     let (mut told, mut failures) = (HashSet::new(), 0u64);
     loop {
-        let mut peers = group.peers();
-        peers.retain(|peer| !told.contains(&peer.key()));
-        for some in peers.chunks(AT_ONCE).take_while(|_| group.is_leased(term)) {
-            let notices: Vec<_> =
-                some.iter().filter_map(Tenant::find).map(|it| it.sign(address.clone())).collect();
+        let untold = Vec::from_iter(tenants(group).filter(|it| !told.contains(&(it.key, it.moves))));
+        for some in untold.chunks(AT_ONCE).take_while(|_| group.is_leased(term)) {
+            let notices: Vec<_> = some.iter().map(|it| it.sign(address.clone())).collect();
             let call = request(ANNOUNCE, &[&records::to_bytes(&notices)]);
             if let Err(error) = group.services.call_node(seed, call).await {
                 failures += 1;
@@ -84,7 +83,7 @@ async fn tell(group: &Group, term: &LeaderTerm, seed: &Contact, address: &Addres
                 break;
             }
             failures = 0;
-            told.extend(some.iter().map(Peer::key));
+            told.extend(some.iter().map(|it| (it.key, it.moves)));
         }
         sleep(LOOK_EVERY).await;
     }
@@ -130,12 +129,18 @@ fn kept(services: &Services, host: [u8; 32]) -> Result<Option<Vec<u8>>> {
 }
 
 /// Answers anybody who has a ticket that names this home and this host.
-pub(in crate::durable) fn where_is(services: &Services, home: PublicKey, host: PublicKey) -> Result<Payload> {
+pub(in crate::durable) fn where_is(groups: &Groups, home: PublicKey, host: PublicKey) -> Result<Payload> {
+    let services = &groups.own.services;
     let served_here = || {
         let tenant = Tenant::of(&Peer::from_raw(services.core.peer(&host)?)).ok()?;
         Some(tenant.sign(services.address(&*tenant.group.leased()?).ok()?))
     };
-    let signed = served_here().or_else(|| kept(services, host.0).ok()?);
+    let latest = || {
+        let notices = groups.values().filter_map(|group| group.forwarding_notice(&host));
+        let moves = |signed: &Vec<u8>| records::from_bytes::<Notice>(signed).map_or(0, |it| it.moves);
+        notices.chain(kept(services, host.0).ok().flatten()).max_by_key(moves)
+    };
+    let signed = served_here().or_else(latest);
     // A home whose records are from before its keepers knows those only from its configuration.
     let mut members = if home == services.key { services.ledger.keepers() } else { Vec::new() };
     members.extend(

@@ -27,7 +27,8 @@ pub(in crate::durable) async fn resume_deletions(group: &Group, term: &Arc<Leade
     for entry in term.scan(records::DELETIONS.to_vec()) {
         let (host, object): (PublicKey, ObjectName) = records::from_bytes(&entry?.0)?;
         if let Some(peer) = group.peers().into_iter().find(|peer| peer.key() == host) {
-            outcome = outcome.and(Tenant::of(&peer)?.revoke_facets(term, &object, &deleted()).await);
+            let tenant = Tenant::of(&peer)?;
+            outcome = outcome.and(tenant.revoke_facets(&tenant.term_in(term)?, &object, &deleted()).await);
         } else if term.has_removed(&host)? {
             finish(term, &host, &object).await?;
         }
@@ -79,7 +80,8 @@ impl Tenant {
             let Some(host) = self.group.peers().into_iter().find(|it| it.key() == grant.host) else {
                 continue;
             };
-            match Tenant::of(&host)?.object(term, &facet).await {
+            let host = Tenant::of(&host)?;
+            match host.object(&host.term_in(term)?, &facet).await {
                 Ok(_) => term.gates.set_unindexed(grant.id, None),
                 Err(error) if error.kind() == ErrorKind::Refused => {
                     return Err(Error::refused("this ticket was minted under one whose object is gone"));

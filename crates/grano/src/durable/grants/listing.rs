@@ -157,7 +157,7 @@ impl<T: Send + 'static> Listing<T> {
 pub(in crate::durable) type Stored = (GrantKey, GrantRecord);
 
 pub(super) fn read(term: &LeaderTerm, key: GrantKey) -> Result<Option<Stored>> {
-    Ok(term.read(&key.record())?.map(|record| (key, record)))
+    Ok(term.grant(key)?.map(|record| (key, record)))
 }
 
 impl Tenant {
@@ -168,10 +168,13 @@ impl Tenant {
         after: Option<GrantId>,
         wanted: usize,
     ) -> impl Iterator<Item = Result<Stored>> + use<> {
-        let (host, after) = (self.key, after.as_ref().map(|id| &id.0[..]));
+        let (host, term, after) = (self.key, term.copy(), after.as_ref().map(|id| &id.0[..]));
         term.scan_after(self.space.grants(), after, wanted).map(move |record| {
             let (id, record) = record?;
-            Ok((GrantKey { host, id: records::grant_id(&id)? }, records::from_bytes(&record)?))
+            Ok((
+                GrantKey { host, id: records::grant_id(&id)? },
+                term.locate_parents(records::from_bytes(&record)?)?,
+            ))
         })
     }
 
@@ -333,7 +336,7 @@ impl Standing {
             if self.ancestors.contains_key(&next) {
                 continue;
             }
-            let record = self.term.read::<GrantRecord>(&next.record())?.filter(|it| !self.has_expired(it));
+            let record = self.term.grant(next)?.filter(|it| !self.has_expired(it));
             let parents: Vec<_> = record.iter().flat_map(|record| record.parents(next.host)).collect();
             match parents.iter().find(|parent| !self.ancestors.contains_key(parent)) {
                 Some(&unknown) => wanted.extend([next, unknown]),

@@ -12,7 +12,7 @@ use crate::durable::foundations::NOT_YET;
 use crate::durable::grant_gates::orphaned;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::group::Tenant;
-use crate::durable::term::LeaderTerm;
+use crate::durable::term::{LeaderTerm, moved};
 use crate::tickets::Secret;
 use crate::tickets::requests::CLOSED;
 
@@ -63,7 +63,7 @@ impl Tenant {
 
     /// The gates of these grants, if what depends on them may open.
     pub async fn gates_of(self: &Arc<Self>, term: &Arc<LeaderTerm>, parents: &Parents) -> Result<Gates> {
-        let mut gates = Gates::default();
+        let (mut gates, parents) = (Gates::default(), term.locate(parents.clone())?);
         for parent in &parents.remote {
             gates = gates.union(&self.hold(term, parent).await?)?;
         }
@@ -126,7 +126,7 @@ impl Tenant {
         let (id, proof) = secret.digest();
         let (key, date) = (self.grant_key(id), self.services().core.date());
         // Both sides are hashes, so the time that this takes tells nothing of the secret.
-        let record = term.read::<GrantRecord>(&key.record())?.filter(|it| it.proof == proof);
+        let record = term.grant(key)?.filter(|it| it.proof == proof);
         Ok((key, record.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?))
     }
 
@@ -166,8 +166,7 @@ impl Tenant {
             return Ok(Attempt::Done(gate));
         }
         let date = self.services().core.date();
-        let record =
-            term.read::<GrantRecord>(&key.record())?.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?;
+        let record = term.grant(key)?.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?;
         if record.is_closed(term.generation) {
             return Err(Error::new(ErrorKind::Refused, CLOSED));
         }
@@ -185,10 +184,13 @@ impl Tenant {
             }
         }
 
+        let Some(tenure) = term.tenure_of(key.host) else {
+            return Err(if term.has_removed(&key.host)? { unknown() } else { moved() });
+        };
         let remote =
             record.remote_parents.iter().try_fold(Gates::default(), |set, it| set.union(&held[it]))?;
         let gate = Gate::new(GateSpec {
-            tenure: Some(term.tenure.clone()),
+            tenure: Some(tenure),
             expires: None,
             tag: key.id.gate_tag(),
             host: Some(key.host),
@@ -206,13 +208,15 @@ impl Tenant {
     }
 
     /// Whether a gate has failed though its grant may stand: the wall clock may have been put back since it expired,
-    /// and a parent's ledger may only have moved.
+    /// and its tenant or a parent's may only have moved.
     fn is_outdated(&self, term: &LeaderTerm, gate: &Gate) -> bool {
         let (ancestors, now) = (&gate.spec().parents, self.services().core.now());
         let is_remote = |it: &Arc<Gate>| {
             it.is_held() || it.spec().tenure.as_ref().is_some_and(|tenure| !Arc::ptr_eq(tenure, &term.tenure))
         };
         let has_lost_parent = || ancestors.failure(now).is_some() && ancestors.iter().any(is_remote);
-        gate.has_expired(now) && !gate.is_closed() || has_lost_parent() && !gate.is_closed_itself()
+        let has_moved = || gate.spec().tenure.as_ref().is_some_and(|tenure| tenure.failure().is_some());
+        gate.has_expired(now) && !gate.is_closed()
+            || (has_lost_parent() || has_moved()) && !gate.is_closed_itself()
     }
 }

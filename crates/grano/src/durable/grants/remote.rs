@@ -10,7 +10,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use grano_vat::wire::{GateId, GateName};
 use grano_vat::{
-    Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Payload, PublicKey, Result, Servant, Vat,
+    Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Payload, PublicKey, Result, SecretKey,
+    Servant, Vat,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -63,9 +64,22 @@ impl RemoteParent {
     }
 }
 
-fn seal(host: &Peer, id: GrantId) -> [u8; 16] {
-    let hash = blake3::keyed_hash(&host.raw().derive_secret("grano/6/parent"), &id.0);
-    *hash.as_bytes().first_chunk().expect("a hash is longer")
+/// What a tenant's seals are made with. Its key cannot be had from it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::durable) struct Signet([u8; 32]);
+
+impl Signet {
+    pub fn of(tenant: &SecretKey) -> Self {
+        Self(blake3::derive_key("grano/6/parent", &tenant.seed()))
+    }
+
+    fn seal(&self, id: GrantId) -> [u8; 16] {
+        *blake3::keyed_hash(&self.0, &id.0).as_bytes().first_chunk().expect("a hash is longer")
+    }
+
+    pub fn vouch(&self, GrantKey { host, id }: GrantKey, address: Address) -> RemoteParent {
+        RemoteParent { host, id: id.0, seal: self.seal(id), address }
+    }
 }
 
 /// The grant that a gate of this node stands for.
@@ -190,15 +204,14 @@ impl Tenant {
     }
 
     fn voucher(&self, term: &LeaderTerm, id: GrantId) -> Result<RemoteParent> {
-        let address = self.services().address(term)?;
-        Ok(RemoteParent { host: self.key, id: id.0, seal: seal(&self.peer()?, id), address })
+        Ok(Signet::of(&self.secret).vouch(self.grant_key(id), self.services().address(term)?))
     }
 
     /// The id in the secret of such a ticket.
     pub fn unseal(&self, secret: &Secret) -> Result<[u8; 16]> {
         let (id, shown) = secret.0.split_first_chunk().expect("it has two halves");
         // Comparing hashes takes a time that tells nothing of the seal.
-        let is_sealed = blake3::hash(shown) == blake3::hash(&seal(&self.peer()?, GrantId(*id)));
+        let is_sealed = blake3::hash(shown) == blake3::hash(&Signet::of(&self.secret).seal(GrantId(*id)));
         is_sealed.then_some(*id).ok_or_else(unknown)
     }
 

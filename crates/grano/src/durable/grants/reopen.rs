@@ -79,7 +79,7 @@ impl Tenant {
     async fn reopen(&self, ids: &[GrantId], latest_only: bool) -> Result<usize> {
         let term = self.serving().await?;
         let memory = term.memory(self.space);
-        let oldest = term.latest_closing().filter(|_| latest_only).map_or(0, |closing| closing.from);
+        let oldest = if latest_only { term.latest_closed() } else { 0 };
         let mut reopened = 0;
         for page in ids.chunks(PAGE) {
             // Locked until the write is queued, so that it cannot undo a revocation under way.

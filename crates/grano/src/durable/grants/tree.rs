@@ -89,8 +89,9 @@ fn children(term: Arc<LeaderTerm>, parent: GrantKey) -> Level {
         Ok::<_, Error>(GrantKey { host, id: records::grant_id(&id)? })
     };
     let entries = term.scan(parent.children());
-    Box::new(
-        entries
-            .filter_map(move |entry| entry.and_then(key).and_then(|it| listing::read(&term, it)).transpose()),
-    )
+    let read = move |child: GrantKey| match child.host != parent.host && term.away(&child.host)?.is_some() {
+        true => Ok(None),
+        false => listing::read(&term, child),
+    };
+    Box::new(entries.filter_map(move |entry| entry.and_then(key).and_then(&read).transpose()))
 }

@@ -79,9 +79,9 @@ impl Books {
                 let (run, stamp) = Default::default();
                 let new = || Stream { id: rand::random(), generation, run, start: end, end, stamp };
                 let mut stream = stored.filter(|it| it.generation == generation).unwrap_or_else(new);
-                if stream.run.mark != term.posts.mark {
+                if stream.run.mark != term.mark {
                     let began = millis(term.core.date()).max(stream.run.began + 1);
-                    stream.run = Run { began, mark: term.posts.mark };
+                    stream.run = Run { began, mark: term.mark };
                 }
                 place.insert(Outgoing { stream, floor: 0 })
             }

@@ -153,7 +153,7 @@ impl<'a> Courier<'a> {
                 other => return Ok((outcomes, Some(other.err().unwrap_or_else(early)))),
             };
             // After a restart, a letter that is behind the receiver is one of a backup's, and its number holds.
-            let has_gone_back = letters[0].1.run.mark == self.worker.term.posts.mark
+            let has_gone_back = letters[0].1.run.mark == self.worker.term.mark
                 && letters.binary_search_by_key(&latest, |(_, letter)| letter.stamp).is_err();
             let outcome = match fate {
                 _ if has_gone_back => Err(forgotten()),

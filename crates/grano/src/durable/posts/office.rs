@@ -37,17 +37,10 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// Where a term hears of new posts.
+#[derive(Default)]
 pub(in crate::durable) struct Office {
     news: Mutex<Vec<(Arc<Tenant>, News)>>,
     has_news: Notify,
-    /// That of its [runs](rows::Run).
-    pub(super) mark: u64,
-}
-
-impl Default for Office {
-    fn default() -> Self {
-        Self { news: Mutex::default(), has_news: Notify::new(), mark: rand::random() }
-    }
 }
 
 pub(super) enum News {
@@ -150,7 +143,7 @@ impl Worker {
     async fn run(self) -> Self {
         let mut pause = FIRST_PAUSE;
         let (mut courier, mut ringer) = (None, Ringer::new(&self));
-        while self.tenant.peer().is_ok() {
+        while self.tenant.peer().is_ok() && !self.term.is_ended() {
             let round = match self.job {
                 _ if !self.tenant.group.is_leased(&self.term) => Err(moved()),
                 Job::Deliver(to) => {
@@ -207,15 +200,22 @@ pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) 
     let searching = async {
         loop {
             for tenant in tenants(group) {
-                let (space, reader) = (tenant.space, term.clone());
-                tidy(group.services.blocking(move || search(&tenant, &reader))).await;
-                tidy(delete(term, failures::outdated(term, space))).await;
+                if let Ok(term) = tenant.term_in(term) {
+                    take_up(&tenant, &term).await;
+                    tidy(delete(&term, failures::outdated(&term, tenant.space))).await;
+                }
             }
             sleep(SEARCH_EVERY).await;
         }
     };
     let (bells, workers, timetables, readers, is_being_read) = Default::default();
     tokio::join!(searching, Dispatcher { term, bells, workers, timetables, readers, is_being_read }.run());
+}
+
+/// Starts on the posts that a tenant has in its records.
+pub(in crate::durable) async fn take_up(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>) {
+    let (finder, reader) = (tenant.clone(), term.clone());
+    tidy(tenant.services().blocking(move || search(&finder, &reader))).await;
 }
 
 /// Finds a tenant's queues of letters, and its first alarms. It blocks.
@@ -252,7 +252,8 @@ fn read_timetable(tenant: &Arc<Tenant>, term: &LeaderTerm, from: Millis) -> Resu
 
 struct Dispatcher<'a> {
     term: &'a Arc<LeaderTerm>,
-    bells: HashMap<(Space, Queue), Arc<Bell>>,
+    /// By the mark of their tenant's term.
+    bells: HashMap<(u64, Queue), Arc<Bell>>,
     workers: JoinSet<Worker>,
     /// When each tenant's timetable is to be read, and from where.
     timetables: HashMap<Space, (Arc<Tenant>, Millis)>,
@@ -292,14 +293,15 @@ impl Dispatcher<'_> {
             News::Full(sender) => self.wake(tenant, Queue { sender, job: Job::Prune }, |_| {}),
             News::Due(sender, id) => self.wake(tenant, alarms(sender), |bell| bell.firsts.lock().add(id)),
             News::Alarm(time) => {
-                let (_, first) = self.timetables.entry(tenant.space).or_insert((tenant, time));
-                *first = time.min(*first);
+                let first = self.timetables.get(&tenant.space).map_or(time, |(_, first)| time.min(*first));
+                self.timetables.insert(tenant.space, (tenant, first));
             }
         }
     }
 
     fn wake(&mut self, tenant: Arc<Tenant>, queue: Queue, tell: impl FnOnce(&Bell)) {
-        match self.bells.entry((tenant.space, queue)) {
+        let Ok(term) = tenant.term_in(self.term) else { return };
+        match self.bells.entry((term.mark, queue)) {
             Entry::Occupied(bell) => {
                 tell(bell.get());
                 bell.get().rung.notify_one();
@@ -309,7 +311,7 @@ impl Dispatcher<'_> {
                 let bell =
                     Arc::new(Bell { rung, first_of_this_term: u64::MAX.into(), is_for_deletion, firsts });
                 tell(&bell);
-                let (Queue { sender, job }, term) = (place.key().1.clone(), self.term.clone());
+                let Queue { sender, job } = place.key().1.clone();
                 let (keys, bell) = (Keys::of(tenant.space, &sender), place.insert(bell).clone());
                 self.workers.spawn(Worker { tenant, term, sender, keys, bell, job }.run());
             }
@@ -320,7 +322,7 @@ impl Dispatcher<'_> {
         if tokio::task::unconstrained(worker.bell.rung.notified()).now_or_never().is_some() {
             self.workers.spawn(worker.run());
         } else {
-            self.bells.remove(&(worker.tenant.space, Queue { sender: worker.sender, job: worker.job }));
+            self.bells.remove(&(worker.term.mark, Queue { sender: worker.sender, job: worker.job }));
         }
     }
 

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 pub use self::handle::SavedRef;
 pub(super) use self::handle::{Handle, loading};
-pub(super) use self::release::run;
+pub(super) use self::release::{run, take_up};
 pub(super) use self::uses::{Pin, Save, no_posts, note_deletion, save};
 use super::grants::Parents;
 use super::slots::shrink;

@@ -75,12 +75,23 @@ pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) 
     }
 }
 
+/// Has the next round look at every row of a tenant whose term has begun after the ledger's.
+pub(in crate::durable) async fn take_up(tenant: &Tenant, term: &LeaderTerm) -> Result<()> {
+    let ids = all_rows(tenant, term).await?;
+    term.memory(tenant.space).saved_refs.handles.lock().dropped.extend(ids);
+    Ok(())
+}
+
+async fn all_rows(tenant: &Tenant, term: &LeaderTerm) -> Result<Vec<SavedId>> {
+    let rows = term.scan(tenant.space.saved_refs());
+    let ids = rows.map(|row| row?.0.try_into().map_err(|_| records::unreadable("a saved reference's id")));
+    tenant.services().blocking(move || ids.collect()).await
+}
+
 /// Releases the unused rows among those that have lost their handles, or among all.
 async fn look_at_rows(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>, is_all: bool) -> Result<()> {
-    let space = tenant.space;
-    let rows = term.scan(space.saved_refs()).take(if is_all { usize::MAX } else { 0 });
-    let ids = rows.map(|row| row?.0.try_into().map_err(|_| records::unreadable("a saved reference's id")));
-    let mut ids: Vec<SavedId> = tenant.services().blocking(move || ids.collect()).await?;
+    let (space, term) = (tenant.space, &tenant.term_in(term)?);
+    let mut ids = if is_all { all_rows(tenant, term).await? } else { Vec::new() };
     let memory = term.memory(space);
     let handles = &memory.saved_refs.handles;
     ids.extend(take(&mut handles.lock().dropped));

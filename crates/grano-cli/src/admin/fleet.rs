@@ -1,0 +1,73 @@
+//! The fleet's nodes as an operator names them.
+
+use grano::{Contact, Error, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use super::host::{Host, bad_input};
+use crate::config::format_contact;
+use crate::failure::Outcome;
+
+/// A node that has not taken a change to the fleet.
+#[derive(grano::Data, Serialize, Deserialize)]
+pub(crate) struct Untold {
+    pub node: String,
+    pub why: String,
+}
+
+impl Untold {
+    pub(super) fn all(nodes: Vec<(PublicKey, Error)>) -> Vec<Self> {
+        nodes
+            .into_iter()
+            .map(|(key, why)| Self { node: key.to_string(), why: why.message().into() })
+            .collect()
+    }
+}
+
+/// Each node as `KEY@HOST:PORT`.
+#[derive(grano::Data, Serialize, Deserialize)]
+pub(crate) struct FleetIds {
+    pub seeds: Vec<String>,
+    pub nodes: Vec<String>,
+}
+
+impl Host {
+    pub(super) fn fleet(&self) -> Outcome<grano::Fleet> {
+        let none =
+            || bad_input("this node has no fleet; name a fleet file as `fleet` in its configuration".into());
+        Some(self.node.fleet()).filter(|fleet| !fleet.seeds.is_empty()).ok_or_else(none)
+    }
+
+    /// Returns the ids of its keepers: those that are named, or else two that have answered.
+    pub(super) async fn add_node(
+        &self,
+        node: Contact,
+        keepers: &[String],
+    ) -> Outcome<(Vec<String>, Vec<Untold>)> {
+        let named = keepers.iter().map(|name| self.fleet_node(name)).collect::<Outcome<Vec<_>>>()?;
+        let mut others = Vec::from_iter(self.fleet()?.everyone().filter(|it| it.key != node.key).cloned());
+        if let Some(other) = others.iter().find(|it| it.hints.iter().any(|hint| node.hints.contains(hint))) {
+            return Err(bad_input(format!("node {} has that address; retire it first", other.key)));
+        }
+        others.retain(|it| named.is_empty() || named.contains(&it.key));
+        if others.len() < 2 {
+            return Err(bad_input("a new node needs two different nodes as its keepers".into()));
+        }
+        let untold = self.node.add_node(node).await?;
+        others.sort_by_key(|it| untold.iter().all(|(silent, _)| *silent != it.key));
+        Ok((others.iter().rev().take(2).map(format_contact).collect(), Untold::all(untold)))
+    }
+
+    /// By its address, its id or the start of its key.
+    pub(super) fn fleet_node(&self, name: &str) -> Outcome<PublicKey> {
+        let start = name.split('@').next().unwrap_or_default().trim().to_lowercase();
+        let mut found = Vec::from_iter(self.fleet()?.everyone().filter_map(|node| {
+            let has_key = !start.is_empty() && node.key.to_string().starts_with(&start);
+            (has_key || node.hints.iter().any(|hint| hint == name)).then_some(node.key)
+        }));
+        found.dedup();
+        let [key] = found[..] else {
+            return Err(bad_input(format!("`{name}` is not one node of the fleet; see `grano fleet list`")));
+        };
+        Ok(key)
+    }
+}

@@ -1,0 +1,93 @@
+//! Commands that add a node to the fleet, or retire one.
+
+use std::path::PathBuf;
+
+use grano::{Contact, Fleet, Ref};
+use serde_json::json;
+
+use crate::admin::{Admin, FleetIds, Untold};
+use crate::args::FleetCommand;
+use crate::config::layout::{self, Site};
+use crate::config::{Address, FILE_NAME, NodeConfig, fleet, format_contact, parse_contact};
+use crate::failure::{Exit, Failure, Outcome};
+use crate::output::{Output, cell, progress, short, table};
+use crate::secrets;
+
+pub(super) async fn run(command: FleetCommand, admin: &Ref<Admin>, output: Output) -> Outcome {
+    match command {
+        FleetCommand::List => output.show(&admin.fleet().await??, |FleetIds { seeds, nodes }| {
+            let rows = |ids: &[String], is_seed: &str| {
+                Vec::from_iter(ids.iter().map(|id| [id.clone(), is_seed.into()]))
+            };
+            table(["ID", "SEED"], [rows(seeds, "yes"), rows(nodes, "no")].concat())
+        }),
+        FleetCommand::Add { folder, address, keepers } => add(admin, folder, address, keepers, output).await,
+        FleetCommand::Retire { node, to } => {
+            let (key, untold) =
+                progress("Moving its keeping and its tenants", admin.retire_node(node, to)).await??;
+            let cure = format!(
+                "It has retired, so stop it. On each of those, take {key} out of `keeps_for` and the fleet file"
+            );
+            check_all_told(&untold, &cure)?;
+            output.show(&json!({ "retired": key }), |_| {
+                format!("{} has no tenants, keeps no ledger and has left the fleet. Stop it, and delete its folder.", short(&key))
+            })
+        }
+    }
+}
+
+/// It can be repeated, since a folder keeps its key.
+async fn add(
+    admin: &Ref<Admin>,
+    folder: PathBuf,
+    address: Address,
+    keepers: Vec<String>,
+    output: Output,
+) -> Outcome {
+    super::setup::check_dialable(&address)?;
+    if ![0, 2].contains(&keepers.len()) {
+        return Err(Failure::new(Exit::Usage, "a node has two keepers, so give --keeper twice"));
+    }
+    let (key_file, hints) = (folder.join("node.key"), vec![address.to_string()]);
+    let is_new = !folder.join(FILE_NAME).exists();
+    if !is_new && NodeConfig::load(&folder).map(|it| it.hints() != hints || it.fleet.is_none())? {
+        let message = format!(
+            "{} holds a node at another address, or with no fleet. Fix: choose another folder",
+            folder.display()
+        );
+        return Err(Failure::new(Exit::Failed, message));
+    }
+    secrets::create_private_dir(&folder)?;
+    let key = if is_new && !key_file.exists() {
+        secrets::create_key(&key_file)
+    } else {
+        secrets::read_key(&key_file)
+    };
+    let id = format_contact(&Contact { key: key?.public(), hints });
+    let (keepers, untold) = progress("Telling the fleet", admin.add_node(&id, keepers)).await??;
+
+    if is_new {
+        let contacts = |ids: &[String]| {
+            let contacts = ids.iter().map(|id| parse_contact(id));
+            contacts.collect::<Result<Vec<_>, _>>().map_err(|why| Failure::new(Exit::Failed, why))
+        };
+        let FleetIds { seeds, nodes } = admin.fleet().await??;
+        fleet::write(&folder, &Fleet { seeds: contacts(&seeds)?, nodes: contacts(&nodes)? })?;
+        let site = Site { folder: folder.clone(), address, metrics: None };
+        layout::write_config(&site, &contacts(&keepers)?, &[], fleet::CONFIG_LINES)?;
+    }
+    check_all_told(&untold, "Repeat this command once they run, or add its id to their fleet files")?;
+    let folder = folder.display().to_string();
+    output.show(&json!({ "folder": folder, "id": id }), |_| {
+        format!("Added {id}. Copy {folder} to its machine, with its permissions, and run `grano node` in it.")
+    })
+}
+
+fn check_all_told(untold: &[Untold], cure: &str) -> Outcome {
+    if untold.is_empty() {
+        return Ok(());
+    }
+    let lines =
+        String::from_iter(untold.iter().map(|it| format!("  {}: {}\n", short(&it.node), cell(&it.why))));
+    Err(Failure::new(Exit::Failed, format!("some nodes have not taken the change:\n{lines}{cure}")))
+}

@@ -1,0 +1,105 @@
+//! What only the nodes of one fleet may ask of each other.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use grano_vat::{Contact, Error, ErrorKind, Payload, PublicKey, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::membership;
+use crate::data;
+use crate::durable::group::Groups;
+use crate::durable::moves::{self, Attempt, Gone, Offer, Page, Tail};
+use crate::durable::records::{from_bytes, to_bytes};
+use crate::durable::{Services, task_error};
+use crate::tickets::requests::request;
+
+/// To a node's root, with a [`Request`].
+pub(in crate::durable) const FLEET: &str = "fleet";
+
+/// [`carry_out`] names the function that answers each.
+#[derive(Serialize, Deserialize)]
+pub(in crate::durable) enum Request {
+    Offer(Offer),
+    Page(Attempt, Page),
+    Tail(Attempt, Box<Tail>),
+    Conclude(Attempt, Option<Gone>),
+    Outcome { home: PublicKey, attempt: Attempt, moves: u64 },
+    Roll { home: PublicKey, tenants: Vec<PublicKey>, copies: Vec<PublicKey> },
+    Keep(#[serde(with = "WrittenContact")] Contact),
+    Joined(#[serde(with = "WrittenContact")] Contact),
+    Relieve { leaving: PublicKey, heirs: Vec<PublicKey> },
+    Retired(PublicKey),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Contact")]
+struct WrittenContact {
+    key: PublicKey,
+    hints: Vec<String>,
+}
+
+impl Services {
+    pub fn fleet_node(&self, key: PublicKey) -> Result<Contact> {
+        let stranger = || Error::new(ErrorKind::Invalid, format!("node {key} is not in this node's fleet"));
+        self.directory.fleet.borrow().everyone().find(|node| node.key == key).cloned().ok_or_else(stranger)
+    }
+}
+
+impl Groups {
+    /// `node` may be this one.
+    pub async fn ask<T: DeserializeOwned>(self: &Arc<Self>, node: &Contact, asked: Request) -> Result<T> {
+        let services = &self.own.services;
+        if node.key == services.key {
+            return from_bytes(&carry_out(self, asked).await?);
+        }
+        let reply = services.call_node(node, request(FLEET, &[&to_bytes(&asked)])).await?;
+        from_bytes(&data::decode::<Bytes>(reply)?)
+    }
+}
+
+pub(in crate::durable) async fn answer(
+    groups: &Arc<Groups>,
+    from: Option<PublicKey>,
+    asked: &[u8],
+) -> Result<Payload> {
+    let services = &groups.own.services;
+    if !from.is_some_and(|from| services.directory.fleet.borrow().has(from)) {
+        return Err(Error::refused(format_args!(
+            "the fleet of node {} does not list the caller",
+            services.key
+        )));
+    }
+    // In a task, so that it ends even if its caller has gone, and holds up no worker.
+    let (groups, asked) = (groups.clone(), from_bytes(asked)?);
+    let answering = services.runtime.spawn(async move { carry_out(&groups, asked).await });
+    data::encode(&Bytes::from(answering.await.map_err(task_error)??))
+}
+
+fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u8>>> {
+    let own = &groups.own;
+    async move {
+        Ok(match asked {
+            Request::Offer(offer) => to_bytes(&moves::take_offer(own, offer).await?),
+            Request::Page(attempt, page) => to_bytes(&moves::take_page(own, attempt, page).await?),
+            Request::Tail(attempt, tail) => to_bytes(&moves::take_tail(own, attempt, *tail).await?),
+            Request::Conclude(attempt, word) => to_bytes(&moves::take_word(own, attempt, word).await?),
+            Request::Outcome { home, attempt, moves } => {
+                to_bytes(&moves::outcome(groups, home, attempt, moves)?)
+            }
+            Request::Roll { home, tenants, copies } => {
+                to_bytes(&moves::answer_roll(groups, home, tenants, copies).await?)
+            }
+            Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
+            Request::Joined(node) => to_bytes(&membership::hear_of_joining(&own.services, node).await?),
+            Request::Relieve { leaving, heirs } => {
+                to_bytes(&membership::relieve(groups, leaving, heirs).await?)
+            }
+            Request::Retired(node) => to_bytes(&membership::hear_of_retirement(groups, node).await?),
+        })
+    }
+    .boxed()
+}

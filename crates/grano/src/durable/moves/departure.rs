@@ -1,0 +1,237 @@
+//! The source's side of a move.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano_vat::{Contact, Error, ErrorKind, Progress, PublicKey, Result};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout};
+
+use super::arriving::take_up;
+use super::copying::Watch;
+use super::neighbours::Mentions;
+use super::rows::{Arrival, Away, Gone, Tail};
+use super::{Attempt, Offer, Step};
+use crate::Peer;
+use crate::durable::fleet::requests::Request;
+use crate::durable::group::{Groups, Tenant};
+use crate::durable::hand_over::why_given_up;
+use crate::durable::records::Space;
+use crate::durable::term::{LeaderTerm, moved};
+use crate::durable::{Durable, PATIENCE};
+use crate::wait::until;
+
+/// The cut comes after a pass that took no longer than this, since the last pass will take about as long.
+const SHORT_PASS: Duration = Duration::from_millis(100);
+/// Or after this many passes that were no shorter than the best.
+const FRUITLESS_PASSES: usize = 3;
+
+/// How long a tenant is served nowhere so that other nodes can close the gates that they hold of it.
+const FOR_HOLDERS: Duration = Duration::from_millis(250);
+
+pub(super) struct Departure {
+    groups: Arc<Groups>,
+    to: Contact,
+    pub tenant: Arc<Tenant>,
+    /// The ledger's term, and the tenant's.
+    pub term: Arc<LeaderTerm>,
+    own: Arc<LeaderTerm>,
+    pub watch: Arc<Watch>,
+    pub mentions: Arc<Mutex<Mentions>>,
+}
+
+impl Durable {
+    pub async fn move_peer(&self, peer: &Peer, to: PublicKey) -> Result<()> {
+        let (groups, tenant) = (self.groups.clone(), Tenant::of(peer)?);
+        self.spawn(move_tenant(groups, tenant, to)).await
+    }
+}
+
+/// Run it in a task of its own, since it must reach its end.
+pub(in crate::durable) async fn move_tenant(
+    groups: Arc<Groups>,
+    tenant: Arc<Tenant>,
+    to: PublicKey,
+) -> Result<()> {
+    let (services, name) = (groups.own.services.clone(), tenant.name.clone());
+    let invalid = |why: String| Error::new(ErrorKind::Invalid, why);
+    if tenant.services().key != services.key {
+        return Err(invalid(format!("peer {name:?} is on another node")));
+    } else if to == tenant.group.home {
+        return Err(invalid(format!("node {to} is the home of {name:?} already")));
+    }
+    let to = services.fleet_node(to)?;
+    let _hold = services.core.hold_clock();
+    let term = tenant.group.serving().await?;
+    let own = tenant.term_in(&term)?;
+    let watch = own.tenancy.clone().and_then(|tenancy| term.moves.watch(tenancy));
+    let watch = watch.ok_or_else(|| invalid(format!("peer {name:?} is being moved already")))?;
+    let mentions = Arc::new(Mutex::new(Mentions::new(tenant.space)));
+    Arc::new(Departure { groups, to, tenant, term, own, watch, mentions }).run().await
+}
+
+impl Departure {
+    async fn run(self: Arc<Self>) -> Result<()> {
+        let Tenant { name, group, .. } = &*self.tenant;
+        let offering = async { self.ask(Request::Offer(Offer::of(&self.tenant, &self.term).await?)).await };
+        let attempt = offering.await.map_err(|error| self.stay(&error))?;
+        let preparing = async {
+            self.copy(attempt).await?;
+            // No removal comes between the cut and the decision.
+            let name = group.names.lock(name.clone()).await;
+            self.cut().await?;
+            Ok((name, Instant::now(), self.send_tail(attempt).await?))
+        };
+        let (name_lock, cut_at, away) = match preparing.await {
+            Ok(prepared) => prepared,
+            Err(error) => {
+                let error = self.stay(&error);
+                // If this is lost, the destination asks.
+                let _ = timeout(FOR_HOLDERS, self.ask::<()>(Request::Conclude(attempt, None))).await;
+                return Err(error);
+            }
+        };
+        let departure = self.clone();
+        let leaving = async move {
+            let gone = departure.leave(attempt, away).await?;
+            drop(name_lock);
+            let told = departure.ask::<()>(Request::Conclude(attempt, Some(gone))).await;
+            departure.term.moves.stop_watching(&departure.watch);
+            told
+        };
+        let unsure = |error: Error| {
+            let why = format!("the two nodes will finish or undo the move of {name:?}: {}", error.message());
+            Error::new(ErrorKind::OutcomeUnknown, why)
+        };
+        group.services.finish(leaving).await.map_err(unsure)?;
+        tracing::info!(peer = name, to = %self.to.key, since_cut = ?cut_at.elapsed(), "a peer has moved");
+        Ok(())
+    }
+
+    pub async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        self.groups.ask(&self.to, request).await
+    }
+
+    async fn copy(&self, attempt: Attempt) -> Result<()> {
+        attempt.reach(Step::Offered).await;
+        self.send_all(attempt).await?;
+        let (mut best, mut fruitless) = (Duration::MAX, 0);
+        while best > SHORT_PASS && fruitless < FRUITLESS_PASSES {
+            let began = Instant::now();
+            self.send_changes(attempt).await?;
+            fruitless += usize::from(began.elapsed() >= best);
+            best = best.min(began.elapsed());
+        }
+        attempt.reach(Step::Copied).await;
+        Ok(())
+    }
+
+    async fn cut(&self) -> Result<()> {
+        let (group, peer) = (&self.tenant.group, self.tenant.peer()?);
+        let mut drain =
+            group.services.core.begin_move(self.own.tenure.clone(), std::slice::from_ref(peer.raw()));
+        until(|| drain.poll() != Progress::Working || self.own.is_ended()).await;
+        match drain.poll() {
+            Progress::GaveUp => Err(Error::failed(why_given_up(group, &mut drain))),
+            _ if self.own.is_ended() => Err(moved()),
+            _ => {
+                self.term.moves.seal(&self.watch);
+                Ok(())
+            }
+        }
+    }
+
+    /// Returns the tenant's new address once the destination is ready. Nobody is served meanwhile.
+    async fn send_tail(&self, attempt: Attempt) -> Result<Away> {
+        let Self { tenant, term, own, .. } = self;
+        let sending = async {
+            attempt.reach(Step::Cut).await;
+            self.send_changes(attempt).await?;
+            attempt.reach(Step::TailSent).await;
+            let neighbours = {
+                let _none_comes_or_goes = term.moves.deciding.lock().await;
+                self.mentions.lock().whereabouts(tenant, term)?
+            };
+            let (moves, generation, latest_closed) = (tenant.moves + 1, own.generation, own.latest_closed());
+            let tail = Tail {
+                offer: Offer::of(tenant, term).await?,
+                seed: tenant.secret.seed(),
+                arrival: Arrival { moves, generation, latest_closed, ..Arrival::default() },
+                neighbours,
+            };
+            let address = self.ask(Request::Tail(attempt, Box::new(tail))).await?;
+            attempt.reach(Step::ReadyHeard).await;
+            Ok(Away::at(address, &tenant.secret, moves))
+        };
+        let late = |_| Error::failed(format!("its last changes were not saved within {:?}", PATIENCE / 3));
+        timeout(PATIENCE / 3, sending).await.map_err(late)?
+    }
+
+    /// After an error the term has ended, and the next one knows whether the tenant has gone.
+    async fn leave(&self, attempt: Attempt, mut away: Away) -> Result<Gone> {
+        let Self { tenant, term, own, .. } = self;
+        let _deciding = term.moves.deciding.lock().await;
+        let peer = tenant.peer()?;
+        tenant.group.see_off(term, tenant.key)?;
+        own.tenure.end(moved());
+        let nothing_can_start = async {
+            peer.raw().removed().await;
+            peer.raw().drained().await;
+            for gate in term.gates.of_host(tenant.key) {
+                gate.drained().await;
+            }
+            until(|| !own.tenure.has_holders()).await;
+        };
+        let is_lent = timeout(FOR_HOLDERS, nothing_can_start).await.is_err() || own.has_old_loans();
+        // The new home counts a lease from its own start, so none may be renewed after that.
+        until(|| !own.tenure.has_loans() || term.leadership.is_ended()).await;
+        attempt.reach(Step::Evicted).await;
+
+        let gone = Gone { lent: is_lent.then(|| own.longest_lease(&term.core)) };
+        away.word = Some((attempt, gone));
+        let commit = term.write_regardless(away.leaving(&tenant.name, &tenant.key))?;
+        attempt.reach(Step::GoneQueued).await;
+        commit.await?;
+        // Dropping its objects may take long.
+        let memory = term.memory_in_use(tenant.space);
+        term.forget(tenant.space);
+        tenant.services().runtime.spawn_blocking(move || drop(memory));
+        attempt.reach(Step::GoneSaved).await;
+        Ok(gone)
+    }
+
+    /// Calls the move off, and returns what to tell whoever asked for it.
+    fn stay(&self, why: &Error) -> Error {
+        if let (true, Ok(peer)) = (self.own.is_sealed(), self.tenant.peer()) {
+            self.term.renew(peer.raw());
+            take_up(self.tenant.clone(), &self.term);
+        }
+        self.term.moves.stop_watching(&self.watch);
+        let kind = if why.is_broken() { ErrorKind::NotDelivered } else { why.kind() };
+        Error::new(kind, format!("peer {:?} stays here: {}", self.tenant.name, why.message()))
+    }
+}
+
+/// The word of the ledger of `home` on a copy, which would have this count of moves. An error means that
+/// it has none yet.
+pub(in crate::durable) fn outcome(
+    groups: &Groups,
+    home: PublicKey,
+    attempt: Attempt,
+    moves: u64,
+) -> Result<Option<Gone>> {
+    let group = groups.get(&home).ok_or_else(moved)?;
+    let (term, tenant) = (group.leased().ok_or_else(moved)?, &attempt.tenant);
+    // In this order, since its watch outlasts the write.
+    let is_under_way = term.moves.watch_on(*tenant).is_some();
+    let is_here = term.of(Space::of(tenant)).is_some() || term.has_removed(tenant)?;
+    let is_called_off = match term.away(tenant)? {
+        Some(Away { word: Some((its, gone)), .. }) if its == attempt => return Ok(Some(gone)),
+        Some(away) => away.notice()?.moves >= moves,
+        // A ledger that was restored may never have heard of it, and then the copy is all that is left.
+        None => is_here && !is_under_way,
+    };
+    let undecided = || Error::failed("its source has not said how the move has ended");
+    (is_called_off && group.is_leased(&term)).then_some(None).ok_or_else(undecided)
+}

@@ -1,0 +1,117 @@
+//! Whether a node can take a tenant: its name must be free there, its types known, and the disk must have room.
+
+use std::sync::Arc;
+
+use grano_ledger::Batch;
+use grano_vat::{Error, ErrorKind, PublicKey, Result};
+use serde::{Deserialize, Serialize};
+
+use super::rows::ready_key;
+use crate::durable::group::{Group, Tenant};
+use crate::durable::kinds::Kind;
+use crate::durable::records::{self, ObjectName};
+use crate::durable::term::LeaderTerm;
+use crate::durable::versions::{Preparation, SavedType, Versions};
+use crate::durable::{Services, migration};
+use crate::tickets::address::Address;
+
+/// A full disk would stop the node. On a small one, a tenth is enough.
+const SPARE_BYTES: u64 = 1 << 30;
+
+#[derive(Serialize, Deserialize)]
+pub(in crate::durable) struct Offer {
+    pub(super) name: String,
+    pub(super) tenant: PublicKey,
+    /// How many homes it will have left.
+    pub(super) moves: u64,
+    /// The members of its ledger.
+    pub(super) source: Address,
+    /// Those of its objects and grants. A saved one comes with its record in the source's ledger.
+    types: Vec<(String, Option<Versions>)>,
+}
+
+fn refuse(group: &Group, why: String) -> Result<()> {
+    Err(Error::new(ErrorKind::Invalid, format!("node {} {why}", group.home)))
+}
+
+fn versions(term: &LeaderTerm, type_name: &str) -> Result<Versions> {
+    Ok(term.read(&records::versions_key(type_name))?.unwrap_or_default())
+}
+
+impl Offer {
+    pub(super) async fn of(tenant: &Tenant, term: &Arc<LeaderTerm>) -> Result<Self> {
+        let (kinds, mut types) = (&tenant.services().kinds, Vec::new());
+        for name in kinds.restorable() {
+            if term.has_any(tenant.space.grants_of_keys_from(&ObjectName::new(name, "")?))? {
+                types.push((name.to_owned(), None));
+            }
+        }
+        for kind in kinds.saved() {
+            if term.has_any(tenant.space.object(&ObjectName::new(kind.name, "")?))? {
+                migration::prepare(&tenant.group, term, kind).await?;
+                types.push((kind.name.to_owned(), Some(prepared(term, kind).await?)));
+            }
+        }
+        let (moves, source) = (tenant.moves + 1, tenant.services().address(term)?);
+        Ok(Self { name: tenant.name.clone(), tenant: tenant.key, moves, source, types })
+    }
+
+    pub(super) fn check_name(&self, group: &Group, term: &LeaderTerm) -> Result<()> {
+        let Self { name, tenant, .. } = self;
+        if term.read::<()>(&ready_key(name))?.is_some() || term.is_ready(tenant)? {
+            return refuse(group, format!("has yet to hear how an earlier move of {name:?} has ended"));
+        } else if term.read::<()>(&records::peer_key(name))?.is_some() {
+            return refuse(group, format!("has a peer named {name:?} already"));
+        } else if term.has_removed(tenant)? {
+            return refuse(group, format!("has removed {name:?} for good"));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn check_types(&self, group: &Arc<Group>, term: &Arc<LeaderTerm>) -> Result<()> {
+        let Self { name, types, .. } = self;
+        group.services.check_may_save()?;
+        for (type_name, theirs) in types {
+            match (group.services.kinds.get(type_name), theirs) {
+                (Some(Kind::Restored(_)), None) => {}
+                (Some(Kind::Saved(kind)), Some(theirs)) => {
+                    migration::prepare(group, term, kind).await?;
+                    if kind.can_take(&prepared(term, kind).await?, theirs)? {
+                        let mut batch = Batch::new();
+                        batch.put(&records::versions_key(type_name), &records::to_bytes(theirs));
+                        term.write(batch)?.await?;
+                    }
+                }
+                _ => {
+                    return refuse(
+                        group,
+                        format!("runs a program that lacks the type {type_name}, which {name:?} has"),
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The record of a type that has been prepared, which does not wait for its write.
+async fn prepared(term: &LeaderTerm, kind: &SavedType) -> Result<Versions> {
+    if kind.preparation(&versions(term, kind.name)?)? != Preparation::Nothing {
+        term.settle().await?;
+    }
+    versions(term, kind.name)
+}
+
+pub(super) fn check_room(services: &Services) -> Result<()> {
+    let Some(folder) = &services.data_dir else { return Ok(()) };
+    let disk = rustix::fs::statvfs(folder).map_err(Error::failed)?;
+    let spare = SPARE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
+    if disk.f_bavail * disk.f_frsize < spare {
+        return Err(Error::failed(format!(
+            "node {} has less than {} MiB of disk left",
+            services.key,
+            spare >> 20
+        )));
+    }
+    Ok(())
+}

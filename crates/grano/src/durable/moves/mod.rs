@@ -1,0 +1,84 @@
+//! Moving a tenant to another node's ledger.
+//!
+//! The *source* [copies](copying) the tenant's records while it serves. Then it cuts the tenant's work, and sends what
+//! has changed. Three commits follow:
+//!
+//! 1. The destination records that its copy is *ready*.
+//! 2. The source records that the tenant has *gone*. This alone decides the move.
+//! 3. On the source's word, the destination makes the tenant its own, or drops the copy.
+//!
+//! A restored ledger may have forgotten a move, so it [asks the fleet](roll_call) before it serves.
+
+mod arriving;
+mod copying;
+mod departure;
+mod fitness;
+mod neighbours;
+mod roll_call;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use grano_vat::{Error, PublicKey, Result};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex as AsyncMutex, RwLock as AsyncRwLock};
+
+pub(super) use self::arriving::{attend, forget_old_loans, take_offer, take_page, take_tail, take_word};
+pub(super) use self::copying::Page;
+pub(super) use self::departure::{move_tenant, outcome};
+pub(super) use self::fitness::Offer;
+pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
+pub(super) use self::rows::{Arrival, Gone, Tail};
+
+/// One try at a move. Its destination names it, so no message of an earlier one can be taken for its own.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    tenant: PublicKey,
+    id: u128,
+}
+
+/// The moves to and from one ledger that are under way in a term.
+#[derive(Default)]
+pub(super) struct Moves {
+    leaving: RwLock<Vec<Arc<copying::Watch>>>,
+    coming: Mutex<HashMap<PublicKey, arriving::Incoming>>,
+    /// The prefixes whose trash is being deleted.
+    swept: Mutex<Vec<Vec<u8>>>,
+    /// Held from reading where a tenant is until a change to that has committed.
+    deciding: AsyncMutex<()>,
+    /// Held while the ledger's node retires.
+    pub retiring: AsyncRwLock<()>,
+}
+
+impl Moves {
+    /// Keep the result until the peer is in the ledger.
+    pub fn may_add_peer(&self) -> Result<impl Send + '_> {
+        self.retiring.try_read().map_err(|_| Error::failed("the node is retiring, and takes no more peers"))
+    }
+}
+
+/// The places at which a test can stop a move.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Offered,
+    Copied,
+    Cut,
+    TailSent,
+    /// At the destination, before it answers.
+    ReadySaved,
+    ReadyHeard,
+    Evicted,
+    GoneQueued,
+    GoneSaved,
+    /// At the destination, before it serves.
+    HomeSaved,
+}
+
+impl Attempt {
+    #[cfg(not(test))]
+    async fn reach(self, _: Step) {}
+}

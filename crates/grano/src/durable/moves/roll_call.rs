@@ -1,0 +1,154 @@
+//! A restored ledger may hold tenants that have moved since. So it asks every ledger of the fleet how many moves each
+//! of them has made, and gives up those for which any has a higher count.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use grano_ledger::Batch;
+use grano_vat::{PublicKey, Result, SecretKey};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::rows::Away;
+use crate::durable::fleet::requests::Request;
+use crate::durable::group::{Group, Groups};
+use crate::durable::records;
+use crate::durable::term::LeaderTerm;
+use crate::tickets::address::Notice;
+
+const ASK_AGAIN: Duration = Duration::from_millis(250);
+const FOR_ANSWER: Duration = Duration::from_secs(3);
+const AT_ONCE: usize = 64;
+/// A force of the ledger also holds for the roll call that it causes.
+const FORCE_LASTS: Duration = Duration::from_secs(120);
+const MOST_NAMED: usize = 8;
+
+/// The homes of the ledgers that a node leads, and where those know the tenants to be.
+type Answer = (Vec<PublicKey>, Vec<Notice>);
+
+#[derive(Default)]
+pub(in crate::durable) struct RollCall {
+    /// It answers even before it serves, or two restored ledgers would wait for each other.
+    term: Mutex<Weak<LeaderTerm>>,
+    unheard: Mutex<BTreeSet<PublicKey>>,
+    forced: Mutex<Option<Instant>>,
+}
+
+impl RollCall {
+    /// What it waits for, if anything.
+    pub fn describe(&self) -> Option<String> {
+        let unheard = Vec::from_iter(self.unheard.lock().iter().take(MOST_NAMED).map(PublicKey::to_string));
+        let advice = "to say whether its peers have moved there: start them, or force this ledger";
+        (!unheard.is_empty()).then(|| format!("restored, and waiting for {} {advice}", unheard.join(" and ")))
+    }
+
+    /// Says whether to go on without the silent nodes. Returns whether it is waiting for any.
+    pub fn force(&self, is_forced: bool) -> bool {
+        *self.forced.lock() = is_forced.then(Instant::now);
+        !self.unheard.lock().is_empty()
+    }
+}
+
+/// Before a term serves.
+pub(in crate::durable) async fn call_the_roll(
+    groups: &Arc<Groups>,
+    group: &Group,
+    term: &Arc<LeaderTerm>,
+) -> Result<()> {
+    *group.roll_call.term.lock() = Arc::downgrade(term);
+    if term.read::<()>(records::UNASKED)?.is_none() {
+        return Ok(());
+    }
+    let (tenants, copies) = (term.peer_keys()?, term.ready_copies()?);
+    let question = || Request::Roll {
+        home: group.home,
+        tenants: tenants.values().map(SecretKey::public).collect(),
+        copies: copies.iter().map(|copy| copy.attempt.tenant).collect(),
+    };
+    let mut latest = HashMap::new();
+    if !(tenants.is_empty() && copies.is_empty()) {
+        let mut notices = ask_fleet(groups, group, question).await;
+        notices.sort_by_key(|notice| notice.moves);
+        latest.extend(notices.into_iter().map(|notice| (PublicKey(notice.host), notice)));
+    }
+    for (name, secret) in &tenants {
+        let key = secret.public();
+        if let Some(Notice { moves, address, .. }) = latest.remove(&key)
+            && moves > term.arrival(&key)?.moves
+        {
+            tracing::warn!(peer = name, to = %address.nodes[0].key, "a restored peer has moved since, so it is dropped here");
+            term.write(Away::at(address, secret, moves).leaving(name, &key))?.await?;
+        }
+    }
+    for copy in copies {
+        if latest.get(&copy.attempt.tenant).is_some_and(|notice| notice.moves > copy.tail.arrival.moves) {
+            term.write(copy.dropping())?.await?;
+        }
+    }
+    let mut batch = Batch::new();
+    batch.delete(records::UNASKED);
+    term.write(batch)?.await
+}
+
+async fn ask_fleet(groups: &Arc<Groups>, group: &Group, question: impl Fn() -> Request) -> Vec<Notice> {
+    let (RollCall { unheard, forced, .. }, fleet) = (&group.roll_call, &group.services.directory.fleet);
+    scopeguard::defer!(unheard.lock().clear());
+    let (mut heard, mut notices) = (BTreeSet::from([group.home]), Vec::new());
+    loop {
+        // All of them each time, since any may have taken a silent one's ledger over.
+        let nodes = Vec::from_iter(fleet.borrow().everyone().cloned());
+        let mut silent = BTreeSet::from_iter(nodes.iter().map(|node| node.key));
+        let asks = nodes.into_iter().map(|node| {
+            let (groups, question) = (groups.clone(), question());
+            async move { timeout(FOR_ANSWER, groups.ask::<Answer>(&node, question)).await }
+        });
+        let mut answers = stream::iter(asks).buffer_unordered(AT_ONCE);
+        while let Some(answer) = answers.next().await {
+            if let Ok(Ok((homes, found))) = answer
+                && homes.iter().any(|home| !heard.contains(home))
+            {
+                heard.extend(homes);
+                notices.extend(found);
+            }
+        }
+        silent.retain(|home| !heard.contains(home));
+        if silent.is_empty() || forced.lock().is_some_and(|time| time.elapsed() < FORCE_LASTS) {
+            return notices;
+        }
+        *unheard.lock() = silent;
+        sleep(ASK_AGAIN).await;
+    }
+}
+
+/// For the restored ledger of `home`, which has those tenants and those ready copies.
+pub(in crate::durable) async fn answer_roll(
+    groups: &Groups,
+    home: PublicKey,
+    tenants: Vec<PublicKey>,
+    copies: Vec<PublicKey>,
+) -> Result<Answer> {
+    let (mut homes, mut notices) = Answer::default();
+    for group in groups.values().filter(|group| group.home != home) {
+        let term = group.roll_call.term.lock().upgrade();
+        let Some(term) = term.filter(|term| group.is_leased(term)) else { continue };
+        let _deciding = term.moves.deciding.lock().await;
+        // The word that it gave before its restore may still be on its way.
+        for copy in term.ready_copies()? {
+            if copy.tail.offer.source.nodes[0].key == home && tenants.contains(&copy.attempt.tenant) {
+                term.write(copy.dropping())?.await?;
+            }
+        }
+        term.moves.coming.lock().retain(|_, incoming| incoming.source.nodes[0].key != home);
+        for key in tenants.iter().chain(&copies) {
+            notices.extend(match (term.away(key)?, term.arrival(key)?.moves) {
+                (Some(away), _) => Some(away.notice()?),
+                (None, 0) => None,
+                (None, moves) => Some(Notice { host: key.0, moves, address: group.services.address(&term)? }),
+            });
+        }
+        homes.extend(group.is_leased(&term).then_some(group.home));
+    }
+    Ok((homes, notices))
+}

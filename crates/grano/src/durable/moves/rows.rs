@@ -1,0 +1,184 @@
+//! The records that moves leave.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `R` name | [`Ready`]: a whole copy, which waits for its source's word |
+//! | `M` public key | [`Arrival`]: that tenant has moved here |
+//! | `A` public key | [`Away`]: that tenant has left, or was a neighbour of one that has come |
+//! | `G` name | the public key of the tenant of that name, which has left |
+
+use std::time::Duration;
+
+use grano_ledger::Batch;
+use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
+use serde::{Deserialize, Serialize};
+
+use super::{Attempt, Offer};
+use crate::durable::grants::Signet;
+use crate::durable::group::Group;
+use crate::durable::records::{self, from_bytes, to_bytes};
+use crate::durable::term::LeaderTerm;
+use crate::tickets::address::{Address, Notice};
+
+const READY: &[u8] = b"R";
+pub(super) const AWAY: &[u8] = b"A";
+
+/// What a tenant has brought from its last home. The default is for one that has never moved.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(in crate::durable) struct Arrival {
+    /// How many homes it has left.
+    pub moves: u64,
+    /// That of its open grants when it came, and the ledger's at that time.
+    pub generation: u64,
+    pub ledgers_generation: u64,
+    /// See [`LeaderTerm::latest_closed`].
+    pub latest_closed: u64,
+    /// Present while other nodes may hold gates that it lent from there, over links with this lease.
+    pub lent: Option<Duration>,
+}
+
+impl Arrival {
+    /// Each restore of the ledger raises the tenant's generation with its own.
+    pub fn generation_at(&self, ledgers: u64) -> u64 {
+        self.generation + ledgers.saturating_sub(self.ledgers_generation)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::durable) struct Away {
+    /// Its signed [`Notice`] of where it was last known to be.
+    notice: Vec<u8>,
+    /// For asking it about the grants of its own that records here name.
+    pub(super) signet: Signet,
+    /// Present if it left this ledger for that place.
+    pub(super) word: Option<(Attempt, Gone)>,
+}
+
+/// The source's word that a tenant has left it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(in crate::durable) struct Gone {
+    /// See [`Arrival::lent`].
+    pub(super) lent: Option<Duration>,
+}
+
+impl Away {
+    pub(super) fn at(address: Address, tenant: &SecretKey, moves: u64) -> Self {
+        Self { notice: Notice::sign(tenant, moves, address), signet: Signet::of(tenant), word: None }
+    }
+
+    pub(super) fn notice(&self) -> Result<Notice> {
+        from_bytes(&self.notice)
+    }
+
+    /// The write that takes a tenant out of its ledger.
+    pub(super) fn leaving(&self, name: &str, tenant: &PublicKey) -> Batch {
+        let mut batch = discarding(tenant);
+        batch.delete(&records::peer_key(name));
+        batch.delete(&arrival_key(tenant));
+        batch.put(&gone_key(name), &to_bytes(tenant));
+        batch.put(&away_key(tenant), &to_bytes(self));
+        batch
+    }
+}
+
+/// What the source sends last.
+#[derive(Serialize, Deserialize)]
+pub(in crate::durable) struct Tail {
+    pub(super) offer: Offer,
+    pub(super) seed: [u8; 32],
+    pub(super) arrival: Arrival,
+    pub(super) neighbours: Vec<(PublicKey, Away)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ready {
+    pub attempt: Attempt,
+    pub tail: Tail,
+}
+
+impl Ready {
+    /// The write that drops this copy.
+    pub fn dropping(&self) -> Batch {
+        let mut batch = discarding(&self.attempt.tenant);
+        batch.delete(&ready_key(&self.tail.offer.name));
+        batch
+    }
+}
+
+pub(super) fn ready_key(name: &str) -> Vec<u8> {
+    [READY, name.as_bytes()].concat()
+}
+
+pub(super) fn arrival_key(tenant: &PublicKey) -> Vec<u8> {
+    [b"M", &tenant.0[..]].concat()
+}
+
+pub(super) fn away_key(tenant: &PublicKey) -> Vec<u8> {
+    [AWAY, &tenant.0[..]].concat()
+}
+
+pub(super) fn gone_key(name: &str) -> Vec<u8> {
+    [b"G", name.as_bytes()].concat()
+}
+
+/// The marks that have a tenant's records swept away. Its own trash needs none.
+pub(super) fn trash_marks(tenant: &PublicKey) -> impl Iterator<Item = Vec<u8>> {
+    let prefixes = records::belongings(tenant).into_iter();
+    prefixes.filter(|prefix| !prefix.starts_with(records::TRASH)).map(|prefix| records::trash_key(&prefix))
+}
+
+pub(super) fn discarding(tenant: &PublicKey) -> Batch {
+    let mut batch = Batch::new();
+    trash_marks(tenant).for_each(|mark| batch.put(&mark, &[]));
+    batch
+}
+
+impl LeaderTerm {
+    pub fn arrival(&self, tenant: &PublicKey) -> Result<Arrival> {
+        Ok(self.read(&arrival_key(tenant))?.unwrap_or_default())
+    }
+
+    pub fn away(&self, tenant: &PublicKey) -> Result<Option<Away>> {
+        self.read(&away_key(tenant))
+    }
+
+    pub(super) fn ready_copies(&self) -> Result<Vec<Ready>> {
+        self.scan(READY.to_vec()).map(|record| from_bytes(&record?.1)).collect()
+    }
+
+    pub fn ready_names(&self) -> Result<Vec<String>> {
+        Ok(self.ready_copies()?.into_iter().map(|copy| copy.tail.offer.name).collect())
+    }
+
+    pub fn is_ready(&self, tenant: &PublicKey) -> Result<bool> {
+        Ok(self.ready_copies()?.iter().any(|copy| copy.attempt.tenant == *tenant))
+    }
+
+    /// The home that the tenant of this name has left for.
+    pub fn moved_to(&self, name: &str) -> Result<Option<PublicKey>> {
+        let Some(tenant) = self.read(&gone_key(name))? else { return Ok(None) };
+        self.away(&tenant)?.map(|away| Ok(away.notice()?.address.nodes[0].key)).transpose()
+    }
+
+    /// For a name that no tenant here has: fails if it is that of one which has left, or is arriving.
+    pub fn check_unclaimed(&self, name: &str) -> Result<()> {
+        let why = match self.moved_to(name)? {
+            _ if self.read::<()>(&ready_key(name))?.is_some() => "is being moved to this node".to_owned(),
+            Some(home) => format!("has moved to node {home}"),
+            None => return Ok(()),
+        };
+        Err(Error::new(ErrorKind::Invalid, format!("peer {name:?} {why}")))
+    }
+}
+
+impl Group {
+    /// The signed address of a tenant that is known to be in another ledger.
+    pub fn forwarding_notice(&self, tenant: &PublicKey) -> Option<Vec<u8>> {
+        let away: Away = match self.leased() {
+            Some(term) => term.away(tenant).ok()??,
+            None if self.is_own() => from_bytes(&self.services.ledger.peek(&away_key(tenant)).ok()??).ok()?,
+            None => return None,
+        };
+        Some(away.notice)
+    }
+}

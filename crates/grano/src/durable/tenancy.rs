@@ -1,0 +1,110 @@
+//! One tenant's part of a term.
+//!
+//! Its gates, its memory and its writes all belong to that. So a move can end them and leave its neighbours' alone, and
+//! no work that was under way can act on the tenant afterwards, even if it stays or comes back.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use grano_vat::{PublicKey, Tenure};
+use tokio::time::Instant;
+
+use super::group::Tenant;
+use super::loans::longest_loan;
+use super::moves::Arrival;
+use super::records::Space;
+use super::term::{LeaderTerm, moved};
+
+pub(super) struct Tenancy {
+    pub key: PublicKey,
+    pub arrival: Arrival,
+    /// The tenant's own goes on from the one that it arrived with, so that a move rewrites no record.
+    pub ledgers_generation: u64,
+    began: Instant,
+    /// A move has made its cut, so it writes nothing more.
+    pub is_sealed: AtomicBool,
+    pub bytes_saved: AtomicU64,
+}
+
+impl Tenancy {
+    /// When the gates that it lent from its last home must have closed.
+    pub fn old_loans_end(&self) -> Option<Instant> {
+        self.arrival.lent.map(|lease| self.began + longest_loan(lease))
+    }
+}
+
+impl crate::Peer {
+    /// How many bytes it has written to its ledger since this node last began to serve it.
+    pub fn bytes_saved(&self) -> u64 {
+        let term = Tenant::find(self).and_then(|tenant| tenant.leased().ok());
+        term.and_then(|term| Some(term.tenancy.as_ref()?.bytes_saved.load(Relaxed))).unwrap_or(0)
+    }
+}
+
+impl LeaderTerm {
+    /// In the ledger's term: begins that of a tenant, unless it has one.
+    pub fn take_in(&self, peer: &grano_vat::Peer, arrival: Arrival) {
+        let mut tenancies = self.tenancies.write();
+        if !self.is_ended() {
+            tenancies.entry(Space::of(&peer.key())).or_insert_with(|| self.for_tenant(peer, arrival));
+        }
+    }
+
+    /// In the ledger's term: ends a tenant's, whose move has been called off after its cut, and begins the next.
+    pub fn renew(&self, peer: &grano_vat::Peer) {
+        let space = Space::of(&peer.key());
+        let Some(old) = self.of(space) else { return };
+        old.tenure.end(moved());
+        self.forget_memory(space);
+        let new = self.for_tenant(peer, old.tenancy.as_ref().expect("it is a tenant's").arrival);
+        self.tenancies.write().entry(space).and_modify(|term| *term = new);
+    }
+
+    fn for_tenant(&self, peer: &grano_vat::Peer, arrival: Arrival) -> Arc<Self> {
+        let (mut term, key, ledgers_generation) = (self.copy(), peer.key(), self.generation);
+        let (is_sealed, bytes_saved) = Default::default();
+        let tenancy =
+            Tenancy { key, arrival, ledgers_generation, began: Instant::now(), is_sealed, bytes_saved };
+        (term.tenancy, term.tenure) = (Some(Arc::new(tenancy)), self.tenure.part(peer));
+        (term.generation, term.mark) = (arrival.generation_at(ledgers_generation), rand::random());
+        Arc::new(term)
+    }
+
+    /// The term of the tenant that has this space.
+    pub fn of(&self, space: Space) -> Option<Arc<Self>> {
+        self.tenancies.read().get(&space).cloned()
+    }
+
+    pub fn is_of(&self, tenant: PublicKey) -> bool {
+        self.tenancy.as_ref().is_some_and(|it| it.key == tenant)
+    }
+
+    /// For the gates of that tenant's grants, if it is here.
+    pub fn tenure_of(&self, tenant: PublicKey) -> Option<Arc<Tenure>> {
+        Some(if self.is_of(tenant) {
+            self.tenure.clone()
+        } else {
+            self.of(Space::of(&tenant))?.tenure.clone()
+        })
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.tenancy.as_ref().is_some_and(|it| it.is_sealed.load(SeqCst))
+    }
+
+    /// Whether a move has ended it. The tenant's records and memory may then be gone, or be a later term's.
+    pub fn is_over(&self) -> bool {
+        self.is_sealed() && self.is_ended()
+    }
+
+    /// The first of the generations whose grants the latest restore closed.
+    pub fn latest_closed(&self) -> u64 {
+        let from = self.latest_closing().map_or(0, |closing| closing.from);
+        match self.tenancy.as_ref().map(|it| it.arrival) {
+            Some(arrival) if arrival.generation == self.generation => arrival.latest_closed,
+            Some(arrival) => arrival.generation_at(from),
+            None => from,
+        }
+    }
+}

@@ -1,0 +1,301 @@
+//! Moving a tenant to another node. The crashes at each step are staged beside the code.
+
+use std::cell::Cell;
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::{join_all, try_join_all};
+use grano::testing::{Network, give};
+use grano::{ErrorKind, Fleet, Node, NodeBuilder, Peer, Promise, Ref, Result, Ticket};
+use tokio::time::{Instant, sleep};
+
+use crate::objects::{Note, Shelf, Tally, eventually};
+use crate::parents::{Clip, Sheet};
+use crate::posts::Bureau;
+use crate::sites::Site;
+use crate::tickets::assert_refused;
+
+/// Nodes with no keepers, of which only the first is a seed.
+struct Estate {
+    network: Network,
+    sites: Vec<Site>,
+    nodes: Vec<Node>,
+    alice: Peer,
+}
+
+impl Estate {
+    async fn new(size: usize) -> Result<Self> {
+        Self::with(size, |_, builder| builder).await
+    }
+
+    async fn with(size: usize, change: impl Fn(usize, NodeBuilder) -> NodeBuilder) -> Result<Self> {
+        let (network, sites) = (Network::new(), Vec::from_iter((0..size).map(|_| Site::new())));
+        let mut it = Self { alice: network.peer().await, network, sites, nodes: Vec::new() };
+        for index in 0..size {
+            it.nodes.push(
+                it.network
+                    .node(
+                        change(index, it.sites[index].builder()).key(it.sites[index].key()).fleet(it.fleet()),
+                    )
+                    .await?,
+            );
+            it.nodes[index].peers().await?;
+        }
+        Ok(it)
+    }
+
+    fn fleet(&self) -> Fleet {
+        Fleet {
+            seeds: vec![self.sites[0].contact()],
+            nodes: self.sites[1..].iter().map(Site::contact).collect(),
+        }
+    }
+
+    async fn try_moving(&self, peer: &Peer, to: usize) -> Result<()> {
+        let from = self.nodes.iter().find(|node| Some(node.key()) == peer.home()).unwrap();
+        from.move_peer(peer, self.nodes[to].key()).await
+    }
+
+    async fn send(&self, peer: &Peer, to: usize) -> Result<Peer> {
+        self.try_moving(peer, to).await?;
+        self.nodes[to].peer(peer.name().unwrap()).await
+    }
+
+    /// Closes its grants.
+    async fn restart_from_a_copy(&mut self, index: usize) -> Result<()> {
+        self.nodes[index].close().await;
+        let _ = std::fs::remove_dir_all(self.sites[index].scratch.path().join("copy"));
+        self.sites[index].copy_aside();
+        self.sites[index].put_copy_back();
+        self.nodes[index] = self.network.node(self.sites[index].builder().fleet(self.fleet())).await?;
+        self.nodes[index].peers().await.map(drop)
+    }
+}
+
+async fn shelf_of(owner: &Peer) -> Result<Ticket> {
+    owner.create("shelf", Shelf::default()).await?;
+    Ok(owner.mint::<Shelf>("shelf").outright().await?.into_ticket())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ticket_follows_its_tenant_through_ten_homes_and_back() -> Result<()> {
+    let it = Estate::new(11).await?;
+    let mut carol = it.nodes[1].peer("carol").await?;
+    let (key, ticket) = (carol.key(), shelf_of(&carol).await?);
+    let revoked = carol.mint::<Shelf>("shelf").outright().await?;
+    it.nodes[0].close().await;
+    for (count, to) in (1..).zip([2, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 1]) {
+        let before = it.alice.open::<Shelf>(&ticket).await?;
+        before.put(format!("{count}"), "").await?;
+        before.remove(format!("{}", count - 1)).await?;
+        carol = it.send(&carol, to).await?;
+        assert_eq!((carol.key(), before.bump().await.unwrap_err().kind()), (key, ErrorKind::NotDelivered));
+        assert_eq!(carol.revoke(revoked.id()).await?, count == 1);
+
+        let stranger = it.network.peer().await;
+        assert_eq!(stranger.open::<Shelf>(&ticket).bump().await?, count);
+        assert_eq!(stranger.open::<Shelf>(&ticket).files().await?.len(), 1);
+        assert_refused(&stranger, revoked.ticket()).await;
+    }
+    assert!(it.nodes[2].peer("carol").await.unwrap_err().message().contains("has moved"));
+    assert!(it.nodes[2].remove_peer("carol").await.unwrap_err().message().contains("has moved"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_on_an_open_follows_a_ticket_that_names_only_its_first_home() -> Result<()> {
+    let it = Estate::new(2).await?;
+    it.nodes[0].set_fleet(Fleet::default());
+    let carol = it.nodes[0].peer("carol").await?;
+    let ticket = shelf_of(&carol).await?;
+    it.nodes[0].set_fleet(it.fleet());
+    it.send(&carol, 1).await?;
+    assert_eq!(it.alice.open::<Shelf>(&ticket).bump().await?, 1);
+    assert!(it.nodes[1].remove_peer("carol").await?);
+    assert_refused(&it.network.peer().await, &ticket).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_grant_ends_with_its_parent_after_either_tenant_has_left_the_other() -> Result<()> {
+    for route in [&[(0, 1)][..], &[(1, 1)], &[(0, 1), (1, 1)], &[(1, 1), (0, 2), (1, 2), (1, 0)]] {
+        let it = Estate::new(3).await?;
+        let mut both = [it.nodes[0].peer("carol").await?, it.nodes[0].peer("dave").await?];
+        let carols = both[1].mint::<Sheet>("sheet").outright().await?;
+        let mut shares = Vec::new();
+        for _ in 0..2 {
+            let parent = both[0].mint::<Clip>(&carols.ticket().to_string()).outright().await?;
+            shares.push((parent.id(), it.alice.open::<Clip>(parent.ticket()).sheet().share().await?));
+        }
+        for &(who, to) in route {
+            both[who] = it.send(&both[who], to).await?;
+        }
+        let sheet = it.alice.open::<Sheet>(&shares[0].1).await?;
+        sheet.write().await?;
+        assert_eq!(both[1].grants().await?.len(), 3);
+        assert!(!both[0].grant_tree(None).await?.next_page(9).await?.is_empty());
+
+        assert!(both[0].revoke(shares[0].0).await?);
+        assert_eq!(sheet.write().await.unwrap_err().kind(), ErrorKind::Revoked, "{route:?}");
+        assert_refused(&it.alice, &shares[0].1).await;
+        it.alice.open::<Sheet>(&shares[1].1).write().await?;
+        assert_eq!(both[1].grants().await?.len(), 2);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_at_the_new_home_outlasts_a_gate_that_a_silent_node_holds_and_no_other() -> Result<()> {
+    for is_silent in [true, false] {
+        let it = Estate::new(3).await?;
+        let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[2].peer("dave").await?);
+        let carols = dave.mint::<Sheet>("sheet").outright().await?;
+        let alices = carol.mint::<Clip>(&carols.ticket().to_string()).outright().await?;
+        let sheet = it.alice.open::<Clip>(alices.ticket()).sheet().await?;
+        sheet.write().await?;
+        if is_silent {
+            it.network.cut(&carol, &dave);
+        }
+        let (carol, moved) = (it.send(&carol, 1).await?, Instant::now());
+        assert!(carol.revoke(alices.id()).await?);
+        assert_eq!(moved.elapsed() > Duration::from_secs(10), is_silent);
+        sheet.write().await.unwrap_err();
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn closed_grants_stay_closed_and_open_ones_open_between_ledgers_that_were_restored() -> Result<()> {
+    let mut it = Estate::new(2).await?;
+    let mint = async |node: &Node| node.peer("carol").await?.mint::<Note>("plan").outright().await;
+    let long_closed = mint(&it.nodes[0]).await?;
+    it.restart_from_a_copy(0).await?;
+    let closed = mint(&it.nodes[0]).await?;
+    it.restart_from_a_copy(0).await?;
+    let grants = [long_closed, closed, mint(&it.nodes[0]).await?];
+    let alice = it.alice.clone();
+    let which_open = || join_all(grants.iter().map(async |it| alice.open::<Note>(it.ticket()).await.is_ok()));
+
+    let carol = it.send(&it.nodes[0].peer("carol").await?, 1).await?;
+    assert_eq!(which_open().await, [false, false, true]);
+    assert_eq!(carol.reopen_all().await?, 1);
+    it.restart_from_a_copy(1).await?;
+    assert_eq!(which_open().await, [false; 3]);
+    assert_eq!(it.nodes[1].reopen_grants().await?, 2);
+    it.send(&it.nodes[1].peer("carol").await?, 0).await?;
+    assert_eq!(which_open().await, [false, true, true]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn posts_and_alarms_take_effect_once_while_their_sender_and_receiver_move() -> Result<()> {
+    let it = Estate::new(3).await?;
+    let mut both = [it.nodes[0].peer("carol").await?, it.nodes[0].peer("dave").await?];
+    let mut tickets = Vec::new();
+    for peer in &both {
+        peer.create("bureau", Bureau::default()).await?;
+        tickets.push(peer.mint::<Bureau>("bureau").outright().await?.into_ticket());
+    }
+    let open = |index: usize| it.alice.open::<Bureau>(&tickets[index]);
+    open(0).lend(open(1).await?).await?;
+    let later = SystemTime::now() + Duration::from_secs(3600);
+    open(0).remind(later, "ring", false).await?;
+
+    let (is_done, mut told) = (Cell::new(false), Vec::new());
+    let telling = async {
+        while !is_done.get() {
+            let text = told.len().to_string();
+            match open(0).tell(&text).await {
+                Ok(()) => told.push(text),
+                Err(error) => assert_eq!(error.kind(), ErrorKind::NotDelivered, "{error}"),
+            }
+        }
+    };
+    let moving = async {
+        scopeguard::defer!(is_done.set(true));
+        for (who, to) in [(0, 1), (1, 1), (0, 0), (0, 1), (1, 2), (0, 2), (0, 1)] {
+            sleep(Duration::from_millis(100)).await;
+            both[who] = it.send(&both[who], to).await?;
+        }
+        Result::<_>::Ok(())
+    };
+    tokio::join!(telling, moving).1?;
+    it.network.set_date(&it.nodes[1], later);
+    eventually("all have arrived", async || open(1).notes().await.unwrap().len() >= told.len()).await;
+    assert_eq!(open(1).notes().await?, told);
+    eventually("it rings", async || !open(0).notes().await.unwrap().is_empty()).await;
+    assert_eq!(open(0).notes().await?, ["ring"]);
+    assert!(it.network.date(&it.nodes[1]) < later + Duration::from_secs(40), "only a later search found it");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn moving_a_busy_tenant_loses_no_accepted_send_and_gives_bystanders_no_error() -> Result<()> {
+    let it = Estate::new(2).await?;
+    let mut carol = it.nodes[0].peer("carol").await?;
+    let carols = shelf_of(&carol).await?;
+    let (is_done, mut accepted) = (Cell::new(false), 0);
+    let stand_by = async |node: &Node| {
+        let dave = node.peer("dave").await?;
+        let shelf = it.alice.open::<Shelf>(&shelf_of(&dave).await?).await?;
+        // This is owed for as long as the test lasts.
+        let (promise, _resolver) = Promise::<Note>::pending();
+        dave.spawn(async move { promise.oneway().push(1) }).await??;
+        let mut count = 0;
+        while !is_done.get() {
+            shelf.oneway().bump()?;
+            count += 2;
+            assert_eq!(shelf.bump().await?, count);
+            assert!(dave.revoke(dave.mint::<Note>("plan").outright().await?.id()).await?);
+        }
+        Result::<_>::Ok(())
+    };
+    let sending = async {
+        while !is_done.get() {
+            let shelf = it.alice.open::<Shelf>(&carols).await?;
+            while !is_done.get() && Ref::failure(&shelf).is_none() {
+                accepted += u32::from(shelf.oneway().bump().is_ok());
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        Ok(())
+    };
+    let moving = async {
+        scopeguard::defer!(is_done.set(true));
+        for to in [1, 0, 1, 0] {
+            sleep(Duration::from_millis(300)).await;
+            carol = it.send(&carol, to).await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(try_join_all(it.nodes.iter().map(stand_by)), sending, moving)?;
+    assert!(accepted > 0);
+    assert_eq!(it.alice.open::<Shelf>(&carols).count().await?, accepted);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_that_is_refused_or_gives_up_breaks_nothing() -> Result<()> {
+    let change = |index, builder: NodeBuilder| match index {
+        2 => Node::builder().temporary(),
+        _ => builder.grace(Duration::from_secs(2)),
+    };
+    let it = Estate::with(5, change).await?;
+    let carol = it.nodes[0].peer("carol").await?;
+    let shelf = it.alice.open::<Shelf>(&shelf_of(&carol).await?).await?;
+    let tally = give(&carol, &carol.host(Tally::default()), &it.alice).await?;
+    it.nodes[1].peer("carol").await?;
+    it.nodes[3].set_fleet(Fleet { seeds: vec![it.sites[3].contact()], nodes: Vec::new() });
+    let (promise, _resolver) = Promise::<Note>::pending();
+    carol.spawn(async move { promise.oneway().push(1) }).await??;
+
+    let reasons =
+        ["is the home", "has a peer named", "lacks the type Shelf", "does not list the caller", "grace"];
+    for (to, why) in reasons.into_iter().enumerate() {
+        let error = it.try_moving(&carol, to).await.unwrap_err();
+        assert!(error.message().contains(why), "{error}");
+        tokio::try_join!(shelf.bump(), tally.add())?;
+    }
+    let stranger = it.network.node(Node::builder().temporary().fleet(it.fleet())).await?;
+    assert_eq!(it.nodes[0].move_peer(&carol, stranger.key()).await.unwrap_err().kind(), ErrorKind::Invalid);
+    Ok(())
+}
