@@ -1,5 +1,7 @@
 """Runs three nodes for the packages' tests, prints their tickets as a line of JSON, and ends with its input.
 
+With `--relays` it runs two more, each by itself, as relays.
+
 `GRANO` names the program to run, which is grano-cli's example `desk`.
 """
 
@@ -19,6 +21,7 @@ GRANO = os.environ["GRANO"]
 # With a loopback address of its own, its ports are free whatever else runs.
 HOST = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.{random.randint(1, 254)}"
 PORTS = {"carol": 7390, "alice": 7392, "bob": 7394}
+RELAY_PORTS = {"firstRelay": 7400, "secondRelay": 7402}
 PROXY_PORT = 7443
 
 
@@ -73,6 +76,15 @@ def main() -> None:
         site["carolsFolder"] = str(folders["carol"])
         site["plan"] = mint(folders["carol"], "carol", "document")
         site["bot"] = mint(folders["bob"], "bob", "bot", "--first-contact")
+        for name, port in RELAY_PORTS.items() if "--relays" in sys.argv else ():
+            folder = root / name
+            grano("init", folder, f"-a{HOST}:{port}")
+            relay = stack.enter_context(start(folder, port))
+            stack.callback(relay.kill)
+            await_ready(relay, folder)
+            grano("-c", folder, "tenant", "add", "ops")
+            site[name] = grano("-c", folder, "ticket", "mint", "ops", "relay", "default")
+            site |= {f"{name}sPid": relay.pid, f"{name}sFolder": str(folder), f"{name}sPort": port}
         print(json.dumps(site), flush=True)
         sys.stdin.read()
 

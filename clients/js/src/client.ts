@@ -1,4 +1,5 @@
 import { Engine, type Network, type Receive } from './engine.js';
+import { Invalid } from './errors.js';
 import { Objects } from './hosting.js';
 import { DISPOSE, Pending } from './references.js';
 import type { Any, Ref, Reply } from './types.js';
@@ -29,13 +30,21 @@ export interface Reconnecting<T> extends Disposable {
   close(): void;
 }
 
+export interface CommonOptions {
+  /** The tickets of relays, through which any node can reach this client's objects. With two, either may fail. */
+  readonly relays?: readonly string[];
+}
+
 export async function startClient(
   module: WebAssembly.Module,
-  publicOnly: boolean,
+  { publicOnly = false, relays = [] }: CommonOptions & { readonly publicOnly?: boolean },
   connect: (receive: Receive) => Network,
 ): Promise<Client> {
+  if (!Array.isArray(relays) || relays.some((ticket) => typeof ticket !== 'string')) {
+    throw new Invalid('relays must be an array of tickets, each as text');
+  }
   const objects = new Objects();
-  const engine = await Engine.start(module, publicOnly, objects, connect);
+  const engine = await Engine.start(module, [[], publicOnly, relays], objects, connect);
   let closing: Promise<unknown> | undefined;
   const close = async () => {
     closing ??= Pending.start(engine, 'Close', () => []).finally(() =>
@@ -43,6 +52,14 @@ export async function startClient(
     );
     await closing;
   };
+  if (relays.length > 0) {
+    try {
+      await Pending.start(engine, 'Relayed', () => []);
+    } catch (error) {
+      engine.stop(['NotDelivered', 'the client did not start']);
+      throw error;
+    }
+  }
   return {
     open: (ticket) => Pending.start(engine, 'Open', () => [ticket]) as never,
     keepOpen: (ticket) => keepOpen(engine, ticket),

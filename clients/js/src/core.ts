@@ -1,7 +1,7 @@
 // One instance of the WebAssembly module.
 import { now } from './clock.js';
 import { read } from './reader.js';
-import type { Delivery } from './seam.js';
+import type { Delivery, Settings } from './seam.js';
 import { write } from './writer.js';
 
 interface Exports {
@@ -19,7 +19,7 @@ export class Panic extends Error {}
 /** `deliver` must not throw, since that would pass through the module's frames. */
 export async function startCore(
   module: WebAssembly.Module,
-  publicOnly: boolean,
+  settings: Settings,
   deliver: (delivery: Delivery) => void,
 ): Promise<Core> {
   let output = new Uint8Array();
@@ -44,6 +44,6 @@ export async function startCore(
     }
     return read(output);
   };
-  core([[], publicOnly]);
+  core(settings);
   return core;
 }

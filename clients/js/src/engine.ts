@@ -2,7 +2,7 @@
 import { now } from './clock.js';
 import { type Core, Panic, startCore } from './core.js';
 import { type Failure, type GranoError, NotDelivered, toError } from './errors.js';
-import type { Delivery, Event, Id, Makers, Orders, Outcome, Place, Turned, Waits } from './seam.js';
+import type { Delivery, Event, Id, Makers, Orders, Outcome, Place, Settings, Turned, Waits } from './seam.js';
 
 /** What carries datagrams. It may lose them. */
 export interface Network {
@@ -37,11 +37,11 @@ export class Engine {
 
   static async start(
     module: WebAssembly.Module,
-    publicOnly: boolean,
+    settings: Settings,
     hosting: Hosting,
     connect: (receive: Receive) => Network,
   ): Promise<Engine> {
-    const core = await startCore(module, publicOnly, (delivery) => hosting.deliver(engine, delivery));
+    const core = await startCore(module, settings, (delivery) => hosting.deliver(engine, delivery));
     const engine: Engine = new Engine(core, hosting, connect);
     return engine;
   }

@@ -7,6 +7,8 @@ export type Place = [host: string, port: number];
 export type Result<T, E> = { Ok: T; Err?: undefined } | { Ok?: undefined; Err: E };
 export type Outcome = Result<Body, Failure>;
 
+export type Settings = [hints: string[], publicOnly: boolean, relays: readonly string[]];
+
 /** The commands that make something, without its new id. */
 export interface Makers {
   KeepOpen: [ticket: string];
@@ -20,6 +22,7 @@ export interface Makers {
 export interface Waits {
   Open: [ticket: string];
   Current: [kept: Id];
+  Relayed: [];
   Call: [
     target: Id,
     method: string,

@@ -8,13 +8,14 @@ import { type AddressInfo, connect } from 'node:net';
 import { type Duplex, pipeline } from 'node:stream';
 import { test } from 'node:test';
 import { type Browser, chromium, type Page } from 'playwright-core';
-import { startCluster } from './cluster.js';
+import { startCluster, startClusterWithRelays } from './cluster.js';
 import type * as Scenario from './scenario.js';
-import { checks, type Site } from './scenario.js';
+import { checks, type RelayedSite, type Site, startGuest } from './scenario.js';
 
 /** What the page has. */
 declare const scenario: typeof Scenario;
 declare function killCarol(): Promise<void>;
+declare function killRelay(): Promise<void>;
 declare function stall(): Promise<void>;
 
 const PAGE = `<script type="importmap">{"imports": {"grano": "/node_modules/grano/dist/browser.js"}}</script>
@@ -29,7 +30,7 @@ function serveFile(request: http.IncomingMessage, response: http.ServerResponse)
 }
 
 /** Serves the page over HTTPS, and passes `wss://HOST/PORT` on to the node at that port. */
-function reverseProxy(site: Site): http.Server {
+function reverseProxy(site: Site, onlyPort?: number): http.Server {
   const request = 'req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -keyout -';
   const pem = execFileSync('openssl', request.split(' '), { stdio: 'pipe' });
   const server = https.createServer({ key: pem, cert: pem }, (request, response) => {
@@ -37,6 +38,7 @@ function reverseProxy(site: Site): http.Server {
     serveFile(request, response.setHeader('content-security-policy', 'connect-src https: wss:'));
   });
   server.on('upgrade', ({ url = '', headers }, outside) => {
+    if (onlyPort && url !== `/${onlyPort}`) return void outside.destroy();
     const inside = connect(Number(url.slice(1)), site.host);
     const lines = Object.entries(headers).map(([name, value]) => `${name}: ${value}\r\n`);
     inside.write(`GET ${url} HTTP/1.1\r\n${lines.join('')}\r\n`);
@@ -82,6 +84,20 @@ test('in Chromium', { concurrency: true }, async (all) => {
         site as Site,
       );
       assert(paths.size >= 2);
+    }),
+
+    all.test('a page and Node hand off to each other, and outlast a relay', async () => {
+      await using site = await startClusterWithRelays();
+      await using _carol = await startGuest(site, 'carol');
+      const page = await plainPage();
+      await page.exposeFunction('killRelay', () => process.kill(site.firstRelaysPid, 'SIGKILL'));
+      await page.evaluate((site) => scenario.handOffBetweenGuests(site, killRelay), site as RelayedSite);
+    }),
+
+    all.test('a page that can reach only its relay uses other nodes through it', async () => {
+      await using site = await startClusterWithRelays();
+      const page = await visit(browser, 'https', reverseProxy(site, site.firstRelaysPort));
+      await page.evaluate((site) => scenario.useEachDesk(site), site as RelayedSite);
     }),
 
     all.test('a socket that has stalled is replaced well within the lease', async () => {

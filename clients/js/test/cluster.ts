@@ -1,7 +1,7 @@
 import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { createInterface } from 'node:readline';
-import type { Site } from './scenario.js';
+import type { RelayedSite, Site } from './scenario.js';
 
 function setting(name: string): string {
   const value = process.env[name];
@@ -17,8 +17,13 @@ export function grano(...words: string[]): string {
   return execFileSync(GRANO, words, { encoding: 'utf8' });
 }
 
-export async function startCluster(): Promise<Site & AsyncDisposable> {
-  const child = spawn('python3', [`${CHECKOUT}/clients/cluster.py`], { stdio: ['pipe', 'pipe', 'inherit'] });
+export const startCluster = () => start<Site>();
+export const startClusterWithRelays = () => start<RelayedSite>('--relays');
+
+async function start<S>(...options: string[]): Promise<S & AsyncDisposable> {
+  const child = spawn('python3', [`${CHECKOUT}/clients/cluster.py`, ...options], {
+    stdio: ['pipe', 'pipe', 'inherit'],
+  });
   const exited = once(child, 'exit');
   for await (const line of createInterface(child.stdout)) {
     return {

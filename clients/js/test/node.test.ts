@@ -3,9 +3,9 @@ import { execFile } from 'node:child_process';
 import { readFileSync, writeFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { promisify } from 'node:util';
-import { broken, connect, NotDelivered, Refused } from 'grano';
-import { CHECKOUT, GRANO, grano, startCluster } from './cluster.js';
-import { checks, fails, followTakeover, run } from './scenario.js';
+import { broken, connect, Invalid, NotDelivered, Refused } from 'grano';
+import { CHECKOUT, GRANO, grano, startCluster, startClusterWithRelays } from './cluster.js';
+import { checks, fails, followTakeover, handOffBetweenGuests, run, startGuest } from './scenario.js';
 
 const exec = promisify(execFile);
 
@@ -17,6 +17,18 @@ test('in Node', { concurrency: true }, async (all) => {
     all.test('it follows a takeover', async () => {
       await using site = await startCluster();
       await followTakeover(site, () => process.kill(site.carolsPid, 'SIGKILL'));
+    }),
+
+    all.test('clients hand off to each other, and outlast a relay', async () => {
+      await using site = await startClusterWithRelays();
+      await using _carol = await startGuest(site, 'carol');
+      await handOffBetweenGuests(site, () => process.kill(site.firstRelaysPid, 'SIGKILL'));
+    }),
+
+    all.test('it does not start with a bad relay', async () => {
+      await fails(connect({ relays: ['relay.ticket'] }), Invalid, 'not a ticket');
+      await fails(connect({ relays: [site.plan] }), Invalid, 'cannot attach to a relay');
+      await fails(connect({ relays: site.plan as never }), Invalid, 'an array');
     }),
 
     all.test('it can keep to public addresses', async () => {

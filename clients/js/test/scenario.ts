@@ -16,6 +16,14 @@ export interface Site {
   proxyPort: number;
 }
 
+/** What it prints with `--relays`. */
+export interface RelayedSite extends Site {
+  firstRelay: string;
+  secondRelay: string;
+  firstRelaysPid: number;
+  firstRelaysPort: number;
+}
+
 export interface Log {
   append(line: number): void;
   read(): number[];
@@ -302,6 +310,40 @@ export async function followTakeover(site: Site, kill: () => unknown): Promise<v
   same(await plan.get().read(), 'Saved.\n');
   await using newcomer = await grano.connect();
   same(await newcomer.open(site.plan).read(), 'Saved.\n');
+}
+
+class Greeter {
+  name(): string {
+    return 'greeter';
+  }
+
+  async greet(other: Ref<Pick<Greeter, 'name'>>): Promise<string> {
+    return `Hello, ${await other.name()}.`;
+  }
+}
+
+/** Starts a client with both relays, which leaves an object of its own at Alice's desk. */
+export async function startGuest(site: RelayedSite, name: string): Promise<Client> {
+  const me = await grano.connect({ relays: [site.firstRelay, site.secondRelay] });
+  await me.open<Desk>(site.alice).put(name, me.host(new Greeter()));
+  return me;
+}
+
+/** The guest `carol` has started. `kill` ends the first relay. */
+export async function handOffBetweenGuests(site: RelayedSite, kill: () => unknown): Promise<void> {
+  await using bob = await startGuest(site, 'bob');
+  await using alice = await grano.connect();
+  const [desk, bobsDesk] = [alice.open(site.alice), await bob.open<Desk>(site.bob)];
+  const [bobs, carols] = [await desk.take('bob'), await desk.take('carol')];
+  same(await bobs.greet(carols), 'Hello, greeter.');
+  await kill();
+  same(await Promise.all([carols.greet(bobs), bobsDesk.echo(1)]), ['Hello, greeter.', 1]);
+}
+
+export async function useEachDesk(site: RelayedSite): Promise<void> {
+  await using me = await grano.connect({ relays: [site.firstRelay] });
+  const large = Uint8Array.from(upTo(300_000));
+  for (const desk of [site.alice, site.bob, site.carol]) same(await me.open<Desk>(desk).echo(large), large);
 }
 
 /** After `stall`, the sockets that are open carry nothing more. */

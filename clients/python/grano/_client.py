@@ -1,5 +1,5 @@
 import asyncio
-from collections.abc import Generator
+from collections.abc import Generator, Sequence
 from typing import Any, Generic, Self, TypeVar, cast, overload
 
 from ._hosting import Objects
@@ -80,15 +80,22 @@ class Connecting:
 
     _client: Client
 
-    def __init__(self, public_only: bool) -> None:
+    def __init__(self, public_only: bool, relays: Sequence[str]) -> None:
         self._public_only = public_only
+        self._relays = relays
 
     def __await__(self) -> Generator[Any, None, Client]:
         return self.__aenter__().__await__()
 
     async def __aenter__(self) -> Client:
-        objects = Objects(self._public_only)
+        objects = Objects(self._public_only, self._relays)
         await objects.engine.start()
+        if self._relays:
+            try:
+                await start_wait(objects.engine, "Relayed", list)
+            except BaseException:
+                objects.stop()
+                raise
         self._client = Client(objects)
         return self._client
 
@@ -96,9 +103,12 @@ class Connecting:
         await self._client.close()
 
 
-def connect(*, public_only: bool = False) -> Connecting:
+def connect(*, public_only: bool = False, relays: Sequence[str] = ()) -> Connecting:
     """Starts a client on the running event loop.
 
     With `public_only` it dials only public addresses. Whoever hands it a reference chooses where it dials.
+
+    `relays` are the tickets of relays, through which any node can reach its objects. It starts once one has
+    attached it. With two, either may fail.
     """
-    return Connecting(public_only)
+    return Connecting(public_only, relays)

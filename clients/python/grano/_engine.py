@@ -10,7 +10,7 @@ import os
 import threading
 import weakref
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 import msgpack
@@ -35,7 +35,7 @@ class Hosting(Protocol):
 
 
 class Engine:
-    def __init__(self, hosting: Hosting, public_only: bool) -> None:
+    def __init__(self, hosting: Hosting, public_only: bool, relays: Sequence[str]) -> None:
         self.loop = asyncio.get_running_loop()
         self.new_id = itertools.count(1).__next__
         # The collector runs on any thread and amid any code, so it only leaves ids here for the next turn.
@@ -43,7 +43,7 @@ class Engine:
         self._thread = threading.get_ident()
         self._context = contextvars.copy_context()
         self._hosting = hosting
-        self._core: Core | None = Core(hosting.deliver, public_only)
+        self._core: Core | None = Core(hosting.deliver, public_only, relays)
         self._why_stopped = "the client has closed"
         self._pack = msgpack.Packer().pack
         self._udp = Udp(lambda place, datagram: self.tell("Receive", place, datagram))

@@ -4,7 +4,7 @@ import asyncio
 import contextvars
 import inspect
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partialmethod
 from typing import TypeVar, cast
@@ -89,8 +89,8 @@ _serving: contextvars.ContextVar[_Call | None] = contextvars.ContextVar("grano c
 
 
 class Objects:
-    def __init__(self, public_only: bool) -> None:
-        self.engine = Engine(self, public_only)
+    def __init__(self, public_only: bool, relays: Sequence[str]) -> None:
+        self.engine = Engine(self, public_only, relays)
         self._objects: dict[int, dict[str, Callable[..., object]]] = {}
         self._late: dict[int, tuple[_Call, asyncio.Task[None]]] = {}
 

@@ -28,7 +28,9 @@ impl Default for App {
 impl App {
     /// Starts with the [stock](crate::stock) objects.
     pub fn new() -> Self {
+        let relay = Kind::stateless::<grano::Relay>(grano::NodeBuilder::serve_relays);
         crate::stock::register(Self { kinds: Ok(Kinds::default()) })
+            .change(|kinds| kinds.insert("relay", relay))
     }
 
     /// Adds a kind of object that keeps its state in the ledger. `object create` starts one from its default.

@@ -67,9 +67,15 @@ impl Kind {
     where
         Restoring: Future<Output = Result<T>> + Send + 'static,
     {
+        Self::stateless::<T>(move |builder| builder.restore_with(restore))
+    }
+
+    pub(crate) fn stateless<T: Object>(
+        register: impl Fn(NodeBuilder) -> NodeBuilder + Send + Sync + 'static,
+    ) -> Self {
         Self {
             type_name: <T::Interface as Interface>::NAME,
-            register: Box::new(move |builder| builder.restore_with(restore)),
+            register: Box::new(register),
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
             show_holders: NodeBuilder::show_holders::<T::Interface>,
             chosen: Vec::new(),

@@ -98,10 +98,9 @@ async fn start(config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<String>) 
     check_data_is_there(&config)?;
     let key = node_key(&config)?;
     check_the_rest_can_start(&config)?;
-    let listening = kinds
-        .register(builder(&config, key.clone()).fleet(config.fleet_if_present()?))
-        .listen(config.listen.to_string())
-        .await;
+    let builder = config.relay_tickets()?.iter().fold(builder(&config, key.clone()), NodeBuilder::relay);
+    let listening =
+        kinds.register(builder.fleet(config.fleet_if_present()?)).listen(config.listen.to_string()).await;
     let node = listening.map_err(|error| {
         let is_io = error.message().starts_with("cannot listen on") || error.message().contains("(os error ");
         let failure = if is_io { Failure::new(Exit::Io, error) } else { error.into() };

@@ -45,6 +45,7 @@ impl Client {
                     tables.read(kept, |row| if let Row::Kept(it) = row { Some(it.clone()) } else { None })?;
                 self.wait(wait, async move { kept.get().await });
             }
+            Command::Relayed { wait } => self.wait(wait, self.relays.clone()?.any()),
             Command::Call { wait, target, method, arguments, timeout_ms, start_within_ms } => {
                 let (timeout, start_within) = (duration(timeout_ms)?, duration(start_within_ms)?);
                 let deadline =

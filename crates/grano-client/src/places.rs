@@ -5,8 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use grano_transport::route::Found;
-use grano_transport::{Address, NO_ADDRESS, Scope, Socket};
-use grano_vat::{LinkId, Time};
+use grano_transport::{Address, NO_ADDRESS, Scope, Socket, Target};
+use grano_vat::{Contact, LinkId, Time};
 
 use crate::seam::{Event, Place};
 
@@ -42,20 +42,21 @@ impl Places {
     }
 
     /// The addresses that are known now. No address waits for another hint's answer.
-    pub fn find(&mut self, now: Time, link: LinkId, hints: &[String]) -> Found {
+    pub fn find(&mut self, now: Time, link: LinkId, contact: &Contact) -> Found {
         self.lookups.retain(|_, lookup| now < lookup.asked + FORGOTTEN);
         let (mut addresses, mut problem, mut is_partial) = (Vec::new(), NO_ADDRESS.to_owned(), false);
-        for hint in hints.iter().take(MAX_ADDRESSES) {
+        for hint in contact.hints.iter().take(MAX_ADDRESSES) {
+            let (hint, label) = Target::read_hint(hint, contact.key);
             let new = Lookup { asked: now, answer: None, links: BTreeSet::new() };
-            let lookup = self.lookups.entry(hint.clone()).or_insert(new);
+            let lookup = self.lookups.entry(hint.into()).or_insert(new);
             if !lookup.links.is_empty() {
                 lookup.links.insert(link);
             } else if lookup.answer.is_none() || now > lookup.asked + STALE {
                 (lookup.asked, lookup.links) = (now, [link].into());
-                self.events.push(Event::Resolve { hint: hint.clone() });
+                self.events.push(Event::Resolve { hint: hint.into() });
             }
             match &lookup.answer {
-                Some(Ok(found)) => addresses.extend(found),
+                Some(Ok(found)) => addresses.extend(found.iter().map(|&address| Target { address, label })),
                 Some(Err(why)) => problem = format!("{hint}: {why}"),
                 None => is_partial = true,
             }
@@ -103,6 +104,10 @@ impl Places {
     }
 }
 
+pub fn is_made_up(address: SocketAddr) -> bool {
+    address.port() == 0
+}
+
 impl Socket for Places {
     fn send(&mut self, Address { remote, .. }: Address, bytes: &[u8], size: usize) {
         let to = match (remote.ip(), remote.port()) {
@@ -111,7 +116,7 @@ impl Socket for Places {
         };
         let transmit = |bytes: &[u8]| Event::Transmit { to: to.clone(), datagram: bytes.to_vec().into() };
         let most = match remote {
-            _ if remote.port() == 0 || remote.ip().is_loopback() => usize::MAX,
+            _ if is_made_up(remote) || remote.ip().is_loopback() => usize::MAX,
             SocketAddr::V4(_) => MAX_PACKET - 28,
             SocketAddr::V6(_) => MAX_PACKET - 48,
         };

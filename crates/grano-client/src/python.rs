@@ -31,11 +31,11 @@ struct Core(Client);
 #[pymethods]
 impl Core {
     #[new]
-    fn new(deliver: Py<PyAny>, public_only: bool) -> Self {
+    fn new(deliver: Py<PyAny>, public_only: bool, relays: Vec<String>) -> Self {
         // A fork copies this thread's generator, so each child would make the same keys.
         rand::rng().reseed().expect("the system has randomness");
         let callbacks = Callbacks { start: boot_time::Instant::now(), deliver };
-        Self(Client::new(callbacks, Settings { public_only, ..Settings::default() }))
+        Self(Client::new(callbacks, Settings { public_only, relays, ..Settings::default() }))
     }
 
     fn command(&self, command: &[u8]) -> Vec<u8> {

@@ -129,7 +129,7 @@ impl Node {
         vat.run(usize::MAX);
         while let Some(link) = { vat.links().next_ready_link() } {
             let contact = transport.proven(link).is_none().then(|| vat.links().contact(link)).flatten();
-            match contact.and_then(|contact| contact.hints.first()?.parse().ok()) {
+            match contact.and_then(|contact| contact.hints.first()?.parse::<SocketAddr>().ok()) {
                 Some(address) => transport.dial(writes, now, link, address),
                 None => transport.flush(writes, now, link, false),
             }

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 
-use grano_transport::Scope;
+use grano_transport::{Scope, VIA};
 use tungstenite::http::Uri;
 
 use crate::dns;
@@ -59,6 +59,8 @@ fn scope_of_hint(
     resolve: impl Fn(&str) -> Vec<IpAddr>,
     interfaces: impl Fn() -> Vec<IpAddr>,
 ) -> Option<Scope> {
+    // Whoever can reach a node's relay can reach the node.
+    let hint = hint.strip_prefix(VIA).unwrap_or(hint);
     let url = websocket_url(hint);
     let host = url.as_ref().and_then(Uri::host).or(hint.rsplit_once(':').map(|(host, _port)| host));
     let host = host.unwrap_or(hint).trim_matches(['[', ']']);
@@ -115,9 +117,10 @@ pub(crate) fn websocket_url(hint: &str) -> Option<Uri> {
 }
 
 fn check_hint(hint: &str) -> io::Result<()> {
-    let usable = match hint.parse::<SocketAddr>() {
+    let place = hint.strip_prefix(VIA).unwrap_or(hint);
+    let usable = match place.parse::<SocketAddr>() {
         Ok(address) => address.port() != 0 && Scope::of(address.ip()).is_some(),
-        Err(_) => websocket_url(hint).is_some() || dns::split(hint).is_some_and(|(_, port)| port != 0),
+        Err(_) => websocket_url(place).is_some() || dns::split(place).is_some_and(|(_, port)| port != 0),
     };
     if usable {
         return Ok(());
@@ -179,6 +182,8 @@ mod tests {
         assert_eq!(scope_of_node(&["10.0.0.1:1".into(), "203.0.113.7:1".into()]), Scope::Public);
         assert_eq!(scope_of_node(&["10.0.0.1:1".into(), "127.0.0.1:1".into()]), Scope::Private);
         assert_eq!(scope_of_node(&["10.0.0.1:1".into(), "wss://a.example.com/n".into()]), Scope::Public);
+        assert_eq!(scope_of_node(&["10.0.0.1:1".into(), "via:203.0.113.7:1".into()]), Scope::Public);
+        assert_eq!(scope_of_node(&["via:10.0.0.1:1".into()]), Scope::Private);
         assert_eq!(scope_of_node(&["wss://127.0.0.1:1/n".into()]), Scope::Loopback);
     }
 

@@ -1,13 +1,16 @@
 //! Starting and stopping a node.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Once};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
+use grano_transport::Transport;
+use grano_transport::relay::Switchboard;
 use grano_vat::{Config, Contact, SecretKey, Vat};
 use mio::Poll;
+use parking_lot::Mutex;
 use tracing::info;
 
 use crate::address::own_hints;
@@ -31,6 +34,7 @@ pub struct Driver {
     port: Arc<Port>,
     addresses: Arc<AddressBook>,
     counters: Arc<Counters>,
+    switchboard: Arc<Mutex<Switchboard>>,
     stopping: Once,
 }
 
@@ -57,11 +61,20 @@ impl Driver {
         let env = Arc::new(SystemEnv::new(poll.registry(), WorkerPool::new(net.threads, counters.clone())?)?);
         let vat = Vat::new(config, key.clone(), hints, env.clone());
         let resolver = Resolver::new(addresses.clone(), counters.clone(), env.wakeup.clone());
-        let network =
-            Network::new(&key, vat.clone(), poll.registry(), port.clone(), resolver, counters.clone())?;
+        let datagrams = Transport::new(vat.clone(), &key, rand::random()).with_relays(net.relays);
+        let switchboard = datagrams.switchboard().clone();
+        let network = Network::new(
+            &key,
+            vat.clone(),
+            datagrams,
+            poll.registry(),
+            port.clone(),
+            resolver,
+            counters.clone(),
+        )?;
         let shard = Shard::new(vat.clone(), env.clone(), counters.clone(), poll, network)?;
         let runtime = Runtime::start(vat, env, shard)?;
-        Ok(Self { runtime, port, addresses, counters, stopping: Once::new() })
+        Ok(Self { runtime, port, addresses, counters, switchboard, stopping: Once::new() })
     }
 
     /// The vat that this runs.
@@ -78,6 +91,17 @@ impl Driver {
     pub fn trusting(&self) -> impl Fn(Contact) + Send + Sync + use<> {
         let addresses = self.addresses.clone();
         move |contact| addresses.trust(contact)
+    }
+
+    /// A function that says whether the dial policy allows an address that a stranger has named.
+    pub fn policy(&self) -> impl Fn(IpAddr) -> bool + Send + Sync + use<> {
+        let addresses = self.addresses.clone();
+        move |ip| addresses.allows(ip)
+    }
+
+    /// The guests for which this node is a relay.
+    pub fn switchboard(&self) -> &Arc<Mutex<Switchboard>> {
+        &self.switchboard
     }
 
     /// What the driver has done so far.

@@ -86,6 +86,12 @@ counters! {
     handshakes_failed,
     /// Addresses that the dial policy refused.
     hints_refused,
+    /// Nodes for which this one is a relay now.
+    relay_guests,
+    /// Bytes that it has forwarded for them.
+    relay_bytes,
+    /// Datagrams that it has not forwarded, as for a quota or a revoked ticket.
+    relay_drops,
     /// Times that a worker slept for want of work.
     wakeups,
     /// Times that a slow method made another thread take the sockets over.

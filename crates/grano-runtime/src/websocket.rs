@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,9 +21,6 @@ use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{Error, HandshakeError, Message, WebSocket};
 
 use crate::stats::Counters;
-
-/// Stands for the local end of every WebSocket. No UDP datagram can arrive there.
-pub(crate) const LOCAL_END: Option<IpAddr> = Some(IpAddr::V6(Ipv6Addr::UNSPECIFIED));
 
 const MAX_DATAGRAM: usize = 64 << 10;
 /// Datagrams beyond this are dropped, as by a router, so that the transport slows down.
@@ -125,7 +122,7 @@ impl WebSockets {
             Err(error) => self.close(token, &error.to_string()),
         }
         self.counters.received(datagrams.len(), datagrams.iter().map(Vec::len).sum());
-        Some((Address { remote, local: LOCAL_END }, datagrams))
+        Some((Address::of_websocket(remote), datagrams))
     }
 
     /// Notes that a connection has brought data for a link.

@@ -9,7 +9,7 @@ use grano_vat::wire::encode;
 
 use crate::datagram::{ConnectionId, Mac};
 use crate::secret::Secret;
-use crate::socket::Address;
+use crate::socket::Way;
 
 /// Initiations are answered this often at most, which takes about a sixth of a core, after a burst of this many.
 const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
@@ -45,7 +45,7 @@ impl Rate {
 }
 
 pub struct Initiation {
-    pub address: Address,
+    pub way: Way,
     pub from: ConnectionId,
     /// It tells copies from others.
     pub mac: Mac,
@@ -54,7 +54,7 @@ pub struct Initiation {
 }
 
 /// Whoever has one IPv6 address has its whole /64.
-fn host(address: SocketAddr) -> IpAddr {
+pub fn host(address: SocketAddr) -> IpAddr {
     match address.ip().to_canonical() {
         IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & !u128::from(u64::MAX)).into(),
         ip => ip,
@@ -77,7 +77,7 @@ impl Default for Admission {
 impl Admission {
     /// Queues or drops an initiation, or else returns the cookie that it must bring.
     pub fn admit(&mut self, now: Time, secret: &Secret, initiation: Initiation, cookie: Mac) -> Option<Mac> {
-        let remote = initiation.address.remote;
+        let remote = initiation.way.target();
         if self.waiting.len() >= CROWD {
             let period = now.0 / COOKIE_PERIOD.as_nanos() as u64;
             let cookie_in = |period: u64| secret.mac(&encode(&("cookie", period, remote)));
@@ -85,12 +85,13 @@ impl Admission {
                 return Some(cookie_in(period));
             }
             // A dialler that has grown impatient keeps its place, and takes no second one.
-            if let Some((_, earlier)) = self.waiting.iter_mut().find(|(_, it)| it.address.remote == remote) {
+            if let Some((_, earlier)) = self.waiting.iter_mut().find(|(_, it)| it.way.target() == remote) {
                 *earlier = initiation;
                 return None;
             }
         }
-        let last = self.waiting.iter().rfind(|(_, other)| host(other.address.remote) == host(remote));
+        let last =
+            self.waiting.iter().rfind(|(_, other)| host(other.way.address.remote) == host(remote.address));
         let current = self.waiting.front().map_or(0, |(round, _)| *round);
         let round = last.map_or(current, |(round, _)| *round) + 1;
         self.waiting.insert(self.waiting.partition_point(|(other, _)| *other <= round), (round, initiation));
@@ -124,17 +125,17 @@ mod tests {
         let (mut admission, secret, other) =
             (Admission::default(), Secret::new([1; 32]), other.parse().unwrap());
         for remote in (1..=10_000).map(crowd).chain([other]) {
-            let address = Address { remote, local: None };
+            let way = crate::Target::from(remote).into();
             let mut admit = |cookie| {
                 let (from, mac, noise, part) = Default::default();
-                let initiation = Initiation { address, from, mac, noise, part };
+                let initiation = Initiation { way, from, mac, noise, part };
                 admission.admit(Time(1), &secret, initiation, cookie)
             };
             admit(Mac::default()).map(admit);
         }
         assert_eq!(admission.waiting.len(), MAX_WAITING, "one host may use the room that others leave");
         std::iter::from_fn(|| admission.next(Time(1), true, |_| true))
-            .position(|it| it.address.remote == other)
+            .position(|it| it.way.address.remote == other)
     }
 
     #[test]

@@ -10,7 +10,7 @@ use crate::link::Link;
 use crate::noise::Keys;
 use crate::receiver::{Receiver, Signal};
 use crate::sender::{Sender, Shared, Turn};
-use crate::socket::{Address, Socket, Train};
+use crate::socket::{Socket, Train, Way};
 
 const CHALLENGE_GAP: Duration = Duration::from_millis(50);
 /// How far behind the latest datagram a repeat may be, and still show a new address.
@@ -26,20 +26,22 @@ pub struct Context<'a> {
 }
 
 pub struct Connection {
-    pub address: Address,
+    pub way: Way,
     pub sender: Sender,
     pub receiver: Receiver,
     /// New addresses that have yet to prove themselves, what each must echo, and when it was last asked to.
-    candidates: Vec<(Address, [u8; 8], Time)>,
+    candidates: Vec<(Way, [u8; 8], Time)>,
     pub last_heard: Time,
 }
 
 impl Connection {
     /// `rtt` is how long the handshake took.
-    pub fn new(keys: Keys, header: Header, address: Address, rtt: Duration, now: Time) -> Self {
+    pub fn new(keys: Keys, header: Header, way: Way, rtt: Duration, now: Time) -> Self {
+        // An envelope fits in the room that is left for IPv6's longer header.
+        let is_ipv4 = way.address.remote.ip().to_canonical().is_ipv4() && way.label.is_none();
         Self {
-            address,
-            sender: Sender::new(keys.sealing, header, address.remote.ip().to_canonical().is_ipv4(), rtt, now),
+            way,
+            sender: Sender::new(keys.sealing, header, is_ipv4, rtt, now),
             receiver: Receiver::new(keys.opening, Header { to: header.from, from: header.to, number: 0 }),
             candidates: Vec::new(),
             last_heard: now,
@@ -48,7 +50,7 @@ impl Connection {
 
     /// Keeps what the link's last connection had learnt, if that was working on the same path.
     pub fn succeed(&mut self, last: &Self) {
-        if last.address.remote == self.address.remote {
+        if last.way.target() == self.way.target() {
             self.sender.succeed(&last.sender);
         }
     }
@@ -64,10 +66,10 @@ impl Connection {
         &mut self,
         link: &mut impl Link,
         context: &mut Context<'_>,
-        from: Address,
+        from: &Way,
         plain: Plain<'_>,
     ) -> bool {
-        let Self { sender, receiver, candidates, address, .. } = self;
+        let Self { sender, receiver, candidates, way, .. } = self;
         let (now, is_latest, mut has_data) = (context.now, plain.number > receiver.received.highest, false);
         let length = plain.body.len();
         sender.lag.own = context.shared.lag;
@@ -80,8 +82,11 @@ impl Connection {
             Signal::Proof(token) => {
                 if let Some(&(new, ..)) = candidates.iter().find(|(_, expected, _)| *expected == token) {
                     candidates.clear();
-                    sender
-                        .change_address(now, std::mem::replace(address, new).remote.ip() != new.remote.ip());
+                    let old = std::mem::replace(way, new);
+                    // A relay's label does not show whether more than a port has changed.
+                    let is_new_path =
+                        old.address.remote.ip() != new.address.remote.ip() || old.label != new.label;
+                    sender.change_address(now, is_new_path);
                 }
             }
             Signal::Data => has_data = true,
@@ -94,15 +99,15 @@ impl Connection {
     }
 
     /// A dialler keeps to the address that its policy allowed.
-    fn could_move_to(&self, address: Address) -> bool {
-        address != self.address && self.address.local.is_some()
+    fn could_move_to(&self, way: &Way) -> bool {
+        !self.way.is_dialled && *way != self.way
     }
 
     /// Takes a datagram that is not new. Its copy from elsewhere may have come first, and hidden a new address.
     pub fn receive_repeat(
         &mut self,
         context: &mut Context<'_>,
-        from: Address,
+        from: &Way,
         number: u32,
         datagram: &mut [u8],
     ) {
@@ -117,23 +122,23 @@ impl Connection {
 
     /// Anyone on the path can send a copy from elsewhere, so a new address gets nothing else until it has answered.
     /// Nor does it get more than the body of `length` that came from it.
-    fn challenge(&mut self, context: &mut Context<'_>, address: Address, length: usize) {
-        let is_due = |&(.., asked): &(Address, [u8; 8], Time)| context.now >= asked + CHALLENGE_GAP;
-        let known = self.candidates.iter().position(|(candidate, ..)| *candidate == address);
+    fn challenge(&mut self, context: &mut Context<'_>, way: &Way, length: usize) {
+        let is_due = |&(.., asked): &(Way, [u8; 8], Time)| context.now >= asked + CHALLENGE_GAP;
+        let known = self.candidates.iter().position(|(candidate, ..)| candidate == way);
         let replaced = known.or((self.candidates.len() == MAX_CANDIDATES).then_some(0));
         if length < CHALLENGE_SIZE || replaced.is_some_and(|index| !is_due(&self.candidates[index])) {
             return;
         }
         let earlier = replaced.map(|index| self.candidates.remove(index)).filter(|_| known.is_some());
         let token = earlier.map_or_else(|| context.shared.secret.draw(), |(_, token, _)| token);
-        self.candidates.push((address, token, context.now));
-        self.sender.send_challenge(&mut turn(context, address, &mut self.receiver), token);
+        self.candidates.push((*way, token, context.now));
+        self.sender.send_challenge(&mut turn(context, way, &mut self.receiver), token);
     }
 
     /// Sends the acknowledgement that it owes, and no more.
     pub fn settle(&mut self, context: &mut Context<'_>) {
         if self.receiver.received.owes_ack() {
-            let mut turn = turn(context, self.address, &mut self.receiver);
+            let mut turn = turn(context, &self.way, &mut self.receiver);
             self.sender.write_notice(&mut turn, 0, Kind::Data);
             turn.train.depart();
         }
@@ -141,7 +146,7 @@ impl Connection {
 
     /// Sends whatever is due.
     pub fn send(&mut self, link: &mut impl Link, context: &mut Context<'_>) {
-        self.sender.send(link, &mut turn(context, self.address, &mut self.receiver));
+        self.sender.send(link, &mut turn(context, &self.way, &mut self.receiver));
     }
 
     pub fn is_amid_batches(&self) -> bool {
@@ -153,7 +158,7 @@ impl Connection {
     }
 }
 
-fn turn<'a>(context: &'a mut Context<'_>, address: Address, receiver: &'a mut Receiver) -> Turn<'a> {
+fn turn<'a>(context: &'a mut Context<'_>, way: &'a Way, receiver: &'a mut Receiver) -> Turn<'a> {
     let Context { now, socket, shared, buffer } = context;
-    Turn { now: *now, train: Train::new(*socket, address, buffer), received: &mut receiver.received, shared }
+    Turn { now: *now, train: Train::new(*socket, way, buffer), received: &mut receiver.received, shared }
 }

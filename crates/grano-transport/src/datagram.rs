@@ -7,6 +7,7 @@ use grano_vat::wire::{Beacon, Bytes, Pulse, each};
 use serde::{Deserialize, Serialize};
 
 use crate::haste::Haste;
+use crate::target::Label;
 
 /// What every path must carry: the payload of IPv6's smallest packet, less 48 bytes in which a relay can name a
 /// node. A handshake is padded to it.
@@ -14,6 +15,8 @@ pub const BASE_SIZE: usize = 1232 - 48;
 /// The bytes in front of a sealed datagram's body, and behind it.
 pub const HEADER: usize = 13;
 pub const TAG: usize = 16;
+/// The bytes in front of a datagram that goes through a relay.
+pub const ENVELOPE: usize = 1 + size_of::<Label>();
 
 /// One end's random name for a connection.
 pub type ConnectionId = [u8; 4];
@@ -49,6 +52,24 @@ pub enum Datagram<'a> {
     Reset {
         to: ConnectionId,
         from: ConnectionId,
+    },
+    /// Asks a relay to pass on the datagram that follows it.
+    ToRelay(Label),
+    /// A relay has passed on the datagram that follows it. Replies go to the same label.
+    FromRelay(Label),
+    /// A relay wants proof that an address which has sent to its guest is real.
+    Knock {
+        guest: Label,
+        token: Mac,
+    },
+    /// Answers a `Knock`.
+    Echo {
+        guest: Label,
+        token: Mac,
+    },
+    /// A relay has no guest for this initiation. Anyone who has seen that can forge this.
+    Absent {
+        to: ConnectionId,
     },
 }
 

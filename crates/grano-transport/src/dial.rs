@@ -6,7 +6,7 @@ use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, Mac};
 use crate::first_flight::Space;
 use crate::noise::{Identity, Initiator, Key};
 use crate::secret::mac;
-use crate::socket::{Address, Socket, send_plain};
+use crate::socket::{Socket, Way, send_plain};
 
 /// What an initiation with a first flight takes, besides its hello and the bytes of its part.
 const OVERHEAD: usize = 283;
@@ -15,9 +15,11 @@ const MOST_OVERTAKERS: usize = 4;
 
 pub struct Dial {
     pub link: LinkId,
-    pub address: Address,
+    pub way: Way,
     pub initiator: Initiator,
     pub cookie: Mac,
+    /// Its relay has said that it has no such guest.
+    pub is_turned_away: bool,
     pub started: Time,
     pub overtakers: Vec<Vec<u8>>,
     id: ConnectionId,
@@ -45,7 +47,7 @@ impl Dial {
         now: Time,
         id: ConnectionId,
         link: LinkId,
-        address: Address,
+        way: Way,
         most_parts: usize,
     ) -> Option<Self> {
         let mut links = vat.links();
@@ -60,7 +62,19 @@ impl Dial {
             Flight { key, space, first: unsent.remove(0), unsent }
         });
         let (mac, (cookie, overtakers)) = (initiation_mac(remote, id, &noise), Default::default());
-        Some(Self { link, address, initiator, cookie, started: now, overtakers, id, noise, mac, flight })
+        Some(Self {
+            link,
+            way,
+            initiator,
+            cookie,
+            is_turned_away: false,
+            started: now,
+            overtakers,
+            id,
+            noise,
+            mac,
+            flight,
+        })
     }
 
     pub fn send(&self, socket: &mut dyn Socket) {
@@ -71,7 +85,7 @@ impl Dial {
         let Self { id: from, cookie, mac, .. } = *self;
         let initiation =
             Datagram::Initiation { from, cookie, mac, noise: self.noise[..].into(), part: part.into() };
-        send_plain(socket, self.address, &initiation, BASE_SIZE);
+        send_plain(socket, &self.way, &initiation, BASE_SIZE);
     }
 
     /// Sends the flight's further parts, each twice.

@@ -4,7 +4,6 @@
 //! dialler is live and at its address, and can already carry frames. The exception is an initiation with a first
 //! flight: its beacon shows that it is recent, so it opens a connection at once.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -19,7 +18,8 @@ use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, Header, Mac};
 use crate::dial::{Dial, initiation_mac};
 use crate::first_flight::{Arrival, MOST_PARTS};
 use crate::noise::{Greeted, Identity, Keys};
-use crate::socket::{Address, send_plain};
+use crate::socket::{Way, send_plain};
+use crate::target::Target;
 
 /// A dial that is repeated after this long starts afresh, so that the clock in its hello is recent.
 const STALE: Duration = Duration::from_millis(500);
@@ -40,10 +40,12 @@ enum Answered {
     Offer(Box<Offer>),
     /// It has opened, and further initiations may bring more of its flight.
     Flight(Box<Arrival>),
+    /// A relay only wanted proof of the key.
+    Probe,
 }
 
 struct Offer {
-    address: Address,
+    way: Way,
     header: Header,
     keys: Keys,
     remote: PublicKey,
@@ -68,7 +70,7 @@ pub struct Opened {
 }
 
 pub struct Handshakes {
-    identity: Identity,
+    pub identity: Identity,
     key: PublicKey,
     dials: HashMap<ConnectionId, Dial>,
     dials_of: HashMap<LinkId, SmallVec<[ConnectionId; 2]>>,
@@ -78,7 +80,7 @@ pub struct Handshakes {
     answers: HashMap<ConnectionId, Answer>,
     /// The answer to each initiation, for its copies. One from another address gets its own keys, or else a
     /// proof from either address would count for the first.
-    answered: HashMap<(Mac, SocketAddr), ConnectionId>,
+    answered: HashMap<(Mac, Target), ConnectionId>,
     pub dialled: u64,
     pub failed: u64,
 }
@@ -105,22 +107,15 @@ impl Handshakes {
     }
 
     /// Sends an initiation, or repeats a recent one. `id` is for a new one.
-    pub fn dial(
-        &mut self,
-        vat: &Vat,
-        context: &mut Context<'_>,
-        id: ConnectionId,
-        link: LinkId,
-        address: Address,
-    ) {
+    pub fn dial(&mut self, vat: &Vat, context: &mut Context<'_>, id: ConnectionId, link: LinkId, way: Way) {
         let mut earlier = self.dials_of.get(&link).into_iter().flatten().map(|id| &self.dials[id]);
-        let last = earlier.rfind(|dial| dial.address == address);
+        let last = earlier.rfind(|dial| dial.way == way);
         if let Some(dial) = last.filter(|dial| context.now < dial.started + STALE) {
             return dial.send(context.socket);
         }
         // A stranger may have chosen the address, so one that has not answered is sent little.
         let parts = if last.is_none() { MOST_PARTS } else { 1 };
-        let Some(mut dial) = Dial::new(&self.identity, vat, context.now, id, link, address, parts) else {
+        let Some(mut dial) = Dial::new(&self.identity, vat, context.now, id, link, way, parts) else {
             return;
         };
         dial.cookie = last.map_or(Mac::default(), |dial| dial.cookie);
@@ -148,9 +143,20 @@ impl Handshakes {
             || self.answers.get(&id).is_some_and(|answer| matches!(answer.state, Answered::Offer(_)))
     }
 
-    pub fn busy_at(&self, link: LinkId) -> Option<SocketAddr> {
+    pub fn busy_at(&self, link: LinkId) -> Option<Target> {
         let mut dials = self.dials_of.get(&link)?.iter().map(|id| &self.dials[id]);
-        dials.rfind(|dial| dial.cookie != Mac::default()).map(|dial| dial.address.remote)
+        dials.rfind(|dial| dial.cookie != Mac::default()).map(|dial| dial.way.target())
+    }
+
+    /// Whether `link` has been dialled through relays, and each has said that it has no such guest.
+    pub fn is_turned_away(&self, link: LinkId) -> bool {
+        let dials = self.dials_of.get(&link).into_iter().flatten().map(|id| &self.dials[id]);
+        let mut relayed = dials.filter(|dial| dial.way.label.is_some()).peekable();
+        relayed.peek().is_some() && relayed.all(|dial| dial.is_turned_away)
+    }
+
+    pub fn take_absent(&mut self, id: ConnectionId) {
+        self.dials.get_mut(&id).into_iter().for_each(|dial| dial.is_turned_away = true);
     }
 
     pub fn stop_dialling(&mut self, link: LinkId) {
@@ -176,27 +182,26 @@ impl Handshakes {
         let dial = self.dials.get_mut(&id)?;
         let (keys, to, reply) = dial.initiator.finish(noise)?;
         let overtakers = std::mem::take(&mut dial.overtakers);
-        let Dial { link, address, started, .. } = *dial;
-        let connection =
-            Connection::new(keys, Header { to, from: id, number: 0 }, address, now - started, now);
+        let Dial { link, way, started, .. } = *dial;
+        let connection = Connection::new(keys, Header { to, from: id, number: 0 }, way, now - started, now);
         self.stop_dialling(link);
         let cursor = vat.links().confirm(link, &reply).inspect_err(|_| self.failed += 1).ok()?;
         Some((Opened { link, cursor, connection, allowance: None }, overtakers))
     }
 
     pub fn take_initiation(&mut self, context: &mut Context<'_>, initiation: Initiation, cookie: Mac) {
-        let Initiation { address, from, .. } = initiation;
+        let Initiation { way, from, .. } = initiation;
         if initiation.mac == initiation_mac(self.key, from, &initiation.noise)
             && let Some(cookie) =
                 self.admission.admit(context.now, &context.shared.secret, initiation, cookie)
         {
-            send_plain(context.socket, address, &Datagram::Cookie { to: from, cookie }, 0);
+            send_plain(context.socket, &way, &Datagram::Cookie { to: from, cookie }, 0);
         }
     }
 
     /// Answers one new initiation, as `id`, and the copies of those that have been answered.
     pub fn answer(&mut self, vat: &Vat, context: &mut Context<'_>, id: ConnectionId) -> Vec<Outcome> {
-        let (mut has_worked, name) = (false, |it: &Initiation| (it.mac, it.address.remote));
+        let (mut has_worked, name) = (false, |it: &Initiation| (it.mac, it.way.target()));
         let mut outcomes = Vec::new();
         while let Some(mut initiation) =
             self.admission.next(context.now, !has_worked, |it| self.answered.contains_key(&name(it)))
@@ -215,7 +220,7 @@ impl Handshakes {
             let Some(answer) = self.answers.get_mut(&known.unwrap_or(id)) else { continue };
             let response = Datagram::Response { to: initiation.from, noise: answer.noise[..].into() };
             // So a connection opens only if full datagrams pass both ways.
-            send_plain(context.socket, initiation.address, &response, BASE_SIZE);
+            send_plain(context.socket, &initiation.way, &response, BASE_SIZE);
             if let (Some(id), Answered::Flight(arrival)) = (known, &mut answer.state) {
                 arrival.take(vat, &mut initiation.part);
                 outcomes.push(Outcome::Repeated(id));
@@ -231,9 +236,13 @@ impl Handshakes {
         id: ConnectionId,
         initiation: &mut Initiation,
     ) -> Option<(Answer, Option<Opened>)> {
-        let Initiation { address, from, .. } = *initiation;
+        let Initiation { way, from, .. } = *initiation;
         let (responder, Greeted { remote, hello, flight }) =
             self.identity.read(from, &initiation.noise, |beacon| self.beacons.secret(beacon))?;
+        if hello.is_empty() {
+            let (_, noise) = responder.respond(id, &[])?;
+            return Some((Answer { noise, started: now, state: Answered::Probe }, None));
+        }
         let header = Header { to: from, from: id, number: 0 };
         if let Some(((beacon, key), allowance)) = flight.zip(self.unproven.allow())
             && let Some((link, cursor)) = { vat.links().take_flight(remote, &hello, beacon) }
@@ -242,13 +251,13 @@ impl Handshakes {
             arrival.take(vat, &mut initiation.part);
             let reply = vat.links().hello(link)?;
             let (keys, noise) = responder.respond(id, &reply)?;
-            let connection = Connection::new(keys, header, address, UNKNOWN_RTT, now);
+            let connection = Connection::new(keys, header, way, UNKNOWN_RTT, now);
             let answer = Answer { noise, started: now, state: Answered::Flight(arrival.into()) };
             return Some((answer, Some(Opened { link, cursor, connection, allowance: Some(allowance) })));
         }
         let reply = vat.links().offer(remote, &hello);
         let (keys, noise) = responder.respond(id, &reply)?;
-        let state = Answered::Offer(Offer { address, header, keys, remote, hello, reply }.into());
+        let state = Answered::Offer(Offer { way, header, keys, remote, hello, reply }.into());
         Some((Answer { noise, started: now, state }, None))
     }
 
@@ -259,11 +268,11 @@ impl Handshakes {
         let Answer { state: Answered::Offer(offer), started, .. } = self.answers.remove(&id)? else {
             return None;
         };
-        let Offer { address, header, keys, remote, hello, reply } = *offer;
+        let Offer { way, header, keys, remote, hello, reply } = *offer;
         let accepted = vat.links().accept_offer(remote, &hello, &reply);
         self.failed += u64::from(accepted.is_none());
         let (link, cursor) = accepted?;
-        let connection = Connection::new(keys, header, address, now - started, now);
+        let connection = Connection::new(keys, header, way, now - started, now);
         Some(Opened { link, cursor, connection, allowance: None })
     }
 

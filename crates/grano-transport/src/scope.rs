@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 /// Why a node that has given no usable hint cannot be dialled.
-pub const NO_ADDRESS: &str = "it has no address. If it only dials out, as a browser or a script does, its objects work only for the nodes that it has dialled";
+pub const NO_ADDRESS: &str = "it has no address. If it only dials out, as a browser or a script does, it needs a relay for its objects to work beyond the nodes that it has dialled";
 
 /// How far away an address can be reached from, nearest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use grano_vat::{Cursor, LinkId, SecretKey, TICK, Time, Vat};
+use grano_vat::{Cursor, LinkId, PublicKey, SecretKey, TICK, Time, Vat};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tracing::debug;
 
@@ -15,11 +15,14 @@ use crate::admission::{Initiation, Rate};
 use crate::allowance::{Allowance, Metered};
 use crate::census::Census;
 use crate::connection::{Connection, Context};
-use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, HEADER, Header, TAG, split};
+use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, ENVELOPE, HEADER, Header, TAG, split};
 use crate::handshakes::{Handshakes, Opened, Outcome};
 use crate::reassembly::Reassembly;
+use crate::relay::{self, Switchboard};
+use crate::route::Datagrams;
 use crate::sender::Shared;
-use crate::socket::{Address, Socket, send_plain};
+use crate::socket::{Address, Socket, Way, send_plain};
+use crate::target::{Label, Target};
 
 /// Connections that one link may have. Crossed dials give it two.
 const MAX_CONNECTIONS: usize = 4;
@@ -96,6 +99,9 @@ pub struct Transport {
     opened: u64,
     shared: Shared,
     buffer: Vec<u8>,
+    switchboard: Arc<Mutex<Switchboard>>,
+    /// The nodes that may be this one's relays.
+    relays: Vec<PublicKey>,
 }
 
 /// Borrows only the fields that a [`Context`] needs.
@@ -120,7 +126,26 @@ impl Transport {
             opened: 0,
             shared: Shared::new(random),
             buffer: Vec::new(),
+            switchboard: Arc::new(Switchboard::new(random).into()),
+            relays: Vec::new(),
         }
+    }
+
+    /// Makes it a guest's transport. It then answers handshakes in envelopes, at whichever socket they arrive.
+    pub fn with_relays(self, relays: Vec<PublicKey>) -> Self {
+        Self { relays, ..self }
+    }
+
+    /// The guests for which this node is a relay.
+    pub fn switchboard(&self) -> &Arc<Mutex<Switchboard>> {
+        &self.switchboard
+    }
+
+    /// Where `link`'s other end has last proved to be, with no relay between.
+    pub fn address_of(&self, link: LinkId) -> Option<Address> {
+        let entries = self.links.get(&link)?.iter().map(|id| &self.entries[id]);
+        let proved = entries.filter(|it| it.allowance.is_none() && it.connection.way.label.is_none());
+        proved.max_by_key(|it| it.connection.last_heard).map(|it| it.connection.way.address)
     }
 
     /// Says how far behind the node is, which every datagram then tells the other end.
@@ -162,9 +187,15 @@ impl Transport {
         entry.is_some_and(|it| !it.is_reset && !it.is_stalled && it.connection.sender.proven.0 == 0)
     }
 
-    /// Where a dial for `link` has drawn a cookie. The node is there, and has others to answer first.
-    pub fn busy_at(&self, link: LinkId) -> Option<SocketAddr> {
-        self.handshakes.busy_at(link)
+    /// What `link`'s route goes by.
+    pub fn datagrams(&self, link: LinkId) -> Datagrams {
+        let carrier = self.links.get(&link).and_then(|ids| ids.last()).map(|id| &self.entries[id]);
+        Datagrams {
+            proven: self.proven(link),
+            busy: self.handshakes.busy_at(link),
+            is_relayed: carrier.is_some_and(|it| it.connection.way.label.is_some()),
+            is_turned_away: self.handshakes.is_turned_away(link),
+        }
     }
 
     /// A link that has gained a connection, or whose connection has stalled or may have been lost.
@@ -182,15 +213,9 @@ impl Transport {
     }
 
     /// Sends a handshake's first datagram. Call it again, less and less often, until the link has changed.
-    pub fn dial(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId, remote: SocketAddr) {
+    pub fn dial(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId, target: impl Into<Target>) {
         let id = self.new_id();
-        self.handshakes.dial(
-            &self.vat,
-            context!(self, socket, now),
-            id,
-            link,
-            Address { remote, local: None },
-        );
+        self.handshakes.dial(&self.vat, context!(self, socket, now), id, link, target.into().into());
     }
 
     /// Sends a link's new output. With no connection, that is only what fits its first flight.
@@ -214,7 +239,9 @@ impl Transport {
         self.drop_if_done(socket, now, link);
     }
 
-    /// Takes a datagram. Returns its link if it held any part of a batch. Call [`Self::send`] soon after.
+    /// Takes a datagram. Returns its link if it held any part of a batch, or its guest's if it was forwarded. Call
+    /// [`Self::send`] soon after.
+    #[inline]
     pub fn receive(
         &mut self,
         socket: &mut dyn Socket,
@@ -222,62 +249,110 @@ impl Transport {
         address: Address,
         bytes: &mut [u8],
     ) -> Option<LinkId> {
+        self.receive_by(socket, now, &address.into(), bytes)
+    }
+
+    fn receive_by(
+        &mut self,
+        socket: &mut dyn Socket,
+        now: Time,
+        way: &Way,
+        bytes: &mut [u8],
+    ) -> Option<LinkId> {
         match split(bytes)?.0 {
             Datagram::Sealed(header) if bytes.len() > HEADER + TAG => {
-                return self.receive_sealed(socket, now, address, header, bytes);
+                return self.receive_sealed(socket, now, way, header, bytes);
             }
             // Its size makes sure that no answer is larger.
             Datagram::Initiation { from, cookie, mac, noise, part }
-                if bytes.len() == BASE_SIZE && address.local.is_some() =>
+                if bytes.len() == BASE_SIZE && self.listens_on(way) =>
             {
                 let initiation =
-                    Initiation { address, from, mac, noise: noise.to_vec(), part: part.to_vec() };
+                    Initiation { way: *way, from, mac, noise: noise.to_vec(), part: part.to_vec() };
                 self.handshakes.take_initiation(context!(self, socket, now), initiation, cookie);
             }
             Datagram::Response { to, noise } => {
+                self.switchboard.lock().take_response(socket, now, way.address, to, noise);
                 let (opened, overtakers) = self.handshakes.take_response(&self.vat, now, to, noise)?;
                 self.add(opened);
                 return overtakers
                     .into_iter()
-                    .filter_map(|mut it| self.receive(socket, now, address, &mut it))
+                    .filter_map(|mut it| self.receive_by(socket, now, way, &mut it))
                     .max();
             }
             Datagram::Cookie { to, cookie } => {
+                self.switchboard.lock().take_cookie(way.address, to, cookie);
                 self.handshakes.take_cookie(context!(self, socket, now), to, cookie)
             }
             Datagram::Reset { to, from } => self.take_reset(socket, now, to, from),
+            // The rest pass between a relay and its neighbours, so none goes in an envelope.
+            _ if way.label.is_some() => {}
+            Datagram::ToRelay(label) => return self.forward(socket, now, way.address, label, bytes),
+            Datagram::FromRelay(label) => {
+                let way = Way { address: way.address, label: Some(label), is_dialled: false };
+                return self.receive_by(socket, now, &way, &mut bytes[ENVELOPE..]);
+            }
+            Datagram::Knock { guest, token } if self.resets.take(now) => {
+                send_plain(socket, way, &Datagram::Echo { guest, token }, 0)
+            }
+            Datagram::Echo { guest, token } => {
+                self.switchboard.lock().take_echo(socket, now, way.address, guest, token)
+            }
+            Datagram::Absent { to } => self.handshakes.take_absent(to),
             _ => {}
         }
         None
+    }
+
+    fn listens_on(&self, way: &Way) -> bool {
+        way.address.local.is_some() || way.label.is_some() && !self.relays.is_empty()
+    }
+
+    #[inline(never)]
+    fn forward(
+        &self,
+        socket: &mut dyn Socket,
+        now: Time,
+        from: Address,
+        label: Label,
+        envelope: &mut [u8],
+    ) -> Option<LinkId> {
+        let (identity, address_of) = (&self.handshakes.identity, &|link| self.address_of(link));
+        self.switchboard.lock().forward(
+            &mut relay::Context { now, socket, identity, address_of },
+            from,
+            label,
+            envelope,
+        )
     }
 
     fn receive_sealed(
         &mut self,
         socket: &mut dyn Socket,
         now: Time,
-        address: Address,
+        way: &Way,
         Header { to: id, from, number }: Header,
         bytes: &mut [u8],
     ) -> Option<LinkId> {
         let Some(entry) = self.entries.get_mut(&id) else {
             if let Some(opened) = self.handshakes.take_proof(&self.vat, now, id, bytes) {
                 self.add(opened);
-                return self.receive_sealed(socket, now, address, Header { to: id, from, number }, bytes);
+                return self.receive_sealed(socket, now, way, Header { to: id, from, number }, bytes);
             } else if !self.handshakes.keep(id, bytes) && self.resets.take(now) {
-                send_plain(socket, address, &Datagram::Reset { to: from, from: id }, 0);
+                send_plain(socket, way, &Datagram::Reset { to: from, from: id }, 0);
             }
             return None;
         };
         let context = context!(self, socket, now);
         if !entry.connection.receiver.received.is_new(number) {
-            entry.connection.receive_repeat(context, address, number, bytes);
+            entry.connection.receive_repeat(context, way, number, bytes);
             return None;
         }
         let (link, plain) = (entry.link, entry.connection.open(number, bytes)?);
         if let Some(allowance) = entry.allowance.take() {
-            allowance.end(context.socket, entry.connection.address);
+            allowance.end(context.socket, entry.connection.way.address);
         }
-        let has_data = entry.connection.receive(&mut (&*self.vat, link), context, address, plain);
+        let has_data = entry.connection.receive(&mut (&*self.vat, link), context, way, plain);
         entry.is_reset = false;
         entry.is_stalled = entry.is_stalled && entry.connection.sender.is_stalled();
         entry.set_timer(id, &mut self.timers);
@@ -311,11 +386,14 @@ impl Transport {
         let status = self.vat.links().status(link);
         let remote = status.map(|status| status.remote);
         connection.sender.set_heartbeat(status.map(|status| status.heartbeat).unwrap_or_default());
-        debug!(node = ?remote, address = %connection.address.remote, "connected");
+        debug!(node = ?remote, address = %connection.way.address.remote, is_relayed = connection.way.label.is_some(), "connected");
         // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
         let follows = remote.is_some_and(|remote| remote.0 < self.vat.key().0);
-        let grace = connection.address.local.map_or(Duration::ZERO, |_| RESPONDER_GRACE);
-        let wears_at = Some(connection.last_heard + KEY_LIFETIME + grace);
+        let grace = if connection.way.is_dialled { Duration::ZERO } else { RESPONDER_GRACE };
+        // A relay that has come through another does not know where this node is, until it is dialled.
+        let is_roundabout = matches!(connection.way, Way { label: Some(_), is_dialled: false, .. })
+            && remote.is_some_and(|remote| self.relays.contains(&remote));
+        let wears_at = (!is_roundabout).then_some(connection.last_heard + KEY_LIFETIME + grace);
         let last = self.links.get(&link).and_then(|ids| ids.last()).map(|id| &self.entries[id]);
         last.filter(|last| !last.is_reset).inspect(|last| connection.succeed(&last.connection));
         let entry = Entry {
@@ -355,7 +433,7 @@ impl Transport {
 
     fn remove(&mut self, id: ConnectionId) {
         let Some(entry) = self.entries.remove(&id) else { return };
-        debug!(address = %entry.connection.address.remote, "connection ended");
+        debug!(address = %entry.connection.way.address.remote, "connection ended");
         let ids = self.links.get_mut(&entry.link).expect("a connection's link is listed");
         ids.retain(|other| *other != id);
         match ids.last() {
@@ -448,6 +526,9 @@ impl Transport {
 
     fn tidy(&mut self, socket: &mut dyn Socket, now: Time) {
         self.handshakes.expire(now);
+        self.switchboard
+            .lock()
+            .tidy(now, |link| self.vat.links().status(link).is_some_and(|it| !it.is_closed));
         let mut ids: Vec<_> = self.entries.keys().copied().collect();
         // In one order, so that a simulation repeats.
         ids.sort_unstable();
@@ -484,7 +565,7 @@ impl Entry {
 
     /// Notes one more initiation of the first flight that opened it.
     fn earn(&mut self, socket: &mut dyn Socket) {
-        self.allowance.iter_mut().for_each(|allowance| allowance.earn(socket, self.connection.address));
+        self.allowance.iter_mut().for_each(|allowance| allowance.earn(socket, self.connection.way.address));
     }
 
     fn set_timer(&mut self, id: ConnectionId, timers: &mut BinaryHeap<Reverse<(Time, ConnectionId)>>) {

@@ -4,6 +4,7 @@ use std::fmt::{self, Display};
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
+use grano::internals::VIA;
 use grano::{Contact, PublicKey};
 
 /// `host:port`, where the host is a name or an IP address.
@@ -81,6 +82,8 @@ pub(crate) enum Hint {
     Direct(Address),
     /// A reverse proxy's URL, for clients. The node checks the rest of it when it starts.
     WebSocket(String),
+    /// That of one of the node's relays.
+    Via(Box<Hint>),
 }
 
 impl Hint {
@@ -93,6 +96,9 @@ impl FromStr for Hint {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        if let Some(Ok(relay)) = text.trim().strip_prefix(VIA).map(str::parse) {
+            return Ok(Self::Via(Box::new(relay)));
+        }
         match text.trim().split_once("://") {
             Some(("ws" | "wss", rest)) if rest.contains(',') => Err("write a comma in a URL as %2C".into()),
             Some(("ws" | "wss", _)) => Ok(Self::WebSocket(text.trim().into())),
@@ -106,6 +112,7 @@ impl Display for Hint {
         match self {
             Self::Direct(address) => address.fmt(f),
             Self::WebSocket(url) => url.fmt(f),
+            Self::Via(relay) => write!(f, "{VIA}{relay}"),
         }
     }
 }

@@ -40,6 +40,9 @@ const NODE: &[Measure<Status>] = &[
     ("meetings_slow_total", "New links whose hand-off waited for it.", |node| node.counters.meetings_slow),
     ("links_closed_total", "Links that ended, cleanly or not.", |node| node.counters.links_broken),
     ("sessions_broken_total", "Sessions that broke on a healthy link.", |node| node.counters.sessions_broken),
+    ("relay_guests", "Nodes for which this one is a relay.", |node| node.relay_guests),
+    ("relay_bytes_total", "Bytes forwarded for them.", |node| node.counters.relay_bytes),
+    ("relay_drops_total", "Datagrams not forwarded, as for a quota.", |node| node.counters.relay_drops),
     ("unacknowledged_bytes", "Output that other nodes have yet to acknowledge.", |node| {
         node.links.iter().map(|link| link.unacknowledged_bytes).sum()
     }),

@@ -10,6 +10,8 @@ pub(crate) struct Status {
     /// Why the node is not ready, if it is not.
     pub trouble: Option<String>,
     pub counters: Counters,
+    /// Nodes for which this one is a relay.
+    pub relay_guests: u64,
     /// From a certificate's arrival on this node to its host's answer.
     pub share_wait: Histogram,
     pub tenants: Vec<TenantStatus>,
@@ -36,6 +38,8 @@ pub(crate) struct Counters {
     pub meetings_slow: u64,
     pub links_broken: u64,
     pub sessions_broken: u64,
+    pub relay_bytes: u64,
+    pub relay_drops: u64,
 }
 
 #[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]

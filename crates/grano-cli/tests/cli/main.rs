@@ -16,6 +16,7 @@ mod memory;
 mod ocapn;
 mod operations;
 mod recovery;
+mod relays;
 mod released;
 mod retention;
 mod salvage;

@@ -75,7 +75,10 @@ impl Binding {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let hints = vec![socket.local_addr().unwrap().to_string()];
         let binding = Arc::new_cyclic(|this| Self {
-            client: Client::new(Hooks(this.clone(), Instant::now()), Settings { hints, public_only: false }),
+            client: Client::new(
+                Hooks(this.clone(), Instant::now()),
+                Settings { hints, ..Settings::default() },
+            ),
             last_id: AtomicI64::new(1),
             objects: Mutex::default(),
             events: Mutex::default(),

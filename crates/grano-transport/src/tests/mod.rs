@@ -23,6 +23,10 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+pub fn some_link() -> grano_vat::LinkId {
+    nodes::Nodes::new(1).ends[0].vat.links().link_ids()[0]
+}
+
 fn at(batch: u64, offset: usize, is_last: bool) -> Place {
     Place { batch, version: 0, offset: offset as u32, is_last }
 }

@@ -107,7 +107,7 @@ impl Pair {
         let ends = [0, 1].map(|end: u8| {
             let (keys, header) =
                 (Keys::new([end; 32], [1 - end; 32]), Header { to: [0; 4], from: [0; 4], number: 0 });
-            let mut connection = Connection::new(keys, header, address, conditions.rtt, now);
+            let mut connection = Connection::new(keys, header, address.into(), conditions.rtt, now);
             connection.sender.carry(Some(Cursor::default()));
             connection.sender.set_heartbeat(Duration::from_millis(2500));
             End { connection, link: Batches::default(), shared: Shared::new([end; 32]), busy_until: now }
@@ -209,7 +209,7 @@ impl Pair {
         };
         self.turn(end, |connection, link, context| {
             let plain = connection.open(number, &mut datagram);
-            plain.map(|plain| connection.receive(link, context, connection.address, plain));
+            plain.map(|plain| connection.receive(link, context, &{ connection.way }, plain));
         });
     }
 

@@ -4,6 +4,7 @@
 mod ledger;
 #[cfg(feature = "ledger")]
 mod port;
+mod relays;
 #[cfg(feature = "ledger")]
 mod scout;
 mod stop;
@@ -25,6 +26,7 @@ use tokio::net::ToSocketAddrs;
 #[cfg(feature = "ledger")]
 use crate::durable::{Durable, Folder, Settings};
 use crate::memory::Port;
+use crate::relay::Relays;
 use crate::{Peer, Result, tickets};
 
 /// The longest that dropping a node blocks.
@@ -44,6 +46,7 @@ struct Running {
     /// The peer that speaks for the node itself, under the node's key.
     system: Arc<grano_vat::Peer>,
     transport: Transport,
+    relays: Relays,
     /// The data folder's next holder says Goodbye for this node, so this goes only after the links.
     #[cfg(feature = "ledger")]
     lock: parking_lot::Mutex<Option<Arc<grano_ledger::Lock>>>,
@@ -91,6 +94,7 @@ pub struct NodeBuilder {
     config: Config,
     net: NetConfig,
     seeds: Vec<Contact>,
+    relaying: relays::Settings,
     #[cfg(feature = "ledger")]
     durable: Settings,
 }
@@ -190,8 +194,10 @@ impl NodeBuilder {
 
     /// Starts a node that other machines need not dial, such as a client's.
     ///
-    /// It listens on a free loopback port. The nodes that it dials can call its objects over the same link.
-    pub async fn start(self) -> Result<Node> {
+    /// It listens on a free loopback port. The nodes that it dials can call its objects over the same link,
+    /// and others can if it has a [relay](Self::relay).
+    pub async fn start(mut self) -> Result<Node> {
+        self.relaying.apply(&mut self.net)?;
         #[cfg(feature = "ledger")]
         self.durable.refuse_twin(self.key.as_ref(), &self.net).await?;
         #[cfg(feature = "ledger")]
@@ -232,7 +238,10 @@ impl NodeBuilder {
         let transport = transport(self.net, Config { process, ..self.config }, key.clone())?;
         #[cfg(feature = "ledger")]
         let settings = match &transport {
-            Transport::Sockets(driver) => settings.trusting(Arc::new(driver.trusting())),
+            Transport::Sockets(driver) => {
+                self.relaying.premises.open(driver);
+                settings.trusting(Arc::new(driver.trusting()))
+            }
             Transport::Memory(_) => settings,
         };
         let system = transport.vat().add_peer(key);
@@ -242,6 +251,7 @@ impl NodeBuilder {
         Ok(Node(Arc::new(Running {
             #[cfg(feature = "ledger")]
             durable: Durable::start(settings, folder, system.clone()).await?,
+            relays: Relays::attach(&Peer::from_raw(system.clone()), self.relaying.tickets),
             system,
             transport,
             #[cfg(feature = "ledger")]

@@ -4,6 +4,10 @@ mod crowds;
 mod machine;
 mod names;
 mod nameserver;
+#[cfg(feature = "ledger")]
+mod nat;
+#[cfg(feature = "ledger")]
+mod relays;
 mod routes;
 mod support;
 #[cfg(feature = "ledger")]

@@ -1,0 +1,38 @@
+//! An operator mints a relay's ticket, and another node is reached through it.
+
+use rustix::process::Signal;
+
+use crate::site::{Site, eventually, get};
+
+fn guests(site: &Site, index: usize) -> bool {
+    get(&site.metrics_address(index), "/metrics")
+        .is_some_and(|page| page.1.contains("\ngrano_relay_guests 1\n"))
+}
+
+#[test]
+fn a_node_is_reached_through_its_relay_and_then_through_that_ones_keeper_until_the_ticket_is_revoked() {
+    let (mut servers, mut home) = (Site::running(3), Site::running(1));
+    servers.run("tenant add ops").text();
+    servers.run("ticket mint ops relay guests=none").fails(1, "is not a relay's quota");
+    let ticket = servers.run("ticket mint ops relay guests=10").text();
+
+    home.stop(0, Signal::TERM);
+    // Nothing listens there.
+    home.set(0, "advertise", &format!("[{:?}]", home.address(9)));
+    home.set(0, "relays", r#"["relay.ticket"]"#);
+    home.run("node").fails(78, "relay.ticket");
+    std::fs::write(home.path("node0/relay.ticket"), &ticket).unwrap();
+    home.start(0);
+    home.await_ready(0);
+    home.furnish("node0", "carol", "document", "plan");
+    eventually("it has attached", || guests(&servers, 0));
+    home.run("call plan.ticket append Relayed.").text();
+
+    servers.stop(0, Signal::KILL);
+    eventually("it has attached to a keeper", || guests(&servers, 1) || guests(&servers, 2));
+    assert_eq!(home.run("call plan.ticket read").text().trim(), "Relayed.");
+
+    let keeper = if guests(&servers, 1) { 1 } else { 2 };
+    servers.run(&format!("-c node{keeper} ticket revoke ops {ticket}")).text();
+    assert_ne!(home.run("call plan.ticket read").code, 0);
+}

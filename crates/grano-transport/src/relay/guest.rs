@@ -1,0 +1,89 @@
+//! A node that a relay carries, and its paths to other nodes.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::sync::Weak;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use grano_vat::{Gates, LinkId, Peer, Time};
+
+use super::limits::{Bucket, Limits};
+use crate::datagram::BASE_SIZE;
+use crate::socket::Address;
+use crate::target::Label;
+
+/// A small datagram costs the relay nearly as much as a large one.
+const LEAST_CHARGE: usize = 256;
+const DIAL_BURST: Duration = Duration::from_secs(10);
+
+/// The right by which a guest is attached.
+pub struct Pass {
+    /// Names the ticket, whose guests are counted together.
+    pub ticket: String,
+    pub limits: Limits,
+    /// Nothing is forwarded once one of these has closed.
+    pub gates: Gates,
+    /// The tenant that minted the ticket.
+    pub host: Weak<Peer>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Direction {
+    ToGuest,
+    FromGuest,
+}
+
+pub struct Guest {
+    pub link: LinkId,
+    /// Where that link's connection last proved it to be.
+    pub address: Option<Address>,
+    /// Each with when it runs out. A pass is renewed while its link and its host last.
+    pub passes: Vec<(Pass, Time)>,
+    bytes: [Bucket; 2],
+    dials: Bucket,
+    paths: u32,
+    paths_by_host: HashMap<IpAddr, u32>,
+    /// Paths that others have begun, oldest first. Those that have not been proved since make room for new ones.
+    pub newcomers: VecDeque<Label>,
+}
+
+impl Guest {
+    pub fn new(link: LinkId) -> Self {
+        let (address, passes, bytes, dials, paths, paths_by_host, newcomers) = Default::default();
+        Self { link, address, passes, bytes, dials, paths, paths_by_host, newcomers }
+    }
+
+    /// There are none once its tickets have been revoked.
+    pub fn limits(&self, now: Time) -> Option<Limits> {
+        self.passes.iter().find(|(pass, _)| pass.gates.failure(now).is_none()).map(|(pass, _)| pass.limits)
+    }
+
+    pub fn may_carry(&mut self, now: Time, limits: Limits, direction: Direction, bytes: usize) -> bool {
+        // A second's worth may come at once, and always a handshake.
+        let rate = limits.bytes_per_second;
+        let burst = Duration::from_secs(1).max(Duration::from_secs(4 * BASE_SIZE as u64) / rate.get());
+        self.bytes[direction as usize].take(now, bytes.max(LEAST_CHARGE), rate, burst)
+    }
+
+    pub fn may_dial(&mut self, now: Time, limits: Limits) -> bool {
+        self.dials.take(now, 1, limits.dials_per_second, DIAL_BURST)
+    }
+
+    /// A host that dials in gets another path only while it has fewer than are still free.
+    pub fn has_room(&self, limits: Limits, dialler: Option<IpAddr>) -> bool {
+        let held = dialler.and_then(|host| self.paths_by_host.get(&host)).unwrap_or(&0);
+        *held < limits.paths.get().saturating_sub(self.paths)
+    }
+
+    pub fn add_path(&mut self, host: IpAddr) {
+        self.paths += 1;
+        *self.paths_by_host.entry(host).or_default() += 1;
+    }
+
+    pub fn remove_path(&mut self, host: IpAddr) {
+        self.paths -= 1;
+        let held = self.paths_by_host.remove(&host).expect("the path was counted") - 1;
+        self.paths_by_host.extend((held > 0).then_some((host, held)));
+    }
+}

@@ -1,0 +1,289 @@
+//! Forwards datagrams for *guests*: nodes that nobody can dial. `docs/network.md` gives the rules.
+//!
+//! A guest is wherever its own link to the relay has proved it to be, so that link's heartbeats keep a NAT open, and
+//! its challenges follow a change of address.
+
+mod guest;
+mod limits;
+mod path;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use grano_vat::wire::crypto::equal;
+use grano_vat::wire::encode;
+use grano_vat::{Error, LinkId, PublicKey, Result, Time};
+
+pub use self::guest::Pass;
+use self::guest::{Direction, Guest};
+pub use self::limits::Limits;
+use self::path::Path;
+use crate::admission::host;
+use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, ENVELOPE, Mac, split};
+use crate::noise::Identity;
+use crate::secret::Secret;
+use crate::socket::{Address, Socket, send_plain};
+use crate::target::Label;
+
+/// How long a guest stays once its link has ended. Its other links may still be saying goodbye.
+const LINGER: Duration = Duration::from_secs(10);
+
+/// What a relay has done since it started.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    /// Those that are attached now.
+    pub guests: usize,
+    pub bytes: u64,
+    /// Datagrams that it did not forward.
+    pub dropped: u64,
+}
+
+/// A node's guests, and their paths. It forwards nothing until a guest has been attached.
+pub struct Switchboard {
+    secret: Secret,
+    guests: HashMap<Label, Guest>,
+    paths: HashMap<Label, Path>,
+    /// The path that each of the relay's own handshakes is for.
+    probes: HashMap<ConnectionId, Label>,
+    guests_by_ticket: HashMap<String, u32>,
+    totals: Totals,
+}
+
+/// What forwarding needs of the transport.
+pub(crate) struct Context<'a> {
+    pub now: Time,
+    pub socket: &'a mut dyn Socket,
+    pub identity: &'a Identity,
+    pub address_of: &'a dyn Fn(LinkId) -> Option<Address>,
+}
+
+impl Switchboard {
+    pub(crate) fn new(random: [u8; 32]) -> Self {
+        let secret = Secret::new(blake3::derive_key("grano relay", &random));
+        let (guests, paths, probes, guests_by_ticket, totals) = Default::default();
+        Self { secret, guests, paths, probes, guests_by_ticket, totals }
+    }
+
+    pub fn totals(&self) -> Totals {
+        Totals { guests: self.guests.len(), ..self.totals }
+    }
+
+    /// Makes a guest of `node`, which is at the other end of `link`.
+    pub fn attach(&mut self, now: Time, node: PublicKey, link: LinkId, pass: Pass) -> Result<()> {
+        let label = Label::of_guest(node);
+        let is_same = |(other, _): &(Pass, Time)| other.ticket == pass.ticket;
+        if !self.guests.get(&label).is_some_and(|guest| guest.passes.iter().any(is_same)) {
+            let count = self.guests_by_ticket.entry(pass.ticket.clone()).or_default();
+            if *count >= pass.limits.guests.get() {
+                return Err(Error::overloaded(format_args!(
+                    "the relay's ticket is at its quota, guests={count}"
+                )));
+            }
+            *count += 1;
+        }
+        let guest = self.guests.entry(label).or_insert_with(|| Guest::new(link));
+        guest.link = link;
+        guest.passes.retain(|other| !is_same(other));
+        guest.passes.push((pass, now + LINGER));
+        Ok(())
+    }
+
+    /// Gives `guest` a path to `node`, which opens once that node has proved to be at `remote`.
+    ///
+    /// The caller applies the dial policy.
+    pub fn dial(
+        &mut self,
+        now: Time,
+        guest: PublicKey,
+        node: PublicKey,
+        remote: SocketAddr,
+    ) -> Result<Label> {
+        let (name, address) = (Label::of_guest(guest), Address { remote, local: None });
+        let label = self.label(name, address);
+        let guest = self.guests.get_mut(&name).and_then(|guest| Some((guest.limits(now)?, guest)));
+        let (limits, guest) =
+            guest.ok_or_else(|| Error::refused("only a relay's guests may have it dial"))?;
+        if !guest.may_dial(now, limits) {
+            return Err(Error::overloaded("this guest is at its quota of dials"));
+        } else if !self.paths.contains_key(&label) {
+            if !guest.has_room(limits, None) {
+                return Err(Error::overloaded("this guest is at its quota of paths"));
+            }
+            guest.add_path(host(remote));
+        }
+        let path = self.paths.entry(label).or_insert_with(|| Path::new(now, name, address));
+        if !path.is_proved() {
+            let id = self.secret.draw();
+            path.dial(now, id, node);
+            self.probes.insert(id, label);
+        }
+        Ok(label)
+    }
+
+    /// Only the guest ever sees it, so whoever names it may send on the path.
+    fn label(&self, guest: Label, address: Address) -> Label {
+        Label(self.secret.mac(&encode(&("path", guest, address.remote, address.is_websocket()))))
+    }
+
+    fn token(&self, path: Label) -> Mac {
+        self.secret.mac(&encode(&("knock", path)))
+    }
+
+    /// Takes a [`Datagram::ToRelay`]. Returns its guest's link if it went along a proved path.
+    pub(crate) fn forward(
+        &mut self,
+        context: &mut Context<'_>,
+        from: Address,
+        label: Label,
+        envelope: &mut [u8],
+    ) -> Option<LinkId> {
+        let path = match self.paths.contains_key(&label) {
+            true => self.forward_from_guest(context, label, envelope).map(|()| label),
+            false => self.forward_to_guest(context, from, label, envelope),
+        };
+        self.totals.dropped += u64::from(path.is_none());
+        let path = &self.paths[&path?];
+        self.totals.bytes += envelope.len() as u64;
+        path.is_proved().then(|| self.guests[&path.guest].link)
+    }
+
+    fn forward_from_guest(
+        &mut self,
+        context: &mut Context<'_>,
+        label: Label,
+        envelope: &mut [u8],
+    ) -> Option<()> {
+        let (path, now) = (self.paths.get_mut(&label)?, context.now);
+        let guest = self.guests.get_mut(&path.guest)?;
+        guest.may_carry(now, guest.limits(now)?, Direction::FromGuest, envelope.len()).then_some(())?;
+        relabel(envelope, path.guest);
+        let is_sent = path.send(context.socket, envelope);
+        is_sent.then_some(()).or_else(|| path.probe(context.socket, context.identity, envelope))
+    }
+
+    /// Returns the label of the path.
+    fn forward_to_guest(
+        &mut self,
+        context: &mut Context<'_>,
+        from: Address,
+        name: Label,
+        envelope: &mut [u8],
+    ) -> Option<Label> {
+        let (label, now) = (self.label(name, from), context.now);
+        let guest = self.guests.get_mut(&name).and_then(|guest| {
+            guest.address = (context.address_of)(guest.link).or(guest.address);
+            Some((guest.limits(now)?, guest.address?, guest))
+        });
+        let Some((limits, to, guest)) = guest else {
+            turn_away(context.socket, from, &envelope[ENVELOPE..]);
+            return None;
+        };
+        guest.may_carry(now, limits, Direction::ToGuest, envelope.len()).then_some(())?;
+        if !self.paths.contains_key(&label) {
+            self.admit(label, Path::new(now, name, from), limits)?;
+        }
+        let token = (!self.paths[&label].is_proved()).then(|| self.token(label));
+        let path = self.paths.get_mut(&label)?;
+        path.hear(now, envelope.len());
+        token.map(|token| path.send(context.socket, &encode(&Datagram::Knock { guest: name, token })));
+        relabel(envelope, label);
+        context.socket.send(to, envelope, envelope.len());
+        Some(label)
+    }
+
+    /// Adds a path from an address that may be forged, so such paths give way to each other.
+    fn admit(&mut self, label: Label, path: Path, limits: Limits) -> Option<()> {
+        let (guest, dialler) = (self.guests.get_mut(&path.guest)?, host(path.address.remote));
+        while !guest.has_room(limits, Some(dialler)) {
+            let oldest = guest.newcomers.pop_front()?;
+            if self.paths.get(&oldest).is_some_and(|path| !path.is_proved()) {
+                guest.remove_path(host(self.paths.remove(&oldest)?.address.remote));
+            }
+        }
+        guest.add_path(dialler);
+        guest.newcomers.push_back(label);
+        self.paths.insert(label, path);
+        Some(())
+    }
+
+    /// Takes a [`Datagram::Echo`].
+    pub(crate) fn take_echo(
+        &mut self,
+        socket: &mut dyn Socket,
+        now: Time,
+        from: Address,
+        guest: Label,
+        token: Mac,
+    ) {
+        let label = self.label(guest, from);
+        if equal(&token, &self.token(label))
+            && let Some(path) = self.paths.get_mut(&label)
+        {
+            path.prove(socket, now);
+        }
+    }
+
+    /// A guest's accomplice could answer from elsewhere, if it came to see the initiation.
+    fn probed(&mut self, id: ConnectionId, from: Address) -> Option<&mut Path> {
+        self.paths.get_mut(self.probes.get(&id)?).filter(|path| path.address.remote == from.remote)
+    }
+
+    pub(crate) fn take_cookie(&mut self, from: Address, id: ConnectionId, cookie: Mac) {
+        self.probed(id, from).and_then(|path| path.take_cookie(cookie));
+    }
+
+    pub(crate) fn take_response(
+        &mut self,
+        socket: &mut dyn Socket,
+        now: Time,
+        from: Address,
+        id: ConnectionId,
+        noise: &[u8],
+    ) {
+        self.probed(id, from).and_then(|path| path.take_response(socket, now, noise));
+    }
+
+    /// Drops what has ended. Call it about once a second.
+    pub(crate) fn tidy(&mut self, now: Time, is_open: impl Fn(LinkId) -> bool) {
+        let Self { guests, paths, probes, guests_by_ticket, .. } = self;
+        guests.retain(|_, Guest { link, passes, newcomers, .. }| {
+            passes.retain_mut(|(pass, ends)| {
+                if is_open(*link) && pass.host.upgrade().is_some_and(|host| !host.is_removed()) {
+                    *ends = now + LINGER;
+                }
+                let stays = now < *ends && pass.gates.failure(now).is_none();
+                *guests_by_ticket.get_mut(&pass.ticket).expect("the pass was counted") -= u32::from(!stays);
+                stays
+            });
+            newcomers.retain(|label| paths.get(label).is_some_and(|path| !path.is_proved()));
+            !passes.is_empty()
+        });
+        guests_by_ticket.retain(|_, count| *count > 0);
+        paths.retain(|_, path| match guests.get_mut(&path.guest) {
+            Some(guest) if now >= path.expires => {
+                guest.remove_path(host(path.address.remote));
+                false
+            }
+            guest => guest.is_some(),
+        });
+        probes.retain(|id, label| {
+            paths.get(label).and_then(|it| it.probe.as_ref()).is_some_and(|it| it.id == *id)
+        });
+    }
+}
+
+fn relabel(envelope: &mut [u8], label: Label) {
+    postcard::to_slice(&Datagram::FromRelay(label), envelope).expect("both envelopes have one size");
+}
+
+/// Tells a dialler that there is no such guest, so that it need not wait for a lease.
+fn turn_away(socket: &mut dyn Socket, dialler: Address, datagram: &[u8]) {
+    if let Some((Datagram::Initiation { from, .. }, _)) =
+        split(datagram).filter(|_| datagram.len() == BASE_SIZE)
+    {
+        send_plain(socket, &dialler.into(), &Datagram::Absent { to: from }, 0);
+    }
+}

@@ -1,0 +1,186 @@
+use std::sync::Weak;
+
+use grano_vat::{Gates, SecretKey};
+
+use super::*;
+use crate::tests::some_link;
+
+const GUEST: u8 = 1;
+const FULL: usize = ENVELOPE + BASE_SIZE;
+
+#[derive(Default)]
+struct Sent(Vec<(Address, Vec<u8>)>);
+
+impl Socket for Sent {
+    fn send(&mut self, address: Address, bytes: &[u8], _: usize) {
+        self.0.push((address, bytes.to_vec()));
+    }
+}
+
+impl Sent {
+    fn to(&self, address: Address) -> Vec<&[u8]> {
+        self.0.iter().filter(|(to, _)| *to == address).map(|(_, bytes)| &bytes[..]).collect()
+    }
+}
+
+fn at(host: u8, port: u16) -> Address {
+    Address { remote: ([127, 0, 0, host], port).into(), local: None }
+}
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+/// A relay with one guest.
+struct Rig {
+    board: Switchboard,
+    identity: Identity,
+    guest: PublicKey,
+    now: Time,
+}
+
+impl Rig {
+    fn new(limits: &str) -> Self {
+        let (mut board, guest, now) = (Switchboard::new([0; 32]), key(GUEST).public(), Time(1));
+        let (limits, gates) = (limits.parse().unwrap(), Gates::default());
+        let pass = Pass { ticket: "ticket".into(), limits, gates, host: Weak::new() };
+        board.attach(now, guest, some_link(), pass).unwrap();
+        Self { board, identity: Identity::new(&key(0)), guest, now }
+    }
+
+    fn send(&mut self, from: Address, label: Label, size: usize) -> Sent {
+        let (mut sent, mut envelope) = (Sent::default(), encode(&Datagram::ToRelay(label)));
+        envelope.resize(size, 0xff);
+        let (now, identity, address_of) = (self.now, &self.identity, &|_| Some(at(GUEST, 1)));
+        self.board.forward(
+            &mut Context { now, socket: &mut sent, identity, address_of },
+            from,
+            label,
+            &mut envelope,
+        );
+        sent
+    }
+
+    /// Returns the label that the guest sees, and the token in the relay's knock.
+    fn visit(&mut self, from: Address) -> Option<(Label, Mac)> {
+        let sent = self.send(from, Label::of_guest(self.guest), FULL);
+        match (split(sent.to(at(GUEST, 1)).first()?)?.0, split(sent.to(from)[0])?.0) {
+            (Datagram::FromRelay(label), Datagram::Knock { token, .. }) => Some((label, token)),
+            _ => panic!("it sent something else"),
+        }
+    }
+
+    fn echo(&mut self, from: Address, token: Mac) {
+        self.board.take_echo(&mut Sent::default(), self.now, from, Label::of_guest(self.guest), token);
+    }
+
+    fn connect(&mut self, from: Address) -> Option<Label> {
+        self.visit(from).inspect(|(_, token)| self.echo(from, *token)).map(|(label, _)| label)
+    }
+
+    /// How many of 100 full datagrams get from the guest to `to`.
+    fn flood(&mut self, label: Label, to: Address) -> usize {
+        (0..100).map(|_| self.send(at(GUEST, 1), label, FULL).to(to).len()).sum()
+    }
+
+    fn dial(&mut self, node: u8, address: Address) -> Result<Label> {
+        self.board.dial(self.now, self.guest, key(node).public(), address.remote)
+    }
+}
+
+#[test]
+fn an_address_that_may_be_forged_gets_under_three_times_what_it_sent_until_it_echoes() {
+    let mut rig = Rig::new("default");
+    let (label, token) = rig.visit(at(2, 1)).unwrap();
+    let (_, accomplices) = rig.visit(at(3, 1)).unwrap();
+    rig.echo(at(2, 1), accomplices);
+    rig.echo(at(2, 1), label.0);
+    assert_eq!(rig.flood(label, at(2, 1)), 2);
+    rig.echo(at(2, 1), token);
+    assert_eq!(rig.flood(label, at(2, 1)), 100);
+}
+
+#[test]
+fn nothing_is_forwarded_to_a_key_that_is_not_attached() {
+    assert!(Rig::new("default").send(at(2, 1), Label::of_guest(key(9).public()), FULL).0.is_empty());
+}
+
+#[test]
+fn a_dialled_address_gets_none_of_the_guests_bytes_until_it_has_proved_the_key() {
+    let (mut rig, there) = (Rig::new("default"), at(2, 1));
+    let label = rig.dial(2, there).unwrap();
+    assert!(rig.send(at(GUEST, 1), label, 100).0.is_empty(), "a small datagram draws no large one");
+    let probes: Vec<_> = (0..100).flat_map(|_| rig.send(at(GUEST, 1), label, FULL).0).collect();
+    assert!(probes.len() == 6 && probes.iter().all(|probe| *probe == probes[0]));
+
+    let Some((Datagram::Initiation { from, noise, .. }, _)) = split(&probes[0].1) else { panic!() };
+    assert!(Identity::new(&key(3)).read(from, noise, |_| None).is_none(), "another node cannot answer");
+    let (responder, _) = Identity::new(&key(2)).read(from, noise, |_| None).unwrap();
+    let ((_, response), sent) = (responder.respond([0; 4], &[]).unwrap(), &mut Sent::default());
+    rig.board.take_response(sent, rig.now, there, from, &vec![7; response.len()]);
+    rig.board.take_response(sent, rig.now, at(3, 1), from, &response);
+    assert_eq!(sent.0.len() + rig.flood(label, there), 0);
+    rig.board.take_response(sent, rig.now, there, from, &response);
+    assert_eq!(sent.to(there)[0][ENVELOPE..], [0xff; BASE_SIZE], "the guest's initiation was kept");
+    assert_eq!(rig.flood(label, there), 100);
+}
+
+#[test]
+fn a_busy_nodes_cookie_goes_in_the_next_probe() {
+    let mut rig = Rig::new("default");
+    let label = rig.dial(2, at(2, 1)).unwrap();
+    let probe = |rig: &mut Rig| match split(&rig.send(at(GUEST, 1), label, FULL).0[0].1) {
+        Some((Datagram::Initiation { from, cookie, mac, .. }, _)) => (from, mac, cookie),
+        _ => panic!("it sent something else"),
+    };
+    let (id, mac, _) = probe(&mut rig);
+    rig.board.take_cookie(at(2, 1), id, [7; 16]);
+    assert_eq!(probe(&mut rig), (id, mac, [7; 16]));
+}
+
+#[test]
+fn each_direction_has_its_own_quota_of_bytes() {
+    let mut rig = Rig::new(&format!("bytes_per_second={}", 10 * FULL));
+    let (label, guest) = (rig.connect(at(2, 1)).unwrap(), Label::of_guest(rig.guest));
+    assert_eq!((0..100).map(|_| rig.send(at(2, 1), guest, FULL).0.len()).sum::<usize>(), 9);
+    assert_eq!(rig.flood(label, at(2, 1)), 10);
+    rig.now = rig.now + Duration::from_millis(500);
+    assert_eq!(rig.flood(label, at(2, 1)), 5);
+}
+
+#[test]
+fn neither_forged_addresses_nor_one_host_can_take_all_of_a_guests_paths() {
+    let mut rig = Rig::new("paths=8");
+    let labels: Vec<_> = (1..100).filter_map(|port| rig.connect(at(2, port))).collect();
+    assert_eq!(labels.len(), 4);
+    assert!((10..200).all(|host| rig.visit(at(host, 1)).is_some()));
+    assert_eq!(rig.board.paths.len(), 8);
+    assert_eq!((3..10).filter_map(|host| rig.connect(at(host, 1))).count(), 4);
+    assert_eq!(rig.flood(labels[0], at(2, 1)), 100);
+    assert!(rig.dial(2, at(2, 100)).unwrap_err().message().contains("quota of paths"));
+}
+
+#[test]
+fn dials_are_limited() {
+    let mut rig = Rig::new("dials_per_second=2");
+    assert_eq!((1..100).filter(|&port| rig.dial(2, at(2, port)).is_ok()).count(), 20);
+}
+
+#[test]
+fn a_guest_lingers_and_then_leaves_nothing_behind() {
+    let mut rig = Rig::new("default");
+    let label = rig.connect(at(2, 1)).unwrap();
+    rig.dial(3, at(3, 1)).unwrap();
+    rig.board.tidy(rig.now + LINGER / 2, |_| false);
+    assert_eq!(rig.flood(label, at(2, 1)), 100);
+    rig.board.tidy(rig.now + LINGER, |_| false);
+    let Switchboard { guests, paths, probes, guests_by_ticket, .. } = rig.board;
+    assert_eq!([guests.len(), paths.len(), probes.len(), guests_by_ticket.len()], [0; 4]);
+}
+
+#[test]
+fn mistyped_quotas_are_refused() {
+    for bad in ["", "staff", "guests", "guests=0", "guests=-1", "guest=1", "guests=1,", "paths=1e3"] {
+        assert!(bad.parse::<Limits>().is_err(), "{bad}");
+    }
+}

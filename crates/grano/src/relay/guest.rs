@@ -1,0 +1,133 @@
+//! Keeps a node attached to its relays.
+
+use std::future::pending;
+use std::time::Duration;
+
+use grano_transport::VIA;
+use grano_vat::{Cap, Error, ErrorKind, Payload, PublicKey};
+use tokio::sync::watch;
+
+use crate::{Any, Connection, Peer, Ref, Result, Ticket, data};
+
+/// Other nodes keep no more of a node's hints.
+const MAX_HINTS: usize = 8;
+const RETRY: Duration = Duration::from_secs(2);
+
+/// A node's relays.
+#[derive(Clone)]
+pub struct Relays(watch::Receiver<Vec<State>>);
+
+/// The relay and its node's key, or why it has not attached. It is `None` until either is known.
+type State = Option<Result<(Cap, PublicKey)>>;
+
+impl Relays {
+    /// Adds the hints that lead through these relays. A relay's keepers may take its place, so they get any room
+    /// that is left.
+    pub fn advertise(tickets: &[Ticket], hints: &mut Vec<String>) -> Result<()> {
+        for rank in 0..3 {
+            let nodes = tickets.iter().filter_map(|ticket| ticket.nodes().get(rank));
+            let direct = nodes.flat_map(|node| &node.hints).filter(|hint| !hint.starts_with(VIA));
+            for hint in direct.map(|hint| format!("{VIA}{hint}")) {
+                if hints.contains(&hint) {
+                    continue;
+                } else if hints.len() < MAX_HINTS {
+                    hints.push(hint);
+                } else if rank == 0 {
+                    let why =
+                        format_args!("a node and its relays may have only {MAX_HINTS} addresses together");
+                    return Err(Error::new(ErrorKind::Invalid, why));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The nodes at which these relays may be.
+    pub fn nodes(tickets: &[Ticket]) -> Vec<PublicKey> {
+        tickets.iter().flat_map(Ticket::nodes).map(|node| node.key).collect()
+    }
+
+    /// Attaches `peer`'s node to each relay, and again after every break.
+    pub fn attach(peer: &Peer, tickets: Vec<Ticket>) -> Self {
+        let (states, seen) = watch::channel(vec![None; tickets.len()]);
+        for (index, ticket) in tickets.into_iter().enumerate() {
+            let states = states.clone();
+            let publish = move |state: State| {
+                states.send_modify(|states| {
+                    if let (None | Some(Ok(_)), Some(Err(error))) = (&states[index], &state) {
+                        tracing::warn!(relay = index + 1, why = error.message(), "not attached to a relay");
+                    }
+                    states[index] = state;
+                })
+            };
+            drop(peer.spawn_own(stay(peer.clone(), ticket, publish)));
+        }
+        Self(seen)
+    }
+
+    /// Waits until one relay has attached the node, and fails if all have failed to.
+    pub async fn any(mut self) -> Result<()> {
+        let is_attached = |state: &State| matches!(state, Some(Ok(_)));
+        let is_known =
+            |states: &Vec<State>| states.iter().any(is_attached) || states.iter().all(State::is_some);
+        let states =
+            self.0.wait_for(is_known).await.map_err(|_| Error::not_delivered("the node has stopped"))?;
+        match states.first() {
+            _ if states.iter().any(is_attached) => Ok(()),
+            Some(Some(Err(error))) => {
+                Err(Error::new(error.kind(), format_args!("cannot attach to a relay: {}", error.message())))
+            }
+            _ => Err(Error::new(ErrorKind::Invalid, "this node has no relay's ticket")),
+        }
+    }
+
+    /// Those that it is attached to now, each with its node's key.
+    #[cfg(feature = "internals")]
+    pub fn attached(&self) -> Vec<(Cap, PublicKey)> {
+        self.0.borrow().iter().flatten().flatten().cloned().collect()
+    }
+}
+
+async fn stay(peer: Peer, ticket: Ticket, publish: impl Fn(State)) {
+    let (mut kept, reopening) = peer.reopener::<Any>(&ticket);
+    drop(peer.spawn_own(reopening));
+    let mut relay = None;
+    loop {
+        let attaching = async {
+            match &relay {
+                Some(relay) => {
+                    while let Err(error) = attach(relay).await.map(|state| publish(Some(Ok(state)))) {
+                        publish(Some(Err(error)));
+                        peer.sleep(RETRY).await;
+                    }
+                }
+                // The kept ticket does not say why it is slow to open.
+                None => {
+                    peer.sleep(RETRY / 2).await;
+                    _ = peer.open::<Any>(&ticket).await.map_err(|error| publish(Some(Err(error))));
+                }
+            }
+            pending().await
+        };
+        let event = tokio::select! {
+            biased;
+            event = kept.next() => event,
+            never = attaching => never,
+        };
+        match event {
+            Ok(Connection::Opened(opened)) => relay = Some(opened),
+            Ok(Connection::Broke(why)) => {
+                relay = None;
+                publish(Some(Err(why)));
+            }
+            Err(refusal) => return publish(Some(Err(refusal))),
+        }
+    }
+}
+
+async fn attach(relay: &Ref<Any>) -> Result<(Cap, PublicKey)> {
+    let mut call = Payload::call("attach_guest");
+    data::encode_into::<[()]>(&[], &mut call)?;
+    let node = relay.as_cap().call(call).await.and_then(data::decode)?;
+    Ok((relay.as_cap().clone(), PublicKey(node)))
+}
