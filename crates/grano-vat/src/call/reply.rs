@@ -22,6 +22,12 @@ use crate::{flat, turn};
 #[derive(Default)]
 pub struct Responder(pub(crate) Recipient);
 
+// SAFETY: the compiler checks the one field, below. It leads to all of a node's tables, and a program that had to follow
+// it there would reach the compiler's recursion limit.
+unsafe impl Send for Responder {}
+unsafe impl Sync for Responder {}
+const _: fn(&Recipient) -> &(dyn Send + Sync) = |field| field;
+
 #[derive(Default)]
 pub(crate) enum Recipient {
     #[default]

@@ -19,6 +19,12 @@ use crate::turn;
 #[derive(Clone)]
 pub struct Cap(pub(crate) Kind);
 
+// SAFETY: the compiler checks the one field, below. It leads to all of a node's tables, and a program that had to follow
+// it there would reach the compiler's recursion limit.
+unsafe impl Send for Cap {}
+unsafe impl Sync for Cap {}
+const _: fn(&Kind) -> &(dyn Send + Sync) = |field| field;
+
 #[derive(Clone)]
 pub(crate) enum Kind {
     Object(Arc<Object>),
