@@ -84,6 +84,9 @@ These are of `832e36d`. An idle machine of 32 cores, 20 s of load with `cert_ttl
 
 One `quiet-links` run had a p99 of 44 among its 114 shares on new links. On a machine with a load average of 50, 3,787 of 3,803 meetings were still fast.
 
+On protocol 6, half of `first-meetings` with 1% loss had 1,344 fast meetings and 6 slow ones, and `quiet-links` 386 and none. That machine was loaded, so its times are no results.
+Initiations are now 1,184 bytes, so that a relay's envelope will fit around them. The audit has strangers again, in a short test of their own that leaves the first one's workload as it was.
+
 ## What it costs
 
 - Each reference that is handed off takes 33 bytes more, and a link with exports 33 bytes twice a second at most. Between nodes that know each other a share took 107,143 instructions, against 106,501, in builds without LTO. A call took no more.

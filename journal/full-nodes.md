@@ -93,7 +93,8 @@ In between, [a link had learnt to see a queue in its round trips](bug-10.2-colla
 A probe waits for the longer of the two, and not their sum, so the bound against the lease is the same.
 
 **Only dear packets start a hold.** On `rush-hour-small`, 832e36d broke references in 4 runs of 8 with the hold, and in none of 13 without. Its nodes had three links each and were short of CPU for their methods, so holding merged nothing.
-The quick rise now needs the same 16 connections and 25 µs as the slow one. Two overloaded runs then broke no reference. `full-node` still had no error and no broken reference, with each of three seeds.
+The quick rise now needs the same 16 connections and 25 µs as the slow one. Three overloaded runs then broke no reference. Two of them shared their cores with 8971a8f: 1.87 million deliveries against its 2.08 at a load average of 90, and later, with the release's other work, 2.34 against 2.30.
+`full-node` still had no error and no broken reference, with each of three seeds.
 
 **Sending replies sooner lost.** A call to a full node waits for the hold twice, and the replies to a held batch already come together. So commit 8bdfcb62 holds output that begins with a reply for an eighth as long. We expected a call p99 near 340 ms.
 Each pair of `full-node` runs shared four cores of a loaded machine. Times are in ms.

@@ -75,6 +75,8 @@ Single runs on four cores of a loaded machine, so only the counts are results.
 | `many-nodes` at half its size | | 7,043 | 6,400 |
 
 The gap to 832e36d is all in calls and replies, and is the ledger's heartbeats. A pause, a partition and a mute of 4 s each broke nothing and failed nothing, beside 8971a8f on the same cores.
+Half of `lossy` with `loss_bursts = [1, 10]` went from 11,571 packets a second to 6,174, its share p99 excess from 102 ms to 85, and its call p99 from 139 to 91. That build had the release's other work too.
+A worse pair ran at once on overloaded cores: shares went from 319 ms to 283, but calls from 299 to 418.
 
 Two tests that were written in between failed with the first design, and both showed real faults of it.
 

@@ -25,12 +25,15 @@ struct Arguments {
     /// New references a second on each node.
     #[arg(long, default_value_t = 30)]
     rate: u32,
+    /// Short-lived nodes in each process, which meet hosts through hand-offs.
+    #[arg(long, default_value_t = 10)]
+    strangers: usize,
     /// Apply only these conditions to datagrams, or `None`: Loss, Bursts, Delay, Duplicates, Damage, Replays, Mtu,
     /// NewPorts, Firewall.
     #[arg(long, value_delimiter = ',')]
     weather: Vec<String>,
     /// Have only these faults in the storm: Pause, Isolate, Mute, CutFrom, CutFromKeepers, Reset, Kill, Stop, OldDisk,
-    /// EmptyDisk.
+    /// EmptyDisk, DearPackets.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<String>,
     /// Judge the records in this folder again, list every violation, and run nothing.
@@ -59,6 +62,7 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
         seed,
         nodes: arguments.nodes,
         rate: arguments.rate,
+        strangers: arguments.strangers,
         calm: Duration::from_secs(arguments.calm),
         short_outage: Duration::from_secs(4),
         storm: Duration::from_secs(arguments.storm),
@@ -79,9 +83,13 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
 }
 
 /// A process keeps one record, so each seed gets its own.
-fn run_all(Arguments { seeds, calm, storm, nodes, rate, weather, faults, .. }: &Arguments) -> Result<bool> {
+fn run_all(
+    Arguments { seeds, calm, storm, nodes, rate, strangers, weather, faults, .. }: &Arguments,
+) -> Result<bool> {
     let start = |seed| {
-        let line = format!("--seeds {seed} --calm {calm} --storm {storm} --nodes {nodes} --rate {rate}");
+        let line = format!(
+            "--seeds {seed} --calm {calm} --storm {storm} --nodes {nodes} --rate {rate} --strangers {strangers}"
+        );
         let weather = weather.iter().flat_map(|name| ["--weather", name]);
         let faults = faults.iter().flat_map(|name| ["--faults", name]);
         Command::new(std::env::current_exe()?).args(line.split(' ').chain(weather).chain(faults)).spawn()

@@ -7,6 +7,7 @@
 mod check;
 mod cluster;
 mod node;
+mod ports;
 mod record;
 mod starvation;
 

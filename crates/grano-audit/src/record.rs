@@ -180,6 +180,8 @@ pub enum Fault {
     /// From its two keepers, while the others still reach it.
     CutFromKeepers,
     Reset,
+    /// Each packet holds the node up, so that it falls behind.
+    DearPackets,
 }
 
 impl Fault {
@@ -200,6 +202,7 @@ pub struct Traffic {
     /// These count from its start.
     pub lost: u64,
     pub parities: u64,
+    pub ticks_behind: u64,
 }
 
 /// What a till has taken so far.
@@ -465,8 +468,8 @@ pub enum Event {
         node: usize,
         conditions: String,
     },
-    /// How often the relays did this to a datagram.
-    Datagrams {
+    /// How often the relays did something to a datagram, or a stranger's counters say that something happened.
+    Counted {
         what: String,
         times: usize,
     },

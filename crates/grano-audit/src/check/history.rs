@@ -189,7 +189,7 @@ pub struct History {
     /// Deliveries that came right after one on another thread of the same process.
     pub side_by_side: usize,
     pub starved: usize,
-    pub datagrams: Vec<(String, usize)>,
+    pub counted: Vec<(String, usize)>,
     pub traffic: HashMap<Process, Vec<Traffic>>,
 }
 
@@ -307,7 +307,7 @@ impl History {
             Event::Tenant { tenant } => _ = self.homes.insert(tenant, by.node),
             Event::Lent { gate } => self.gates.entry(gate).or_default().lender = Some(by),
             Event::Storm => self.storm = Some(at),
-            Event::Datagrams { what, times } => self.datagrams.push((what, times)),
+            Event::Counted { what, times } => self.counted.push((what, times)),
             Event::Traffic(traffic) => self.traffic.entry(by).or_default().push(traffic),
             Event::Starved { .. } => self.starved += 1,
             Event::Bulky { .. } | Event::Fault { .. } | Event::Weather { .. } => {}

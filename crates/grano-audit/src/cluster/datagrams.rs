@@ -13,21 +13,15 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use super::network::{Direction, Network};
 use super::owner::Owner;
 use super::weather::{Arrival, Condition};
+use crate::ports::bind_datagrams;
 
 const TICK: Duration = Duration::from_millis(100);
 /// A cut holds this many datagrams of each flow back until it heals, and loses the rest.
 const HELD: usize = 64;
 
-pub async fn bind(port: u16) -> Result<Arc<UdpSocket>> {
-    let socket = UdpSocket::bind(("127.0.0.1", port)).await?;
-    rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 4 << 20)?;
-    socket.writable().await?;
-    Ok(socket.into())
-}
-
 pub async fn relay(network: Arc<Network>, front: Arc<UdpSocket>, node: usize) -> Result<()> {
     let (mut flows, mut buffer) = (HashMap::<_, mpsc::Sender<Vec<u8>>>::new(), vec![0; 1 << 16]);
-    let stray = bind(0).await?;
+    let stray = bind_datagrams(0).await?;
     loop {
         let (length, dialler) = front.recv_from(&mut buffer).await?;
         if flows.get(&dialler).is_none_or(mpsc::Sender::is_closed) {
@@ -69,7 +63,7 @@ impl Ends {
         let owner = tokio::task::spawn_blocking(move || Owner::of_datagram(dialler, &pids)).await??;
         let lane =
             |direction, is_request, socket| Lane { direction, is_request, socket, carried: 0, held: vec![] };
-        let mut requests = lane((owner.node, self.node), true, bind(0).await?);
+        let mut requests = lane((owner.node, self.node), true, bind_datagrams(0).await?);
         let mut replies = lane((self.node, owner.node), false, self.front.clone());
         let (mut ticks, mut resets, mut buffer) = (interval(TICK), self.network.resets(), vec![0; 1 << 16]);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -94,7 +88,7 @@ impl Ends {
             }
             if needs_port {
                 self.network.count("from a new port");
-                old_ports.push(std::mem::replace(&mut requests.socket, bind(0).await?));
+                old_ports.push(std::mem::replace(&mut requests.socket, bind_datagrams(0).await?));
             }
         }
     }

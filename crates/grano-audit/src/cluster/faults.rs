@@ -71,6 +71,11 @@ impl Member {
 
     pub async fn suffer(&mut self, fault: Fault, length: Duration) -> Result<()> {
         self.expect_running()?;
+        // A process that has yet to listen would die of the signal.
+        while fault == Fault::DearPackets && self.network.address(self.spec.process.node).is_none() {
+            sleep(Duration::from_millis(100)).await;
+            self.expect_running()?;
+        }
         let (process, from) = (self.spec.process, now());
         let (me, others) = (process.node, (0..self.spec.relays.len()).filter(|&node| node != process.node));
         let ahead = |step| (me + step) % self.spec.relays.len();
@@ -85,6 +90,7 @@ impl Member {
         self.network.cut(&cuts);
         match fault {
             Fault::Pause => self.signal(Signal::STOP)?,
+            Fault::DearPackets => self.signal(Signal::USR1)?,
             Fault::Reset => self.network.reset(me),
             _ if fault.ends_process() => self.end(fault).await?,
             _ => {}
@@ -94,6 +100,8 @@ impl Member {
         self.network.heal(&cuts);
         if fault == Fault::Pause {
             self.signal(Signal::CONT)?;
+        } else if fault == Fault::DearPackets {
+            self.signal(Signal::USR2)?;
         } else if fault.ends_process() {
             self.spec.process.life += 1;
             self.child = spawn(&self.spec, &self.network)?;

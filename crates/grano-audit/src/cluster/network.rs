@@ -120,7 +120,7 @@ impl Network {
 
     pub fn log_counts(&self) {
         for (what, &times) in self.counts.lock().iter() {
-            log(Event::Datagrams { what: (*what).into(), times });
+            log(Event::Counted { what: format!("datagrams {what}"), times });
         }
     }
 }

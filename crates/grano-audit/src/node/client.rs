@@ -86,6 +86,10 @@ pub fn me() -> &'static Peer {
     &client().me
 }
 
+pub fn spec() -> &'static Spec {
+    &client().spec
+}
+
 pub fn cert_ttl() -> Duration {
     client().spec.cert_ttl
 }

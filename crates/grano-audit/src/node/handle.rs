@@ -225,7 +225,11 @@ impl Handle {
     }
 
     pub fn hurry(&mut self) {
-        let ((stamp, ballast), timeout) = (self.waiting_write(), millis_below(40));
+        self.write_within(millis_below(40));
+    }
+
+    pub fn write_within(&mut self, timeout: Duration) {
+        let (stamp, ballast) = self.waiting_write();
         log(Event::Deadline { stamp, due: now() + span(timeout) });
         await_answer(stamp, CallOptions::new().timeout(timeout).apply(|| self.cell.note(stamp, ballast)));
     }
