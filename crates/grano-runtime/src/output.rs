@@ -72,8 +72,12 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
 
     /// Notes that `link` has new or more urgent output.
     pub fn offer(&mut self, now: Time, link: Link, urgency: Urgency, path: Path) {
-        let Path { hold, round_trip } = path;
+        let Path { hold, round_trip, emptied } = path;
         let state = self.links.entry(link).or_default();
+        // What it was waiting with has left, so this output gets a wait of its own.
+        if !hold.is_zero() && state.last_offer.is_some_and(|last| last < emptied) {
+            state.leave_by = None;
+        }
         let overlaps = state.is_unanswered && urgency > Urgency::Upkeep;
         if overlaps && state.last_overlap.is_none_or(|last| now >= last + LINK_OVERLAP_GAP) {
             state.last_overlap = Some(now);
@@ -274,5 +278,17 @@ mod tests {
         assert!(node.stream(99) <= 2 * 99);
         assert!(node.step(100, Urgency::Normal).contains(&100));
         assert!(!node.step(100, Urgency::Normal).contains(&100));
+    }
+
+    #[test]
+    fn output_gets_a_whole_hold_after_an_acknowledgement_has_taken_the_last() {
+        let (mut rule, path, start) =
+            (OutputRule::default(), Path { hold: TICK, ..Path::default() }, Time(1));
+        rule.offer(start, 0, Urgency::Normal, path);
+        assert_eq!(rule.next_ordinary(start), Some(0));
+        rule.offer(start, 0, Urgency::Normal, path);
+        rule.offer(start + 2 * STEP, 0, Urgency::Normal, Path { emptied: start + STEP, ..path });
+        assert_eq!(rule.next_ordinary(start + TICK), None);
+        assert_eq!(rule.next_ordinary(start + TICK + 2 * STEP), Some(0));
     }
 }

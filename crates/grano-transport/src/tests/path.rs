@@ -129,9 +129,15 @@ impl Pair {
 
     /// Returns the batch's number.
     pub fn offer_for(&mut self, end: usize, length: usize, purpose: Purpose) -> u64 {
+        let number = self.hold(end, length, purpose);
+        self.flush(end, purpose == Purpose::HandOff);
+        number
+    }
+
+    /// Gives the link a batch that waits for company, and returns its number.
+    pub fn hold(&mut self, end: usize, length: usize, purpose: Purpose) -> u64 {
         let batch @ Transmit { number, .. } = self.batch(end, length, purpose);
         self.ends[end].link.unsent.push_back(batch);
-        self.flush(end, purpose == Purpose::HandOff);
         number
     }
 

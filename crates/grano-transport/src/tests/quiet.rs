@@ -113,3 +113,27 @@ fn silence_from_a_node_that_said_it_was_behind_draws_few_probes_and_no_stall() {
     assert!(usual >= 8 && has_stalled, "{usual}");
     assert!((1..=2).contains(&patient) && !has_stalled_anyway, "{patient}");
 }
+
+/// How long a host that is behind keeps its reply, if nothing but the call's acknowledgement takes it along.
+fn reply_is_held(pair: &mut Pair, then_rest: Duration) -> Duration {
+    pair.offer_for(0, 100, Purpose::Call);
+    pair.run(CLEAN.rtt / 2);
+    let reply = pair.hold(1, 100, Purpose::Reply);
+    while !pair.ends[0].link.arrived.contains_key(&reply) {
+        pair.run(ms(1));
+    }
+    pair.run(then_rest);
+    pair.delay(1, reply) - CLEAN.rtt / 2
+}
+
+#[test]
+fn a_node_that_is_behind_answers_at_once_but_only_once_in_a_hold_and_not_at_the_limit() {
+    for (lag, expected) in [(150, [8, 110, 8]), (256, [264, 264, 264])] {
+        let mut pair = acquainted();
+        pair.ends[1].shared.lag = ms(lag);
+        call(&mut pair, 100, None);
+        let before = pair.sent;
+        assert_eq!([0, 200, 200].map(|rest| reply_is_held(&mut pair, ms(rest))), expected.map(ms));
+        assert_eq!(pair.sent - before, 6);
+    }
+}
