@@ -92,12 +92,19 @@ fn turn(interface: &Ident, path: &TokenStream, method: &Method) -> TokenStream {
     let (reads, passed): (Vec<_>, Vec<_>) =
         params.iter().zip(&locals).map(|(param, local)| argument(param, local)).unzip();
     let (wait, answer) = (method.is_async.then(|| quote!(.await)), answer(output));
+    let key = params.iter().zip(&locals).find(|(param, _)| param.is_key).map(|(_, key)| key);
+    let print = key.map(|_| quote!(let print = request.print();));
+    let once = key.map(
+        |key| quote!(let ::core::option::Option::Some(answer) = answer.once(&#key, print) else { return };),
+    );
     let body = quote! {{
         let (mut request, answer) = ::grano::glue::Request::open(call, #label);
+        #print
         let (#(#locals,)*) = match request.read(|arguments| ::core::result::Result::Ok((#(#reads,)*))) {
             ::core::result::Result::Ok(arguments) => arguments,
             ::core::result::Result::Err(error) => return answer.refuse(error),
         };
+        #once
         let result = #path::#ident(object, #(#passed),*) #wait;
         #answer;
     }};

@@ -139,7 +139,7 @@ fn stub(method: &Method, returns: TokenStream, how: TokenStream) -> TokenStream 
 }
 
 /// A stub's parameter, and the step that writes it.
-fn argument(Param { ident, ty, is_serde }: &Param) -> (TokenStream, TokenStream) {
+fn argument(Param { ident, ty, is_serde, .. }: &Param) -> (TokenStream, TokenStream) {
     let owned = types::with_lifetime(&types::owned(ty), parse_quote!('__sent));
     if *is_serde {
         let written = quote!(.serde_arg::<#owned>(::core::borrow::Borrow::borrow(&#ident)));

@@ -46,6 +46,8 @@ pub struct Param {
     pub ty: Type,
     /// It is marked `#[data(serde)]`.
     pub is_serde: bool,
+    /// It is marked `#[once]`, and so is the call's key.
+    pub is_key: bool,
 }
 
 pub struct Output {
@@ -70,7 +72,12 @@ impl Method {
                 _ => quote::format_ident!("arg{position}"),
             };
             let is_serde = crate::data::Options::of_part(&typed.attrs)?.serde;
-            Ok(Param { ident, ty: types::without_self(&typed.ty, own), is_serde })
+            Ok(Param {
+                ident,
+                ty: types::without_self(&typed.ty, own),
+                is_serde,
+                is_key: typed.attrs.iter().any(is_once_mark),
+            })
         });
         let returned = returned(sig);
         check_sendable(&returned)?;
@@ -88,6 +95,14 @@ impl Method {
         if method.is_private && !method.ends_in_one_turn() {
             let text = "a post takes effect in one turn, so its method cannot be `async`, or return a `Reply` or a `Forward`";
             return Err(Error::new_spanned(&sig.ident, text));
+        }
+        let mut keys = method.params.iter().filter(|param| param.is_key);
+        if let Some(key) = keys.next().filter(|_| !(method.exclusive && method.ends_in_one_turn())) {
+            let text = "a call's key is saved with its change, so `#[once]` is for a `&mut self` method that is not \
+                        `async` and returns no `Reply`. A facet just forwards the key";
+            return Err(Error::new_spanned(&key.ident, text));
+        } else if let Some(second) = keys.next() {
+            return Err(Error::new_spanned(&second.ident, "a method has one `#[once]` parameter at most"));
         }
         Ok(method)
     }
@@ -159,6 +174,10 @@ pub fn is_callable(function: &syn::ImplItemFn) -> bool {
 
 pub fn is_post_mark(attr: &Attribute) -> bool {
     attr.meta.require_path_only().is_ok_and(|path| path.is_ident("post"))
+}
+
+pub fn is_once_mark(attr: &Attribute) -> bool {
+    attr.meta.require_path_only().is_ok_and(|path| path.is_ident("once"))
 }
 
 pub fn returned(sig: &Signature) -> Type {

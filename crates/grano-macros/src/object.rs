@@ -38,7 +38,7 @@ pub fn expand(options: TokenStream, item: TokenStream) -> Result<TokenStream> {
     })
 }
 
-/// Takes `#[data(serde)]` off parameters and `#[post]` off methods, since the compiler knows no such attributes.
+/// Takes `#[data(serde)]` and `#[once]` off parameters and `#[post]` off methods, since the compiler knows no such attributes.
 pub fn without_marks(item: TokenStream) -> TokenStream {
     let Ok(mut item) = syn::parse2::<Item>(item.clone()) else { return item };
     DropMarks.visit_item_mut(&mut item);
@@ -59,6 +59,9 @@ impl VisitMut for DropMarks {
 
     fn visit_pat_type_mut(&mut self, param: &mut syn::PatType) {
         param.attrs.retain(|attr| !attr.path().is_ident("data"));
+        for mark in param.attrs.iter_mut().filter(|attr| method::is_once_mark(attr)) {
+            *mark = parse_quote!(#[allow(unused_variables)]);
+        }
     }
 }
 
@@ -69,6 +72,15 @@ fn on_impl(item: &ItemImpl) -> Result<TokenStream> {
     };
     let name = &path.segments.last().expect("a path has a segment").ident;
     if let Some((_, implemented, _)) = &item.trait_ {
+        for member in &item.items {
+            if let ImplItem::Fn(function) = member
+                && let Some(mark) = method::arguments(&function.sig)
+                    .flat_map(|it| &it.attrs)
+                    .find(|it| method::is_once_mark(it))
+            {
+                return Err(Error::new_spanned(mark, "put `#[once]` on the trait's parameter"));
+            }
+        }
         return Ok(object(item, name, &parse_quote!(dyn #implemented)));
     }
     let methods = item.items.iter().filter_map(|member| match member {

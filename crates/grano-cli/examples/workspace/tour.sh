@@ -11,6 +11,7 @@ cluster=$!
 trap 'kill $cluster; wait $cluster || true; rm -rf "$folder"' EXIT
 
 call() { "$program" call "$@"; }
+follow() { timeout 3 "$program" call "$1" follow "$2"; }
 at() { "$program" -c "grano-cluster/node$1" "${@:2}"; }
 
 # Repeats a command, for up to a minute, until what it prints matches a pattern.
@@ -40,10 +41,10 @@ expect Alice call daves-plan who
 
 echo "Carol lets Bob read along, and sets a reminder."
 call carols-plan invite Bob false >bobs-plan
-call carols-plan append 'Ship on Friday.'
-expect 'no method' call bobs-plan append 'Ship never.'
+call carols-plan append edit-1 'Ship on Friday.'
+expect 'no method' call bobs-plan append edit-1 'Ship never.'
 call carols-plan remind 1 'Book the van.'
-expect '^2$' call bobs-plan wait 1
+expect 'Book' follow bobs-plan 1
 
 echo "She pays Dave while his node is dead. A keeper takes the payment, and rings her next reminder."
 at 0 object create dave account main
@@ -52,19 +53,20 @@ at 0 ticket mint dave wallet main --out daves-wallet
 at 1 object create carol account main
 at 1 ticket mint carol account main --out carols-account
 at 1 ticket mint carol wallet main --out carols-wallet
-call carols-account deposit 100
+call carols-account deposit opening 100
 call carols-account add_payee Dave daves-account
 call carols-plan remind 3 'Load the van.'
 kill -KILL "$(pgrep --parent $cluster --full node0)"
-call carols-wallet pay Dave 30
+call carols-wallet pay invoice-1 Dave 30
+call carols-wallet pay invoice-1 Dave 30 # A repeat pays nothing.
 expect '^30$' call daves-wallet balance
-expect 'Friday.*Book.*Load' call bobs-plan read 0
+expect 'Friday.*Book.*Load' follow bobs-plan 0
 expect '\$ref' call alices-home get plan
 
 echo "Dave revokes Carol. That ends Bob's access, and the entry in her folder."
 grant=$(call daves-plan who | python3 -c 'import json, sys
 print(next(it["share"]["id"] for it in json.load(sys.stdin) if it["share"]["type_name"] == "Editor" and it["share"]["label"] == "Carol"))')
 expect true call daves-plan unshare "\"$grant\""
-expect revoked call bobs-plan read 0
+expect revoked follow bobs-plan 0
 expect ended call alices-home get plan
 expect '^70$' call carols-wallet balance

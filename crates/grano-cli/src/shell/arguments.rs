@@ -48,7 +48,7 @@ impl Parameter {
 }
 
 /// `a::B<C>` is `B` and `C`.
-fn split_generic(source: &str) -> (&str, &str) {
+pub(super) fn split_generic(source: &str) -> (&str, &str) {
     let (path, inner) =
         source.strip_suffix('>').and_then(|open| open.split_once('<')).unwrap_or((source, ""));
     (path.rsplit("::").next().unwrap_or(path), inner)

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use grano::{Ref, Value};
+use grano::{Ref, Stream, Value};
 use grano_ocapn::SturdyRef;
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::json;
@@ -28,6 +28,17 @@ pub(super) fn show(value: Value, output: Output) -> Outcome {
         Value::Text(text) => output::print(text),
         _ => output::print(&serde_json::to_string_pretty(&Shown(&value)).expect("its keys are text")),
     }
+}
+
+/// Text and bytes are shown as a result is, and anything else as a line of JSON.
+pub(super) async fn show_each(mut items: Stream<Value>, output: Output) -> Outcome {
+    while !output::reader_has_gone()
+        && let Some(item) = items.next().await?
+    {
+        let json = output.json || !matches!(item, Value::Text(_) | Value::Bytes(_));
+        show(item, Output { json })?;
+    }
+    Ok(())
 }
 
 pub(crate) fn to_json(value: &Value) -> String {

@@ -71,7 +71,7 @@ impl Type {
             ("Ref" | "Promise", [to]) if ["Self", own_name].contains(&to.trim_start_matches("dyn ")) => {
                 Self::Itself
             }
-            ("Ref" | "Promise", _) => Self::Reference,
+            ("Ref" | "Promise" | "Stream", _) => Self::Reference,
             ("Option", [item]) => match parse(item) {
                 // `Some(None)` and `Some(())` travel as an extension.
                 Self::Optional(_) | Self::Nothing => Self::Unknown,

@@ -1,6 +1,6 @@
-use grano::{Data, Error, Peer, Ref, Reply, Result, Table, Trace, Unsaved};
+use futures_util::TryStreamExt;
+use grano::{Data, Error, Forward, Log, Peer, Ref, Reply, Result, Stream, Trace, Unsaved};
 
-use super::feed::{Feed, Subscriber};
 use super::for_caller;
 use super::pace::Pace;
 use super::room::Room;
@@ -11,9 +11,7 @@ const MAX_BYTES: usize = grano::MAX_MESSAGE - (1 << 20);
 /// Lines of text, saved in the ledger.
 #[derive(Default, Data)]
 pub struct Document {
-    lines: Table<u64, String>,
-    #[trace(skip)]
-    feed: Unsaved<Option<Feed>>,
+    lines: Log<String>,
     room: Unsaved<Option<Room>>,
     #[trace(skip)]
     pace: Unsaved<Pace>,
@@ -30,7 +28,7 @@ impl Document {
     /// The whole text.
     pub fn read(&self) -> String {
         // An earlier release kept the mark, which is in the way only at the very start.
-        let mut lines = self.lines.values().map(String::as_str);
+        let mut lines = self.lines.iter().map(|(_, line)| &**line);
         let first = lines.next().map(without_mark);
         first.into_iter().chain(lines).flat_map(|line| [line, "\n"]).collect()
     }
@@ -42,33 +40,25 @@ impl Document {
         }
         let line = without_mark(&line).to_owned();
         let size = |line: &String| line.len() + "\n".len();
-        let room = self.room.get_or_insert_with(|| Room::taken_by(self.lines.values().map(size)));
+        let room =
+            self.room.get_or_insert_with(|| Room::taken_by(self.lines.iter().map(|(_, line)| size(line))));
         if room.bytes + size(&line) > MAX_BYTES {
             return Err(Error::failed(format!("the document is full: its text can be {MAX_BYTES} bytes")));
         }
-        let mut room = *room;
         room.put(None, size(&line))?;
-        let number = self.lines.len() as u64 + 1;
-        if let Some(feed) = &*self.feed {
-            feed.append(number, &line)?;
-        }
-        *self.room = Some(room);
-        self.lines.insert(number, line);
-        Ok(number)
+        Ok(self.lines.push(line))
     }
 
-    /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.
-    pub fn subscribe(&mut self, subscriber: Ref<dyn Subscriber>) -> Result<String> {
-        let (access, next_line) = (grano::this::<Self>().cast(), self.lines.len() as u64 + 1);
-        self.feed.get_or_insert_with(Feed::new).subscribe(
-            Ref::while_shared(&subscriber),
-            access,
-            next_line,
-        )?;
-        Ok(self.read())
+    /// The lines after that number, or all, and then each new one. Each comes with its number.
+    pub fn follow(&self, after: Option<u64>) -> Stream<(u64, String)> {
+        let lines = self.lines.follow(after.unwrap_or(0));
+        Stream::new(lines.map_ok(|(number, mut line)| {
+            line.drain(..line.len() - without_mark(&line).len());
+            (number, line)
+        }))
     }
 
-    /// A reference that can read and subscribe, but not append.
+    /// A reference that can read and follow, but not append.
     pub fn read_only(&self) -> Result<Ref<Reader>> {
         for_caller(&Ref::new(Reader { document: grano::this::<Self>(), pace: self.pace.0.clone() }))
     }
@@ -95,9 +85,8 @@ impl Reader {
         Ok(Reply::later(self.pace.call(move || document.read(), String::len).await))
     }
 
-    /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.
-    pub async fn subscribe(&mut self, subscriber: Ref<dyn Subscriber>) -> Result<Reply<String>> {
-        let (document, subscriber) = (for_caller(&self.document)?, Ref::while_shared(&subscriber));
-        Ok(Reply::later(self.pace.call(move || document.subscribe(subscriber), String::len).await))
+    /// The lines after that number, or all, and then each new one. Each comes with its number.
+    pub fn follow(&self, after: Option<u64>) -> Forward<Stream<(u64, String)>> {
+        self.document.forward().follow(after)
     }
 }

@@ -2,7 +2,6 @@
 
 mod bot;
 mod document;
-mod feed;
 mod pace;
 mod paths;
 mod room;
@@ -10,7 +9,6 @@ mod share;
 
 pub use self::bot::Bot;
 pub use self::document::{Document, Reader};
-pub use self::feed::Subscriber;
 pub(crate) use self::room::{DEFAULT_OBJECT_BYTES, limit_objects_to};
 pub use self::share::{Entry, Folder, Share};
 use crate::App;

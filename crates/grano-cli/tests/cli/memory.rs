@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt, TryStreamExt};
-use grano::{Node, Peer, Ref, Reply, Result};
-use grano_cli::stock::{Document, Folder, Reader, Subscriber};
+use grano::{Node, Ref, Reply, Result};
+use grano_cli::stock::{Document, Folder, Reader};
 use grano_ocapn::{Config, Ocapn, SturdyRef};
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,35 +19,25 @@ use crate::stock::open;
 
 const MB: usize = 1_000_000;
 
-/// Counts the lines that come in order, and takes none while `is_stalled`.
-#[derive(grano::Trace)]
-struct Follower {
-    #[trace(skip)]
-    heard: watch::Sender<u64>,
-    #[trace(skip)]
-    is_stalled: watch::Receiver<bool>,
-}
-
-#[grano::object]
-impl Follower {
-    pub async fn appended(&mut self, number: u64, line: String) {
-        self.is_stalled.wait_for(|is_stalled| !is_stalled).await.unwrap();
-        if number == *self.heard.borrow() + 1 && line.starts_with(&format!("{number} ")) {
-            self.heard.send_replace(number);
-        }
-    }
-}
-
 struct Following {
     heard: watch::Receiver<u64>,
     is_stalled: watch::Sender<bool>,
 }
 
 impl Following {
-    async fn start(peer: &Peer, document: &Ref<Document>, is_stalled: bool) -> Result<Self> {
-        let (heard, is_stalled) = (watch::channel(0), watch::channel(is_stalled));
-        let follower = peer.host(Follower { heard: heard.0, is_stalled: is_stalled.1 });
-        document.subscribe(follower.cast::<dyn Subscriber>()).await?;
+    /// Counts the lines that come in order, and takes none after the first while `is_stalled`.
+    async fn start(document: &Ref<Document>, is_stalled: bool) -> Result<Self> {
+        let (heard, mut is_stalled) = (watch::channel(0), watch::channel(is_stalled));
+        let mut lines = document.follow(None).await?;
+        tokio::spawn(async move {
+            while let Ok(Some((number, line))) = lines.next().await
+                && is_stalled.1.wait_for(|is_stalled| !is_stalled).await.is_ok()
+                && number == *heard.0.borrow() + 1
+                && line.starts_with(&format!("{number} "))
+            {
+                heard.0.send_replace(number);
+            }
+        });
         Ok(Self { heard: heard.1, is_stalled: is_stalled.0 })
     }
 
@@ -115,7 +105,7 @@ async fn a_large_line_reaches_thousands_of_subscribers_no_faster_than_the_networ
     for _ in 0..100 {
         let peer = client.transient_peer();
         let document = open::<Document>(&peer, &site, "plan").await?;
-        followers.extend(try_join_all((0..15).map(|_| Following::start(&peer, &document, false))).await?);
+        followers.extend(try_join_all((0..15).map(|_| Following::start(&document, false))).await?);
     }
 
     let outage = gate.write().await;
@@ -135,8 +125,8 @@ async fn a_stalled_subscriber_holds_nobody_up_and_then_hears_every_line() -> Res
     let (site, client, document) = site_with_document().await?;
     let peer = client.transient_peer();
     let theirs = open::<Document>(&peer, &site, "plan").await?;
-    let mut stalled = try_join_all((0..8).map(|_| Following::start(&peer, &theirs, true))).await?;
-    let mut quick = Following::start(&peer, &theirs, false).await?;
+    let mut stalled = try_join_all((0..8).map(|_| Following::start(&theirs, true))).await?;
+    let mut quick = Following::start(&theirs, false).await?;
     let size = |number| if number % 100 == 0 { MB } else { 1000 };
     for first in (1..=5000).step_by(500) {
         try_join_all((first..first + 500).map(|number| document.append(line(number, size(number))))).await?;
@@ -170,7 +160,7 @@ async fn a_foreign_subscriber_does_not_wait_for_others_that_have_stopped_reading
         let peer = client.transient_peer();
         let ocapn = Ocapn::start(&peer, Config::default()).await.unwrap();
         let document = ocapn.open::<Document>(link).await?;
-        let following = try_join_all((0..subscriptions).map(|_| Following::start(&peer, &document, false)));
+        let following = try_join_all((0..subscriptions).map(|_| Following::start(&document, false)));
         clients.push((following.await?, document, ocapn));
     }
 
@@ -183,27 +173,14 @@ async fn a_foreign_subscriber_does_not_wait_for_others_that_have_stopped_reading
 }
 
 #[tokio::test]
-async fn a_document_has_room_again_for_each_subscriber_that_leaves() -> Result<()> {
-    let (site, client, document) = site_with_document().await?;
-    let peer = client.transient_peer();
-    let theirs = open::<Document>(&peer, &site, "plan").await?;
+async fn a_document_takes_over_ten_thousand_readers() -> Result<()> {
+    let (_site, _client, document) = site_with_document().await?;
     let mut followers = Vec::new();
-    for _ in 0..20 {
-        followers.extend(try_join_all((0..500).map(|_| Following::start(&peer, &theirs, false))).await?);
+    for _ in 0..21 {
+        followers.extend(try_join_all((0..500).map(|_| Following::start(&document, false))).await?);
     }
-    let other = client.transient_peer();
-    let others = open::<Document>(&other, &site, "plan").await?;
-    assert!(Following::start(&other, &others, false).await.is_err_and(|it| it.message().contains("10000")));
     document.append(line(1, 0)).await?;
     join_all(followers.iter_mut().map(|follower| follower.hears_up_to(1))).await;
-
-    client.remove_transient_peer(&peer).await?;
-    let subscribing = async {
-        while Following::start(&other, &others, false).await.is_err() {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), subscribing).await.unwrap();
     Ok(())
 }
 

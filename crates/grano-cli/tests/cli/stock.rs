@@ -1,25 +1,13 @@
 //! The stock objects, through their Rust interface.
 
+use std::io::{BufRead, BufReader};
+
 use grano::{ErrorKind, Node, Peer, Ref, Result, Ticket};
 use grano_cli::App;
-use grano_cli::stock::{Bot, Document, Folder, Reader, Share, Subscriber};
+use grano_cli::stock::{Bot, Document, Folder, Reader, Share};
 use rustix::process::Signal;
 
 use crate::site::Site;
-
-#[derive(Default)]
-struct Listener(Vec<(u64, String)>);
-
-#[grano::object]
-impl Listener {
-    pub fn appended(&mut self, number: u64, line: String) {
-        self.0.push((number, line));
-    }
-
-    pub fn heard(&self) -> &Vec<(u64, String)> {
-        &self.0
-    }
-}
 
 pub async fn open<T: grano::Interface>(peer: &Peer, site: &Site, name: &str) -> Result<Ref<T>> {
     peer.open::<T>(&site.read(&format!("{name}.ticket")).parse::<Ticket>()?).await
@@ -43,19 +31,22 @@ async fn subscribe_and_revoke(option: &str) -> Result<()> {
     let peer = client.transient_peer();
     let (document, reader) =
         (open::<Document>(&peer, &site, "plan").await?, open::<Reader>(&peer, &site, "reader").await?);
-    let (revoked, staying) = (peer.host(Listener::default()), peer.host(Listener::default()));
 
     document.append("one").await?;
-    assert_eq!(reader.subscribe(revoked.clone().cast::<dyn Subscriber>()).await?, "one\n");
-    document.read_only().subscribe(staying.clone().cast::<dyn Subscriber>()).await?;
+    let (mut revoked, mut staying) =
+        (reader.follow(None).await?, document.read_only().follow(Some(1)).await?);
+    assert_eq!(revoked.next().await?, Some((1, "one".into())));
     document.append("two").await?;
+    assert_eq!(revoked.next().await?, Some((2, "two".into())));
     assert_eq!(reader.clone().cast::<Document>().append("no").await.unwrap_err().kind(), ErrorKind::Invalid);
     site.run("ticket revoke carol reader.ticket").text();
     document.append("three").await?;
 
-    // Notices leave the document before its reply, in the same session.
-    assert_eq!(staying.heard().await?, [(2, "two".to_owned()), (3, "three".to_owned())]);
-    assert_eq!(revoked.heard().await?, [(2, "two".to_owned())]);
+    assert_eq!(
+        [staying.next().await?, staying.next().await?],
+        [(2, "two".into()), (3, "three".into())].map(Some)
+    );
+    assert_eq!(revoked.next().await.unwrap_err().kind(), ErrorKind::Revoked);
     Ok(())
 }
 
@@ -204,28 +195,18 @@ async fn a_share_and_its_folder_slow_a_sender_of_large_files_down() -> Result<()
     Ok(())
 }
 
-#[tokio::test]
-async fn a_line_that_its_subscribers_cannot_be_sent_takes_no_room() -> Result<()> {
-    let mut site = Site::running(1);
+#[test]
+fn a_call_prints_a_streams_items_as_they_come_until_it_is_revoked() {
+    let site = Site::running(1);
     site.furnish("node0", "carol", "document", "plan");
-    site.stop(0, Signal::INT);
-    site.set(0, "object_bytes", "10_000");
-    site.set(0, "quotas", "{ waiting_bytes = 1 }");
-    site.start(0);
-    site.await_ready(0);
-    let client = Node::builder().threads(1).start().await?;
-    let peer = client.transient_peer();
-    let document = open::<Document>(&peer, &site, "plan").await?;
-    document.subscribe(peer.host(Listener::default()).cast::<dyn Subscriber>()).await?;
-    // The notice of one line waits for its save, and leaves no room for the next.
-    let (line, mut refused) = ("x".repeat(400), 0);
-    for append in Vec::from_iter((0..18).map(|_| document.append(&line))) {
-        refused += usize::from(append.await.is_err());
+    let mut follow = site.command("call plan.ticket follow").spawn().unwrap();
+    let mut printed = BufReader::new(follow.stdout.take().unwrap()).lines();
+    for (line, expected) in [("one", r#"[1,"one"]"#), ("two", r#"[2,"two"]"#)] {
+        site.run(&format!("call plan.ticket append {line}")).text();
+        assert_eq!(printed.next().unwrap().unwrap(), expected);
     }
-    assert!(refused > 0);
-    while document.append(&line).await.err().is_none_or(|error| !error.message().contains("is full")) {}
-    assert_eq!(document.read().await?.lines().count(), 18);
-    Ok(())
+    site.run("ticket revoke carol plan.ticket").text();
+    assert_eq!(follow.wait().unwrap().code(), Some(77));
 }
 
 #[tokio::test]

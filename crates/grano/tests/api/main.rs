@@ -21,6 +21,7 @@ mod peers;
 mod readiness;
 mod reconnecting;
 mod scheduling;
+mod streams;
 mod support;
 mod truth;
 mod values;

@@ -1,28 +1,33 @@
-//! A search for any way in which saved references, forwards, posts and alarms outlast a revocation.
+//! A search for any way in which saved references, forwards, posts, alarms, streams and keys outlast a revocation.
 //!
 //! Like the simulator's heist, which has no ledgers, it knows none of the rules. Carol and Dave each have a secret
 //! safe, which Mallory reaches only through one grant, and a public one. She has a safe of her own too. She saves,
-//! fetches, forwards, mints and sets alarms at random, and is revoked. After that nothing may touch a secret safe.
+//! fetches, forwards, mints and sets alarms at random, and is revoked. After that nothing may touch a secret safe, or hear from one.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use grano::testing::Network;
-use grano::{Data, Error, Forward, Node, Peer, Ref, Result, SavedRef, This, Ticket};
+use grano::{Data, Error, Forward, Log, Node, Peer, Ref, Result, SavedRef, Stream, This, Ticket};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::sites::Site;
 
 const HOUR: Duration = Duration::from_secs(3600);
+
+const SECRET_SAFES: [(usize, &str); 3] = [(0, "secret"), (0, "inner"), (1, "secret")];
+
+type Diary = Stream<(u64, u8)>;
 
 /// It does whatever its callers ask.
 #[derive(Default, Data)]
 struct Safe {
     items: Vec<SavedRef<Safe>>,
     touches: u64,
+    diary: Log<u8>,
 }
 
 #[grano::object]
@@ -86,6 +91,35 @@ impl Safe {
         Ok(self.item(pick)?.forward().share())
     }
 
+    pub fn confide(&mut self) {
+        self.diary.push(0);
+    }
+
+    pub fn follow(&self) -> Diary {
+        self.diary.follow(0)
+    }
+
+    pub fn forward_follow(&self, pick: u8) -> Result<Forward<Diary>> {
+        Ok(self.item(pick)?.forward().follow())
+    }
+
+    pub fn relay(&self, diary: Diary, is_wrapped: bool) -> Diary {
+        if is_wrapped { Stream::new(diary) } else { diary }
+    }
+
+    pub async fn relay_item(this: &This<Self>, pick: u8) -> Result<Diary> {
+        this.read(|safe| safe.item(pick)).await??.follow().await.map(Stream::new)
+    }
+
+    pub fn list(&self, with: Ref<Safe>) -> Stream<Ref<Safe>> {
+        let items = (0..2).filter_map(|pick| self.item(pick).ok());
+        Stream::iter(Vec::from_iter(items.chain([Ref::while_shared(&with), grano::this()])))
+    }
+
+    pub fn get_once(&mut self, #[once] key: String, pick: u8) -> Result<Ref<Safe>> {
+        self.item(pick)
+    }
+
     pub fn touches(&self) -> u64 {
         self.touches
     }
@@ -140,11 +174,37 @@ async fn heist(seed: u64) -> Result<()> {
         }
     }
 
+    let mut diaries: Vec<Diary> = Vec::new();
+    for _ in 0..100 {
+        let [on, with] = [(); 2].map(|()| {
+            [&loot[..], &loot[..4]].choose(&mut random).unwrap().choose(&mut random).unwrap().clone()
+        });
+        let pick = random.random_range(..4u8);
+        match random.random_range(..if diaries.is_empty() { 1 } else { 6u8 }) {
+            0 => diaries.extend(on.follow().await),
+            1 => diaries.extend(on.forward_follow(pick).await),
+            2 => diaries.extend(on.relay_item(pick).await),
+            3 => loot.extend(on.get_once(pick.to_string(), pick).await),
+            4 => {
+                let Ok(mut items) = on.list(with).await else { continue };
+                while let Ok(Some(item)) = items.next().await {
+                    loot.push(item);
+                }
+            }
+            _ => {
+                let diary = diaries.swap_remove(random.random_range(..diaries.len()));
+                diaries.extend(on.relay(diary, pick < 2).await);
+            }
+        }
+    }
+    // Half of them are waiting when she is revoked.
+    join_all(diaries.iter_mut().step_by(2).map(|diary| timeout(Duration::from_secs(1), diary.next()))).await;
+
     let touches_in_an_hour = async |homes: &[(Node, Peer)]| {
         homes.iter().for_each(|(node, _)| network.set_date(node, network.date(node) + HOUR));
         sleep(Duration::from_secs(30)).await;
-        let safes = [(0, "secret"), (0, "inner"), (1, "secret")];
-        join_all(safes.map(async |(home, key)| homes[home].1.load::<Safe>(key).await?.touches().await)).await
+        join_all(SECRET_SAFES.map(async |(home, key)| homes[home].1.load::<Safe>(key).await?.touches().await))
+            .await
     };
     loot[3].haunt().await?;
     let (earlier, before) = (touches_in_an_hour(&homes).await, touches_in_an_hour(&homes).await);
@@ -154,6 +214,16 @@ async fn heist(seed: u64) -> Result<()> {
     );
 
     carol.revoke(secrets[0].grant_id()).await?;
+    let mut own = top.follow().await?;
+    for (home, key) in SECRET_SAFES {
+        homes[home].1.load::<Safe>(key).await?.confide().await?;
+    }
+    assert!(own.next().await?.is_some());
+    for heard in
+        join_all(diaries.iter_mut().map(|diary| timeout(Duration::from_secs(30), diary.next()))).await
+    {
+        assert!(!matches!(heard, Ok(Ok(_))), "seed {seed}");
+    }
     for restarts in [false, true] {
         for (home, site) in homes.iter_mut().zip(&sites).filter(|_| restarts) {
             home.0.close().await;

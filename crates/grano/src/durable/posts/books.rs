@@ -16,7 +16,7 @@ use super::drafts::{Cause, Desk, Draft, Terms};
 use super::office::{Job, News, Queue};
 use super::receipts::Receipts;
 use super::rows::{self, Alarm, AlarmId, Alarms, Keys, Letter, Run, Stream, Under};
-use super::{failures, millis};
+use super::{failures, keyed, millis};
 use crate::durable::outbox::Outbox;
 use crate::durable::parcel::Stake;
 use crate::durable::records;
@@ -42,6 +42,7 @@ pub(super) struct Pages {
     pub rung: HashSet<AlarmId>,
     /// By their keys in the ledger.
     pub receipts: HashMap<Vec<u8>, Receipts>,
+    pub keyed: keyed::Recent,
 }
 
 struct Outgoing {
@@ -128,11 +129,14 @@ impl Desk {
     /// Adds the turn's posts to the batch that makes its save take effect. `caller` is told if an alarm is lost.
     pub fn write(&mut self, batch: &mut Batch, caller: &Arc<Stake>) -> Result<Mail> {
         let mut mail = Mail::default();
-        if self.cause.is_none() && self.drafts.is_empty() {
+        if self.cause.is_none() && self.drafts.is_empty() && self.keyed.is_none() {
             return Ok(mail);
         }
         let Self { outbox, books, .. } = self;
         books.forget_what_is_committed(outbox);
+        if let Some(entry) = self.keyed.take() {
+            books.pages().keyed.write(*entry, outbox, batch);
+        }
         let (space, sender) = (outbox.tenant.space, &outbox.name);
         let (keys, mut firsts) = (Keys::of(space, sender), Firsts::default());
         let (mut streams, mut unvouched, mut has_counted) = (HashMap::new(), None, false);

@@ -10,7 +10,7 @@ use super::books::Books;
 use super::office::News;
 use super::receipts::Receipt;
 use super::rows::{Alarm, AlarmId, Content};
-use super::{Millis, invalid, millis};
+use super::{Millis, invalid, keyed, millis};
 use crate::durable::grants::SavedAccess;
 use crate::durable::outbox::Outbox;
 use crate::durable::records;
@@ -42,6 +42,8 @@ pub(in crate::durable) struct Desk {
     pub(super) access: Option<SavedAccess>,
     /// Why the method did not start or has failed, if nobody waits for its answer.
     pub(super) failure: Option<Error>,
+    /// Present if its call has a new key.
+    pub(super) keyed: Option<Box<keyed::Entry>>,
 }
 
 /// What the turn of a post records about that.
@@ -65,13 +67,18 @@ scoped_tls::scoped_thread_local!(static DESK: RefCell<Desk>);
 
 impl Desk {
     pub fn new(outbox: Arc<Outbox>, books: Books) -> RefCell<Self> {
-        let (drafts, bytes, cause, access, failure) = Default::default();
-        RefCell::new(Self { outbox, books, drafts, bytes, cause, access, failure })
+        let (drafts, bytes, cause, access, failure, keyed) = Default::default();
+        RefCell::new(Self { outbox, books, drafts, bytes, cause, access, failure, keyed })
     }
 
     /// Runs the program's code, which may post.
     pub fn attend<R>(desk: &RefCell<Self>, code: impl FnOnce() -> R) -> R {
         DESK.set(desk, code)
+    }
+
+    /// `None` outside such a turn.
+    pub(super) fn with<R>(work: impl FnOnce(&mut Self) -> R) -> Option<R> {
+        DESK.is_set().then(|| DESK.with(|desk| work(&mut desk.borrow_mut())))
     }
 
     fn take(&mut self, Post { to, call, when, is_outright, fallback }: Post) -> Result<()> {
@@ -176,7 +183,5 @@ pub fn post<T: Interface + ?Sized>() -> T::Poster {
 
 /// For a method whose answer nobody waits for, which a post's is.
 pub(crate) fn note_failure(error: &Error) {
-    if DESK.is_set() {
-        DESK.with(|desk| desk.borrow_mut().failure = Some(error.clone()));
-    }
+    Desk::with(|desk| desk.failure = Some(error.clone()));
 }

@@ -11,6 +11,7 @@ mod books;
 mod courier;
 mod drafts;
 mod failures;
+pub(crate) mod keyed;
 mod office;
 mod opening;
 mod receipts;

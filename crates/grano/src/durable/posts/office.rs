@@ -20,7 +20,7 @@ use super::courier::Courier;
 use super::drafts::MAX_POST;
 use super::receipts::WINDOW;
 use super::rows::{self, AlarmId, Keys, Letter};
-use super::{Millis, failures, millis};
+use super::{Millis, failures, keyed, millis};
 use crate::durable::group::{Group, Tenant};
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
@@ -203,6 +203,7 @@ pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) 
                 if let Ok(term) = tenant.term_in(term) {
                     take_up(&tenant, &term).await;
                     tidy(delete(&term, failures::outdated(&term, tenant.space))).await;
+                    tidy(delete(&term, keyed::outdated(&term, tenant.space))).await;
                 }
             }
             sleep(SEARCH_EVERY).await;

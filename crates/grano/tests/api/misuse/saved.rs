@@ -105,3 +105,11 @@ struct Around {
     #[serde(flatten)]
     open: Open, //~ move the `Rest` to the outer struct
 }
+
+struct Keyed;
+
+#[grano::object]
+impl Keyed {
+    pub fn look(&self, #[once] key: String) {} //~ `#[once]` is for a `&mut self` method
+    pub fn twice(&mut self, #[once] one: String, #[once] two: String) {} //~ one `#[once]` parameter at most
+}

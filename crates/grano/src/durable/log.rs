@@ -1,0 +1,225 @@
+//! A numbered list inside a saved object, which readers follow.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::panic::{RefUnwindSafe, UnwindSafe};
+use std::sync::{Arc, OnceLock};
+
+use futures_util::stream;
+use grano_vat::{Responder, turn};
+use tokio::sync::watch;
+
+use crate::data::shape::Shape;
+use crate::data::{self, Fault, Read, Reader, Writer};
+use crate::{Data, Error, ErrorKind, OwnedData, Result, Stream, Table, Trace, Tracer};
+
+/// A list that grows at its end, and that any number of readers can [follow](Self::follow). Its items count from 1.
+///
+/// ```
+/// use grano::{Log, Stream};
+///
+/// #[derive(Default, grano::Data)]
+/// struct Chat {
+///     lines: Log<String>,
+/// }
+///
+/// #[grano::object]
+/// impl Chat {
+///     pub fn say(&mut self, line: String) -> u64 {
+///         self.lines.push(line)
+///     }
+///
+///     pub fn follow(&self, after: u64) -> Stream<(u64, String)> {
+///         self.lines.follow(after)
+///     }
+/// }
+/// ```
+///
+/// It is saved as a `Table<u64, T>` is, so a save writes only what has been pushed. An object that is not saved can have one too.
+pub struct Log<T> {
+    items: Table<u64, Arc<T>>,
+    /// Present once it has been followed.
+    shown: OnceLock<watch::Sender<Shown<T>>>,
+}
+
+/// What readers share, so that they take none of the object's turns.
+struct Shown<T> {
+    /// How many items have been forgotten.
+    forgotten: u64,
+    items: VecDeque<Arc<T>>,
+    /// The number of the last that is known to be saved.
+    saved: u64,
+}
+
+impl<T> Log<T> {
+    /// An empty log.
+    pub fn new() -> Self {
+        Self { items: Table::new(), shown: OnceLock::new() }
+    }
+
+    /// The number of the last item, or 0.
+    pub fn last_number(&self) -> u64 {
+        self.items.last_key_value().map_or(0, |(number, _)| *number)
+    }
+
+    /// The item of that number, unless it has been forgotten.
+    pub fn get(&self, number: u64) -> Option<&T> {
+        self.items.get(&number).map(|item| &**item)
+    }
+
+    /// The items that have not been forgotten, with their numbers.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (u64, &T)> + ExactSizeIterator {
+        self.items.iter().map(|(number, item)| (*number, &**item))
+    }
+
+    /// Forgets the items before that number, but never the last. A reader who has yet to get one of them fails.
+    pub fn forget_before(&mut self, number: u64) {
+        for number in self.forgotten() + 1..number.min(self.last_number()) {
+            self.items.remove(&number);
+            let _dropped_once_unlocked = self.show(|shown| {
+                shown.forgotten = number;
+                shown.items.pop_front()
+            });
+        }
+    }
+
+    fn forgotten(&self) -> u64 {
+        self.items.first_key_value().map_or(0, |(number, _)| number - 1)
+    }
+
+    /// It wakes no reader.
+    fn show<R>(&self, change: impl FnOnce(&mut Shown<T>) -> R) -> Option<R> {
+        let mut result = None;
+        self.shown.get()?.send_if_modified(|shown| {
+            result = Some(change(shown));
+            false
+        });
+        result
+    }
+}
+
+impl<T: Send + Sync + 'static> Log<T> {
+    /// Adds an item, and returns its number. Readers get it once it is saved.
+    pub fn push(&mut self, item: T) -> u64 {
+        let (number, item) = (self.last_number() + 1, Arc::new(item));
+        self.show(|shown| shown.items.push_back(item.clone()));
+        self.items.insert(number, item);
+        self.publish();
+        number
+    }
+
+    /// The items after that number, and then each new one, with their numbers. The stream keeps the object in memory.
+    ///
+    /// It breaks when the object is unloaded, as at a restart. Follow again from the last number, as
+    /// [`Stream::resuming`] does. It fails as `Invalid` rather than skip a forgotten item, or if there is no item `after`.
+    pub fn follow(&self, after: u64) -> Stream<(u64, T)>
+    where
+        T: Clone,
+    {
+        if after > self.last_number() {
+            let why = format_args!("the log ends at {}, so it has no item {after}", self.last_number());
+            return Stream::new(stream::iter([Err(Error::new(ErrorKind::Invalid, why))]));
+        }
+        let all =
+            || Shown { forgotten: self.forgotten(), items: self.items.values().cloned().collect(), saved: 0 };
+        let (shown, object) =
+            (self.shown.get_or_init(|| watch::Sender::new(all())).subscribe(), turn::this());
+        self.publish();
+        Stream::new(stream::try_unfold((shown, after + 1, object), async |(mut shown, number, object)| {
+            let item = T::clone(&*item(&mut shown, number).await?);
+            Ok(Some(((number, item), (shown, number + 1, object))))
+        }))
+    }
+
+    /// Shows readers all that is here, once it is saved. A saved object's replies wait for just that, so this is one.
+    fn publish(&self) {
+        let last = self.last_number();
+        let is_awaited = |shown: &&watch::Sender<Shown<T>>| !shown.is_closed() && shown.borrow().saved < last;
+        let Some(shown) = self.shown.get().filter(is_awaited).cloned() else { return };
+        let tell = move |outcome: Result<_>| {
+            shown.send_if_modified(|Shown { saved, .. }| {
+                let is_news = outcome.is_ok() && *saved < last;
+                if is_news {
+                    *saved = last;
+                }
+                is_news
+            });
+        };
+        Responder::callback(tell).reply(Ok(Default::default()));
+    }
+}
+
+async fn item<T>(shown: &mut watch::Receiver<Shown<T>>, number: u64) -> Result<Arc<T>> {
+    let gone = |_| Error::not_delivered("the log was unloaded or replaced: follow it again");
+    // Tokio would otherwise cut each batch short.
+    let shown =
+        tokio::task::unconstrained(shown.wait_for(|shown| shown.saved >= number)).await.map_err(gone)?;
+    let index = number.checked_sub(shown.forgotten + 1).ok_or_else(|| {
+        let why = format_args!("the log has forgotten item {number}, and goes on after {}", shown.forgotten);
+        Error::new(ErrorKind::Invalid, why)
+    })?;
+    Ok(shown.items[index as usize].clone())
+}
+
+impl<T: Data> Data for Log<T> {
+    const SHAPE: &'static Shape = Table::<u64, T>::SHAPE;
+    const HAS_BLANK: bool = true;
+
+    fn is_blank(this: &Self) -> bool {
+        this.items.is_empty()
+    }
+
+    fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        Data::write(&this.items, to)
+    }
+
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        // A reader shares the items, but holds their object too.
+        if !T::SHAPE.is_scalar() {
+            this.iter().for_each(|(_, item)| T::show_references(item, tracer));
+        }
+    }
+}
+
+impl<'de, T: OwnedData> Read<'de> for Log<T> {
+    fn read(from: &mut Reader<'de>) -> data::Result<Self> {
+        let log = Self { items: Table::read(from)?, shown: OnceLock::new() };
+        if log.items.contains_key(&0) || log.last_number() - log.forgotten() != log.items.len() as u64 {
+            return Err(Fault::new("a log's numbers must follow one another, and start at 1 or later"));
+        }
+        Ok(log)
+    }
+}
+
+impl<T> Default for Log<T> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+/// It numbers them from 1.
+impl<T> FromIterator<T> for Log<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        Self { items: (1..).zip(items.into_iter().map(Arc::new)).collect(), shown: OnceLock::new() }
+    }
+}
+
+impl<T: fmt::Debug> fmt::Debug for Log<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.items.fmt(f)
+    }
+}
+
+impl<T: Trace> Trace for Log<T> {
+    const PLAIN: bool = T::PLAIN;
+
+    fn trace(&self, tracer: &mut Tracer<'_>) {
+        if !T::PLAIN {
+            self.iter().for_each(|(_, item)| item.trace(tracer));
+        }
+    }
+}
+
+// These tell `#[grano::object]` that a log of plain data holds no references.
+impl<T: UnwindSafe> UnwindSafe for Log<T> {}
+impl<T: RefUnwindSafe> RefUnwindSafe for Log<T> {}

@@ -1,0 +1,57 @@
+//! Answers a call of a method that has a `#[once]` parameter.
+
+use grano_vat::{Error, ErrorKind, Payload};
+
+use super::incoming::{Answer, ByteString, Request, failed};
+use crate::durable::keyed::{FirstCall, hash};
+use crate::{Data, Result, data};
+
+/// Tells a repeat from another call with the same key. A call that brings a reference has none.
+pub struct Print(Option<[u8; 24]>);
+
+pub struct FirstAnswer(Answer, FirstCall);
+
+impl Request {
+    pub fn print(&self) -> Print {
+        Print(self.payload.caps.is_empty().then(|| hash(&self.payload.bytes)))
+    }
+}
+
+impl Answer {
+    /// `None` if the call has been answered without its method.
+    pub fn once(self, key: &str, Print(print): Print) -> Option<FirstAnswer> {
+        let why = "a call with a key carries only data, since a repeat's references could not be compared";
+        let print = print.ok_or_else(|| Err(Error::new(ErrorKind::Invalid, why)));
+        match print.and_then(|print| FirstCall::check(key, print)) {
+            Ok(call) => return Some(FirstAnswer(self, call)),
+            Err(result) => self.give(result),
+        }
+        None
+    }
+
+    fn give(self, result: Result<Payload>) {
+        match result {
+            Ok(payload) => self.responder.answer(Ok(payload)),
+            Err(error) => self.refuse(error),
+        }
+    }
+}
+
+impl FirstAnswer {
+    pub fn value<T: Data + ?Sized>(self, value: &T) {
+        self.give(data::encode(value).map_err(|error| failed(&error)));
+    }
+
+    pub fn bytes(self, bytes: &[u8]) {
+        self.value(&ByteString(bytes.into()));
+    }
+
+    pub fn fail(self, error: impl Into<Box<dyn std::error::Error + Send + Sync>>) {
+        self.give(Err(failed(&*error.into())));
+    }
+
+    fn give(self, result: Result<Payload>) {
+        self.1.finish(&result);
+        self.0.give(result);
+    }
+}

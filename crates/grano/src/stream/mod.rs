@@ -1,0 +1,175 @@
+//! Items that their reader pulls. A stream travels as a reference to its [source], whose one method gives the next batch.
+
+mod remote;
+mod source;
+
+use std::fmt;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use futures_util::StreamExt;
+use futures_util::stream::{self, BoxStream};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use self::remote::Remote;
+use crate::data::shape::Shape;
+use crate::data::{self, Fault, Read, Reader, Writer};
+use crate::{Any, Data, Error, OwnedData, Ref, Result, Trace, Tracer};
+
+/// Gives a list of items, which may be empty, or nil at the end.
+const NEXT: &str = "next";
+
+/// Items that come one after another, as fast as their reader takes them. A method can take one or return one.
+///
+/// ```
+/// use grano::{Result, Stream};
+///
+/// struct Abacus;
+///
+/// #[grano::object]
+/// impl Abacus {
+///     pub fn count(&self, to: u64) -> Stream<u64> {
+///         Stream::iter(1..=to)
+///     }
+///
+///     pub async fn sum(&self, mut numbers: Stream<u64>) -> Result<u64> {
+///         let mut sum = 0;
+///         while let Some(number) = numbers.next().await? {
+///             sum += number;
+///         }
+///         Ok(sum)
+///     }
+/// }
+///
+/// # #[tokio::main] async fn main() -> Result<()> {
+/// # let network = grano::testing::Network::new();
+/// # let abacus = network.peer().await.host(Abacus);
+/// assert_eq!(abacus.sum(abacus.count(100).await?).await?, 5050);
+/// # Ok(()) }
+/// ```
+///
+/// - It travels as a reference, and breaks or is revoked as one. One that a method sends also ends with its caller's access.
+/// - It has one reader, and cannot be passed on once it has been read from, except inside a [new](Self::new) one.
+/// - Dropping it drops whatever makes its items.
+/// - It is a `futures` stream of `Result<T>` too.
+#[must_use = "a stream makes its items only when it is read"]
+pub struct Stream<T>(Mutex<State<T>>);
+
+enum State<T> {
+    /// It has not been sent, so no object stands for it.
+    Local(BoxStream<'static, Result<T>>),
+    Remote(Remote<T>),
+    Ended(Option<Error>),
+}
+
+impl<T: Send + 'static> Stream<T> {
+    /// The items of a `futures` stream, up to its first error. It is polled only when the reader asks for more.
+    pub fn new(items: impl futures_util::Stream<Item = Result<T>> + Send + 'static) -> Self {
+        Self(State::Local(items.boxed()).into())
+    }
+
+    /// The items of an iterator, which may be endless.
+    pub fn iter(items: impl IntoIterator<Item = T, IntoIter: Send + 'static>) -> Self {
+        Self::new(stream::iter(items.into_iter().map(Ok)))
+    }
+}
+
+impl<T: OwnedData> Stream<T> {
+    /// The next item, or `None` at the end. It is safe to cancel, as in `tokio::select!`.
+    ///
+    /// # Errors
+    ///
+    /// If the stream has failed, broken or been revoked, which is final. No item before the error is missing.
+    #[expect(clippy::should_implement_trait, reason = "it is asynchronous")]
+    pub fn next(&mut self) -> impl Future<Output = Result<Option<T>>> {
+        poll_fn(|context| self.poll(context))
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<T>>> {
+        let state = self.0.get_mut();
+        let item = match state {
+            State::Local(items) => ready!(items.poll_next_unpin(context)).transpose(),
+            State::Remote(remote) => ready!(remote.poll(context)),
+            State::Ended(error) => error.clone().map_or(Ok(None), Err),
+        };
+        if !matches!(item, Ok(Some(_))) {
+            *state = State::Ended(item.as_ref().err().cloned());
+        }
+        Poll::Ready(item)
+    }
+}
+
+/// It ends once all senders are dropped. They wait while the channel is full, and fail when the reader has gone.
+impl<T: Send + 'static> From<mpsc::Receiver<T>> for Stream<T> {
+    fn from(mut items: mpsc::Receiver<T>) -> Self {
+        Self::new(stream::poll_fn(move |context| items.poll_recv(context)).map(Ok))
+    }
+}
+
+impl<T> Unpin for Stream<T> {}
+
+impl<T: OwnedData> futures_util::Stream for Stream<T> {
+    type Item = Result<T>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Result<T>>> {
+        match self.0.get_mut() {
+            State::Ended(_) => Poll::Ready(None),
+            _ => self.get_mut().poll(context).map(Result::transpose),
+        }
+    }
+}
+
+data::serde::never!([T] Stream<T>);
+
+impl<T: Data + 'static> Data for Stream<T> {
+    const SHAPE: &'static Shape = Ref::<Any>::SHAPE;
+
+    fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        if to.is_save {
+            return Err(Fault::new(
+                "a `Stream` cannot be saved: save a `Log`, or keep it in an `Unsaved` field",
+            ));
+        }
+        let mut state = this.0.lock();
+        let remote = match std::mem::replace(&mut *state, State::Ended(None)) {
+            State::Local(items) => Remote::new(source::host(items)),
+            State::Ended(error) => Remote::new(source::host::<T>(stream::iter(error).map(Err).boxed())),
+            State::Remote(remote) => remote,
+        };
+        let written = match remote.is_begun {
+            true => {
+                Err(Fault::new("this stream has been read from: pass the rest on as `Stream::new(stream)`"))
+            }
+            false => to.reference(remote.source.as_cap()),
+        };
+        *state = State::Remote(remote);
+        written
+    }
+
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        this.trace(tracer);
+    }
+}
+
+impl<'de, T: Data + 'static> Read<'de> for Stream<T> {
+    fn read(from: &mut Reader<'de>) -> data::Result<Self> {
+        Ok(Self(State::Remote(Remote::new(from.reference()?)).into()))
+    }
+}
+
+impl<T> Trace for Stream<T> {
+    fn trace(&self, tracer: &mut Tracer<'_>) {
+        match self.0.try_lock().as_deref() {
+            Some(State::Remote(remote)) => remote.source.trace(tracer),
+            _ => tracer.skip(),
+        }
+    }
+}
+
+impl<T> fmt::Debug for Stream<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Stream<{}>", std::any::type_name::<T>())
+    }
+}

@@ -1,0 +1,81 @@
+//! The reader's side of a stream. It asks for one batch while it hands out the last.
+
+use std::task::{Context, Poll, ready};
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+
+use super::NEXT;
+use crate::glue::{Outgoing, Target};
+use crate::{Any, CallOptions, Canceller, Error, ErrorKind, OwnedData, Ref, Reply, Result};
+
+pub(super) struct Remote<T> {
+    pub source: Ref<Any>,
+    pub is_begun: bool,
+    items: std::vec::IntoIter<T>,
+    asking: Option<(Reply<Option<Vec<T>>>, Canceller)>,
+    /// The wait after a refusal.
+    room: Option<BoxFuture<'static, ()>>,
+    /// A call that is revoked while it waits has only `Failed`. One more call tells whether that is why.
+    failure: Option<Error>,
+}
+
+impl<T> Remote<T> {
+    pub fn new(source: grano_vat::Cap) -> Self {
+        let (items, asking, room, failure) = Default::default();
+        Self { source: Ref::from_cap(source), is_begun: false, items, asking, room, failure }
+    }
+
+    fn ask(&mut self) -> &mut Reply<Option<Vec<T>>> {
+        self.is_begun = true;
+        let call = || Outgoing::new(NEXT, 0).call(Target::of(self.source.as_cap()));
+        &mut self.asking.get_or_insert_with(|| CallOptions::new().cancellable(call)).0
+    }
+}
+
+impl<T: OwnedData> Remote<T> {
+    pub fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<T>>> {
+        loop {
+            if let Some(item) = self.items.next() {
+                return Poll::Ready(Ok(Some(item)));
+            } else if let Some(room) = &mut self.room {
+                ready!(room.poll_unpin(context));
+                self.room = None;
+            }
+            let answer = ready!(self.ask().poll_unpin(context));
+            self.asking = None;
+            match (answer, self.failure.take()) {
+                (Err(error), _) if error.kind() == ErrorKind::Revoked || error.is_broken() => {
+                    return Poll::Ready(Err(error));
+                }
+                (_, Some(failure)) => return Poll::Ready(Err(failure)),
+                (Ok(None), None) => return Poll::Ready(Ok(None)),
+                (Ok(Some(items)), None) => {
+                    self.items = items.into_iter();
+                    self.ask();
+                }
+                (Err(error), None) => match error.kind() {
+                    ErrorKind::Failed => self.failure = Some(error),
+                    ErrorKind::Overloaded => self.room = Some(room_at(self.source.clone()).boxed()),
+                    _ => return Poll::Ready(Err(error)),
+                },
+            }
+        }
+    }
+}
+
+/// `ready` knows nothing of a host's quotas, so there is a pause too.
+async fn room_at(source: Ref<Any>) {
+    if let Some(holder) = source.as_cap().holding_peer() {
+        let pause = std::time::Duration::from_millis(rand::random_range(50..250));
+        crate::Peer::from_raw(holder).sleep(pause).await;
+    }
+    source.ready().await;
+}
+
+impl<T> Drop for Remote<T> {
+    /// The call would keep the source alive until its next item.
+    fn drop(&mut self) {
+        self.asking.iter().for_each(|(_, call)| call.cancel());
+    }
+}

@@ -1,0 +1,129 @@
+//! The object that stands for a stream at its maker.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Context, Poll};
+
+use futures_util::stream::{self, BoxStream};
+use futures_util::{FutureExt, StreamExt};
+use grano_vat::{BoxFuture, Call, Cap, Method, Payload, Servant, turn};
+use parking_lot::Mutex;
+
+use super::NEXT;
+use crate::data::{self, Head, Writer};
+use crate::{Data, Description, Error, MethodDescription, Result, describe};
+
+/// A batch ends with the item that reaches any of these.
+const BATCH_BYTES: usize = 1 << 20;
+const BATCH_ITEMS: usize = 16_384;
+const BATCH_REFERENCES: usize = 256;
+
+type Items<T> = BoxStream<'static, Result<T>>;
+
+/// It is no `#[object]`, so that an error keeps its kind: a reader resumes after a break, and not after a failure.
+struct Source<T>(Mutex<Result<Items<T>>>);
+
+/// It takes the running call's gates, since a first-contact ticket would not add its own.
+pub(super) fn host<T: Data + 'static>(items: Items<T>) -> Cap {
+    Cap::new(Box::new(Source(Ok(items).into()))).through_all(&turn::gates()).unwrap_or_else(Cap::broken)
+}
+
+impl<T: Data + 'static> Source<T> {
+    async fn next(&self) -> Result<Payload> {
+        let busy = Error::failed("this stream has another reader, or its code has panicked");
+        let mut rest = {
+            let mut state = self.0.lock();
+            state.as_ref().map_err(Error::clone)?;
+            std::mem::replace(&mut *state, Err(busy))
+        };
+        let batch = tokio::select! {
+            biased;
+            batch = poll_fn(|context| take(&mut rest, context)) => batch,
+            nothing = interruption() => nothing,
+        };
+        *self.0.lock() = rest;
+        batch
+    }
+}
+
+/// The answer to a call that should wait no longer.
+async fn interruption() -> Result<Payload> {
+    let mut leaving = pin!(crate::host_leaving());
+    // A call that such a host has still let in would come straight back.
+    let is_staying = (&mut leaving).now_or_never().is_none();
+    tokio::select! {
+        biased;
+        why = turn::caller_gone() => Err(why),
+        () = leaving, if is_staying => data::encode(&Vec::<()>::new()),
+    }
+}
+
+/// Takes the items that are ready. An end or an error that follows some is left for the next call.
+fn take<T: Data + 'static>(rest: &mut Result<Items<T>>, context: &mut Context<'_>) -> Poll<Result<Payload>> {
+    let (mut batch, mut count) = (Payload::default(), 0);
+    while batch.bytes.len() < BATCH_BYTES && count < BATCH_ITEMS && batch.caps.len() < BATCH_REFERENCES {
+        let before = (batch.bytes.len(), batch.caps.len());
+        let write = |item| Writer::for_call(&mut batch).deeper(true, |to| T::write(&item, to));
+        match rest.as_mut().map(|items| items.poll_next_unpin(context)) {
+            Ok(Poll::Ready(Some(item))) => {
+                match item.map(write).and_then(|it| it.map_err(data::Fault::not_encoded)) {
+                    Ok(()) => count += 1,
+                    Err(error) => {
+                        batch.bytes.truncate(before.0);
+                        batch.caps.truncate(before.1);
+                        // A reader would take that kind for a refusal of its call, and ask for ever.
+                        *rest = Err(if error.kind() == crate::ErrorKind::Overloaded {
+                            error.for_started()
+                        } else {
+                            error
+                        });
+                    }
+                }
+            }
+            Ok(Poll::Ready(None)) => {
+                *rest = Ok(stream::poll_fn(|_| Poll::Ready(None)).boxed());
+                if count == 0 {
+                    return Poll::Ready(data::encode(&()));
+                }
+                break;
+            }
+            _ if count > 0 => break,
+            Ok(Poll::Pending) => return Poll::Pending,
+            Err(error) => return Poll::Ready(Err(error.clone())),
+        }
+    }
+    let mut head = Vec::new();
+    Head::List(count).write(&mut head);
+    // It may wait for a slow reader, so it keeps no spare room.
+    Poll::Ready(Ok(Payload { bytes: [head, batch.bytes].concat(), caps: batch.caps }))
+}
+
+impl<T: Data + 'static> Servant for Source<T> {
+    fn method(&self, name: &str) -> Option<Method> {
+        let index = [NEXT, describe::METHOD].iter().position(|it| *it == name)? as u32;
+        Some(Method { index, exclusive: false, is_async: name == NEXT })
+    }
+
+    fn call(&self, call: Call) {
+        let next = MethodDescription {
+            name: NEXT.into(),
+            doc: "Waits for items. The list may be empty, and there is none at the end.".into(),
+            params: Vec::new(),
+            returns: "Option<Vec<Value>>".into(),
+        };
+        let (name, doc) = (self.type_name().into(), "Items that their one reader pulls.".into());
+        call.responder.reply(data::encode(&Description { name, doc, methods: vec![next] }));
+    }
+
+    fn call_async(&self, call: Call) -> BoxFuture<'_> {
+        Box::pin(async move { call.responder.reply(self.next().await) })
+    }
+
+    fn may_hide_references(&self) -> bool {
+        true
+    }
+
+    fn type_name(&self) -> &'static str {
+        "Stream"
+    }
+}

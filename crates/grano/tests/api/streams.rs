@@ -1,0 +1,191 @@
+//! Streams between nodes.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::{TryStreamExt, stream};
+use grano::testing::{Network, give};
+use grano::{Any, Bytes, Error, ErrorKind, Peer, Ref, Result, Revoker, Stream, Trace, Value};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+const A_WHILE: Duration = Duration::from_secs(3);
+
+#[derive(Default, Trace)]
+struct Spring {
+    #[trace(skip)]
+    made: Arc<AtomicU64>,
+    #[trace(skip)]
+    taps: Vec<mpsc::Sender<u64>>,
+    kept: Option<Stream<u64>>,
+}
+
+#[grano::object]
+impl Spring {
+    pub fn count(&self, to: u64) -> Stream<u64> {
+        Stream::iter(0..to)
+    }
+
+    pub fn blocks(&self) -> Stream<Bytes> {
+        let made = self.made.clone();
+        Stream::iter(
+            std::iter::repeat(Bytes::from(vec![7; 1 << 16])).inspect(move |_| _ = made.fetch_add(1, Relaxed)),
+        )
+    }
+
+    pub fn made(&self) -> u64 {
+        self.made.load(Relaxed)
+    }
+
+    pub fn tap(&mut self) -> Stream<u64> {
+        let (tap, items) = mpsc::channel(8);
+        self.taps.push(tap);
+        items.into()
+    }
+
+    /// Returns how many taps are open.
+    pub fn pour(&mut self, item: u64) -> usize {
+        self.taps.iter().filter(|tap| tap.try_send(item).is_ok()).count()
+    }
+
+    pub fn go_wrong(&self, panics: bool) -> Stream<u64> {
+        Stream::new(stream::iter((0..).map(move |item| match item {
+            2 if panics => panic!("as asked"),
+            2 => Err(Error::overloaded("as asked")),
+            _ => Ok(item),
+        })))
+    }
+
+    pub fn springs(&self) -> Stream<Ref<Spring>> {
+        Stream::iter((0..1000).map(|_| Ref::new(Spring::default())))
+    }
+
+    pub async fn sum(&self, items: Stream<u64>) -> Result<u64> {
+        items.try_fold(0, async |sum, item| Ok(sum + item)).await
+    }
+
+    pub fn double(&self, items: Stream<u64>) -> Stream<u64> {
+        Stream::new(items.map_ok(|item| 2 * item))
+    }
+
+    pub fn keep(&mut self, items: Stream<u64>) {
+        self.kept = Some(items);
+    }
+
+    pub async fn next_kept(&mut self) -> Result<Option<u64>> {
+        self.kept.as_mut().unwrap().next().await
+    }
+}
+
+/// A new node's spring, which it shares with `holder`.
+async fn shared(network: &Network, holder: &Peer) -> Result<(Ref<Spring>, Revoker, Ref<Spring>, Peer)> {
+    let host = network.peer().await;
+    let own = host.host(Spring::default());
+    let (share, revoker) = own.revocable()?;
+    Ok((give(&host, &share, holder).await?, revoker, own, host))
+}
+
+#[tokio::test(start_paused = true)]
+async fn items_go_either_way_and_to_a_third_node_in_order() -> Result<()> {
+    let network = Network::new();
+    let alice = network.peer().await;
+    let (carols, daves) = (shared(&network, &alice).await?, shared(&network, &alice).await?);
+    let (carols, daves) = (&carols.0, &daves.0);
+    for count in [0, 1, 40_000] {
+        let sum = (0..count).sum::<u64>();
+        assert!(carols.count(count).await?.try_collect::<Vec<_>>().await?.into_iter().eq(0..count));
+        assert_eq!(carols.sum(Stream::iter(0..count)).await?, sum);
+        assert_eq!(daves.sum(carols.count(count).await?).await?, sum);
+        assert_eq!(daves.sum(carols.double(Stream::iter(0..count)).await?).await?, 2 * sum);
+    }
+    let mut begun = carols.count(4).await?;
+    assert_eq!((begun.next().await?, begun.next().await?), (Some(0), Some(1)));
+    assert_eq!(daves.sum(&begun).await.unwrap_err().kind(), ErrorKind::Invalid);
+    assert_eq!(daves.sum(Stream::new(begun)).await?, 5);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_maker_is_two_batches_ahead_of_its_reader_at_most() -> Result<()> {
+    let network = Network::new();
+    let (spring, ..) = &shared(&network, &network.peer().await).await?;
+    let mut blocks = spring.blocks().await?;
+    sleep(A_WHILE).await;
+    assert_eq!(spring.made().await?, 0);
+    blocks.next().await?;
+    sleep(A_WHILE).await;
+    assert_eq!(spring.made().await?, 32);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_can_be_cancelled_and_a_drop_ends_the_maker() -> Result<()> {
+    let network = Network::new();
+    let (spring, ..) = &shared(&network, &network.peer().await).await?;
+    let (mut waiting, unread) = (spring.tap().await?, spring.tap().await?);
+    timeout(A_WHILE, waiting.next()).await.unwrap_err();
+    assert_eq!(spring.pour(7).await?, 2);
+    assert_eq!(waiting.next().await?, Some(7));
+    timeout(A_WHILE, waiting.next()).await.unwrap_err();
+    drop((waiting, unread));
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(spring.pour(8).await?, 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failure_is_never_taken_for_the_end() -> Result<()> {
+    let network = Network::new();
+    let alice = network.peer().await;
+    let (spring, _, _, carol) = &shared(&network, &alice).await?;
+    let mut failing = spring.go_wrong(false).await?;
+    assert_eq!((failing.next().await?, failing.next().await?), (Some(0), Some(1)));
+    for mut failing in [failing, spring.go_wrong(true).await?] {
+        for _ in 0..2 {
+            assert_eq!(failing.next().await.unwrap_err().kind(), ErrorKind::Failed);
+        }
+    }
+    let mut cut = spring.tap().await?;
+    network.cut(&alice, carol);
+    assert!(cut.next().await.unwrap_err().is_broken());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_ends_streams_both_ways_and_the_references_in_them() -> Result<()> {
+    let network = Network::new();
+    let (spring, revoker, own, _carol) = shared(&network, &network.peer().await).await?;
+    let (mut waiting, mut unread) = (spring.tap().await?, spring.tap().await?);
+    let items: Vec<_> = spring.springs().await?.try_collect().await?;
+    assert_eq!((items.len(), items[999].made().await?), (1000, 0));
+    spring.keep(Stream::iter(0..)).await?;
+    timeout(A_WHILE, waiting.next()).await.unwrap_err();
+
+    revoker.revoke().await;
+    own.pour(7).await?;
+    for outcome in [waiting.next().await, unread.next().await, items[999].made().await.map(Some)] {
+        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::Revoked);
+    }
+    assert!(own.next_kept().await.unwrap_err().message().contains("revoked"));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_client_reads_one_by_calling_next_once_at_a_time() -> Result<()> {
+    let network = Network::new();
+    let (spring, ..) = &shared(&network, &network.peer().await).await?;
+    let untyped = spring.clone().cast::<Any>();
+    let source: Ref<Any> = untyped.call("count", &[Value::int(2)]).await?.to()?;
+    assert_eq!(Ref::describe(&source).await?.methods[0].name, "next");
+    for expected in [Some(vec![0, 1]), None, None] {
+        assert_eq!(source.call("next", &[]).await?.to::<Option<Vec<u64>>>()?, expected);
+    }
+    let source: Ref<Any> = untyped.call("tap", &[]).await?.to()?;
+    let first = source.call("next", &[]);
+    assert!(source.call("next", &[]).await.unwrap_err().message().contains("another reader"));
+    spring.pour(7).await?;
+    assert_eq!(first.await?.to::<Vec<u64>>()?, [7]);
+    Ok(())
+}

@@ -1,0 +1,163 @@
+//! Calls with a key, which run once.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use grano::testing::Network;
+use grano::{Data, ErrorKind, Forward, Node, Peer, Ref, Result, Ticket, Trace};
+use tokio::time::sleep;
+
+use crate::sites::Site;
+
+#[derive(Default, Data)]
+struct Purse {
+    spent: u64,
+    runs: u64,
+}
+
+#[grano::object]
+impl Purse {
+    pub fn spend(&mut self, #[once] key: String, amount: u64) -> Result<u64, &str> {
+        self.runs += 1;
+        assert!(amount != 13 || self.spent > 0);
+        self.spent += Some(amount).filter(|it| *it <= 100).ok_or("too much")?;
+        Ok(self.spent)
+    }
+
+    pub fn itself(&mut self, #[once] key: &str, _other: Option<Ref<Purse>>) -> Ref<Purse> {
+        self.runs += 1;
+        grano::this()
+    }
+
+    pub fn runs(&self) -> u64 {
+        self.runs
+    }
+}
+
+#[derive(Trace)]
+struct Card(Ref<Purse>);
+
+#[grano::object]
+impl Card {
+    pub fn spend(&self, key: String, amount: u64) -> Forward<u64> {
+        self.0.forward().spend(key, amount)
+    }
+}
+
+struct Bank {
+    network: Network,
+    site: Site,
+    node: Node,
+    alice: Peer,
+}
+
+async fn start(network: &Network, site: &Site) -> Result<Node> {
+    let card = async |host: Peer, key: String| host.load(&key).await.map(Card);
+    network.node(site.builder().saved::<Purse>().restore_with(card)).await
+}
+
+impl Bank {
+    async fn new() -> Result<Self> {
+        let (network, site) = (Network::new(), Site::new());
+        let (node, alice) = (start(&network, &site).await?, network.peer().await);
+        node.peer("carol").await?.create("purse", Purse::default()).await?;
+        Ok(Self { network, site, node, alice })
+    }
+
+    async fn crash(&mut self) -> Result<()> {
+        self.node.close().await;
+        self.node = start(&self.network, &self.site).await?;
+        Ok(())
+    }
+
+    async fn card(&self) -> Result<Ticket> {
+        Ok(self.node.peer("carol").await?.mint::<Card>("purse").outright().await?.into_ticket())
+    }
+
+    async fn purse(&self) -> Ref<Purse> {
+        self.node.peer("carol").await.unwrap().load("purse").await.unwrap()
+    }
+
+    async fn spend(&self, card: &Ticket, key: &str, amount: u64) -> Result<u64> {
+        self.alice.open::<Card>(card).spend(key, amount).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_get_the_first_result_before_its_commit_and_after_a_crash() -> Result<()> {
+    let mut bank = Bank::new().await?;
+    let ticket = bank.card().await?;
+    for _ in 0..2 {
+        let card = bank.alice.open::<Card>(&ticket).await?;
+        let totals = try_join_all((0..1200).map(|call| card.spend((call % 600).to_string(), 1))).await?;
+        assert!(totals.into_iter().eq((1..=600).chain(1..=600)));
+        assert_eq!(card.spend("large", 101).await.unwrap_err().message(), "too much");
+        assert_eq!(bank.purse().await.runs().await?, 601);
+        bank.crash().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_is_one_grants_for_one_message_and_for_thirty_days() -> Result<()> {
+    let bank = Bank::new().await?;
+    let (hers, his) = (bank.card().await?, bank.card().await?);
+    assert_eq!((bank.spend(&hers, "rent", 5).await?, bank.spend(&his, "rent", 5).await?), (5, 10));
+    for (key, amount) in [("rent", 6), ("", 5)] {
+        assert_eq!(bank.spend(&hers, key, amount).await.unwrap_err().kind(), ErrorKind::Invalid);
+    }
+    for (days, total) in [(29, 5), (2, 15)] {
+        bank.network.set_date(&bank.node, bank.network.date(&bank.node) + Duration::from_secs(days * 86_400));
+        sleep(Duration::from_secs(130)).await;
+        assert_eq!(bank.spend(&hers, "rent", 5).await?, total);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_panic_leaves_its_key_unused_and_a_one_way_message_uses_it() -> Result<()> {
+    let bank = Bank::new().await?;
+    let purse = bank.purse().await;
+    purse.spend("unlucky", 13).await.unwrap_err();
+    purse.oneway().spend("sent", 1)?;
+    assert_eq!((purse.spend("unlucky", 13).await?, purse.spend("sent", 1).await?), (14, 1));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_receipt_holds_a_reference_and_no_unsaved_object_has_one() -> Result<()> {
+    let bank = Bank::new().await?;
+    let purse = bank.purse().await;
+    assert_eq!(purse.itself("one", Some(purse.clone())).await.unwrap_err().kind(), ErrorKind::Invalid);
+    purse.itself("one", None).await?;
+    assert!(purse.itself("one", None).await.unwrap_err().message().contains("has run"));
+    assert_eq!(purse.runs().await?, 1);
+    assert_eq!(
+        bank.alice.host(Purse::default()).spend("one", 1).await.unwrap_err().kind(),
+        ErrorKind::Invalid
+    );
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_outlasts_a_lost_answer_and_never_says_that_such_a_call_did_not_run() -> Result<()> {
+    for (is_revoked, expected) in [(false, Ok(5)), (true, Err(ErrorKind::OutcomeUnknown))] {
+        let mut bank = Bank::new().await?;
+        let (ticket, alice) = (bank.card().await?, bank.alice.clone());
+        let mut first = Some(alice.open::<Card>(&ticket).await?);
+        bank.network.mute(&bank.node, &alice);
+        let card = || first.take().unwrap_or_else(|| alice.open::<Card>(&ticket).into_ref()).spend("rent", 5);
+        let trouble = async {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(bank.purse().await.runs().await?, 1);
+            if is_revoked {
+                bank.node.peer("carol").await?.revoke(ticket.grant_id()).await?;
+            }
+            bank.crash().await.map(|()| bank.network.heal())
+        };
+        let (outcome, trouble) = tokio::join!(grano::retry(card), trouble);
+        assert_eq!(trouble.and(outcome).map_err(|error| error.kind()), expected);
+        assert_eq!(bank.purse().await.runs().await?, 1);
+    }
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! Saved logs, and their readers.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
+use grano::testing::Network;
+use grano::{Data, ErrorKind, Forward, Log, Node, NodeBuilder, Peer, Ref, Result, Stream, Ticket, Trace};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::sites::{Cluster, Site};
+
+type Lines = Stream<(u64, String)>;
+
+const A_WHILE: Duration = Duration::from_secs(2);
+
+#[derive(Default, Data)]
+struct Chat {
+    lines: Log<String>,
+}
+
+#[grano::object]
+impl Chat {
+    pub fn say(&mut self, line: String) -> u64 {
+        let number = self.lines.push(line.clone());
+        assert_ne!(line, "panic");
+        number
+    }
+
+    pub fn forget_before(&mut self, number: u64) {
+        self.lines.forget_before(number);
+    }
+
+    pub fn follow(&self, after: u64) -> Lines {
+        self.lines.follow(after)
+    }
+}
+
+#[derive(Trace)]
+struct Gallery(Ref<Chat>);
+
+#[grano::object]
+impl Gallery {
+    pub fn follow(&self, after: u64) -> Forward<Lines> {
+        self.0.forward().follow(after)
+    }
+}
+
+pub fn register(builder: NodeBuilder) -> NodeBuilder {
+    builder.saved::<Chat>().restore_with(async |host: Peer, key: String| host.load(&key).await.map(Gallery))
+}
+
+async fn start(network: &Network, site: &Site) -> Result<(Node, Peer, Ref<Chat>)> {
+    let node = network.node(site.builder()).await?;
+    let carol = node.peer("carol").await?;
+    let chat = match carol.load("chat").await {
+        Err(_) => carol.create("chat", Chat::default()).await?,
+        Ok(chat) => chat,
+    };
+    Ok((node, carol, chat))
+}
+
+fn resuming(reader: &Peer, ticket: &Ticket) -> Lines {
+    let (reader, ticket) = (reader.clone(), ticket.clone());
+    Stream::resuming(0, move |after| reader.open::<Chat>(&ticket).follow(after))
+}
+
+async fn assert_hears(lines: &mut Lines, number: u64, line: &str) {
+    assert_eq!(Stream::next(lines).await, Ok(Some((number, line.into()))));
+}
+
+async fn assert_waits(lines: &mut Lines) {
+    timeout(A_WHILE, Stream::next(lines)).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_resumes_after_crashes_stops_and_panics_with_no_gap_or_repeat() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let (node, carol, chat) = start(&network, &site).await?;
+    let ticket = carol.mint::<Gallery>("chat").outright().await?.into_ticket();
+    let lines = &mut resuming(&network.peer().await, &ticket);
+    chat.say("one").await?;
+    assert_hears(lines, 1, "one").await;
+    chat.say("two").await?;
+    node.close().await;
+
+    let (node, _, chat) = start(&network, &site).await?;
+    chat.say("three").await?;
+    assert_hears(lines, 2, "two").await;
+    assert_hears(lines, 3, "three").await;
+    assert_waits(lines).await;
+    chat.say("panic").await.unwrap_err();
+    chat.say("four").await?;
+    assert_hears(lines, 4, "four").await;
+    assert_waits(lines).await;
+    let began = Instant::now();
+    assert!(node.shutdown().await.is_empty());
+    assert!(began.elapsed() < Duration::from_secs(4), "the stop waited out its hold");
+
+    let (_node, carol, chat) = start(&network, &site).await?;
+    chat.say("five").await?;
+    assert_hears(lines, 5, "five").await;
+    carol.revoke(ticket.grant_id()).await?;
+    assert_eq!(Stream::next(lines).await.unwrap_err().kind(), ErrorKind::Revoked);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_never_hears_a_line_that_a_takeover_loses() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let carol = cluster.node(0).peer("carol").await?;
+    let chat = carol.create("chat", Chat::default()).await?;
+    let ticket = carol.mint::<Chat>("chat").outright().await?.into_ticket();
+    let lines = &mut resuming(&cluster.alice, &ticket);
+    chat.say("one").await?;
+    assert_hears(lines, 1, "one").await;
+    [1, 2].into_iter().for_each(|keeper| cluster.network().cut(cluster.node(0), cluster.node(keeper)));
+    chat.oneway().say("unsaved")?;
+    assert_waits(lines).await;
+    grano::retry(|| cluster.alice.open::<Chat>(&ticket).say("two")).await?;
+    assert_hears(lines, 2, "two").await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_ends_with_any_kind_of_ticket_and_with_its_object() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let ((_node, carol, chat), alice) = (start(&network, &site).await?, network.peer().await);
+    let grants = [
+        carol.mint::<Chat>("chat").outright().await?,
+        carol.mint::<Gallery>("chat").outright().await?,
+        carol.mint::<Chat>("chat").first_contact().outright().await?,
+        carol.mint::<Gallery>("chat").first_contact().outright().await?,
+    ];
+    for (grant, said) in grants.iter().zip(0..) {
+        let lines = &mut alice.open::<Chat>(grant.ticket()).follow(said).await?;
+        assert_waits(lines).await;
+        carol.revoke(grant.id()).await?;
+        chat.say("secret").await?;
+        assert_eq!(Stream::next(lines).await.unwrap_err().kind(), ErrorKind::Revoked);
+    }
+    let lines = &mut chat.follow(4).await?;
+    assert_waits(lines).await;
+    carol.delete::<Chat>("chat").await?;
+    Stream::next(lines).await.unwrap_err();
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_stream_outlasts_the_reference_that_it_came_from() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let ((_node, carol, _), alice) = (start(&network, &site).await?, network.peer().await);
+    let grant = carol.mint::<Gallery>("chat").outright().await?;
+    let lines = &mut alice.open::<Gallery>(grant.ticket()).follow(0).await?;
+    assert_waits(lines).await;
+    sleep(Duration::from_secs(600)).await;
+    carol.load::<Chat>("chat").await?.say("at last").await?;
+    assert_hears(lines, 1, "at last").await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_or_unknown_position_is_an_error_and_numbers_go_on() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let (node, _, chat) = start(&network, &site).await?;
+    try_join_all(["one", "two", "three"].map(|line| chat.say(line))).await?;
+    let (behind, abreast) = (&mut chat.follow(1).await?, &mut chat.follow(2).await?);
+    chat.forget_before(u64::MAX).await?;
+    assert!(Stream::next(behind).await.unwrap_err().message().contains("forgotten item 2"));
+    assert_hears(abreast, 3, "three").await;
+    node.close().await;
+
+    let (_node, _, chat) = start(&network, &site).await?;
+    assert_eq!(chat.say("four").await?, 4);
+    for after in [0, 5, u64::MAX] {
+        assert_eq!(
+            Stream::next(&mut chat.follow(after).await?).await.unwrap_err().kind(),
+            ErrorKind::Invalid
+        );
+    }
+    assert_hears(&mut chat.follow(3).await?, 4, "four").await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_reader_of_many_delays_no_other() -> Result<()> {
+    let count = std::env::var("GRANO_READERS").map_or(10_000, |count| count.parse().unwrap());
+    let (network, site, mut readers) = (Network::new(), Site::new(), Vec::new());
+    let ((_node, carol, chat), alice) = (start(&network, &site).await?, network.peer().await);
+    let theirs = alice.open::<Chat>(carol.mint::<Chat>("chat").outright().await?.ticket()).await?;
+    while readers.len() < count {
+        readers.extend(try_join_all((0..1000).map(|_| theirs.follow(0))).await?);
+    }
+    let mut slow = readers.pop().unwrap();
+    assert!(Stream::next(&mut slow).now_or_never().is_none());
+    for number in 1..=5 {
+        chat.say("news").await?;
+        futures_util::future::join_all(readers.iter_mut().map(|lines| assert_hears(lines, number, "news")))
+            .await;
+    }
+    let numbers: Vec<_> = slow.map_ok(|(number, _)| number).take(5).try_collect().await?;
+    assert_eq!(numbers, [1, 2, 3, 4, 5]);
+    Ok(())
+}
