@@ -114,4 +114,4 @@ Taking out any one of these fails its test: the check for repeats, the withdrawa
 
 The list of failed posts has no limit but its 90 days.
 
-Keyed retries for clients are not built. They need more than these receipts: a client calls through facets, which take no posts, and a key must be scoped to a whole path, which a turn cannot name without a round trip.
+Clients have [keys](calls-with-keys.md) instead.

@@ -54,7 +54,7 @@ async def kill(node: int) -> None:
 
 
 async def pay(node: int) -> None:
-    """Pays the next node's tenant, and now and then repeats an earlier payment."""
+    """Pays the next node's tenant, and each time repeats an earlier payment."""
     answers: list[str] = []
 
     def payment(number: int) -> tuple[object, ...]:
@@ -63,7 +63,6 @@ async def pay(node: int) -> None:
     while not is_over:
         paid[node].append(random.randint(1, 99))
         answers.append(await run(*payment(len(answers))))
-        assert int(answers[-1]) > 0
         earlier = random.randrange(len(answers))
         assert await run(*payment(earlier)) == answers[earlier]
 
@@ -101,6 +100,7 @@ async def furnish() -> None:
     await run("init", ".", "-a", ",".join(f"{ADDRESS}:{7100 + node}" for node in NODES))
     for node in NODES:
         await start(node, FIRST)
+    await until(lambda: all(os.path.exists(f"node{node}/admin.cap") for node in NODES))
     for node in NODES:
         at = ("-c", f"node{node}")
         await run(*at, "tenant", "add", f"tenant{node}")

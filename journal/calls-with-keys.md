@@ -1,0 +1,34 @@
+# Calls that run once
+
+**The problem.** A client that gets `OutcomeUnknown` for a payment can pay twice or not at all. Posts solve that only between saved objects.
+
+## Where the key goes
+
+| Option | Verdict |
+|---|---|
+| An option on the call | A new field in a frame, in both client packages and in the command, and OCapN has no place for it. Not built. |
+| A wrapper such as `$once(key, call)`, like a post | A customer holds a facet, which would have to carry the key past its own method unseen. Not built. |
+| A table of keys in the object's state | Loaded whole, and migrated with it. Not built. |
+| A parameter that is marked `#[once]` | Chosen. Every client can give one already, a facet forwards it, and a caller cannot leave it out. |
+
+The receipt is two rows in the turn's own write, so it takes no sync, and a first call takes one read. Methods without a key compile as before.
+
+Errors are kept too. Otherwise a late copy of a payment that was refused could succeed, after its client had been told that it failed.
+
+## Whose key it is
+
+The plan was to scope a key to the whole path of grants. But another node's gate has no lasting name without a round trip, which a synchronous turn cannot make.
+Using the grants that happen to be known here is worse than using fewer: a takeover or a move changes which those are, and the repeat would then run.
+So the scope is the host's own grant. Guests behind one folder share it. One who guesses another's key can get that call refused, or with its exact arguments make it early and see its result. She cannot make it vanish unnoticed.
+
+A receipt holds no reference. One that did would lack the gates of whoever repeated the call.
+
+## Retrying
+
+`Failed` does not always come from the method: a facet says so for a forward that was lost, and a host for a save that it undid. So `retry` believes only the second in a row, which the receipt makes harmless.
+
+## The trial
+
+`examples/workspace/trial.py` has three payers, a writer and a reader go through three kills, an upgrade that migrates the accounts, and a kill of all nodes. Each payment is followed by a repeat of an earlier one.
+
+Receipts have no quota, only their 30 days. A holder can fill a disk with them, as she can by growing any object that sets no limit.
