@@ -48,7 +48,7 @@ impl Incoming {
 }
 
 pub struct Request {
-    pub(super) payload: Payload,
+    pub(crate) payload: Payload,
     /// Holds what an argument borrows, if that is not in the payload as it stands.
     spare: Bump,
     /// About what the arguments take, which a method may keep until it has answered.
@@ -64,7 +64,7 @@ pub struct Arguments<'a, 'de> {
 }
 
 pub struct Answer {
-    pub(super) responder: Responder,
+    pub(crate) responder: Responder,
     label: &'static str,
 }
 
@@ -200,7 +200,7 @@ impl Answer {
 ///
 /// Its kind is `Failed`. Passing on an inner call's "not delivered" would invite the caller to repeat a call
 /// that did take effect, and nothing shows that a method which met a revoked reference did nothing else.
-pub(super) fn failed(error: &(dyn std::error::Error + 'static)) -> Error {
+pub(crate) fn failed(error: &(dyn std::error::Error + 'static)) -> Error {
     if let Some(error) = error.downcast_ref::<Error>().filter(|error| error.kind() == ErrorKind::Failed) {
         return error.clone();
     }

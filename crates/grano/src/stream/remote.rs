@@ -56,7 +56,9 @@ impl<T: OwnedData> Remote<T> {
                 }
                 (Err(error), None) => match error.kind() {
                     ErrorKind::Failed => self.failure = Some(error),
-                    ErrorKind::Overloaded => self.room = Some(room_at(self.source.clone()).boxed()),
+                    ErrorKind::Overloaded if Ref::failure(&self.source).is_none() => {
+                        self.room = Some(room_at(self.source.clone()).boxed())
+                    }
                     _ => return Poll::Ready(Err(error)),
                 },
             }
@@ -66,7 +68,7 @@ impl<T: OwnedData> Remote<T> {
 
 /// `ready` knows nothing of a host's quotas, so there is a pause too.
 async fn room_at(source: Ref<Any>) {
-    if let Some(holder) = source.as_cap().holding_peer() {
+    if let Some(holder) = source.as_cap().holding_peer().or_else(|| source.as_cap().local_peer()) {
         let pause = std::time::Duration::from_millis(rand::random_range(50..250));
         crate::Peer::from_raw(holder).sleep(pause).await;
     }

@@ -45,12 +45,12 @@ pub(super) type Entry = (Hash, Receipt);
 pub(super) struct Recent(HashMap<Hash, Receipt>);
 
 /// A call whose key is new.
-pub(crate) struct FirstCall {
+pub(super) struct FirstCall {
     call: Hash,
     message: Hash,
 }
 
-pub(crate) fn hash(bytes: &[u8]) -> Hash {
+pub(super) fn hash(bytes: &[u8]) -> Hash {
     *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
 }
 

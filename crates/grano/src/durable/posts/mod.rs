@@ -11,7 +11,9 @@ mod books;
 mod courier;
 mod drafts;
 mod failures;
-pub(crate) mod keyed;
+mod keyed;
+#[doc(hidden)]
+mod keyed_answers;
 mod office;
 mod opening;
 mod receipts;

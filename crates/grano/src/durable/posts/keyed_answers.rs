@@ -1,9 +1,9 @@
-//! Answers a call of a method that has a `#[once]` parameter.
+//! What the macros' output calls for a method that has a `#[once]` parameter.
 
 use grano_vat::{Error, ErrorKind, Payload};
 
-use super::incoming::{Answer, ByteString, Request, failed};
-use crate::durable::keyed::{FirstCall, hash};
+use super::keyed::{FirstCall, hash};
+use crate::glue::{Answer, ByteString, Request, failed};
 use crate::{Data, Result, data};
 
 /// Tells a repeat from another call with the same key. A call that brings a reference has none.
