@@ -15,5 +15,6 @@ export {
 } from './errors.js';
 export { type Call, currentCall } from './hosting.js';
 export * from './operations.js';
+export { items, type Stream } from './streams.js';
 export type * from './types.js';
 export { Extension } from './values.js';

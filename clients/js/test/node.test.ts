@@ -43,7 +43,7 @@ test('in Node', { concurrency: true }, async (all) => {
       }
       writeFileSync(
         'user.ts',
-        `import { connect } from 'grano';
+        `import { connect, items } from 'grano';
         import type { Desk } from './carol.js';
         import type { Document } from './plan.js';
         await using me = await connect();
@@ -51,6 +51,7 @@ test('in Node', { concurrency: true }, async (all) => {
         (await me.open<Desk>('').itself().fetch(1)) satisfies Uint8Array;
         me.open<Desk>('').put('plan', plan);
         plan.read_only().anything();
+        for await (const [, line] of items(plan.follow())) line satisfies string;
         // @ts-expect-error
         plan.append(1);`,
       );

@@ -31,6 +31,7 @@ from ._operations import (
     with_options,
 )
 from ._references import AnyRef, Ref, Reply
+from ._streams import Stream, items
 
 __all__ = [
     "AnyRef",
@@ -52,6 +53,7 @@ __all__ = [
     "Reply",
     "Revoked",
     "Revoker",
+    "Stream",
     "TimedOut",
     "broken",
     "call",
@@ -61,6 +63,7 @@ __all__ = [
     "connect",
     "flush",
     "identity",
+    "items",
     "oneway",
     "outright",
     "ready",

@@ -15,6 +15,7 @@ def misuse(bot: Bot) -> None:
 
 async def main() -> bytes:
     async with grano.connect() as me:
+        assert [-item async for item in grano.items(me.open(sys.argv[1], Desk).count(2))] == [0, -1]
         return await me.open(sys.argv[1], Desk).itself().fetch(1)
 
 assert asyncio.run(main()) == bytes([7])

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use grano::{Any, Bytes, Data, Error, ErrorKind, Identity, Ref, Reply, Result, Unsaved, Value};
+use grano::{Any, Bytes, Data, Error, ErrorKind, Identity, Ref, Reply, Result, Stream, Unsaved, Value};
 
 #[derive(Default, Data)]
 struct Desk {
@@ -35,6 +35,10 @@ impl Desk {
 
     pub fn fetch(&self, length: u16) -> Vec<u8> {
         vec![7; length.into()]
+    }
+
+    pub fn count(&self, to: u32) -> Stream<u32> {
+        Stream::iter(0..to)
     }
 
     pub fn put(&mut self, name: String, item: Ref<Any>) {

@@ -31,6 +31,7 @@ enum Type {
     /// A reference to another object of the described type.
     Itself,
     Reference,
+    Stream(Box<Type>),
     Optional(Box<Type>),
     List(Box<Type>),
     Tuple(Vec<Type>),
@@ -71,7 +72,8 @@ impl Type {
             ("Ref" | "Promise", [to]) if ["Self", own_name].contains(&to.trim_start_matches("dyn ")) => {
                 Self::Itself
             }
-            ("Ref" | "Promise" | "Stream", _) => Self::Reference,
+            ("Ref" | "Promise", _) => Self::Reference,
+            ("Stream", [item]) => Self::Stream(parse(item).into()),
             ("Option", [item]) => match parse(item) {
                 // `Some(None)` and `Some(())` travel as an extension.
                 Self::Optional(_) | Self::Nothing => Self::Unknown,
@@ -98,6 +100,7 @@ impl Type {
             Self::Bytes => "Uint8Array".into(),
             Self::Itself => format!("{reference}<{own_name}>"),
             Self::Reference => reference.into(),
+            Self::Stream(item) => format!("grano.Stream<{}>", item.typescript(own_name, Place::Result)),
             Self::Optional(item) => format!("{} | null", spell(item)),
             Self::List(item) => format!("Array<{}>", spell(item)),
             Self::Tuple(items) => format!("[{}]", items.iter().map(spell).collect::<Vec<_>>().join(", ")),
@@ -124,6 +127,7 @@ impl Type {
             Self::Itself => "_t.Self".into(),
             Self::Reference if place == Place::Result => "grano.AnyRef".into(),
             Self::Reference => "grano.Ref".into(),
+            Self::Stream(item) => format!("grano.Stream[{}]", item.python(Place::Result)),
             Self::Optional(item) => format!("{} | None", spell(item)),
             Self::List(item) => format!("_b.list[{}]", spell(item)),
             Self::Tuple(_) if place == Place::Result => "_b.list[_t.Any]".into(),

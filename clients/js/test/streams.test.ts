@@ -1,0 +1,39 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { Cancelled, connect, Invalid, items, Revoked, type Stream } from 'grano';
+import { grano, startCluster } from './cluster.js';
+import { fails } from './scenario.js';
+
+interface Document {
+  append(line: string): number;
+  follow(after: number): Stream<[number, string]>;
+}
+
+test('streams', async (all) => {
+  await using site = await startCluster();
+  await using me = await connect();
+  const plan = me.open<Document>(site.plan);
+
+  await all.test('a loop gets every item, and releases the stream', async () => {
+    const stream = await me.open<{ count(to: number): Stream<number> }>(site.carol).count(40_000);
+    let count = 0;
+    for await (const item of items(stream)) assert.equal(item satisfies number, count++);
+    assert.equal(count, 40_000);
+    await fails(stream.next(), Invalid, 'released');
+  });
+
+  await all.test('a signal ends a wait', async () => {
+    await fails(items(plan.follow(0), { signal: AbortSignal.timeout(300) }).next(), Cancelled);
+  });
+
+  await all.test('a reader hears lines until she is revoked', async () => {
+    const lines = items(plan.follow(0));
+    const first = lines.next();
+    await plan.append('one');
+    assert.deepEqual((await first).value, [1, 'one']);
+    const second = fails(lines.next(), Revoked);
+    await plan.follow(0);
+    grano('-c', site.carolsFolder, 'ticket', 'revoke', 'carol', site.plan);
+    await second;
+  });
+});
