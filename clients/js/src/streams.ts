@@ -22,7 +22,8 @@ export async function* items<T = unknown>(
   try {
     for (;;) {
       const batch = await next().catch(async (error: unknown) => {
-        if (error instanceof Overloaded) return new Promise<T[]>((resolve) => setTimeout(resolve, PAUSE_MS, []));
+        if (error instanceof Overloaded)
+          return new Promise<T[]>((resolve) => setTimeout(resolve, PAUSE_MS, []));
         // A call that is revoked while it waits has only `Failed`. One more call tells whether that is why.
         const again = error instanceof Failed && (await next().catch((why: unknown) => why));
         throw again instanceof GranoError && !(again instanceof Overloaded) ? again : error;

@@ -1,11 +1,16 @@
 //! A program with all the standard commands.
 
 use std::process::ExitCode;
+use std::sync::Arc;
 
-use grano::{Object, Peer, Savable};
+use futures_util::FutureExt;
+use grano::{Fallible, Node, Object, Peer, Savable};
+use prometheus_client::registry::Metric;
+use serde::de::DeserializeOwned;
 
 use crate::args::Arguments;
 use crate::failure::Exit;
+use crate::hooks::Hooks;
 use crate::kinds::{Kind, Kinds};
 use crate::output::{self, Output};
 
@@ -17,6 +22,7 @@ use crate::output::{self, Output};
 pub struct App {
     /// Or the first mistake in setting them up.
     kinds: Result<Kinds, String>,
+    hooks: Hooks,
 }
 
 impl Default for App {
@@ -29,7 +35,7 @@ impl App {
     /// Starts with the [stock](crate::stock) objects.
     pub fn new() -> Self {
         let relay = Kind::stateless::<grano::Relay>(grano::NodeBuilder::serve_relays);
-        crate::stock::register(Self { kinds: Ok(Kinds::default()) })
+        crate::stock::register(Self { kinds: Ok(Kinds::default()), hooks: Hooks::default() })
             .change(|kinds| kinds.insert("relay", relay))
     }
 
@@ -68,8 +74,36 @@ impl App {
         self.change(|kinds| kinds.remove(kind))
     }
 
+    /// Gives `apply` the `[app]` table of a node's configuration, once, before the node starts. An absent table is empty.
+    ///
+    /// The node refuses to start if the table is no `S`, or if `apply` fails.
+    pub fn settings<S: DeserializeOwned>(
+        mut self,
+        apply: impl FnOnce(S) -> Fallible<()> + Send + Sync + 'static,
+    ) -> Self {
+        let earlier = self.hooks.settings.replace(Box::new(|table| apply(table.try_into()?)));
+        self.change(|_| earlier.map_or(Ok(()), |_| Err("a program has only one type of `settings`".into())))
+    }
+
+    /// Runs `work` beside each node, from its start until it begins to stop. If that fails, the node stops.
+    ///
+    /// It runs again when the node restarts at a new address. For work that goes with a tenant, follow [`Node::peer_events`].
+    pub fn on_start<Work>(mut self, work: impl Fn(Node) -> Work + Send + Sync + 'static) -> Self
+    where
+        Work: Future<Output = Fallible<()>> + Send + 'static,
+    {
+        self.hooks.work.push(Box::new(move |node| work(node).boxed()));
+        self
+    }
+
+    /// Adds a metric to each node's `/metrics` page. Keep a clone of it, to count with. A counter gains the suffix `_total`.
+    pub fn metric(mut self, name: &str, help: &str, metric: impl Metric) -> Self {
+        Arc::get_mut(&mut self.hooks.metrics).expect("no node runs yet").register(name, help, metric);
+        self
+    }
+
     fn change(self, change: impl FnOnce(&mut Kinds) -> Result<(), String>) -> Self {
-        Self { kinds: self.kinds.and_then(|mut kinds| change(&mut kinds).map(|()| kinds)) }
+        Self { kinds: self.kinds.and_then(|mut kinds| change(&mut kinds).map(|()| kinds)), ..self }
     }
 
     /// Runs the command that this process's arguments name.
@@ -100,7 +134,8 @@ impl App {
                 .build()
                 .map_err(Into::into)
                 .and_then(|runtime| {
-                    let outcome = runtime.block_on(crate::commands::run(command, &target, kinds, output));
+                    let outcome =
+                        runtime.block_on(crate::commands::run(command, &target, kinds, self.hooks, output));
                     // A read of standard input cannot be cancelled, so don't wait for one.
                     runtime.shutdown_background();
                     outcome

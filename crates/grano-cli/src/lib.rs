@@ -29,6 +29,7 @@ mod config;
 #[cfg(feature = "bench")]
 mod demo;
 mod failure;
+mod hooks;
 mod kinds;
 mod monitor;
 mod output;
@@ -38,3 +39,6 @@ mod shell;
 pub mod stock;
 
 pub use app::App;
+/// The library that [`App::metric`] takes its metrics from.
+#[doc(no_inline)]
+pub use prometheus_client;

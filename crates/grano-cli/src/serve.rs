@@ -21,6 +21,7 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use crate::admin::{self, Admin, Host};
 use crate::config::{FormerFile, LogFormat, NodeConfig, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
+use crate::hooks::Hooks;
 use crate::kinds::Kinds;
 use crate::monitor::{self, Monitor};
 use crate::output::{Output, shell_word};
@@ -58,7 +59,13 @@ impl Signals {
     }
 }
 
-pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, output: Output) -> Outcome {
+pub(crate) async fn run(
+    config: NodeConfig,
+    kinds: Kinds,
+    mut hooks: Hooks,
+    supervised: bool,
+    output: Output,
+) -> Outcome {
     let mut signals = Signals::listen()?;
     // Its default is to end the process, which systemd takes for a clean exit and does not restart.
     let mut hangups = signal(SignalKind::hangup())?;
@@ -71,9 +78,10 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     // Each link is a socket, and the usual soft limit is 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?;
+    hooks.apply_settings(&config)?;
     let kinds = Arc::new(kinds);
     let mut started = start(config.clone(), &kinds, None).await?;
-    while let Some(former) = run_until_stopped(started, &mut signals, supervised, output).await? {
+    while let Some(former) = run_until_stopped(started, &hooks, &mut signals, supervised, output).await? {
         let restart = async |setback| start(NodeConfig::load(&config.path)?, &kinds, setback).await;
         started = match restart(None).await {
             Ok(started) => started,
@@ -127,15 +135,20 @@ async fn start(config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<String>) 
 /// Returns the file that has been replaced, if the node is to start again.
 async fn run_until_stopped(
     started: Started,
+    hooks: &Hooks,
     signals: &mut Signals,
     supervised: bool,
     output: Output,
 ) -> Outcome<Option<FormerFile>> {
     let Started { host, key, mut restarts } = started;
-    let (mut tasks, mut former) = (JoinSet::new(), None);
+    let (mut tasks, mut former, mut own_failure) = (JoinSet::new(), None, None);
     tasks.spawn(follow_fleet_file(host.clone()));
     let stop = tokio::select! {
-        failure = serve(&host, &key, &mut tasks, output) => Err(failure),
+        failure = serve(&host, &key, hooks, &mut tasks, output) => Err(failure),
+        failure = hooks.work(&host.node) => {
+            own_failure = Some(failure);
+            Ok(Stop::HandOver)
+        }
         file = restarts.recv() => {
             former = file;
             Ok(Stop::HandOver)
@@ -162,7 +175,7 @@ async fn run_until_stopped(
     if let (Some(ocapn), Some(_)) = (&host.ocapn, &former) {
         ocapn.shutdown().await;
     }
-    stop.map(|_| former)
+    own_failure.map_or(stop, Err).map(|_| former)
 }
 
 async fn follow_fleet_file(host: Arc<Host>) {
@@ -181,7 +194,13 @@ async fn follow_fleet_file(host: Arc<Host>) {
 }
 
 /// Opens the node to its operator, and returns only if that fails.
-async fn serve(host: &Arc<Host>, key: &SecretKey, tasks: &mut JoinSet<()>, output: Output) -> Failure {
+async fn serve(
+    host: &Arc<Host>,
+    key: &SecretKey,
+    hooks: &Hooks,
+    tasks: &mut JoinSet<()>,
+    output: Output,
+) -> Failure {
     let open = async {
         let Host { node, config, monitor, .. } = &**host;
         let binding = config.metrics.as_ref().map(|address| TcpListener::bind(address.to_string()));
@@ -192,7 +211,7 @@ async fn serve(host: &Arc<Host>, key: &SecretKey, tasks: &mut JoinSet<()>, outpu
         let mut metrics = None;
         if let Some(listener) = listener {
             metrics = Some(listener.local_addr()?.to_string());
-            tasks.spawn(monitor::serve_http(listener, monitor.clone()));
+            tasks.spawn(monitor::serve_http(listener, monitor.clone(), hooks.metrics.clone()));
         }
         let id = format_contact(&node.contact());
         tracing::info!(

@@ -11,6 +11,7 @@ use hyper::server::conn::http1;
 use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
+use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::task::AbortHandle;
 
@@ -19,7 +20,7 @@ use super::{Monitor, prometheus};
 const MAX_CONNECTIONS: usize = 32;
 const REQUEST_DEADLINE: Duration = Duration::from_secs(10);
 
-pub(crate) async fn serve(listener: TcpListener, monitor: Arc<Monitor>) {
+pub(crate) async fn serve(listener: TcpListener, monitor: Arc<Monitor>, own: Arc<Registry>) {
     let mut connections = VecDeque::<AbortHandle>::new();
     loop {
         let stream = match listener.accept().await {
@@ -30,9 +31,9 @@ pub(crate) async fn serve(listener: TcpListener, monitor: Arc<Monitor>) {
                 continue;
             }
         };
-        let monitor = monitor.clone();
+        let (monitor, own) = (monitor.clone(), own.clone());
         let task = tokio::spawn(async move {
-            let service = hyper::service::service_fn(|request| respond(&monitor, request));
+            let service = hyper::service::service_fn(|request| respond(&monitor, &own, request));
             let connection =
                 http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
             // A scraper that hangs up or stalls harms only itself.
@@ -49,9 +50,13 @@ pub(crate) async fn serve(listener: TcpListener, monitor: Arc<Monitor>) {
     }
 }
 
-async fn respond<B>(monitor: &Monitor, request: Request<B>) -> Result<Response<Full<Bytes>>, Infallible> {
+async fn respond<B>(
+    monitor: &Monitor,
+    own: &Registry,
+    request: Request<B>,
+) -> Result<Response<Full<Bytes>>, Infallible> {
     let (status, body) = match request.uri().path() {
-        "/metrics" => (StatusCode::OK, prometheus::render(monitor.status())),
+        "/metrics" => (StatusCode::OK, prometheus::render(monitor.status(), own)),
         "/healthz" => (StatusCode::OK, "ok\n".to_owned()),
         "/readyz" => match monitor.trouble() {
             None => (StatusCode::OK, "ready\n".to_owned()),

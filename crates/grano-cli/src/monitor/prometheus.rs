@@ -78,10 +78,14 @@ const LEDGER: &[Measure<LedgerStatus>] = &[
     ),
 ];
 
-pub(super) fn render(status: Status) -> String {
+/// The program's `own` metrics come last.
+pub(super) fn render(status: Status, own: &Registry) -> String {
     let (mut registry, mut page) = (Registry::with_prefix("grano"), String::new());
     registry.register_collector(Box::new(status));
     prometheus_text::encode(&mut page, &registry).expect("writing to memory cannot fail");
+    if prometheus_text::encode(&mut page, own).is_err() {
+        tracing::warn!("one of the program's own metrics cannot be written");
+    }
     page
 }
 
@@ -145,7 +149,7 @@ mod tests {
     fn a_tenant_name_stays_inside_its_label() {
         let tenant =
             TenantStatus { name: "a\"} 1\n\\".into(), key: "ab".into(), objects: 7, ..Default::default() };
-        let page = render(Status { tenants: vec![tenant], ..Default::default() });
+        let page = render(Status { tenants: vec![tenant], ..Default::default() }, &Registry::default());
         assert!(
             page.lines().any(|line| line == r#"grano_tenant_objects{tenant="a\"} 1\n\\",key="ab"} 7"#),
             "{page}"
@@ -155,7 +159,7 @@ mod tests {
     #[test]
     fn counters_and_buckets_keep_their_names_and_sums() {
         let share_wait = Histogram { buckets: vec![(0.001, 2), (1.0, 5)], count: 6, sum_s: 3.5 };
-        let page = render(Status { share_wait, ..Default::default() });
+        let page = render(Status { share_wait, ..Default::default() }, &Registry::default());
         for line in [
             "# TYPE grano_packets_sent_total counter",
             "grano_packets_sent_total 0",

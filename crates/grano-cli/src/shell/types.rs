@@ -228,7 +228,7 @@ fn python(description: &Description, name: &str) -> String {
         };
         let parameters: String = parameters(method, &description.name).map(spell).collect();
         let result = match Type::parse(&method.returns, &description.name, 0) {
-            ty @ (Type::Itself | Type::Reference) => ty.python(Place::Result),
+            ty @ (Type::Itself | Type::Reference | Type::Stream(_)) => ty.python(Place::Result),
             ty => format!("grano.Reply[{}]", ty.python(Place::Result)),
         };
         text += if index == 0 { "\n    if _t.TYPE_CHECKING:\n" } else { "" };

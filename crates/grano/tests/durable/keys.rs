@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use grano::testing::Network;
-use grano::{Data, ErrorKind, Forward, Node, Peer, Ref, Result, Ticket, Trace};
+use grano::{Data, ErrorKind, Fleet, Forward, Node, Peer, Ref, Result, Ticket, Trace};
 use tokio::time::sleep;
 
 use crate::sites::Site;
@@ -159,5 +159,24 @@ async fn a_retry_outlasts_a_lost_answer_and_never_says_that_such_a_call_did_not_
         assert_eq!(trouble.and(outcome).map_err(|error| error.kind()), expected);
         assert_eq!(bank.purse().await.runs().await?, 1);
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_holds_through_another_nodes_facet_and_after_its_tenant_has_joined_that_node() -> Result<()> {
+    let (bank, site) = (Bank::new().await?, Site::new());
+    let (carol, other) = (bank.node.peer("carol").await?, start(&bank.network, &site).await?);
+    let (dave, ticket) =
+        (other.peer("dave").await?, carol.mint::<Purse>("purse").outright().await?.into_ticket());
+    let spend = async || {
+        let card = dave.host(Card(dave.open(&ticket).await?));
+        grano::testing::give(&dave, &card.revocable()?.0, &bank.alice).await?.spend("rent", 5).await
+    };
+    assert_eq!((spend().await?, spend().await?), (5, 5));
+    for node in [&bank.node, &other] {
+        node.set_fleet(Fleet { seeds: vec![bank.node.contact()], nodes: vec![other.contact()] });
+    }
+    bank.node.move_peer(&carol, other.key()).await?;
+    assert_eq!(spend().await?, 5);
     Ok(())
 }

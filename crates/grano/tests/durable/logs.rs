@@ -5,7 +5,9 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use grano::testing::Network;
-use grano::{Data, ErrorKind, Forward, Log, Node, NodeBuilder, Peer, Ref, Result, Stream, Ticket, Trace};
+use grano::{
+    Data, ErrorKind, Fleet, Forward, Log, Node, NodeBuilder, Peer, Ref, Result, Stream, Ticket, Trace,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::sites::{Cluster, Site};
@@ -201,4 +203,41 @@ async fn one_slow_reader_of_many_delays_no_other() -> Result<()> {
     let numbers: Vec<_> = slow.map_ok(|(number, _)| number).take(5).try_collect().await?;
     assert_eq!(numbers, [1, 2, 3, 4, 5]);
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_through_another_nodes_facet_lasts_until_that_node_revokes_it() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let ((_node, carol, chat), dave) = (start(&network, &site).await?, network.peer().await);
+    let his = dave.open(carol.mint::<Chat>("chat").outright().await?.ticket()).await?;
+    let ((shared, revoker), alice) = (dave.host(Gallery(his)).revocable()?, network.peer().await);
+    let lines = &mut grano::testing::give(&dave, &shared, &alice).await?.follow(0).await?;
+    drop(shared);
+    assert_waits(lines).await;
+    sleep(Duration::from_secs(600)).await;
+    chat.say("at last").await?;
+    assert_hears(lines, 1, "at last").await;
+    revoker.revoke().await;
+    chat.say("secret").await?;
+    assert_eq!(Stream::next(lines).await.unwrap_err().kind(), ErrorKind::Revoked);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_follows_its_tenant_to_another_node() -> Result<()> {
+    let (network, sites) = (Network::new(), [Site::new(), Site::new()]);
+    let ((node, carol, chat), other) =
+        (start(&network, &sites[0]).await?, network.node(sites[1].builder()).await?);
+    other.peers().await?;
+    for member in [&node, &other] {
+        member.set_fleet(Fleet { seeds: vec![node.contact()], nodes: vec![other.contact()] });
+    }
+    let lines = &mut resuming(&network.peer().await, carol.mint::<Chat>("chat").outright().await?.ticket());
+    chat.say("one").await?;
+    assert_hears(lines, 1, "one").await;
+    let moving = async {
+        node.move_peer(&carol, other.key()).await?;
+        other.peer("carol").await?.load::<Chat>("chat").await?.say("two").await
+    };
+    tokio::try_join!(moving, assert_hears(lines, 2, "two").map(Ok)).map(drop)
 }
