@@ -46,3 +46,8 @@ pub fn timed_out() -> Error {
 pub fn catching_up() -> Error {
     Error::overloaded("a stop or a move is waiting for earlier messages; `ready` waits too")
 }
+
+/// For a reference whose link has gone.
+pub(crate) fn link_ended() -> Error {
+    Error::not_delivered("the link to that node has ended")
+}

@@ -33,8 +33,12 @@ pub trait Gatekeeper {
     /// Closes its gates.
     fn end_term(&mut self, term: Self::Term);
 
-    /// A gate that waits for its maker's word. When it is dropped, the host calls [`Endpoint::unhold`](crate::Endpoint).
-    fn hold_gate(&mut self, name: GateName, term: &Self::Term, hold: HoldId) -> (Self::Gate, Self::Held);
+    /// A gate that waits for its maker's word. One of the next two follows.
+    fn expect_gate(&mut self, name: GateName) -> Self::Gate;
+    /// Its maker cannot be asked.
+    fn refuse_gate(&mut self, gate: Self::Gate, why: Error);
+    /// Its maker is being asked. When it is dropped, the host calls [`Endpoint::unhold`](crate::Endpoint).
+    fn hold_gate(&mut self, gate: &Self::Gate, term: &Self::Term, hold: HoldId) -> Self::Held;
     fn open_gate(&mut self, gate: &Self::Held, until: Time);
     /// Arranges to call [`Endpoint::unhold`](crate::Endpoint) once nothing more can start through the gate.
     fn close_gate(&mut self, gate: &Self::Held, hold: HoldId, why: Error);

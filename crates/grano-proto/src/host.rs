@@ -9,7 +9,7 @@ use grano_wire::{
 
 use crate::duty::{Duty, Stake};
 use crate::gatekeeper::{Arrival, Gatekeeper, Named, Outward};
-use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet};
+use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet, WorkerId};
 use crate::tab::Tab;
 
 /// The owner of an [`Endpoint`](crate::Endpoint). It is called in the middle of the endpoint's work, so a
@@ -22,7 +22,7 @@ pub trait Host: Gatekeeper + Sized {
     /// Whoever waits for one result. The endpoint gives each to [`Host::complete`], or back to its sender.
     type Caller;
     /// The host's own record of a session, which keeps the local peer from being forgotten.
-    type Session;
+    type Session: Clone;
     /// Work that [`Host::watch`] or [`Host::follow`] started. Dropping it stops that.
     type Watcher;
     /// A set of gates, without keeping it.
@@ -31,8 +31,8 @@ pub trait Host: Gatekeeper + Sized {
     fn now(&self) -> Time;
     /// Bits that nobody can guess.
     fn random(&mut self) -> u64;
-    /// A link has output, or a signature waits to be checked.
-    fn wake(&mut self);
+    /// A link that this worker carries has output, or the worker has a check or a chore.
+    fn wake(&mut self, worker: WorkerId);
 
     /// Signs as the node.
     fn sign(&self, domain: &str, message: &[u8]) -> Signature;
@@ -73,16 +73,18 @@ pub trait Host: Gatekeeper + Sized {
     /// `Some` only for what was described as an object.
     fn object_id(cap: &Self::Cap) -> Option<ObjectId>;
     /// Most objects have one holder, so each remembers the slot of one export and needs no index for it. That
-    /// may be on any link. This is `None` for a reference that has no room to remember anything.
-    fn export_slot(cap: &Self::Cap) -> Option<Option<u32>>;
-    fn set_export_slot(cap: &Self::Cap, slot: Option<u32>);
+    /// may be on any link.
+    fn export_slot(cap: &Self::Cap) -> Option<u32>;
+    /// Returns whether it had room. Two links may ask at once, and only one may get it.
+    fn remember_export_slot(cap: &Self::Cap, slot: u32) -> bool;
+    fn forget_export_slot(cap: &Self::Cap);
     /// A new handle. When it is dropped, the host calls [`Endpoint::drop_import`](crate::Endpoint).
     fn import(&mut self, session: &Self::Session, import: Import) -> Self::Cap;
     fn broken(error: Error) -> Self::Cap;
 
     /// A promise, which completing the caller resolves.
     fn promise(&mut self, promised: Promised) -> (Self::Cap, Self::Caller);
-    /// Messages on a new promise can be piped on this question.
+    /// Messages on a promise can be piped on this question. It may have been delivered already.
     fn route(&mut self, promise: &Self::Cap, session: &Self::Session, question: u64);
     /// An imported promise has this label, unless it has a higher one.
     fn relabel(&mut self, promise: &Self::Cap, label: u64);
@@ -163,6 +165,8 @@ pub trait Host: Gatekeeper + Sized {
 /// The ends of a session.
 pub struct Origin<'a> {
     pub peer: PeerId,
+    /// Its key. If the peer has just been forgotten, its number may be another's by now.
+    pub local: PublicKey,
     pub link: LinkId,
     pub node: &'a PublicKey,
     pub remote: PublicKey,
@@ -198,8 +202,14 @@ pub enum Described<H: Host> {
         path: u64,
         note: Option<Note>,
     },
-    /// With the gates that it gains if it is going out through a membrane, and the guards that its recipient inherits.
-    Import(Import, Option<Outward<H::Gate>>, Named<H::Gate>),
+    Import {
+        import: Import,
+        holder: PeerId,
+        /// The gates that it gains, if it is going out through a membrane.
+        outward: Option<Outward<H::Gate>>,
+        /// What its recipient inherits.
+        guards: Named<H::Gate>,
+    },
     /// `path` is a hash of the promise.
     Promise {
         cap: H::Cap,

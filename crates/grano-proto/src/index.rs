@@ -3,7 +3,9 @@
 use hashbrown::HashTable;
 
 /// A large index is this many tables, so that none takes long to grow.
-const PARTS: usize = 64;
+const PARTS: usize = 256;
+/// A part with fewer rows is quick to shrink.
+const FEW: usize = 64;
 const SPLIT_AT: usize = 1750;
 
 /// A table takes its bucket from the low bits, and its tag from the high ones.
@@ -73,7 +75,7 @@ impl<T: Copy> Index<T> {
     /// Shrinks the parts that are nearly empty.
     pub fn trim(&mut self, hash_of: impl Fn(T) -> u32) {
         for part in
-            self.parts.iter_mut().filter(|part| part.len() < PARTS && part.capacity() > 8 * (part.len() + 4))
+            self.parts.iter_mut().filter(|part| part.len() < FEW && part.capacity() > 8 * (part.len() + 4))
         {
             part.shrink_to(2 * (part.len() + 4), |&slot| widen(hash_of(slot)));
         }

@@ -180,10 +180,6 @@ impl<T, const N: usize> Slab<T, N> {
     pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
         (0..self.capacity).filter_map(|slot| Some((slot, self.get(slot)?)))
     }
-
-    pub fn slots(&self) -> Vec<u32> {
-        self.iter().map(|(slot, _)| slot).collect()
-    }
 }
 
 impl<T, const N: usize> Index<u32> for Slab<T, N> {

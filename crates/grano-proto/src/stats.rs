@@ -88,6 +88,30 @@ pub struct Stats {
     pub share_waits: Waits,
 }
 
+impl Stats {
+    /// Adds what has been counted elsewhere since the node started.
+    pub(crate) fn add_totals(&mut self, other: &Stats) {
+        self.batches_sent += other.batches_sent;
+        self.bytes_sent += other.bytes_sent;
+        self.bytes_received += other.bytes_received;
+        self.releases_sent += other.releases_sent;
+        self.release_batches += other.release_batches;
+        self.certificates_issued += other.certificates_issued;
+        self.signatures_made += other.signatures_made;
+        self.links_broken += other.links_broken;
+        self.meetings_fast += other.meetings_fast;
+        self.meetings_slow += other.meetings_slow;
+        self.sessions_broken += other.sessions_broken;
+        self.certificates_redeemed += other.certificates_redeemed;
+        self.shares_failed += other.shares_failed;
+        self.share_waits.count += other.share_waits.count;
+        self.share_waits.total += other.share_waits.total;
+        for (own, theirs) in self.share_waits.at_most.iter_mut().zip(&other.share_waits.at_most) {
+            own.1 += theirs.1;
+        }
+    }
+}
+
 /// One link's tables.
 #[derive(Clone, Debug)]
 #[non_exhaustive]

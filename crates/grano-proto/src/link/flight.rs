@@ -2,7 +2,7 @@
 
 use grano_wire::{Beacon, Error, Time};
 
-use crate::slab::Id;
+use crate::ids::SessionId;
 
 #[derive(Default)]
 pub struct Meeting {
@@ -33,7 +33,7 @@ pub struct Flight {
     /// Their questions that may have run somewhere else than on this link.
     pub doubts: Vec<Doubt>,
     /// Sessions whose break has been confirmed, and waits for the fence.
-    pub unreported: Vec<Id>,
+    pub unreported: Vec<SessionId>,
 }
 
 pub struct Doubt {

@@ -4,6 +4,7 @@ use grano_wire::{Error, Time};
 
 use crate::effort::{Deque, Sorted};
 use crate::gatekeeper::Gatekeeper;
+use crate::ids::SessionSlot;
 use crate::tab::{Charge, Tab, Tabs};
 
 /// About what a hold or a loan takes, with its gate and its task.
@@ -46,7 +47,7 @@ pub struct Gates<G: Gatekeeper> {
     pub holds: Holds<G>,
     pub loans: Loans<G>,
     /// Gates that were named on this link, until when they may be asked for, and the session that pays.
-    pub kept: Deque<(Time, G::Gate, u32)>,
+    pub kept: Deque<(Time, G::Gate, SessionSlot)>,
     /// Gates that are held on the other side's word, which its next certificates are likely to name too, and
     /// revoked ones that it held.
     pub named: Deque<(Time, G::Gate, Charge)>,

@@ -1,12 +1,15 @@
 //! Our messages that wait for credit, and how much of theirs waits at each object.
 
+use std::collections::VecDeque;
+
 use grano_wire::{CallOptions, ExportId, Payload};
 
 use crate::config::TURN;
 use crate::effort::Deque;
 use crate::gatekeeper::Change;
 use crate::host::Host;
-use crate::ids::{Import, LinkId, SessionId};
+use crate::ids::{Import, LinkKey, SessionId, SessionSlot};
+use crate::link::references::Reference;
 
 /// One of our messages that has its number. It is encoded only when it goes.
 pub struct Outgoing<H: Host> {
@@ -19,11 +22,28 @@ pub struct Outgoing<H: Host> {
     pub had_promise: bool,
 }
 
+/// A message that has its credit. It waits for other links' certificates, or behind one that does.
+pub struct Started<H: Host> {
+    pub message: Outgoing<H>,
+    pub _target: H::Cap,
+    /// Absent while they are being certified.
+    pub references: Option<Vec<Reference<H>>>,
+    /// Present if its body has gone ahead in chunks.
+    pub upload: Option<u8>,
+}
+
+impl<H: Host> Started<H> {
+    /// What it takes of its session's window.
+    pub fn credit(&self) -> usize {
+        if self.upload.is_some() { 0 } else { self.message.payload.cost() }
+    }
+}
+
 pub enum Waiter<H: Host> {
     /// It owns its target, so that no release overtakes it. `since` is on its link's `full_ticks`.
     Message { message: Outgoing<H>, _target: H::Cap, since: u32 },
     /// The object was passed on as a promise, which is resolved once the messages before this have gone.
-    Pass { link: LinkId, promise: ExportId },
+    Pass { link: LinkKey, promise: ExportId },
     /// The same, for a peer on this node.
     HandOver(Box<HandOver<H>>),
     /// A cancelled call. It is never first.
@@ -41,6 +61,8 @@ pub struct HandOver<H: Host> {
 
 /// A lane on the sending side, while anything in it waits here or at its object.
 pub struct Queue<H: Host> {
+    /// They go first, in order.
+    pub started: VecDeque<Started<H>>,
     /// In the order of the link's numbers.
     pub waiters: Deque<(u64, Waiter<H>)>,
     /// The cost of the messages among those.
@@ -55,7 +77,14 @@ pub struct Queue<H: Host> {
 
 impl<H: Host> Default for Queue<H> {
     fn default() -> Self {
-        Queue { waiters: Deque::default(), bytes: 0, backlog: 0, uploading: None, has_turn: false }
+        Queue {
+            started: VecDeque::new(),
+            waiters: Deque::default(),
+            bytes: 0,
+            backlog: 0,
+            uploading: None,
+            has_turn: false,
+        }
     }
 }
 
@@ -66,7 +95,11 @@ impl<H: Host> Queue<H> {
 
     /// Whether anything with a lower number has yet to be written.
     pub fn has_before(&self, number: u64) -> bool {
-        self.uploading.or(self.waiters.front().map(|(first, _)| *first)).is_some_and(|first| first < number)
+        let started = self.started.front().map(|first| first.message.number);
+        started
+            .or(self.uploading)
+            .or(self.waiters.front().map(|(first, _)| *first))
+            .is_some_and(|first| first < number)
     }
 
     pub fn pop(&mut self) -> Option<Waiter<H>> {
@@ -101,11 +134,11 @@ pub struct Backlog {
 /// One round of a link's sessions, by slot. It begins where the last one stopped, so that none is always last.
 #[derive(Default)]
 pub struct Lap {
-    pub next: u32,
+    pub next: SessionSlot,
     /// How many slots it has yet to pass. Zero once it is over.
     pub left: u64,
     /// The session whose turn a full link cut short, and the bytes that are left of that.
-    interrupted: Option<(u32, usize)>,
+    interrupted: Option<(SessionSlot, usize)>,
 }
 
 impl Lap {
@@ -113,23 +146,23 @@ impl Lap {
     pub const WHOLE: u64 = (1 << u32::BITS) + 1;
 
     /// The bytes that a session may send now.
-    pub fn turn_of(&mut self, slot: u32) -> usize {
+    pub fn turn_of(&mut self, slot: SessionSlot) -> usize {
         self.interrupted.take().filter(|it| it.0 == slot).map_or(TURN, |it| it.1)
     }
 
     /// A session goes on when the link has room, or the `rest` of its turn would wait for another whole round.
-    pub fn interrupt(&mut self, slot: u32, rest: usize) {
+    pub fn interrupt(&mut self, slot: SessionSlot, rest: usize) {
         if rest > 0 {
             (self.next, self.interrupted) = (slot, Some((slot, rest)));
         }
     }
 
     /// Moves past a slot, unless that would complete the round. `None` ends it too.
-    pub fn go_to(&mut self, slot: Option<u32>) -> Option<u32> {
-        let left = slot.and_then(|slot| self.left.checked_sub(slot.wrapping_sub(self.next).into()));
+    pub fn go_to(&mut self, slot: Option<SessionSlot>) -> Option<SessionSlot> {
+        let left = slot.and_then(|slot| self.left.checked_sub(slot.0.wrapping_sub(self.next.0).into()));
         let slot = slot.filter(|_| left > Some(1));
         self.left = slot.and(left).map_or(0, |left| left - 1);
-        self.next = slot.map_or(self.next, |slot| slot.wrapping_add(1));
+        self.next = slot.map_or(self.next, SessionSlot::next);
         slot
     }
 }

@@ -6,20 +6,20 @@ use grano_wire::{After, ObjectId, Payload, Time};
 
 use crate::effort::{Sorted, SortedSet};
 use crate::gatekeeper::Arrival;
-use crate::host::{Host, Receipt};
-use crate::ids::{Lane, LinkId};
+use crate::host::{Hand, Host, Receipt};
+use crate::ids::{Lane, SessionId, SessionSlot};
 use crate::link::arrivals::Arrivals;
 use crate::slab::{Hasher, Map};
 
 /// What arriving messages line up for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Line {
-    Answer { session: u32, question: u64 },
+    Answer { session: SessionSlot, question: u64 },
     Object(Lane),
 }
 
 impl Line {
-    pub fn session(self) -> u32 {
+    pub fn session(self) -> SessionSlot {
         match self {
             Line::Answer { session, .. } | Line::Object(Lane { session, .. }) => session,
         }
@@ -36,12 +36,19 @@ pub struct Arrived<H: Host> {
 
 /// Who is waiting for the giver's earlier messages to an object.
 pub enum Recipient<H: Host> {
-    Redemption {
-        link: LinkId,
-        question: u64,
-    },
+    /// Its session may be on another link.
+    Redemption { session: SessionId, question: u64 },
     /// The object was passed back to this node.
     Home(H::Caller),
+}
+
+impl<H: Host> Recipient<H> {
+    pub fn hand(&self) -> Hand {
+        match *self {
+            Recipient::Redemption { session, .. } => Hand::Session(session),
+            Recipient::Home(_) => Hand::ThisNode,
+        }
+    }
 }
 
 /// An object that has been passed on, until its recipient has it.
@@ -148,7 +155,7 @@ impl<H: Host> Lines<H> {
     }
 
     /// The last item of one of a session's lines.
-    pub fn last_of(&mut self, session: u32) -> Option<Spot> {
+    pub fn last_of(&mut self, session: SessionSlot) -> Option<Spot> {
         self.items.extend(self.lone.drain().map(|(_, lone)| (lone.spot, (lone.after, lone.item))));
         let ((first, last), answer) =
             (Lane::of(session).into_inner(), |question| Line::Answer { session, question });
@@ -201,8 +208,8 @@ impl<H: Host> Lines<H> {
 
     /// Takes a line that waits for batches which have been taken in, or for the one that has `arrived`.
     pub fn unblock(&mut self, arrivals: &Arrivals, arrived: u64) -> Option<Line> {
-        let first = Line::Answer { session: 0, question: 0 };
-        let last = Line::Object(Lane { session: u32::MAX, object: ObjectId(u64::MAX) });
+        let first = Line::Answer { session: SessionSlot::FIRST, question: 0 };
+        let last = Line::Object(Lane { session: SessionSlot::LAST, object: ObjectId(u64::MAX) });
         let (through, has_arrived) = (arrivals.through, arrivals.has_passed(After::Batch(arrived)));
         let find = |is_object, is_through, from, to| {
             let kind = Blocked { is_object, is_through };

@@ -3,6 +3,8 @@
 
 pub mod arrivals;
 pub mod burials;
+pub mod chores;
+pub mod errands;
 pub mod flight;
 pub mod gates;
 pub mod gifts;
@@ -14,6 +16,7 @@ pub mod log;
 pub mod names;
 pub mod order;
 pub mod pace;
+pub mod references;
 pub mod refusals;
 pub mod relayed;
 pub mod ring;

@@ -63,8 +63,10 @@ mod tests {
 
     #[test]
     fn a_lane_that_is_forgotten_follows_at_least_its_last_message() {
-        let (mut order, lane) =
-            (Order::new(&Hasher::default()), |number| Lane { session: 0, object: ObjectId(number) });
+        let (mut order, lane) = (Order::new(&Hasher::default()), |number| Lane {
+            session: Default::default(),
+            object: ObjectId(number),
+        });
         let numbers = 1..=5 * MAX_LANES as u64;
         numbers.clone().for_each(|number| order.set_last(lane(number), After::Batch(number), 0));
         assert!(order.last.capacity() < 3 * MAX_LANES);

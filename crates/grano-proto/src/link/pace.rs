@@ -59,6 +59,17 @@ impl Pace {
         }
     }
 
+    /// Keeps room for a message that waits for its certificates.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.unsealed.messages += bytes;
+        self.is_full_of_messages |= self.unsealed.messages >= self.room();
+    }
+
+    /// It is about to be written, or never will be. A link that has ended has forgotten it.
+    pub fn unreserve(&mut self, bytes: usize) {
+        self.unsealed.messages = self.unsealed.messages.saturating_sub(bytes);
+    }
+
     /// A batch of this many `bytes` has been sealed.
     pub fn seal(&mut self, load: Load, bytes: usize) {
         self.recent += bytes;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use grano_wire::PartyId;
 
 use crate::config::{TICK, WINDOW};
-use crate::ids::Lane;
+use crate::ids::{Lane, SessionSlot};
 
 /// About what a row of any of these maps takes.
 const ROW_BYTES: usize = 96;
@@ -116,7 +116,7 @@ impl Relayed {
     }
 
     /// Counts a tick against each party that keeps others waiting. Returns them, each with a session and its total.
-    pub fn tick(&mut self) -> BTreeMap<PartyId, (u32, Duration)> {
+    pub fn tick(&mut self) -> BTreeMap<PartyId, (SessionSlot, Duration)> {
         let mut totals = BTreeMap::new();
         for (lane, (id, has_others)) in std::mem::take(&mut self.held) {
             let Some(party) = self.parties.get(&id).filter(|party| !party.unheard.is_empty()) else {

@@ -5,12 +5,14 @@
 
 use crate::effort::touch;
 use crate::host::Host;
+use crate::ids::SessionSlot;
 use crate::link::rows::Rows;
 use crate::list::List;
 use crate::session::answers::Answer;
 use crate::session::questions::Question;
+use crate::session::table::Sessions;
 use crate::session::{Lists, Session};
-use crate::slab::{Hasher, Slab};
+use crate::slab::Hasher;
 
 const FEWEST_CELLS: usize = 4;
 /// Emptying the ring is one step, so it stays small.
@@ -20,14 +22,14 @@ const CELLS_PER_ROW: usize = 16;
 
 /// A row that belongs to a session.
 pub(crate) trait OfSession {
-    fn session(&self) -> u32;
+    fn session(&self) -> SessionSlot;
     fn list(lists: &mut Lists) -> &mut List;
     /// How many the session has, listed or not.
     fn count<S>(session: &Session<S>) -> u32;
 }
 
 impl<H: Host> OfSession for Question<H> {
-    fn session(&self) -> u32 {
+    fn session(&self) -> SessionSlot {
         self.session
     }
 
@@ -41,7 +43,7 @@ impl<H: Host> OfSession for Question<H> {
 }
 
 impl<H: Host> OfSession for Answer<H> {
-    fn session(&self) -> u32 {
+    fn session(&self) -> SessionSlot {
         self.session
     }
 
@@ -100,7 +102,7 @@ impl<V: OfSession> Ring<V> {
 
     /// For a number that has no row.
     #[inline(always)]
-    pub fn insert<S>(&mut self, number: u64, row: V, sessions: &mut Slab<Session<S>>) {
+    pub fn insert<S>(&mut self, number: u64, row: V, sessions: &mut Sessions<S>) {
         if self.cells[self.place(number)].is_some() {
             self.make_room(number, sessions);
         }
@@ -110,7 +112,7 @@ impl<V: OfSession> Ring<V> {
     }
 
     #[cold]
-    fn make_room<S>(&mut self, number: u64, sessions: &mut Slab<Session<S>>) {
+    fn make_room<S>(&mut self, number: u64, sessions: &mut Sessions<S>) {
         let length = self.cells.len();
         self.evicted += 1;
         if self.evicted > length / 8 && length < MOST_CELLS.min(CELLS_PER_ROW * self.len()) {
@@ -124,7 +126,7 @@ impl<V: OfSession> Ring<V> {
         self.evict(self.place(number), sessions);
     }
 
-    fn evict<S>(&mut self, place: usize, sessions: &mut Slab<Session<S>>) {
+    fn evict<S>(&mut self, place: usize, sessions: &mut Sessions<S>) {
         if let Some((number, row)) = self.cells[place].take() {
             self.occupied -= 1;
             self.old.insert(V::list(&mut sessions[row.session()].lists), number, row);
@@ -132,7 +134,7 @@ impl<V: OfSession> Ring<V> {
     }
 
     #[inline(always)]
-    pub fn remove<S>(&mut self, number: u64, sessions: &mut Slab<Session<S>>) -> Option<V> {
+    pub fn remove<S>(&mut self, number: u64, sessions: &mut Sessions<S>) -> Option<V> {
         let place = self.place(number);
         let Some((_, row)) = self.cells[place].take_if(|(key, _)| *key == number) else {
             return self.remove_old(number, sessions);
@@ -142,12 +144,12 @@ impl<V: OfSession> Ring<V> {
     }
 
     #[cold]
-    fn remove_old<S>(&mut self, number: u64, sessions: &mut Slab<Session<S>>) -> Option<V> {
+    fn remove_old<S>(&mut self, number: u64, sessions: &mut Sessions<S>) -> Option<V> {
         self.old.remove(number, |row| V::list(&mut sessions[row.session()].lists))
     }
 
     /// The number of a session's oldest row.
-    pub fn first<S>(&mut self, s: u32, sessions: &mut Slab<Session<S>>) -> Option<u64> {
+    pub fn first<S>(&mut self, s: SessionSlot, sessions: &mut Sessions<S>) -> Option<u64> {
         let listed = self.old.first(*V::list(&mut sessions[s].lists));
         listed.or_else(|| {
             let list = self.list(s, sessions);
@@ -156,13 +158,13 @@ impl<V: OfSession> Ring<V> {
     }
 
     /// The numbers of all its rows.
-    pub fn numbers<S>(&mut self, s: u32, sessions: &mut Slab<Session<S>>) -> Vec<u64> {
+    pub fn numbers<S>(&mut self, s: SessionSlot, sessions: &mut Sessions<S>) -> Vec<u64> {
         let list = self.list(s, sessions);
         self.old.keys(list)
     }
 
     /// Empties the whole ring, so that the next session to ask finds its own rows listed already.
-    fn list<S>(&mut self, s: u32, sessions: &mut Slab<Session<S>>) -> List {
+    fn list<S>(&mut self, s: SessionSlot, sessions: &mut Sessions<S>) -> List {
         if self.occupied > 0 && V::count(&sessions[s]) > 0 {
             let mut numbers: Vec<_> = self.cells.iter().flatten().map(|(number, _)| *number).collect();
             numbers.sort_unstable();
@@ -184,12 +186,12 @@ impl<V: OfSession> Ring<V> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::PeerId;
+    use crate::ids::{LinkKey, PeerId};
     use crate::session::Parties;
 
     impl OfSession for u32 {
-        fn session(&self) -> u32 {
-            *self
+        fn session(&self) -> SessionSlot {
+            SessionSlot(*self)
         }
 
         fn list(lists: &mut Lists) -> &mut List {
@@ -201,12 +203,12 @@ mod tests {
         }
     }
 
-    fn sessions() -> Slab<Session<()>> {
-        let mut sessions = Slab::default();
+    fn sessions() -> Sessions<()> {
+        let mut sessions = Sessions::new(LinkKey::FIRST, &Hasher::default());
         (0..3).for_each(|_| {
             _ = sessions.insert(Session {
                 questions: 1,
-                ..Session::new((), 0, PeerId(0), Parties { local: 0, remote: 0 })
+                ..Session::new((), PeerId(0), Parties { local: 0, remote: 0 })
             })
         });
         sessions
@@ -218,7 +220,7 @@ mod tests {
         (0..count).for_each(|number| ring.insert(number, number as u32 % 3, sessions));
         assert!((0..count).all(|number| ring.get(number) == Some(&(number as u32 % 3))));
         let mut drained = Vec::new();
-        while let Some(number) = ring.first(1, sessions) {
+        while let Some(number) = ring.first(SessionSlot(1), sessions) {
             drained.extend(ring.remove(number, sessions).map(|_| number));
         }
         assert_eq!(drained, (1..count).step_by(3).collect::<Vec<_>>());

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::config::{TICK, TURN};
 use crate::effort::Sorted;
+use crate::ids::SessionSlot;
 
 /// A session is judged once it has had lanes waiting for this long, and for as long again as its link has stalled.
 const JUDGED_AFTER: Duration = Duration::from_secs(1);
@@ -51,7 +52,7 @@ impl Round {
 #[derive(Default)]
 pub struct Rounds {
     /// For each session that has lanes waiting for a turn, and for them all.
-    sessions: Sorted<u32, Round>,
+    sessions: Sorted<SessionSlot, Round>,
     all: Round,
     /// How long the link has been moving in all, and how long it has stalled.
     now: Duration,
@@ -82,7 +83,7 @@ impl Rounds {
         !self.arrears.is_zero()
     }
 
-    pub fn set_waiting(&mut self, session: u32, is_waiting: bool) {
+    pub fn set_waiting(&mut self, session: SessionSlot, is_waiting: bool) {
         let new = || Round { since: self.now, stalled_before: Some(self.stalled), ..Round::default() };
         if is_waiting {
             if self.sessions.is_empty() {
@@ -96,7 +97,7 @@ impl Rounds {
 
     /// Counts a message that has left its lane. Returns whether the lane may go on with a `turn` of that many bytes,
     /// as it does once rounds are slow: a train of messages would otherwise wait a whole round for each.
-    pub fn count(&mut self, session: u32, bytes: usize, turn: usize) -> bool {
+    pub fn count(&mut self, session: SessionSlot, bytes: usize, turn: usize) -> bool {
         let Some(round) = self.sessions.get_mut(&session) else { return false };
         let is_judged = round.is_judged(self.now, self.stalled);
         round.stalled_before.take_if(|_| is_judged);
@@ -111,7 +112,7 @@ impl Rounds {
     }
 
     /// Whether a round of this many `bytes` would take longer than `limit`. One that looks `ahead` says so early.
-    pub fn is_long(&self, session: u32, bytes: usize, limit: Duration, ahead: Duration) -> bool {
+    pub fn is_long(&self, session: SessionSlot, bytes: usize, limit: Duration, ahead: Duration) -> bool {
         self.sessions.get(&session).is_some_and(|round| {
             // Among many sessions, it may have had no turn yet.
             let share = self.all.sends_in(self.now, limit) / self.sessions.len() as f32;

@@ -1,23 +1,28 @@
 //! Everything that one link holds.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use grano_wire::{After, Error, ExportId, KeptNote, ObjectId, PublicKey, Signature, Time};
+use grano_wire::{After, Error, ExportId, KeptNote, ObjectId, PublicKey, Roots, Signature, Time};
 
+use crate::accounts::Accounts;
 use crate::allowance::Allowance;
 use crate::config::heartbeat;
 use crate::effort::{Deque, Sorted, SortedSet};
 use crate::host::Host;
-use crate::ids::{Lane, PeerId, SessionId};
+use crate::ids::{Lane, LinkId, LinkKey, PeerId, SessionId, SessionSlot, WorkerId};
+use crate::lent::Lent;
 use crate::link::arrivals::Arrivals;
 use crate::link::burials::Burials;
+use crate::link::chores::{Chore, Later};
+use crate::link::errands::Errand;
 use crate::link::flight::Meeting;
 use crate::link::gates::Gates;
 use crate::link::gifts::{Spent, Verified};
 use crate::link::lanes::{Backlog, Lap, Queue};
 use crate::link::lease::{Lease, Terms};
-use crate::link::lines::Lines;
+use crate::link::lines::{Line, Lines};
 use crate::link::log::{Log, Urgency};
 use crate::link::names::Names;
 use crate::link::order::Order;
@@ -33,7 +38,11 @@ use crate::session::answers::Answer;
 use crate::session::exports::Exports;
 use crate::session::imports::Imports;
 use crate::session::questions::{ImportedPromise, Question, Watch};
-use crate::slab::{Hasher, Id, Map};
+use crate::session::table::Sessions;
+use crate::shared::Shared;
+use crate::shared::directory::{MAX_HINTS, usable_hints};
+use crate::slab::{Hasher, Map};
+use crate::stats::Stats;
 use crate::tab::Charge;
 use crate::table::Table;
 
@@ -41,18 +50,10 @@ use crate::table::Table;
 const FAREWELL: Duration = Duration::from_secs(1);
 /// About what a break takes until it is acknowledged.
 const BREAK_BYTES: usize = 56;
-const MAX_HINTS: usize = 8;
-const MAX_HINT_BYTES: usize = 120;
 /// With this much output unacknowledged, new messages wait, and so do calls that would add replies.
 const CONGESTED_BYTES: usize = 16 << 20;
 /// The same when the node is short of room. It is still enough to ask for a prompt acknowledgement.
 const LEAST_OUTPUT: usize = 320 << 10;
-
-/// The hints that are kept. They fit a hello into one datagram.
-pub fn usable_hints<'a>(hints: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
-    let mut seen = BTreeSet::new();
-    hints.filter(|hint| hint.len() <= MAX_HINT_BYTES && seen.insert(*hint)).take(MAX_HINTS).collect()
-}
 
 /// What a link that has ended still has to say.
 #[derive(Clone, Copy)]
@@ -71,9 +72,9 @@ pub struct Ending {
     pub fence: Time,
     pub reported: Option<Time>,
     /// Its sessions that have yet to be marked as ended. Nothing is delivered or sent in them meanwhile.
-    pub unmarked: Box<dyn ExactSizeIterator<Item = (Parties, u32)> + Send>,
+    pub unmarked: Box<dyn ExactSizeIterator<Item = SessionSlot> + Send>,
     /// Where telling its holders has got to, among the ended sessions.
-    pub unreported: Option<u32>,
+    pub unreported: Option<SessionSlot>,
 }
 
 /// Work that the other side's batches have left.
@@ -99,10 +100,28 @@ pub struct Leaving {
 }
 
 pub struct Link<H: Host> {
+    pub id: LinkId,
+    pub node: Arc<Shared>,
+    /// These two are those of the worker that is taking a step.
+    pub host: Lent<H>,
+    pub accounts: Lent<Accounts>,
+    /// The worker whose transport sends its output.
+    pub carrier: WorkerId,
+    /// What the present step has left for other links, and for its worker.
+    pub errands: VecDeque<Errand<H>>,
+    pub later: Vec<Later>,
+    /// Lines whose first message may be able to go on. Empty between steps.
+    pub lines: VecDeque<Line>,
+    pub chores: VecDeque<Chore>,
+    pub totals: Stats,
+    pub last_tick: Time,
+    /// Nothing is left of it, and it goes when the present step ends.
+    pub is_dismantled: bool,
+
     pub remote: PublicKey,
     pub nonce: u128,
     /// Where the other node may be found, separated by spaces.
-    pub hints: String,
+    pub hints: Arc<str>,
     /// Something on this node has asked for the link, whichever side then dialled.
     pub is_wanted: bool,
     /// Known once the other side has answered.
@@ -110,8 +129,7 @@ pub struct Link<H: Host> {
     pub ending: Option<Ending>,
     /// We have proposed to end it, and seal nothing until we know whether it has.
     pub is_parting: bool,
-    /// How often this row has begun again as a new link.
-    pub life: u32,
+
     pub leaving: Option<Leaving>,
     /// The other side is leaving. This is when one of its messages was last delivered.
     pub draining: Option<Time>,
@@ -122,9 +140,7 @@ pub struct Link<H: Host> {
     /// What the node's budget leaves for its output. It grows only as a batch arrives, which then ends the congestion.
     pub output_room: usize,
     /// The link whose certificate made us dial this one, until it has answered.
-    pub sponsor: Option<Id>,
-    /// Such links that this one has caused.
-    pub dials: usize,
+    pub sponsor: Option<LinkId>,
     pub meeting: Meeting,
     /// Making it again would take several round trips, so it stays longer when it is idle.
     pub is_slow_to_make: bool,
@@ -148,26 +164,22 @@ pub struct Link<H: Host> {
     pub uploads: Uploads<H>,
 
     pub names: Names,
-    pub(crate) sessions: Table<Parties, u32>,
-    /// Sessions that may have no rows left.
-    pub idle: Deque<u32>,
+    pub sessions: Sessions<H::Session>,
     pub empty_since: Time,
-    /// Sessions that are no longer live, and still have rows.
-    pub ended: SortedSet<u32>,
-    /// Those of them that a chore is winding down.
+    /// Ended sessions that a chore is winding down.
     pub winding_down: usize,
     /// When some of them will have finished lingering.
     pub lingering: SortedSet<Time>,
     /// A chore is doing its upkeep.
     pub is_tidying: bool,
     /// Sessions that we broke, oldest first, until the other side confirms it.
-    pub unconfirmed: Sorted<Parties, VecDeque<u32>>,
+    pub unconfirmed: Sorted<Parties, VecDeque<SessionSlot>>,
     /// The unacknowledged batch that carries the latest Break or Broken between two peers.
     pub(crate) recent_breaks: Table<Parties, u64>,
     pub break_order: Deque<(u64, Parties)>,
 
-    pub exports: Exports<H::Packed>,
-    pub imports: Imports,
+    pub exports: Exports<H::Packed, SessionSlot>,
+    pub imports: Imports<SessionSlot>,
     /// What came with those imports that have gone out through a membrane on another node than their host's.
     pub notes: Sorted<ExportId, (KeptNote, Option<Charge>)>,
     pub(crate) questions: Ring<Question<H>>,
@@ -187,8 +199,10 @@ pub struct Link<H: Host> {
     pub queues: Sorted<Lane, Queue<H>>,
     /// How many messages and passed references wait in those.
     pub waiters: usize,
+    /// How many frames wait for other links' certificates.
+    pub uncertified: usize,
     /// For each session with waiting messages, the lanes that take turns at its credit.
-    pub rotations: Sorted<u32, Deque<ObjectId>>,
+    pub rotations: Sorted<SessionSlot, Deque<ObjectId>>,
     /// Whose turn it is among those, after the link has been congested.
     pub lap: Lap,
     /// What is left of our rations, for one object or for all the others, and when each lapses.
@@ -217,32 +231,52 @@ pub struct Link<H: Host> {
     pub arrears: Deque<Arrears>,
     pub spent: Spent,
     pub verified: Verified,
+    pub roots: Roots,
     pub gates: Gates<H>,
 }
 
 impl<H: Host> Link<H> {
-    pub fn new(remote: PublicKey, nonce: u128, account: PeerId, lease: Lease, hasher: &Hasher) -> Self {
+    pub fn new(
+        key: LinkKey,
+        remote: PublicKey,
+        nonce: u128,
+        now: Time,
+        node: &Arc<Shared>,
+        account: PeerId,
+    ) -> Self {
         fn map<K, V>(hasher: &Hasher) -> Map<K, V> {
             Map::with_hasher(hasher.clone())
         }
+        let hasher = &node.hasher;
         Link {
+            id: LinkId { key, life: 0 },
+            host: Lent::AWAY,
+            node: node.clone(),
+            accounts: Lent::AWAY,
+            carrier: WorkerId::default(),
+            later: Vec::new(),
+            errands: VecDeque::new(),
+            lines: VecDeque::new(),
+            chores: VecDeque::new(),
+            totals: Stats::default(),
+            last_tick: now,
+            is_dismantled: false,
             remote,
             nonce,
-            hints: String::new(),
+            hints: Arc::default(),
             is_wanted: false,
             terms: None,
             ending: None,
             is_parting: false,
-            life: 0,
             leaving: None,
             draining: None,
-            empty_since: lease.last_heard,
-            lease,
+            empty_since: now,
+            lease: Lease::new(now, node.config.lease),
             account,
             charged: [0; 3],
             output_room: usize::MAX,
             sponsor: None,
-            dials: 0,
+
             meeting: Meeting::default(),
             is_slow_to_make: false,
             log: Log::default(),
@@ -257,9 +291,7 @@ impl<H: Host> Link<H> {
             next_number: 0,
             uploads: Uploads::default(),
             names: Names::new(hasher),
-            sessions: Table::new(hasher),
-            idle: Deque::default(),
-            ended: SortedSet::default(),
+            sessions: Sessions::new(key, hasher),
             winding_down: 0,
             lingering: SortedSet::default(),
             is_tidying: false,
@@ -281,6 +313,7 @@ impl<H: Host> Link<H> {
             order: Order::new(hasher),
             queues: Sorted::default(),
             waiters: 0,
+            uncertified: 0,
             rotations: Sorted::default(),
             lap: Lap::default(),
             warnings: Warnings::default(),
@@ -300,6 +333,7 @@ impl<H: Host> Link<H> {
             arrears: Deque::default(),
             spent: Spent::new(hasher.clone()),
             verified: Verified::default(),
+            roots: Roots::default(),
             gates: Gates::new(),
         }
     }
@@ -309,12 +343,6 @@ impl<H: Host> Link<H> {
         self.ending.is_none()
     }
 
-    pub fn session_count(&self) -> usize {
-        self.sessions.len()
-            + self.ended.len()
-            + self.ending.as_ref().map_or(0, |ending| ending.unmarked.len())
-    }
-
     /// What the other side's Names and Breaks have made it keep. Neither can be refused.
     pub fn imposed_bytes(&self) -> usize {
         self.names.bytes() + self.break_order.len() * BREAK_BYTES + self.relayed.bytes()
@@ -322,7 +350,7 @@ impl<H: Host> Link<H> {
 
     /// Whether no session or gate needs it.
     pub fn is_idle(&self) -> bool {
-        self.session_count() == 0 && self.gates.len() == 0
+        self.sessions.len() == 0 && self.gates.len() == 0
     }
 
     /// Whether it has begun, no batch is missing, and no frame or proposal is on its way to the other side.
@@ -331,6 +359,7 @@ impl<H: Host> Link<H> {
             && !self.is_parting
             && self.arrivals.beyond.is_empty()
             && !self.log.has_full()
+            && self.log.unsigned().is_none()
             && self.log.last_frame <= self.log.acknowledged
     }
 
@@ -361,7 +390,7 @@ impl<H: Host> Link<H> {
 
     /// An export's session, and its target.
     #[inline]
-    pub fn export(&self, id: ExportId) -> Option<(u32, H::Cap)> {
+    pub fn export(&self, id: ExportId) -> Option<(SessionSlot, H::Cap)> {
         self.exports.get(id).map(|export| (export.session(), H::unpack(export.target())))
     }
 
@@ -404,6 +433,8 @@ impl<H: Host> Link<H> {
 
     /// Shrinks the tables whose rows come and go with each message.
     pub fn trim(&mut self) {
+        self.errands.shrink_to(8);
+        self.later.shrink_to(8);
         self.order.trim(self.log.acknowledged);
         self.questions.trim();
         self.answers.trim();
@@ -413,13 +444,13 @@ impl<H: Host> Link<H> {
 
     /// Puts `new` ahead of the hints already known. Returns whether that added any.
     pub fn learn_hints(&mut self, new: &str) -> bool {
-        if new == self.hints {
+        if *new == *self.hints {
             return false;
         }
         let merged =
             usable_hints(new.split_whitespace().take(MAX_HINTS).chain(self.hints.split_whitespace()));
         let added = merged.iter().any(|hint| !self.hints.split_whitespace().any(|known| known == *hint));
-        self.hints = merged.join(" ");
+        self.hints = merged.join(" ").into();
         added
     }
 }

@@ -4,7 +4,7 @@ use grano_wire::{Payload, UPLOADS};
 
 use crate::effort::{Sorted, SortedSet};
 use crate::host::Host;
-use crate::ids::Lane;
+use crate::ids::{Lane, SessionSlot};
 use crate::link::lanes::Outgoing;
 
 /// Messages beyond this leave one upload free, so that they cannot hold up those that are merely large.
@@ -46,9 +46,11 @@ pub struct Uploads<H: Host> {
     /// The merely large, and the huge, by a serial number.
     waiting: [Sorted<u64, Upload<H>>; 2],
     /// The same ones, by session.
-    of_sessions: SortedSet<(u32, u64)>,
+    of_sessions: SortedSet<(SessionSlot, u64)>,
     serial: u64,
     sending: [Option<Upload<H>>; UPLOADS],
+    /// Their last chunks have gone, and the frames that use them wait for certificates.
+    is_kept: [bool; UPLOADS],
     last: usize,
     /// The latest batch had no chunk, so the next one gets one.
     pub is_due: bool,
@@ -57,14 +59,30 @@ pub struct Uploads<H: Host> {
 
 impl<H: Host> Default for Uploads<H> {
     fn default() -> Self {
-        let (waiting, of_sessions, sending, receiving) = Default::default();
-        Uploads { waiting, of_sessions, serial: 0, sending, last: 0, is_due: false, receiving }
+        let (waiting, of_sessions, sending, is_kept, receiving) = Default::default();
+        Uploads { waiting, of_sessions, serial: 0, sending, is_kept, last: 0, is_due: false, receiving }
     }
 }
 
 impl<H: Host> Uploads<H> {
     pub fn is_empty(&self) -> bool {
         self.of_sessions.is_empty() && self.sending.iter().all(Option::is_none)
+    }
+
+    /// Whether [`Self::next`] has one.
+    pub fn has_next(&self) -> bool {
+        let [large, huge] = &self.waiting;
+        let has_one = |index: usize| {
+            self.sending[index].is_some() || !large.is_empty() || index > 0 && !huge.is_empty()
+        };
+        !self.is_empty() && (0..UPLOADS).any(|index| !self.is_kept[index] && has_one(index))
+    }
+
+    /// Keeps the next upload from taking an index, or lets it again.
+    pub fn set_kept(&mut self, index: Option<u8>, is_kept: bool) {
+        if let Some(index) = index {
+            self.is_kept[usize::from(index)] = is_kept;
+        }
     }
 
     pub fn push(&mut self, upload: Upload<H>) {
@@ -77,6 +95,9 @@ impl<H: Host> Uploads<H> {
     pub fn next(&mut self) -> Option<(u8, Upload<H>)> {
         (0..UPLOADS).find_map(|_| {
             self.last = (self.last + 1) % UPLOADS;
+            if self.is_kept[self.last] {
+                return None;
+            }
             let [large, huge] = &mut self.waiting;
             let upload = self.sending[self.last].take().or_else(|| {
                 let huge = if self.last == 0 { None } else { huge.pop_first() };
@@ -93,7 +114,7 @@ impl<H: Host> Uploads<H> {
     }
 
     /// Takes one of a session's uploads, with its index if it has begun.
-    pub fn take_of(&mut self, session: u32) -> Option<(Option<u8>, Upload<H>)> {
+    pub fn take_of(&mut self, session: SessionSlot) -> Option<(Option<u8>, Upload<H>)> {
         let begun = (0..).zip(&mut self.sending).find_map(|(index, slot)| {
             slot.take_if(|upload| upload.lane.session == session).map(|upload| (Some(index), upload))
         });

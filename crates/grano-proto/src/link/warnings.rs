@@ -6,7 +6,7 @@ use std::time::Duration;
 use grano_wire::{ObjectId, Time};
 
 use crate::effort::Sorted;
-use crate::ids::Lane;
+use crate::ids::{Lane, SessionSlot};
 
 /// How long a warning stands.
 const STANDS: Duration = Duration::from_millis(200);
@@ -31,11 +31,11 @@ struct Gated {
 
 #[derive(Default)]
 pub struct Warnings {
-    sessions: Sorted<u32, Warning>,
+    sessions: Sorted<SessionSlot, Warning>,
     /// Lanes that their host has said are behind one of our gates.
     gated: Sorted<Lane, Gated>,
     /// What we have told the other side since the last tick.
-    pub given: BTreeSet<(u32, Option<ObjectId>)>,
+    pub given: BTreeSet<(SessionSlot, Option<ObjectId>)>,
 }
 
 impl Warnings {
@@ -45,7 +45,7 @@ impl Warnings {
             || !self.gated.is_empty() && self.gated.get(&lane).is_some_and(|it| it.is_refused)
     }
 
-    pub fn warn(&mut self, session: u32, now: Time) {
+    pub fn warn(&mut self, session: SessionSlot, now: Time) {
         self.sessions.entry(session).or_insert(Warning { since: now, until: now, leaks: 0 }).until =
             now + STANDS;
     }
@@ -57,7 +57,7 @@ impl Warnings {
     }
 
     /// Like [`Self::warn`], but only for the lanes that are known to be behind a gate.
-    pub fn warn_gated(&mut self, session: u32, now: Time) {
+    pub fn warn_gated(&mut self, session: SessionSlot, now: Time) {
         let [first, last] = [0, u64::MAX].map(|it| Lane { session, object: ObjectId(it) });
         for (_, gated) in self.gated.range_mut(first..=last) {
             *gated = Gated { is_refused: true, until: now + STANDS };
@@ -65,7 +65,7 @@ impl Warnings {
     }
 
     /// Counts a one-way message that can no longer be refused.
-    pub fn note_accepted(&mut self, session: u32) {
+    pub fn note_accepted(&mut self, session: SessionSlot) {
         if let Some(warning) = self.sessions.get_mut(&session).filter(|it| it.until - it.since > STRAGGLERS.0)
         {
             warning.leaks = warning.leaks.saturating_add(1);
@@ -73,12 +73,12 @@ impl Warnings {
     }
 
     /// If such messages keep coming despite a warning, when that ends.
-    pub fn leaks_until(&self, session: u32) -> Option<Time> {
+    pub fn leaks_until(&self, session: SessionSlot) -> Option<Time> {
         self.sessions.get(&session).filter(|it| it.leaks > STRAGGLERS.1).map(|it| it.until)
     }
 
     /// Call it every tick. Returns the sessions in which a warning has ended.
-    pub fn expire(&mut self, now: Time) -> impl Iterator<Item = u32> {
+    pub fn expire(&mut self, now: Time) -> impl Iterator<Item = SessionSlot> {
         self.given.clear();
         let sessions = self.sessions.extract_if(.., move |_, it| it.until <= now).map(|(session, _)| session);
         sessions.chain(self.gated.extract_if(.., move |_, it| it.until <= now).map(|(lane, _)| lane.session))

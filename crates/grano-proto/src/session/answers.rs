@@ -3,9 +3,10 @@
 use grano_wire::{Asked, Behalf, ObjectId};
 
 use crate::host::Host;
+use crate::ids::SessionSlot;
 
 pub struct Answer<H: Host> {
-    pub session: u32,
+    pub session: SessionSlot,
     pub asked: Asked,
     pub behalf: Behalf,
     /// It is a redemption, or was piped behind one.

@@ -1,6 +1,6 @@
 //! The export table: what other peers hold, and how often each was sent.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
 use grano_wire::{ExportId, Malformed, prefetch};
 
@@ -9,9 +9,9 @@ use crate::rules::Rule;
 use crate::slab::{Hasher, Pages};
 
 /// One object behind one set of gates, or one promise, as one session holds it.
-pub struct Export<T> {
+pub struct Export<T, S = u32> {
     target: Option<T>,
-    session: u32,
+    session: S,
     /// Sendings that have not been released.
     count: u32,
     generation: u32,
@@ -19,7 +19,7 @@ pub struct Export<T> {
     hash: u32,
 }
 
-impl<T> Export<T> {
+impl<T, S: Copy> Export<T, S> {
     #[inline]
     pub fn target(&self) -> &T {
         self.target.as_ref().expect("only exports in use are handed out")
@@ -30,21 +30,21 @@ impl<T> Export<T> {
     }
 
     #[inline]
-    pub fn session(&self) -> u32 {
+    pub fn session(&self) -> S {
         self.session
     }
 }
 
 /// The exports of any number of sessions, which are told apart by a number. No identifier is issued twice.
-pub struct Exports<T> {
-    rows: Pages<Export<T>>,
+pub struct Exports<T, S = u32> {
+    rows: Pages<Export<T, S>>,
     free: Vec<u32>,
     len: usize,
     index: Index,
     hasher: Hasher,
 }
 
-impl<T> Exports<T> {
+impl<T, S: Copy + Eq + Hash> Exports<T, S> {
     pub fn new(hasher: Hasher) -> Self {
         Exports { rows: Pages::default(), free: Vec::new(), len: 0, index: Index::default(), hasher }
     }
@@ -75,23 +75,23 @@ impl<T> Exports<T> {
     }
 
     #[inline]
-    pub fn get(&self, id: ExportId) -> Option<&Export<T>> {
+    pub fn get(&self, id: ExportId) -> Option<&Export<T, S>> {
         self.slot(id).map(|slot| &self.rows[slot])
     }
 
-    fn hash(&self, session: u32, path: u64) -> u32 {
+    fn hash(&self, session: S, path: u64) -> u32 {
         (self.hasher.hash_one((session, path)) as u32).max(1)
     }
 
     /// The session's export whose target `is_same`. `path` is any hash that such targets share.
-    pub fn find(&self, session: u32, path: u64, is_same: impl Fn(&T) -> bool) -> Option<ExportId> {
+    pub fn find(&self, session: S, path: u64, is_same: impl Fn(&T) -> bool) -> Option<ExportId> {
         let hash = self.hash(session, path);
         let is_it = |slot| self.rows[slot].hash == hash && self.find_at(slot, session, &is_same).is_some();
         self.index.find(hash, is_it).map(|slot| self.id(slot))
     }
 
     /// The same, for an export that may be in this slot.
-    pub(crate) fn find_at(&self, slot: u32, session: u32, is_same: impl Fn(&T) -> bool) -> Option<ExportId> {
+    pub(crate) fn find_at(&self, slot: u32, session: S, is_same: impl Fn(&T) -> bool) -> Option<ExportId> {
         let row = self.rows.get(slot)?;
         (row.session == session && row.target.as_ref().is_some_and(is_same)).then(|| self.id(slot))
     }
@@ -99,14 +99,14 @@ impl<T> Exports<T> {
     /// Counts one more sending of `target`. Also returns whether that made a row.
     pub fn send(
         &mut self,
-        session: u32,
+        session: S,
         path: u64,
         target: T,
         is_same: impl Fn(&T, &T) -> bool,
     ) -> (ExportId, bool) {
         match self.find(session, path, |known| is_same(known, &target)) {
             Some(id) => (self.resend(id), false),
-            None => (self.insert(session, Some(path), target).0, true),
+            None => (self.insert(session, Some(path), target), true),
         }
     }
 
@@ -116,8 +116,13 @@ impl<T> Exports<T> {
         id
     }
 
-    /// Also returns the slot. A row with no `path` can be found only by that.
-    pub(crate) fn insert(&mut self, session: u32, path: Option<u64>, target: T) -> (ExportId, u32) {
+    /// Where the next row will be.
+    pub(crate) fn next_slot(&self) -> u32 {
+        self.free.last().copied().unwrap_or(self.rows.len())
+    }
+
+    /// A row with no `path` can be found only by its slot.
+    pub(crate) fn insert(&mut self, session: S, path: Option<u64>, target: T) -> ExportId {
         let hash = path.map_or(0, |path| self.hash(session, path));
         let mut row = Export { target: Some(target), session, count: 1, generation: 0, hash };
         let slot = match self.free.pop() {
@@ -132,7 +137,7 @@ impl<T> Exports<T> {
             self.index.insert(slot, |slot| self.rows[slot].hash);
         }
         self.len += 1;
-        (self.id(slot), slot)
+        self.id(slot)
     }
 
     /// Takes `count` sendings off an export that is there. Returns whether none is left.
@@ -165,7 +170,11 @@ impl<T> Exports<T> {
     }
 
     /// The exports among `count` slots, and where to go on from.
-    pub fn scan(&self, from: u32, count: u32) -> (impl Iterator<Item = (ExportId, &Export<T>)>, Option<u32>) {
+    pub fn scan(
+        &self,
+        from: u32,
+        count: u32,
+    ) -> (impl Iterator<Item = (ExportId, &Export<T, S>)>, Option<u32>) {
         let end = from.saturating_add(count).min(self.rows.len());
         let used = (from..end).filter(|&slot| self.rows[slot].target.is_some());
         (used.map(|slot| (self.id(slot), &self.rows[slot])), (end < self.rows.len()).then_some(end))

@@ -1,7 +1,7 @@
 //! The import table: one row for each export that a local peer holds, however many handles it has.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
 use grano_wire::{Error, ExportId, ObjectId};
 
@@ -17,11 +17,11 @@ const YOUNG_ROWS: usize = 1024;
 const SURPLUS: u32 = 1 << 20;
 
 #[derive(Clone, Copy)]
-struct Row {
+struct Row<S> {
     export: ExportId,
     /// Of the holder and the object. Two that collide only look like twins.
     hash: u32,
-    session: u32,
+    session: S,
     /// Sendings that have arrived and not been released.
     received: u32,
     handles: u32,
@@ -30,13 +30,13 @@ struct Row {
 /// The imports of any number of sessions and local peers, which are told apart by numbers.
 ///
 /// A row with no handle left waits a little, and is revived if its export comes again.
-pub struct Imports {
-    rows: Pages<Row>,
+pub struct Imports<S = u32> {
+    rows: Pages<Row<S>>,
     free: Vec<u32>,
     /// By holder and object, which also answers whether a holder has an object at all.
     index: Index,
     /// Further rows of a holder for the same object, behind other gates. By hash, session and export.
-    twins: Table<(u32, u32, ExportId), u32>,
+    twins: Table<(u32, S, ExportId), u32>,
     /// Why the few rows that are known to have broken did.
     pub failures: BTreeMap<u32, Error>,
     young: Vec<u32>,
@@ -44,7 +44,7 @@ pub struct Imports {
     hasher: Hasher,
 }
 
-impl Imports {
+impl<S: Copy + Eq + Hash> Imports<S> {
     pub fn new(hasher: Hasher) -> Self {
         Imports {
             rows: Pages::default(),
@@ -75,7 +75,7 @@ impl Imports {
     }
 
     /// The row, which stays where it is while it has a handle.
-    pub fn find(&self, session: u32, holder: u32, export: ExportId, object: ObjectId) -> Option<u32> {
+    pub fn find(&self, session: S, holder: u32, export: ExportId, object: ObjectId) -> Option<u32> {
         let hash = self.hash(holder, object);
         let is_it = |&slot: &u32| (self.rows[slot].session, self.rows[slot].export) == (session, export);
         self.first(hash).filter(is_it).or_else(|| self.twins.get(&(hash, session, export)).copied())
@@ -84,7 +84,7 @@ impl Imports {
     /// Counts one more handle and `sendings` more receipts. Returns the row, and whether it is new.
     pub fn receive(
         &mut self,
-        session: u32,
+        session: S,
         holder: u32,
         (export, object): (ExportId, ObjectId),
         sendings: u32,
@@ -109,7 +109,7 @@ impl Imports {
         (slot, true)
     }
 
-    pub fn session(&self, slot: u32) -> u32 {
+    pub fn session(&self, slot: u32) -> S {
         self.rows[slot].session
     }
 
@@ -145,7 +145,7 @@ impl Imports {
     }
 
     /// The next release to send: a session, an export, a count, and whether the row has gone.
-    pub fn next_release(&mut self) -> Option<(u32, ExportId, u32, bool)> {
+    pub fn next_release(&mut self) -> Option<(S, ExportId, u32, bool)> {
         loop {
             let slot = self.ripe.pop()?;
             let row = &mut self.rows[slot];

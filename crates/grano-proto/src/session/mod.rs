@@ -6,12 +6,13 @@ pub mod imports;
 mod next_turns;
 pub mod questions;
 pub mod running;
+pub mod table;
 
 use grano_wire::{Error, Pair, Time};
 
 use crate::accounts::Resource;
 use crate::ids::PeerId;
-use crate::list::{List, Listed, Place};
+use crate::list::List;
 use crate::session::next_turns::NextTurns;
 use crate::session::running::Running;
 
@@ -60,7 +61,7 @@ impl<S> Default for Earlier<S> {
 pub struct Session<S> {
     pub shared: S,
     pub state: State,
-    pub link: u32,
+
     pub peer: PeerId,
     /// Whom its imports are filed under: the number of the peer that opened it.
     pub holder: u32,
@@ -70,8 +71,7 @@ pub struct Session<S> {
     /// Every row that names it. It needs no opening or closing: with no rows and square credit, it goes.
     pub rows: u32,
     pub lists: Lists,
-    /// Among the live sessions of its peer.
-    pub place: Place,
+
     pub uploads: u32,
     pub exports: u32,
     pub imports: u32,
@@ -90,6 +90,8 @@ pub struct Session<S> {
     /// Our messages that wait here: their cost, and their number.
     pub waiting: usize,
     pub waiters: usize,
+    /// Our messages that have their credit, and wait only for certificates.
+    pub started: usize,
     pub next_turns: NextTurns,
     /// Our replies that wait here.
     pub unsent_replies: usize,
@@ -115,25 +117,18 @@ pub struct Session<S> {
     pub flush: u32,
 }
 
-impl<S> Listed for Session<S> {
-    fn place(&mut self) -> &mut Place {
-        &mut self.place
-    }
-}
-
 impl<S> Session<S> {
-    pub fn new(shared: S, link: u32, peer: PeerId, parties: Parties) -> Self {
+    pub fn new(shared: S, peer: PeerId, parties: Parties) -> Self {
         Session {
             shared,
             state: State::Live,
-            link,
             peer,
             holder: peer.0,
             parties,
             pair: None,
             rows: 0,
             lists: Lists::default(),
-            place: Place::default(),
+
             uploads: 0,
             exports: 0,
             imports: 0,
@@ -147,6 +142,7 @@ impl<S> Session<S> {
             backlog: 0,
             waiting: 0,
             waiters: 0,
+            started: 0,
             next_turns: NextTurns::default(),
             unsent_replies: 0,
             last_reply: 0,
@@ -176,6 +172,11 @@ impl<S> Session<S> {
             _ => return,
         };
         *count = count.strict_add_signed(change);
+    }
+
+    /// Whether any of our messages has yet to be written.
+    pub fn has_unwritten(&self) -> bool {
+        self.waiting > 0 || self.started > 0
     }
 
     /// How much of its peer's account is for references that came in it.

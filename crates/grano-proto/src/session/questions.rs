@@ -6,10 +6,10 @@ use grano_wire::{After, CallOptions, ObjectId, Payload, Time};
 
 use crate::duty::Stake;
 use crate::host::Host;
-use crate::ids::SessionId;
+use crate::ids::{SessionId, SessionSlot};
 
 pub struct Question<H: Host> {
-    pub session: u32,
+    pub session: SessionSlot,
     pub caller: H::Caller,
     pub stake: Stake,
     /// The batch that carries it, or zero while it waits.
@@ -67,7 +67,7 @@ pub struct Piped<H: Host> {
 }
 
 pub struct ImportedPromise<H: Host> {
-    pub session: u32,
+    pub session: SessionSlot,
     pub cap: H::Cap,
     pub resolver: H::Caller,
     /// Sendings that have arrived and not been released.
@@ -78,7 +78,7 @@ pub struct ImportedPromise<H: Host> {
 
 /// Those who wait for one import to break, each by a number.
 pub struct Watch<H: Host> {
-    pub session: u32,
+    pub session: SessionSlot,
     pub first: Option<(u64, H::Caller)>,
     /// Most imports have one.
     pub others: BTreeMap<u64, H::Caller>,

@@ -11,16 +11,17 @@ use grano_wire::{Error, Frame, MAX_MESSAGE, ObjectId, Payload, Result};
 use crate::accounts::Resource;
 use crate::allowance::not_keeping_up;
 use crate::config::{JAM_DEPTH, TICK, TURN, WINDOW};
-use crate::endpoint::{Chore, Endpoint};
 use crate::host::{Described, Host, Receipt};
-use crate::ids::{Import, Lane, LinkId};
+use crate::ids::{Import, Lane, SessionSlot};
+use crate::link::chores::Chore;
 use crate::link::lanes::{Lap, Outgoing, Queue, Waiter};
 use crate::link::log::Urgency;
 use crate::link::rounds::lane_turn;
+use crate::link::state::Link;
 use crate::link::uploads::{Large, Upload};
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
-use crate::steps::chores::{Slice, Unfinished};
+use crate::slice::{Slice, Unfinished};
 
 /// A longer body travels in chunks.
 pub(crate) const INLINE_BYTES: usize = 32 << 10;
@@ -46,46 +47,45 @@ fn can_start<H: Host>(queue: &Queue<H>) -> bool {
         && queue.waiters.front().is_some_and(|(_, waiter)| match waiter {
             Waiter::Message { message, .. } if is_large(&message.payload) => queue.backlog < LARGE_WINDOW,
             Waiter::Message { .. } => queue.backlog < WINDOW,
-            Waiter::Pass { .. } | Waiter::HandOver(_) | Waiter::Withdrawn => true,
+            // A barrier cannot name messages that have no batch yet.
+            Waiter::Pass { .. } | Waiter::HandOver(_) | Waiter::Withdrawn => queue.started.is_empty(),
         })
 }
 
 /// The sender's side.
-impl<H: Host> Endpoint<H> {
+impl<H: Host> Link<H> {
     /// Whether a body that could go whole is cut all the same: it is longer than a batch should be on its path, and
     /// that is busy. Nothing passes a batch, so such bodies would cost a ledger its lease. Its own are sized by it.
     #[inline]
-    pub(crate) fn is_long_for_path(&self, s: u32, payload: &Payload<H::Cap>) -> bool {
-        let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
-        payload.bytes.len() > link.log.full_len()
-            && (link.log.backlog >= link.log.full_len() || !link.uploads.is_empty())
+    pub(crate) fn is_long_for_path(&self, s: SessionSlot, payload: &Payload<H::Cap>) -> bool {
+        let session = &self.sessions[s];
+        payload.bytes.len() > self.log.full_len()
+            && (self.log.backlog >= self.log.full_len() || !self.uploads.is_empty())
             && !self.accounts.is_the_nodes(session.peer)
     }
 
     #[inline]
-    fn needs_chunks(&self, s: u32, payload: &Payload<H::Cap>) -> bool {
+    fn needs_chunks(&self, s: SessionSlot, payload: &Payload<H::Cap>) -> bool {
         is_large(payload) || self.is_long_for_path(s, payload)
     }
 
     /// Whether the session may write a message to an export. The node's own work waits for no turn.
     #[inline]
-    fn may_write(&self, s: u32) -> bool {
+    fn may_write(&self, s: SessionSlot) -> bool {
         let session = &self.sessions[s];
-        let is_full = self.links[session.link].log.pace.is_full_of_messages;
+        let is_full = self.log.pace.is_full_of_messages;
         self.has_credit(s) && (!is_full || self.accounts.is_the_nodes(session.peer))
     }
 
     #[inline]
-    fn has_credit(&self, s: u32) -> bool {
+    fn has_credit(&self, s: SessionSlot) -> bool {
         let session = &self.sessions[s];
-        (session.outstanding as usize) < WINDOW
-            && session.backlog < SESSION_BACKLOG
-            && !self.links[session.link].is_congested()
+        (session.outstanding as usize) < WINDOW && session.backlog < SESSION_BACKLOG && !self.is_congested()
     }
 
     #[inline]
     pub(crate) fn queue(&self, lane: Lane) -> Option<&Queue<H>> {
-        let queues = &self.links[self.sessions[lane.session].link].queues;
+        let queues = &self.queues;
         if queues.is_empty() { None } else { queues.get(&lane) }
     }
 
@@ -99,7 +99,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Piped messages may wait at the host for a long time, so they leave room for the call that frees them.
-    pub(crate) fn may_pipe(&self, s: u32, payload: &Payload<H::Cap>) -> bool {
+    pub(crate) fn may_pipe(&self, s: SessionSlot, payload: &Payload<H::Cap>) -> bool {
         let fits = self.sessions[s].outstanding as usize + payload.cost() <= WINDOW / 2;
         fits && !self.needs_chunks(s, payload) && self.has_credit(s)
     }
@@ -107,19 +107,18 @@ impl<H: Host> Endpoint<H> {
     /// For a message that has to wait. Fails if the path is not keeping up with the lane, which its host cannot see.
     pub(crate) fn admit_to_path(&self, lane: Lane) -> Result<()> {
         let session = &self.sessions[lane.session];
-        let link = &self.links[session.link];
         let is_stuck = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
             Some((_, Waiter::Message { since, .. })) => {
-                TICK * link.log.pace.full_ticks.wrapping_sub(*since) > PATH_DELAY
+                TICK * self.log.pace.full_ticks.wrapping_sub(*since) > PATH_DELAY
             }
             _ => false,
         };
         // The wait may be for this object, or for a turn at the session's credit.
-        let in_rotation = link.rotations.get(&lane.session).and_then(|rotation| rotation.get(JAM_DEPTH));
+        let in_rotation = self.rotations.get(&lane.session).and_then(|rotation| rotation.get(JAM_DEPTH));
         let in_rotation =
             in_rotation.and_then(|&object| self.queue(Lane { object, ..lane })?.waiters.front());
         let first = self.queue(lane).and_then(|queue| queue.waiters.front());
-        let is_jammed = link.waiters > PATH_JAM && !self.accounts.is_the_nodes(session.peer);
+        let is_jammed = self.waiters > PATH_JAM && !self.accounts.is_the_nodes(session.peer);
         if is_jammed
             && (is_stuck(first)
                 || is_stuck(in_rotation)
@@ -138,14 +137,14 @@ impl<H: Host> Endpoint<H> {
             return false;
         }
         let s = lane.session;
-        let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
-        let lanes = link.rotations.get(&s).map_or(0, |rotation| rotation.len());
+        let session = &self.sessions[s];
+        let lanes = self.rotations.get(&s).map_or(0, |rotation| rotation.len());
         let mut bytes = session.waiting.min(lanes * lane_turn(lanes));
         // A message in a short lane waits for one round. In a long one it also waits while the others fill up.
         if self.queue(lane).is_none_or(|queue| queue.bytes <= TURN) {
             bytes = bytes.min(session.next_turns.most(lane_turn(lanes)));
         }
-        link.log.pace.rounds.is_long(s, bytes, limit.max(self.config.quotas.queue_delay), ahead)
+        self.log.pace.rounds.is_long(s, bytes, limit.max(self.node.config.quotas.queue_delay), ahead)
     }
 
     fn count_in_lane(&mut self, lane: Lane, change: isize) {
@@ -157,42 +156,38 @@ impl<H: Host> Endpoint<H> {
 
     /// For a message that has to wait. `held` bytes wait for the session besides those in its lanes.
     #[inline]
-    pub(crate) fn admit_waiting(&self, s: u32, cost: usize, held: usize) -> Result<()> {
+    pub(crate) fn admit_waiting(&self, s: SessionSlot, cost: usize, held: usize) -> Result<()> {
         let waiting = self.sessions[s].waiting + held;
         self.accounts.admit_many(self.sessions[s].peer, Resource::WaitingBytes, cost, waiting)?;
-        if waiting >= self.config.quotas.waiting_bytes_per_session {
+        if waiting >= self.node.config.quotas.waiting_bytes_per_session {
             return Err(not_keeping_up());
         }
         Ok(())
     }
 
-    /// The bytes that wait for an import's session, if as many again would be refused.
-    pub fn waiting_if_half_full(&self, import: Import) -> Option<usize> {
-        let s = self.live_session(import.session)?;
+    pub(crate) fn waiting_if_half_full(&self, import: Import) -> Option<usize> {
+        let s = self.sessions.live(import.session)?;
         let (waiting, peer) = (self.sessions[s].waiting, self.sessions[s].peer);
         let is_half_full = self.accounts.is_half_full(peer, Resource::WaitingBytes)
             || self.admit_waiting(s, waiting, waiting).is_err();
         is_half_full.then_some(waiting)
     }
 
-    /// Whether a message that is sent now would not join a queue, or the reference has broken.
-    pub fn has_room(&self, import: Import) -> bool {
-        let Some(s) = self.sessions.find(import.session.0) else { return true };
+    pub(crate) fn has_room(&self, import: Import) -> bool {
+        let Some(s) = self.sessions.find(import.session) else { return true };
         let (session, lane) = (&self.sessions[s], Lane { session: s, object: import.object });
-        let flows = !self.queue(lane).is_some_and(Queue::is_waiting)
-            && !self.links[session.link].warnings.refuses(lane);
+        let flows = !self.queue(lane).is_some_and(Queue::is_waiting) && !self.warnings.refuses(lane);
         // Each of many lanes may have just one message waiting. The last quarter is for senders that wake together.
-        let rotation = self.links[session.link].rotations.get(&s);
-        let has_spare = session.waiting <= self.config.quotas.waiting_bytes_per_session / 4 * 3
+        let rotation = self.rotations.get(&s);
+        let has_spare = session.waiting <= self.node.config.quotas.waiting_bytes_per_session / 4 * 3
             && rotation.is_none_or(|rotation| rotation.len() < JAM_DEPTH);
         session.reported().is_some() || session.is_live() && flows && has_spare
     }
 
-    /// The same for the path, and for what all the peer's sessions share. The host is not told when this changes.
-    pub fn has_shared_room(&self, import: Import) -> bool {
-        let Some(s) = self.live_session(import.session) else { return true };
+    pub(crate) fn has_shared_room(&self, import: Import) -> bool {
+        let Some(s) = self.sessions.live(import.session) else { return true };
         let session = &self.sessions[s];
-        let is_crowded = self.links[session.link].waiters > PATH_JAM / 4 * 3;
+        let is_crowded = self.waiters > PATH_JAM / 4 * 3;
         if is_crowded
             && !self.accounts.is_the_nodes(session.peer)
             && self.is_round_long(Lane { session: s, object: import.object }, LONGEST_ROUND / 2, 3 * TICK)
@@ -202,7 +197,7 @@ impl<H: Host> Endpoint<H> {
         let (peer, resource) = (session.peer, Resource::WaitingBytes);
         let waiting = self.accounts.used(peer, resource);
         waiting == 0
-            || waiting <= self.config.quotas.waiting_bytes / 4 * 3
+            || waiting <= self.node.config.quotas.waiting_bytes / 4 * 3
                 && self.accounts.admit_many(peer, resource, waiting.min(MAX_MESSAGE), session.waiting).is_ok()
     }
 
@@ -213,10 +208,10 @@ impl<H: Host> Endpoint<H> {
         message.had_promise = message.payload.caps.iter().any(is_promise);
         session.waiting += message.payload.cost();
         self.accounts.add(session.peer, Resource::WaitingBytes, message.payload.cost());
-        let (link, number) = (&mut self.links[session.link], message.number);
-        let since = link.log.pace.full_ticks;
+        let number = message.number;
+        let since = self.log.pace.full_ticks;
         session.waiters += 1;
-        link.waiters += 1;
+        self.waiters += 1;
         self.count_in_lane(lane, message.payload.cost() as isize);
         self.queue_mut(lane).waiters.push_back((number, Waiter::Message { message, _target: target, since }));
         self.review(lane);
@@ -225,13 +220,12 @@ impl<H: Host> Endpoint<H> {
 
     /// Puts a reference that is being passed on behind the messages that wait in its lane.
     pub(crate) fn pass_in_turn(&mut self, lane: Lane, pass: Waiter<H>) {
-        let link = &mut self.links[self.sessions[lane.session].link];
-        let number = link.take_number();
-        link.waiters += 1;
+        let number = self.take_number();
+        self.waiters += 1;
         self.queue_mut(lane).waiters.push_back((number, pass));
     }
 
-    pub(crate) fn end_wait(&mut self, s: u32, payload: &Payload<H::Cap>) {
+    pub(crate) fn end_wait(&mut self, s: SessionSlot, payload: &Payload<H::Cap>) {
         let session = &mut self.sessions[s];
         session.waiting -= payload.cost();
         session.waiters -= 1;
@@ -242,7 +236,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn withdraw(&mut self, lane: Lane, number: u64) -> bool {
         let found = self.queue_mut(lane).withdraw(number);
         if let Some(Waiter::Message { message, .. }) = &found {
-            self.links[self.sessions[lane.session].link].waiters -= 1;
+            self.waiters -= 1;
             self.count_in_lane(lane, -(message.payload.cost() as isize));
             self.end_wait(lane.session, &message.payload);
         }
@@ -254,7 +248,7 @@ impl<H: Host> Endpoint<H> {
     /// [`Self::review`] must follow.
     pub(crate) fn queue_mut(&mut self, lane: Lane) -> &mut Queue<H> {
         let session = &mut self.sessions[lane.session];
-        self.links[session.link].queues.entry(lane).or_insert_with(|| {
+        self.queues.entry(lane).or_insert_with(|| {
             session.rows += 1;
             Queue::default()
         })
@@ -263,100 +257,94 @@ impl<H: Host> Endpoint<H> {
     /// Gives a lane a turn if it could use one, or drops its queue if that is empty.
     pub(crate) fn review(&mut self, lane: Lane) {
         let session = &self.sessions[lane.session];
-        let link = &mut self.links[session.link];
-        let Some(queue) = link.queues.get_mut(&lane).filter(|queue| !queue.has_turn) else { return };
+        let Some(queue) = self.queues.get_mut(&lane).filter(|queue| !queue.has_turn) else { return };
         if can_start(queue) {
             queue.has_turn = true;
-            link.rotations.entry(lane.session).or_default().push_back(lane.object);
+            self.rotations.entry(lane.session).or_default().push_back(lane.object);
         } else if !queue.is_waiting() {
             self.host.has_room(&session.shared);
-            if queue.backlog == 0 {
-                link.queues.remove(&lane);
-                self.let_go(lane.session);
+            if queue.backlog == 0 && queue.started.is_empty() {
+                self.queues.remove(&lane);
+                self.sessions.let_go(lane.session);
             }
         }
     }
 
     /// Sends waiting messages while the session has credit, one from each lane in turn.
-    pub(crate) fn pump(&mut self, s: u32) {
+    pub(crate) fn pump(&mut self, s: SessionSlot) {
         self.pump_some(s, usize::MAX);
     }
 
     /// Returns whether it stopped only because it had sent `most`.
-    fn pump_some(&mut self, s: u32, most: usize) -> bool {
-        let (l, least_left) = (self.sessions[s].link, self.sessions[s].waiting.saturating_sub(most));
+    fn pump_some(&mut self, s: SessionSlot, most: usize) -> bool {
+        let least_left = self.sessions[s].waiting.saturating_sub(most);
         while self.may_write(s)
             && self.sessions[s].is_live()
-            && let Some(rotation) = self.links[l].rotations.get_mut(&s)
+            && let Some(rotation) = self.rotations.get_mut(&s)
         {
             if self.sessions[s].waiting < least_left {
                 return true;
             }
             let lane = Lane { session: s, object: rotation.pop_front().expect("no rotation is empty") };
             if rotation.is_empty() {
-                self.links[l].rotations.remove(&s);
+                self.rotations.remove(&s);
             }
             let queue = self.queue_mut(lane);
             queue.has_turn = false;
             if can_start(queue) {
                 let waiter = queue.pop().expect("it can start");
-                self.links[l].waiters -= 1;
+                self.waiters -= 1;
                 let bytes =
                     if let Waiter::Message { message, .. } = &waiter { message.payload.cost() } else { 0 };
                 self.count_in_lane(lane, -(bytes as isize));
-                self.start(l, lane, waiter);
+                self.start(lane, waiter);
                 self.go_on_with_turn(lane, bytes);
             }
             self.review(lane);
         }
-        let link = &mut self.links[l];
-        link.log.pace.rounds.set_waiting(s, link.rotations.contains_key(&s));
+        self.log.pace.rounds.set_waiting(s, self.rotations.contains_key(&s));
         false
     }
 
     /// A message of this many `bytes` has left its lane.
     fn go_on_with_turn(&mut self, lane: Lane, bytes: usize) {
-        let link = &mut self.links[self.sessions[lane.session].link];
-        let queue = link.queues.get_mut(&lane).filter(|queue| !queue.has_turn && can_start(queue));
-        let lanes = link.rotations.get(&lane.session).map_or(0, |rotation| rotation.len());
+        let queue = self.queues.get_mut(&lane).filter(|queue| !queue.has_turn && can_start(queue));
+        let lanes = self.rotations.get(&lane.session).map_or(0, |rotation| rotation.len());
         let turn = if queue.is_some() { lane_turn(lanes) } else { 0 };
-        let keeps_turn = link.log.pace.rounds.count(lane.session, bytes, turn);
+        let keeps_turn = self.log.pace.rounds.count(lane.session, bytes, turn);
         if let Some(queue) = queue.filter(|_| keeps_turn) {
             queue.has_turn = true;
-            link.rotations.entry(lane.session).or_default().push_front(lane.object);
+            self.rotations.entry(lane.session).or_default().push_front(lane.object);
         }
     }
 
     /// Gives turns to the sessions that waited for the link.
-    pub(crate) fn end_congestion(&mut self, l: u32) {
-        let link = self.link_id(l);
-        let has_chore = std::mem::replace(&mut self.links[l].lap.left, Lap::WHOLE) > 0;
-        if !has_chore && self.pump_link(link, &mut Slice::new()).is_err() {
-            self.add_chore(Chore::Pump(link));
+    pub(crate) fn end_congestion(&mut self) {
+        let has_chore = std::mem::replace(&mut self.lap.left, Lap::WHOLE) > 0;
+        if !has_chore && self.pump_link(&mut Slice::new()).is_err() {
+            self.add_chore(Chore::Pump);
         }
     }
 
-    pub(crate) fn pump_link(&mut self, id: LinkId, slice: &mut Slice) -> Result<(), Unfinished> {
-        let Some(l) = self.links.find(id.0) else { return Ok(()) };
+    pub(crate) fn pump_link(&mut self, slice: &mut Slice) -> Result<(), Unfinished> {
         loop {
-            let link = &mut self.links[l];
-            let (is_full, waiters) = (link.is_congested() || link.log.pace.is_full_of_messages, link.waiters);
-            let next = link.rotations.range(link.lap.next..).chain(link.rotations.iter()).next();
-            let Some(s) = link.lap.go_to(next.map(|(&s, _)| s).filter(|_| !is_full)) else {
+            let (is_full, waiters) = (self.is_congested() || self.log.pace.is_full_of_messages, self.waiters);
+            let next = self.rotations.range(self.lap.next..).chain(self.rotations.iter()).next();
+            let Some(s) = self.lap.go_to(next.map(|(&s, _)| s).filter(|_| !is_full)) else {
                 return Ok(());
             };
-            let (turn, waiting) = (link.lap.turn_of(s), self.sessions[s].waiting);
+            let (turn, waiting) = (self.lap.turn_of(s), self.sessions[s].waiting);
             if self.pump_some(s, turn) {
-                self.links[l].lap.left = Lap::WHOLE;
-            } else if self.links[l].log.pace.is_full_of_messages && self.has_credit(s) {
+                self.lap.left = Lap::WHOLE;
+            } else if self.log.pace.is_full_of_messages && self.has_credit(s) {
                 let sent = waiting.saturating_sub(self.sessions[s].waiting);
-                self.links[l].lap.interrupt(s, turn.saturating_sub(sent));
+                self.lap.interrupt(s, turn.saturating_sub(sent));
             }
-            slice.take(1 + waiters.saturating_sub(self.links[l].waiters))?;
+            slice.take(1 + waiters.saturating_sub(self.waiters))?;
         }
     }
 
-    fn start(&mut self, l: u32, lane: Lane, waiter: Waiter<H>) {
+    fn start(&mut self, lane: Lane, waiter: Waiter<H>) {
         match waiter {
             Waiter::Message { message, _target: target, .. }
                 if self.needs_chunks(lane.session, &message.payload) =>
@@ -365,34 +353,34 @@ impl<H: Host> Endpoint<H> {
                 self.sessions[lane.session].backlog += cost;
                 let queue = self.queue_mut(lane);
                 (queue.uploading, queue.backlog) = (Some(message.number), queue.backlog + cost);
-                self.upload(l, Upload { lane, large: Large::Message(message, target), sent: 0 });
+                self.upload(Upload { lane, large: Large::Message(message, target), sent: 0 });
             }
-            Waiter::Message { message, .. } => {
+            Waiter::Message { message, _target: target, .. } => {
                 self.end_wait(lane.session, &message.payload);
-                self.write_to_lane(l, lane, &message, None);
+                let references = self.describe(lane.session, &message.payload.caps);
+                self.start_message(lane, message, &target, references, None);
             }
-            Waiter::Pass { link, promise } => self.write_resolve(link, promise),
+            Waiter::Pass { link, promise } => self.end_pass(link, promise),
             Waiter::HandOver(hand_over) => _ = self.finish_hand_over(*hand_over),
             Waiter::Withdrawn => unreachable!("it is never first"),
         }
     }
 
     /// The live session that one of their frames is about.
-    pub(crate) fn named_session(&self, l: u32, parties: Parties) -> Option<u32> {
-        let link = &self.links[l];
-        link.sessions.get(&parties).copied().filter(|_| !link.is_stale(parties))
+    pub(crate) fn named_session(&self, parties: Parties) -> Option<SessionSlot> {
+        self.sessions.between(parties).filter(|_| !self.is_stale(parties))
     }
 
-    pub(crate) fn on_credit(&mut self, l: u32, parties: Parties, amount: u32) {
-        if let Some(s) = self.named_session(l, parties) {
+    pub(crate) fn on_credit(&mut self, parties: Parties, amount: u32) {
+        if let Some(s) = self.named_session(parties) {
             self.sessions[s].outstanding = self.sessions[s].outstanding.saturating_sub(amount);
             self.pump(s);
-            self.list_if_idle(s);
+            self.sessions.list_if_idle(s);
         }
     }
 
-    pub(crate) fn on_backlog(&mut self, l: u32, parties: Parties, object: ObjectId, change: i64) {
-        let Some(s) = self.named_session(l, parties) else { return };
+    pub(crate) fn on_backlog(&mut self, parties: Parties, object: ObjectId, change: i64) {
+        let Some(s) = self.named_session(parties) else { return };
         // A host can make up any number of objects, but only a lane with a large share is worth a row.
         if change > 0 && self.sessions[s].backlog >= SESSION_BACKLOG {
             return;
@@ -409,11 +397,11 @@ impl<H: Host> Endpoint<H> {
 }
 
 /// The host's side.
-impl<H: Host> Endpoint<H> {
-    /// Says that a queued message waits at its object, and no longer for its peer.
-    pub fn set_aside(&mut self, receipt: &mut Receipt) {
-        let has_room = |&s: &u32| self.sessions[s].undelivered < SESSION_BACKLOG / 2;
-        if let Some(s) = self.live_session(receipt.session).filter(has_room).filter(|_| !receipt.in_backlog) {
+impl<H: Host> Link<H> {
+    pub(crate) fn set_aside(&mut self, receipt: &mut Receipt) {
+        let has_room = |&s: &SessionSlot| self.sessions[s].undelivered < SESSION_BACKLOG / 2;
+        if let Some(s) = self.sessions.live(receipt.session).filter(has_room).filter(|_| !receipt.in_backlog)
+        {
             mark("a message moved to its lane's backlog");
             receipt.in_backlog = true;
             self.change_backlog(Lane { session: s, object: receipt.object }, receipt.cost as isize, 0);
@@ -423,34 +411,34 @@ impl<H: Host> Endpoint<H> {
 
     /// `assumed` is the part of the change that the sender has counted by itself.
     pub(crate) fn change_backlog(&mut self, lane: Lane, change: isize, assumed: usize) {
-        let (l, parties) = (self.sessions[lane.session].link, self.sessions[lane.session].parties);
-        let backlog = self.links[l].backlogs.entry(lane).or_default();
+        let parties = self.sessions[lane.session].parties;
+        let backlog = self.backlogs.entry(lane).or_default();
         backlog.waiting = backlog.waiting.strict_add_signed(change);
         backlog.reported += assumed;
         let (waiting, change) = (backlog.waiting, backlog.waiting as i64 - backlog.reported as i64);
         if change.unsigned_abs() as usize >= LUMP || waiting == 0 && change != 0 {
             backlog.reported = waiting;
             let frame = |session| Frame::Backlog { session, object: lane.object, change };
-            self.write_about(l, parties, Some(Urgency::Normal), frame);
+            self.write_about(parties, Some(Urgency::Normal), frame);
         }
         if waiting == 0 {
-            self.links[l].backlogs.remove(&lane);
+            self.backlogs.remove(&lane);
         }
     }
 
     #[inline]
-    pub(crate) fn owe(&mut self, s: u32, cost: u32) {
+    pub(crate) fn owe(&mut self, s: SessionSlot, cost: u32) {
         self.sessions[s].owed += cost;
         if self.sessions[s].owed as usize >= LUMP {
             self.pay(s, Some(Urgency::Normal));
         }
     }
 
-    pub(crate) fn pay(&mut self, s: u32, urgency: Option<Urgency>) {
+    pub(crate) fn pay(&mut self, s: SessionSlot, urgency: Option<Urgency>) {
         let session = &mut self.sessions[s];
-        let (l, parties, amount) = (session.link, session.parties, std::mem::take(&mut session.owed));
+        let (parties, amount) = (session.parties, std::mem::take(&mut session.owed));
         if amount > 0 {
-            self.write_about(l, parties, urgency, |session| Frame::Credit { session, amount });
+            self.write_about(parties, urgency, |session| Frame::Credit { session, amount });
         }
     }
 }

@@ -7,11 +7,12 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::config::drift;
-use crate::endpoint::Endpoint;
 use crate::gatekeeper::{Arrival, Change, Named, Outward};
 use crate::host::Host;
-use crate::ids::Import;
+use crate::ids::{Import, LinkKey, SessionSlot};
+use crate::link::state::Link;
 use crate::rules::Rule;
+use crate::shared::Shared;
 
 /// Room for a certificate with all the gates that it can name, its note, its signature and its path.
 pub(crate) const MAX_REDEMPTION_BYTES: usize =
@@ -23,9 +24,19 @@ fn some_hints(hints: &str) -> &str {
     &hints[..ends.take_while(|&end| end <= MAX_MAKER_HINTS).last().unwrap_or(0)]
 }
 
-impl<H: Host> Endpoint<H> {
+/// The node at the end of link `reader` needs no hints for itself.
+pub(crate) fn write_gates<G>(node: &Shared, gates: &Named<G>, reader: Option<LinkKey>, run: &mut Vec<u8>) {
+    for &(name, _) in gates {
+        let directory = (name.maker != node.key).then(|| node.directory.lock());
+        let third =
+            directory.as_ref().and_then(|it| it.open_to(&name.maker)).filter(|it| Some(it.link) != reader);
+        put(&NamedGate { name, hints: third.map_or("", |it| some_hints(&it.hints)) }, run);
+    }
+}
+
+impl<H: Host> Link<H> {
     /// Whether the local peer of session `s` may name this many more gates in it.
-    pub(crate) fn admit_crossings(&self, s: u32, count: usize) -> Result<()> {
+    pub(crate) fn admit_crossings(&self, s: SessionSlot, count: usize) -> Result<()> {
         let session = &self.sessions[s];
         let named = Resource::Crossings.bytes(session.crossings as usize);
         self.accounts.admit_many(session.peer, Resource::Crossings, count, named)
@@ -34,7 +45,7 @@ impl<H: Host> Endpoint<H> {
     /// What asks the remote peer of session `s` for `change`, with its gates written into `run`.
     pub(crate) fn write_crossing<'a>(
         &mut self,
-        s: u32,
+        s: SessionSlot,
         change: Option<&Change<H::Gate>>,
         run: &'a mut Vec<u8>,
     ) -> Crossing<'a> {
@@ -48,47 +59,29 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Names gates to the remote peer of session `s`, and keeps them until its node has had time to ask about them.
-    pub(crate) fn name_gates(&mut self, s: u32, gates: &Named<H::Gate>, run: &mut Vec<u8>) {
-        let l = self.sessions[s].link;
-        self.write_gates(gates, Some(l), run);
-        let lifetime = self.links[l].terms.map_or(self.config.cert_ttl, |terms| terms.cert_ttl);
+    pub(crate) fn name_gates(&mut self, s: SessionSlot, gates: &Named<H::Gate>, run: &mut Vec<u8>) {
+        write_gates(&self.node, gates, Some(self.id.key), run);
+        let lifetime = self.terms.map_or(self.node.config.cert_ttl, |terms| terms.cert_ttl);
         let until = self.host.now() + lifetime + drift(lifetime);
         for (_, gate) in gates.iter().filter(|_| Rule::KeepNamedGates.holds()) {
-            self.links[l].gates.kept.push_back((until, gate.clone(), s));
+            self.gates.kept.push_back((until, gate.clone(), s));
             self.add_row(s, Resource::Crossings);
         }
     }
 
-    /// The node at the end of link `reader` needs no hints for itself.
-    fn write_gates(&self, gates: &Named<H::Gate>, reader: Option<u32>, run: &mut Vec<u8>) {
-        for &(name, _) in gates {
-            let third = self.current.get(&name.maker).filter(|&&maker| Some(maker) != reader);
-            put(&NamedGate { name, hints: third.map_or("", |&l| some_hints(&self.links[l].hints)) }, run);
-        }
-    }
-
-    /// Inherited guards, as a [note](grano_wire::Note) has them. This node may have stopped holding them when it
-    /// comes back.
-    pub fn note_guards(&self, guards: &Named<H::Gate>) -> Vec<u8> {
-        let mut run = Vec::new();
-        self.write_gates(guards, None, &mut run);
-        run
-    }
-
-    /// The guards in this node's own note on `import`. Their makers are asked about them meanwhile.
-    pub fn noted_guards(&mut self, import: Import, run: &[u8]) -> Result<Named<H::Gate>> {
+    pub(crate) fn noted_guards(&mut self, import: Import, run: &[u8]) -> Result<Named<H::Gate>> {
         let session = &self.sessions[self.lane_of(import)?.session];
-        self.read_gates(session.link, *self.links[session.link].names.key(session.parties.local), run)
+        self.read_gates(*self.names.key(session.parties.local), run)
     }
 
     /// What the remote peer of session `giver` asks for. The makers of its gates are asked about them meanwhile.
     pub(crate) fn read_crossing(
         &mut self,
-        giver: u32,
+        giver: SessionSlot,
         crossing: Crossing<'_>,
         is_for_host: bool,
     ) -> Result<Option<Box<Arrival<H::Gate>>>> {
-        let (l, remote) = (self.sessions[giver].link, self.sessions[giver].parties.remote);
+        let remote = self.sessions[giver].parties.remote;
         let change = match crossing {
             Crossing::None => return Ok(None),
             Crossing::Back => Change::Back,
@@ -101,23 +94,22 @@ impl<H: Host> Endpoint<H> {
                 return Err(Error::refused("a hand-off's note is too long"));
             }
             Crossing::Out { gates, note, is_echo } => Change::Out(Outward {
-                gates: self.read_gates(l, *self.links[l].names.key(remote), gates)?,
+                gates: self.read_gates(*self.names.key(remote), gates)?,
                 note,
                 is_echo,
             }),
         };
-        let link = &mut self.links[l];
-        let giver = *link.names.key(remote);
-        Ok(Some(Box::new(Arrival { change, giver, giver_node: link.remote, tab: link.gates.tabs.of(giver) })))
+        let giver = *self.names.key(remote);
+        Ok(Some(Box::new(Arrival { change, giver, giver_node: self.remote, tab: self.gates.tabs.of(giver) })))
     }
 
-    pub(crate) fn read_gates(&mut self, l: u32, sharer: PublicKey, run: &[u8]) -> Result<Named<H::Gate>> {
+    pub(crate) fn read_gates(&mut self, sharer: PublicKey, run: &[u8]) -> Result<Named<H::Gate>> {
         let named: Vec<NamedGate<'_>> = each(run).take(MAX_NAMED_GATES + 1).collect::<Result<_, _>>()?;
         if named.len() > MAX_NAMED_GATES {
             return Err(Error::refused("a hand-off names too many gates"));
         }
-        self.count_link(l);
-        self.admit_gate(l, sharer)?;
-        named.into_iter().map(|named| Ok((named.name, self.named_gate(l, sharer, named)?))).collect()
+        self.count_link();
+        self.admit_gate(sharer)?;
+        named.into_iter().map(|named| Ok((named.name, self.named_gate(sharer, named)?))).collect()
     }
 }

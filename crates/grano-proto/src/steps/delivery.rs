@@ -12,18 +12,19 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::duty::Stake;
-use crate::endpoint::{Chore, Endpoint};
 use crate::errors::{cancelled, too_late};
 use crate::host::{Hand, Host, Incoming, Receipt};
-use crate::ids::{Lane, LinkId, SessionId};
-use crate::link::lines::{Arrived, Item, Line, Passing, Recipient, Spot};
+use crate::ids::{Lane, SessionId, SessionSlot};
+use crate::link::chores::{Chore, Later};
+use crate::link::lines::{Arrived, Item, Line, Passing, Spot};
 use crate::link::log::Urgency;
+use crate::link::state::Link;
 use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::session::answers::{Answer, Progress};
 use crate::session::running::Activity;
-use crate::steps::chores::{Slice, Unfinished};
+use crate::slice::{Slice, Unfinished};
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
 use crate::steps::references::Context;
 
@@ -77,7 +78,7 @@ impl Receipt {
 }
 
 /// Arrival.
-impl<H: Host> Endpoint<H> {
+impl<H: Host> Link<H> {
     /// A break means that the call, and the rest of its batch, must come again behind every earlier batch.
     #[inline]
     pub(crate) fn on_call(
@@ -86,43 +87,38 @@ impl<H: Host> Endpoint<H> {
         mut call: Call,
         content: Content<'_>,
     ) -> Result<ControlFlow<()>, Malformed> {
-        let l = context.link;
         if let Some(deadline) = call.options.deadline.as_mut().filter(|it| !it.is_on_hosts_clock) {
             // When our clock showed the echo, theirs had yet to show the stamp.
             (deadline.at, deadline.is_on_hosts_clock) = (context.echo + (deadline.at - context.stamp), true);
         }
-        let body = self.take_body(l, content.body)?;
-        let link = &self.links[l];
-        let parties = link.names.parties(call.session)?;
-        if !link.names.is_vouched(parties.remote) {
+        let body = self.take_body(content.body)?;
+        let parties = self.names.parties(call.session)?;
+        if !self.names.is_vouched(parties.remote) {
             return Err(Malformed("a call from a peer that has not vouched"));
         } else if call.after.batch() >= context.batch {
             return Err(Malformed("a predecessor in a later batch"));
-        } else if link.is_stale(parties) {
+        } else if self.is_stale(parties) {
             mark("a frame of a broken session was dropped");
-            return self.discard(l, content.references).map(ControlFlow::Continue);
+            return self.discard(content.references).map(ControlFlow::Continue);
         }
         let is_large = matches!(content.body, Body::Uploaded(_));
-        let (s, target) = match self.admit_call(l, parties, &call, &content, &body) {
+        let (s, target) = match self.admit_call(parties, &call, &content, &body) {
             Ok(admitted) => admitted,
             // A refusal leaves nothing in the lane, so the next message would pass the missing one.
-            Err(_) if !self.links[l].arrivals.has_passed(call.after) => {
+            Err(_) if !self.arrivals.has_passed(call.after) => {
                 mark("a refusal waited for its predecessor");
                 return Ok(ControlFlow::Break(()));
             }
             Err(error) => {
-                return self
-                    .turn_away(l, parties, &call, &content, body.len, &error)
-                    .map(ControlFlow::Continue);
+                return self.turn_away(parties, &call, &content, body.len, &error).map(ControlFlow::Continue);
             }
         };
         if call.target == Target::Redeem {
             let is_plain = content.references.is_empty() && !is_large && body.len <= MAX_REDEMPTION_BYTES;
             let asked = call.asked.filter(|_| is_plain).ok_or(Malformed("a redemption of the wrong form"))?;
             self.open_answer(s, &call, asked, true, None)?;
-            self.accounts.add(self.links[l].account, Resource::LinkBytes, body.len);
-            self.redemptions.push_back((self.link_id(l), call.number, body.bytes));
-            self.host.wake();
+            self.accounts.add(self.account, Resource::LinkBytes, body.len);
+            self.later.push(Later::Redemption(call.number, body.bytes));
             return Ok(ControlFlow::Continue(()));
         }
 
@@ -137,7 +133,7 @@ impl<H: Host> Endpoint<H> {
             self.read(&Context { recipient: Hand::Argument, ..*context }, s, content, body.bytes)?;
         let object = target.as_ref().map_or(ObjectId::ROOT, |(_, object)| *object);
         let is_urgent = match call.target {
-            Target::Answer(question) => self.links[l].answers.get(question).is_some_and(|it| it.is_urgent),
+            Target::Answer(question) => self.answers.get(question).is_some_and(|it| it.is_urgent),
             _ => false,
         };
         if let Some(asked) = call.asked {
@@ -150,10 +146,10 @@ impl<H: Host> Endpoint<H> {
         };
         let target = target.map(|(cap, _)| cap);
         if let (Target::Export(export), None, Some(target)) = (call.target, call.asked, &target) {
-            self.tell_if_dead(l, export, target);
+            self.tell_if_dead(export, target);
             self.tell_if_gated(Lane { session: s, object }, target);
         }
-        self.line_up(l, line, call.after, Arrived { target, payload, receipt });
+        self.line_up(line, call.after, Arrived { target, payload, receipt });
         Ok(ControlFlow::Continue(()))
     }
 
@@ -162,14 +158,13 @@ impl<H: Host> Endpoint<H> {
     #[expect(clippy::type_complexity)]
     fn admit_call(
         &mut self,
-        l: u32,
         parties: Parties,
         call: &Call,
         content: &Content<'_>,
         body: &Download,
-    ) -> Result<(u32, Option<(H::Cap, ObjectId)>)> {
+    ) -> Result<(SessionSlot, Option<(H::Cap, ObjectId)>)> {
         let export = match call.target {
-            Target::Export(id) => self.links[l].exported_object(id),
+            Target::Export(id) => self.exported_object(id),
             _ => None,
         };
         let s = match &export {
@@ -178,7 +173,7 @@ impl<H: Host> Endpoint<H> {
             {
                 *s
             }
-            _ => self.session_of(l, parties)?,
+            _ => self.session_of(parties)?,
         };
         let session = &self.sessions[s];
         let target = match (call.target, export) {
@@ -210,7 +205,7 @@ impl<H: Host> Endpoint<H> {
             )?;
         }
         if call.target == Target::Redeem {
-            self.accounts.admit(self.links[l].account, Resource::LinkBytes, 0)?;
+            self.accounts.admit(self.account, Resource::LinkBytes, 0)?;
         }
         self.admit_content(s, content, body.bytes.len() == body.len)?;
         Ok((s, target))
@@ -221,25 +216,23 @@ impl<H: Host> Endpoint<H> {
     #[cold]
     fn decline_unread(
         &mut self,
-        s: u32,
+        s: SessionSlot,
         question: u64,
         batch: u64,
         content: &Content<'_>,
         bytes: usize,
     ) -> Result<Option<ControlFlow<()>>, Malformed> {
-        let l = self.sessions[s].link;
-        let link = &mut self.links[l];
-        match link.answers.get_mut(question).filter(|answer| answer.session == s) {
+        match self.answers.get_mut(question).filter(|answer| answer.session == s) {
             Some(Answer { progress: Progress::Adopted(..), .. }) => return Ok(None),
             Some(answer) => answer.declines = true,
-            None if link.arrivals.has_passed(After::Through(batch - 1)) => {}
+            None if self.arrivals.has_passed(After::Through(batch - 1)) => {}
             // The question may be in any batch that is missing.
             None => return Ok(Some(ControlFlow::Break(()))),
         }
         mark("a stranger's piped references went unread");
-        self.discard(l, content.references)?;
+        self.discard(content.references)?;
         self.owe(s, cost(bytes, Descriptor::each(content.references).count()) as u32);
-        self.list_if_idle(s);
+        self.sessions.list_if_idle(s);
         Ok(Some(ControlFlow::Continue(())))
     }
 
@@ -247,21 +240,20 @@ impl<H: Host> Endpoint<H> {
     #[cold]
     fn turn_away(
         &mut self,
-        l: u32,
         parties: Parties,
         call: &Call,
         content: &Content<'_>,
         bytes: usize,
         error: &Error,
     ) -> Result<(), Malformed> {
-        self.discard(l, content.references)?;
-        let session = self.links[l].sessions.get(&parties).copied();
+        self.discard(content.references)?;
+        let session = self.sessions.between(parties);
         match (call.asked, session) {
             // What is piped on a call to an absent peer is declined with that call.
             (Some(_), None) if matches!(call.target, Target::Answer(_)) => {}
             (Some(_), _) => {
-                self.write_failure(l, parties, call.number, error, Urgency::Normal);
-                self.note_failure(l, call.options.behalf, call.number, error);
+                self.write_failure(parties, call.number, error, Urgency::Normal);
+                self.note_failure(call.options.behalf, call.number, error);
             }
             // Nobody would hear of the gap.
             (None, Some(s)) if error.kind() == ErrorKind::Overloaded => {
@@ -274,16 +266,14 @@ impl<H: Host> Endpoint<H> {
             (cost(bytes, Descriptor::each(content.references).count()), Some(Urgency::Normal));
         match (call.target, content.body) {
             (Target::Export(id), Body::Uploaded(_)) => {
-                let object = self.links[l].exported_object(id).map(|(lane, _)| lane.object);
+                let object = self.exported_object(id).map(|(lane, _)| lane.object);
                 let (object, change) = (object.unwrap_or(ObjectId::ROOT), -(cost as i64));
-                self.write_about(l, parties, urgency, |session| Frame::Backlog { session, object, change });
+                self.write_about(parties, urgency, |session| Frame::Backlog { session, object, change });
             }
             (Target::Redeem, _) => {}
             _ => {
-                _ = self.write_about(l, parties, urgency, |session| Frame::Credit {
-                    session,
-                    amount: cost as u32,
-                })
+                _ = self
+                    .write_about(parties, urgency, |session| Frame::Credit { session, amount: cost as u32 })
             }
         }
         Ok(())
@@ -292,7 +282,7 @@ impl<H: Host> Endpoint<H> {
     #[inline(always)]
     fn open_answer(
         &mut self,
-        s: u32,
+        s: SessionSlot,
         call: &Call,
         asked: Asked,
         is_urgent: bool,
@@ -309,7 +299,7 @@ impl<H: Host> Endpoint<H> {
             declines: false,
             is_orphan: false,
         };
-        let answers = &mut self.links[self.sessions[s].link].answers;
+        let answers = &mut self.answers;
         if answers.get(number).is_none() {
             answers.insert(number, answer, &mut self.sessions);
             self.add_row(s, Resource::Answers);
@@ -321,17 +311,24 @@ impl<H: Host> Endpoint<H> {
 
     /// Charges a message until it is consumed.
     #[inline(always)]
-    fn receipt(&mut self, s: u32, call: &Call, object: ObjectId, cost: usize, is_large: bool) -> Receipt {
+    fn receipt(
+        &mut self,
+        s: SessionSlot,
+        call: &Call,
+        object: ObjectId,
+        cost: usize,
+        is_large: bool,
+    ) -> Receipt {
         let session = &mut self.sessions[s];
-        let (link, peer) = (&mut self.links[session.link], session.peer);
+        let peer = session.peer;
         (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
         session.unstarted += 1;
-        link.undelivered += 1;
+        self.undelivered += 1;
         if let Some(party) = call.options.behalf.party() {
-            link.relayed.count(party, cost as isize);
+            self.relayed.count(party, cost as isize);
         }
         let stake = Stake::of_arrival(call.asked.is_some(), call.options.behalf);
-        link.undelivered_sends += usize::from(stake != Stake::Call);
+        self.undelivered_sends += usize::from(stake != Stake::Call);
         self.accounts.add(peer, Resource::InboxBytes, cost);
         let options = (call.options != CallOptions::default()).then(|| {
             let deadline = call.options.deadline.filter(|_| call.asked.is_some());
@@ -341,7 +338,7 @@ impl<H: Host> Endpoint<H> {
             self.change_backlog(Lane { session: s, object }, cost as isize, cost);
         }
         Receipt {
-            session: self.session_id(s),
+            session: self.sessions.id(s),
             number: call.number,
             is_call: call.asked.is_some(),
             stake,
@@ -360,78 +357,65 @@ impl<H: Host> Endpoint<H> {
 ///
 /// An object's line may go on later than it could, so a long one does so in slices. An answer's line may not,
 /// since a Finish or a message to the result may be next. A sender pipes at most half a window.
-impl<H: Host> Endpoint<H> {
+impl<H: Host> Link<H> {
     #[inline(always)]
-    pub(crate) fn line_up(&mut self, l: u32, line: Line, after: After, mut message: Arrived<H>) {
-        let link = &self.links[l];
+    pub(crate) fn line_up(&mut self, line: Line, after: After, mut message: Arrived<H>) {
         if let Line::Object(lane) = line {
-            if link.parked.first(line).is_none() && link.arrivals.has_passed(after) {
+            if self.parked.first(line).is_none() && self.arrivals.has_passed(after) {
                 return self.deliver(lane.session, message);
             }
             mark("a message was parked");
             self.set_aside(&mut message.receipt);
         }
-        self.park(l, line, message.receipt.number, after, Item::Message(message));
+        self.park(line, message.receipt.number, after, Item::Message(message));
     }
 
     #[inline(always)]
-    fn deliver(&mut self, s: u32, Arrived { target, payload, receipt }: Arrived<H>) {
-        let link = &mut self.links[self.sessions[s].link];
-        link.last_queued = link.last_queued.max(receipt.number);
+    fn deliver(&mut self, s: SessionSlot, Arrived { target, payload, receipt }: Arrived<H>) {
+        self.last_queued = self.last_queued.max(receipt.number);
         let target = target.expect("a message in an object's line has its target");
         let queued = self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
         if let Err((receipt, error)) = queued {
             let question = receipt.is_call.then_some(receipt.number);
-            self.consume(receipt);
+            self.consume(&receipt);
             if let Some(question) = question.filter(|_| self.sessions[s].is_live()) {
-                self.reply(self.sessions[s].link, question, Err(error));
+                self.reply(question, Err(error));
             }
         }
     }
 
-    fn park(&mut self, l: u32, line: Line, number: u64, after: After, item: Item<H>) {
-        if self.links[l].parked.insert(line, number, after, item) {
-            self.lines.push_back((self.link_id(l), line));
+    fn park(&mut self, line: Line, number: u64, after: After, item: Item<H>) {
+        if self.parked.insert(line, number, after, item) {
+            self.lines.push_back(line);
         }
     }
 
     /// Whether all the messages under a barrier have been queued. It is an error if they never will be.
-    pub(crate) fn pass_barrier(&mut self, lane: Lane, barrier: Barrier, to: Option<Hand>) -> Result<bool> {
+    pub(crate) fn pass_barrier(&mut self, lane: Lane, barrier: Barrier, to: Hand) -> Result<bool> {
         let session = &self.sessions[lane.session];
-        let link = &self.links[session.link];
-        let first = link.parked.first(Line::Object(lane));
-        if link.arrivals.has_passed(barrier.after) && first.is_none_or(|(it, _)| it.number >= barrier.number)
+        let first = self.parked.first(Line::Object(lane));
+        if self.arrivals.has_passed(barrier.after) && first.is_none_or(|(it, _)| it.number >= barrier.number)
         {
             self.let_in(lane, barrier.number, to);
             Ok(true)
-        } else if session.is_live() && link.is_open() {
+        } else if session.is_live() && self.is_open() {
             Ok(false)
         } else {
             Err(barrier_failed())
         }
     }
 
-    /// `None` if the redemption is over.
-    pub(crate) fn hand_of(&self, recipient: &Recipient<H>) -> Option<Hand> {
-        let Recipient::Redemption { link, question } = recipient else { return Some(Hand::ThisNode) };
-        let answer = self.links[self.links.find(link.0)?].answers.get(*question)?;
-        Some(Hand::Session(self.session_id(answer.session)))
-    }
-
     /// The recipient is behind the lane's messages up to that number.
-    fn let_in(&mut self, lane: Lane, below: u64, recipient: Option<Hand>) {
-        let (giver, session) = (Hand::Session(self.session_id(lane.session)), &self.sessions[lane.session]);
-        if let Some(recipient) = recipient {
-            self.host.handed(session.peer, lane.object, [giver, recipient], session.undelivered > 0);
-        }
+    fn let_in(&mut self, lane: Lane, below: u64, recipient: Hand) {
+        let (giver, session) = (Hand::Session(self.sessions.id(lane.session)), &self.sessions[lane.session]);
+        self.host.handed(session.peer, lane.object, [giver, recipient], session.undelivered > 0);
         self.exempt(lane, below);
     }
 
     pub(crate) fn await_barrier(&mut self, lane: Lane, barrier: Barrier, passing: Passing<H>) {
         mark("a recipient waited at a barrier");
         self.add_row(lane.session, Resource::Promises);
-        let l = self.sessions[lane.session].link;
-        self.park(l, Line::Object(lane), barrier.number, barrier.after, Item::Barrier(passing));
+        self.park(Line::Object(lane), barrier.number, barrier.after, Item::Barrier(passing));
     }
 
     /// Moves on every line that may be able to. It works from a list, since one line can set off a long chain.
@@ -444,38 +428,30 @@ impl<H: Host> Endpoint<H> {
 
     fn advance_lines(&mut self) {
         let slice = &mut Slice::new();
-        while let Some((link, line)) = self.lines.pop_front() {
-            if let Some(l) = self.links.find(link.0) {
-                self.advance_or_put_off(l, line, slice);
-            }
+        while let Some(line) = self.lines.pop_front() {
+            self.advance_or_put_off(line, slice);
         }
     }
 
-    fn advance_or_put_off(&mut self, l: u32, line: Line, slice: &mut Slice) {
-        if !self.links[l].parked.in_chores.contains(&line) && self.advance_line(l, line, slice).is_err() {
-            self.links[l].parked.in_chores.insert(line);
-            self.add_chore(Chore::Advance(self.link_id(l), line));
+    fn advance_or_put_off(&mut self, line: Line, slice: &mut Slice) {
+        if !self.parked.in_chores.contains(&line) && self.advance_line(line, slice).is_err() {
+            self.parked.in_chores.insert(line);
+            self.add_chore(Chore::Advance(line));
         }
     }
 
-    pub(crate) fn go_on_advancing(
-        &mut self,
-        link: LinkId,
-        line: Line,
-        slice: &mut Slice,
-    ) -> Result<(), Unfinished> {
-        let Some(l) = self.links.find(link.0) else { return Ok(()) };
-        self.advance_line(l, line, slice)?;
-        self.links[l].parked.in_chores.remove(&line);
+    pub(crate) fn go_on_advancing(&mut self, line: Line, slice: &mut Slice) -> Result<(), Unfinished> {
+        self.advance_line(line, slice)?;
+        self.parked.in_chores.remove(&line);
         Ok(())
     }
 
-    fn advance_line(&mut self, l: u32, line: Line, slice: &mut Slice) -> Result<(), Unfinished> {
+    fn advance_line(&mut self, line: Line, slice: &mut Slice) -> Result<(), Unfinished> {
         loop {
             if matches!(line, Line::Object(_)) {
                 slice.row()?;
             }
-            if self.advance(l, line).is_none() {
+            if self.advance(line).is_none() {
                 return Ok(());
             }
         }
@@ -483,27 +459,19 @@ impl<H: Host> Endpoint<H> {
 
     /// Moves on the lines that wait for batches which have been taken in, or for the one that has `arrived`.
     #[inline]
-    pub(crate) fn unblock(&mut self, l: u32, arrived: u64) {
-        if self.links[l].parked.has_blocked() {
-            let link = self.link_id(l);
-            if self.unblock_lines(link, arrived, &mut Slice::new()).is_err() {
-                self.add_chore(Chore::Unblock(link, arrived));
+    pub(crate) fn unblock(&mut self, arrived: u64) {
+        if self.parked.has_blocked() {
+            if self.unblock_lines(arrived, &mut Slice::new()).is_err() {
+                self.add_chore(Chore::Unblock(arrived));
             }
             self.settle();
         }
     }
 
-    pub(crate) fn unblock_lines(
-        &mut self,
-        link: LinkId,
-        arrived: u64,
-        slice: &mut Slice,
-    ) -> Result<(), Unfinished> {
-        let Some(l) = self.links.find(link.0) else { return Ok(()) };
+    pub(crate) fn unblock_lines(&mut self, arrived: u64, slice: &mut Slice) -> Result<(), Unfinished> {
         loop {
-            let link = &mut self.links[l];
-            let Some(line) = link.parked.unblock(&link.arrivals, arrived) else { return Ok(()) };
-            self.advance_or_put_off(l, line, slice);
+            let Some(line) = self.parked.unblock(&self.arrivals, arrived) else { return Ok(()) };
+            self.advance_or_put_off(line, slice);
             if matches!(line, Line::Object(_)) {
                 slice.row()?;
             }
@@ -511,38 +479,37 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Takes the first item out of a line, unless it must go on waiting.
-    fn advance(&mut self, l: u32, line: Line) -> Option<()> {
+    fn advance(&mut self, line: Line) -> Option<()> {
         let s = line.session();
-        let link = &mut self.links[l];
-        let (spot, after) = link.parked.first(line).filter(|_| self.sessions[s].is_live())?;
-        if !link.arrivals.has_passed(after) {
-            link.parked.block(line, after);
+        let (spot, after) = self.parked.first(line).filter(|_| self.sessions[s].is_live())?;
+        if !self.arrivals.has_passed(after) {
+            self.parked.block(line, after);
             return None;
         }
         let mut adopted = None;
         if let Line::Answer { question, .. } = line {
-            adopted = match link.answers.get(question).filter(|answer| answer.session == s) {
+            adopted = match self.answers.get(question).filter(|answer| answer.session == s) {
                 Some(Answer { progress: Progress::Adopted(cap, object), .. }) => Some((cap.clone(), *object)),
                 None | Some(Answer { progress: Progress::GivenUp, .. }) => None,
                 Some(_) => return None,
             };
         }
-        match (line, link.parked.remove(spot), adopted) {
+        match (line, self.parked.remove(spot), adopted) {
             (Line::Object(_), Item::Message(message), _) => self.deliver(s, message),
             (_, Item::Message(mut message), Some((cap, object))) => {
                 (message.target, message.receipt.object) = (Some(cap), object);
-                self.line_up(l, Line::Object(Lane { session: s, object }), After::Nothing, message);
+                self.line_up(Line::Object(Lane { session: s, object }), After::Nothing, message);
             }
             // Its sender kept it, and will send it to the real target.
             (_, Item::Message(Arrived { receipt, .. }), None) => {
                 if receipt.is_call {
-                    self.close_answer(l, receipt.number, None);
+                    self.close_answer(receipt.number, None);
                 }
-                self.consume(receipt);
+                self.consume(&receipt);
             }
             (_, Item::Barrier(Passing { cap, arrival, recipient, .. }), _) => {
                 let object = H::object_id(&cap).expect("a barrier is for an object");
-                self.let_in(Lane { session: s, object }, spot.number, self.hand_of(&recipient));
+                self.let_in(Lane { session: s, object }, spot.number, recipient.hand());
                 self.remove_row(s, Resource::Promises);
                 let result = self.cross(cap, arrival);
                 self.give(recipient, result);
@@ -552,18 +519,18 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Fails the barriers that have waited too long.
-    pub(crate) fn expire_barriers(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
-        while let Some(spot) = self.links[l].parked.expired_barrier(now) {
+    pub(crate) fn expire_barriers(&mut self, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
+        while let Some(spot) = self.parked.expired_barrier(now) {
             slice.waiter()?;
-            self.abandon_parked(l, spot);
-            self.lines.push_back((self.link_id(l), spot.line));
+            self.abandon_parked(spot);
+            self.lines.push_back(spot.line);
         }
         Ok(())
     }
 
-    pub(crate) fn abandon_parked(&mut self, l: u32, spot: Spot) {
-        match self.links[l].parked.remove(spot) {
-            Item::Message(message) => self.consume(message.receipt),
+    pub(crate) fn abandon_parked(&mut self, spot: Spot) {
+        match self.parked.remove(spot) {
+            Item::Message(message) => self.consume(&message.receipt),
             Item::Barrier(passing) => {
                 self.remove_row(spot.line.session(), Resource::Promises);
                 self.give(passing.recipient, Err(barrier_failed()));
@@ -573,25 +540,23 @@ impl<H: Host> Endpoint<H> {
 }
 
 /// The moment of delivery.
-impl<H: Host> Endpoint<H> {
-    /// Judges a queued message just before it would start. `now` must be a fresh reading of the clock.
+impl<H: Host> Link<H> {
     #[inline]
-    pub fn clear(&mut self, receipt: &Receipt, now: Time, peer: Activity) -> Verdict {
-        let Some(s) = self.sessions.find(receipt.session.0) else { return Verdict::Drop };
-        let l = self.sessions[s].link;
+    pub(crate) fn clear(&mut self, receipt: &Receipt, now: Time, peer: Activity) -> Verdict {
+        let Some(s) = self.sessions.find(receipt.session) else { return Verdict::Drop };
         if Rule::LeaseAtDelivery.holds() {
-            self.check_lease(l, now);
+            self.check_lease(now);
         }
-        if !self.sessions[s].is_live() || !self.links[l].is_open() {
+        if !self.sessions[s].is_live() || !self.is_open() {
             mark("a queued message of a broken session was dropped");
             return if Rule::PurgeQueues.holds() { Verdict::Drop } else { Verdict::Run };
         }
         let lane = Lane { session: s, object: receipt.object };
-        if self.links[l].refusals.precede(self.sessions[s].parties, receipt.number) {
+        if self.refusals.precede(self.sessions[s].parties, receipt.number) {
             mark("a message waited for its sender to hear of a refusal");
-            self.links[l].choked.insert(receipt.peer);
+            self.choked.insert(receipt.peer);
             return if self.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait };
-        } else if !self.links[l].relayed.is_empty()
+        } else if !self.relayed.is_empty()
             && let Some(verdict) = self.clear_with_parties(lane, receipt)
         {
             return verdict;
@@ -602,19 +567,19 @@ impl<H: Host> Endpoint<H> {
         let must_yield = !is_choked
             && !self.sessions[s].running.has_room(now, peer)
             && !self.is_exempt(lane, receipt.number);
-        let error = match self.links[l].answers.get_mut(receipt.number) {
+        let error = match self.answers.get_mut(receipt.number) {
             _ if !Rule::CheckCancelled.holds() => return Verdict::Run,
             None => return Verdict::Drop,
             Some(Answer { progress: Progress::Cancelled, .. }) => cancelled(),
             Some(_) if receipt.is_late(now) => too_late(),
             Some(_) if is_choked => {
                 mark("a call waited for its session's replies to leave");
-                self.links[l].choked.insert(receipt.peer);
+                self.choked.insert(receipt.peer);
                 return Verdict::Wait;
             }
             Some(_) if must_yield => {
                 mark("a call let its peer work on those before it");
-                self.links[l].choked.insert(receipt.peer);
+                self.choked.insert(receipt.peer);
                 return Verdict::Yield;
             }
             Some(answer) => {
@@ -630,51 +595,46 @@ impl<H: Host> Endpoint<H> {
         Verdict::Drop
     }
 
-    /// If a queued message will never run, whatever it waits for, what its caller has yet to be told.
-    pub fn fate(&self, receipt: &Receipt, now: Time) -> Option<Option<Error>> {
-        let Some(s) = self.live_session(receipt.session) else {
+    pub(crate) fn fate(&self, receipt: &Receipt, now: Time) -> Option<Option<Error>> {
+        if self.sessions.live(receipt.session).is_none() {
             return Rule::PurgeQueues.holds().then_some(None);
-        };
-        match self.links[self.sessions[s].link].answers.get(receipt.number) {
+        }
+        match self.answers.get(receipt.number) {
             _ if !receipt.is_call || !Rule::CheckCancelled.holds() => None,
             None => Some(None),
             Some(_) => receipt.is_late(now).then(|| Some(too_late())),
         }
     }
 
-    /// Whether a session still delivers, for a message that has been cleared and has yet to reach its method.
     #[inline]
-    pub fn still_delivers(&mut self, session: SessionId, now: Time) -> bool {
-        let Some(s) = self.sessions.find(session.0) else { return false };
-        let l = self.sessions[s].link;
+    pub(crate) fn still_delivers(&mut self, session: SessionId, now: Time) -> bool {
+        let Some(s) = self.sessions.find(session) else { return false };
         if Rule::LeaseAtDelivery.holds() {
-            self.check_lease(l, now);
+            self.check_lease(now);
         }
-        (self.sessions[s].is_live() && self.links[l].is_open()) || !Rule::PurgeQueues.holds()
+        (self.sessions[s].is_live() && self.is_open()) || !Rule::PurgeQueues.holds()
     }
 
-    /// A message has started, or never will.
     #[inline]
-    pub fn consume(&mut self, receipt: Receipt) {
-        let Receipt { session, peer, object, cost, flush, stake, in_backlog, .. } = receipt;
+    pub(crate) fn consume(&mut self, receipt: &Receipt) {
+        let Receipt { session, peer, object, cost, flush, stake, in_backlog, .. } = *receipt;
         self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
-        let Some(s) = self.sessions.find(session.0) else { return };
-        let l = self.sessions[s].link;
+        let Some(s) = self.sessions.find(session) else { return };
         self.sessions[s].undelivered -= cost as usize;
-        self.links[l].undelivered -= 1;
+        self.undelivered -= 1;
         if let Some(party) = receipt.party() {
-            self.links[l].relayed.count(party, -(cost as isize));
+            self.relayed.count(party, -(cost as isize));
         }
-        self.links[l].undelivered_sends -= usize::from(stake != Stake::Call);
+        self.undelivered_sends -= usize::from(stake != Stake::Call);
         self.count_started(s, flush);
         match (self.sessions[s].is_live(), in_backlog) {
             (true, true) => self.change_backlog(Lane { session: s, object }, -(cost as isize), 0),
             (true, false) => self.owe(s, cost),
             (false, _) => {}
         }
-        self.let_go(s);
-        if self.links[l].draining.is_some() {
-            self.note_drained(l);
+        self.sessions.let_go(s);
+        if self.draining.is_some() {
+            self.note_drained();
         }
     }
 }

@@ -5,85 +5,68 @@
 
 use std::time::Duration;
 
-use grano_wire::{Frame, Time};
+use grano_wire::Frame;
 
-use crate::endpoint::Endpoint;
 use crate::errors::moved;
 use crate::host::Host;
-use crate::ids::PeerId;
+use crate::ids::{SessionId, SessionSlot};
 use crate::link::log::Urgency;
-use crate::list::Listed;
+use crate::link::state::Link;
 use crate::rules::mark;
 use crate::session::Parties;
-use crate::steps::chores::Slice;
-use crate::steps::severance::REMOVED;
+use crate::shared::peers::Flush;
 
 /// How long such a session waits for a host that does not start its messages.
 pub const LONGEST_FLUSH: Duration = Duration::from_secs(600);
 
 /// The sender.
-impl<H: Host> Endpoint<H> {
-    /// Says that the peer's removal is a move, which drops none of the messages that it has sent.
-    pub fn mark_moved(&mut self, peer: PeerId) {
-        self.moved.insert(peer);
-    }
-
-    /// A peer that had moved away has been removed for good, so nothing more that it sent may start.
-    pub fn end_flushes_of(&mut self, peer: PeerId) {
-        self.moved.remove(&peer);
-        for s in self.flushes_of(peer).collect::<Vec<_>>() {
-            if self.sessions[s].is_live() {
-                self.break_one(s, REMOVED);
-            }
-        }
-    }
-
-    /// Whether another node may still start what the peer sent before it moved away.
-    pub fn has_flushes(&self, peer: PeerId) -> bool {
-        self.removing.contains(&peer) || self.flushes_of(peer).any(|s| self.sessions[s].reported().is_none())
-    }
-
-    fn flushes_of(&self, peer: PeerId) -> impl Iterator<Item = u32> {
-        let sessions = self.flushes.iter().filter_map(|(_, session)| self.sessions.find(session.0));
-        sessions.filter(move |&s| self.sessions[s].peer == peer)
-    }
-
-    pub(crate) fn begin_flush(&mut self, s: u32) {
+impl<H: Host> Link<H> {
+    pub(crate) fn begin_flush(&mut self, s: SessionSlot) {
         let session = &mut self.sessions[s];
-        let (peer, place) = (session.peer, *session.place());
+        let peer = session.peer;
         // A Flush that is under way says nothing of the calls that were written behind it.
         (session.is_flushing, session.has_sent_one_way) = (true, true);
-        self.sessions_of[peer.0 as usize].remove(&mut self.sessions, s, place);
-        self.flushes.push_back((self.host.now() + LONGEST_FLUSH, self.session_id(s)));
+        self.node.peers.begin_flush(Flush {
+            until: self.host.now() + LONGEST_FLUSH,
+            session: self.sessions.id(s),
+            peer,
+        });
+        self.untie_from_peer(s);
         self.ask_for_flush(s, Some(Urgency::Normal));
-        self.rejoin_if_back(s);
+        self.rejoin_if_back(self.sessions.id(s));
+    }
+
+    /// Whether the other side may still deliver in a session.
+    pub(crate) fn is_unreported(&self, session: SessionId) -> bool {
+        self.sessions.find(session).is_some_and(|s| self.sessions[s].reported().is_none())
     }
 
     /// The question is a row of the session until it is answered.
-    pub(crate) fn ask_for_flush(&mut self, s: u32, urgency: Option<Urgency>) {
+    pub(crate) fn ask_for_flush(&mut self, s: SessionSlot, urgency: Option<Urgency>) {
         let session = &mut self.sessions[s];
         if !std::mem::replace(&mut session.awaits_flushed, true) {
             // The answer says nothing of what is written later.
-            session.has_sent_one_way = session.waiting > 0;
-            session.unconfirmed.1 = if session.waiting == 0 { session.unconfirmed.0 } else { 0 };
-            session.earlier.iter_mut().for_each(|earlier| earlier.is_asked_after = session.waiting == 0);
-            let (l, parties) = (session.link, session.parties);
-            self.hold(s);
-            self.write_about(l, parties, urgency, |session| Frame::Flush { session });
+            let covers_all = !session.has_unwritten();
+            session.has_sent_one_way = !covers_all;
+            session.unconfirmed.1 = if covers_all { session.unconfirmed.0 } else { 0 };
+            session.earlier.iter_mut().for_each(|earlier| earlier.is_asked_after = covers_all);
+            let parties = session.parties;
+            self.sessions.hold(s);
+            self.write_about(parties, urgency, |session| Frame::Flush { session });
         }
     }
 
     /// Returns whether it was waiting.
-    pub(crate) fn stop_awaiting_flushed(&mut self, s: u32) -> bool {
+    pub(crate) fn stop_awaiting_flushed(&mut self, s: SessionSlot) -> bool {
         let was_waiting = std::mem::take(&mut self.sessions[s].awaits_flushed);
         if was_waiting {
-            self.let_go(s);
+            self.sessions.let_go(s);
         }
         was_waiting
     }
 
-    pub(crate) fn on_flushed(&mut self, l: u32, parties: Parties) {
-        let Some(s) = self.named_session(l, parties) else { return };
+    pub(crate) fn on_flushed(&mut self, parties: Parties) {
+        let Some(s) = self.named_session(parties) else { return };
         if !self.stop_awaiting_flushed(s) {
             return;
         }
@@ -100,35 +83,26 @@ impl<H: Host> Endpoint<H> {
             None => {}
         }
     }
-
-    pub(crate) fn expire_flushes(&mut self, now: Time) {
-        let slice = &mut Slice::new();
-        while slice.waiter().is_ok()
-            && let Some((_, session)) = self.flushes.pop_front_if(|(end, _)| now >= *end)
-        {
-            self.break_session(session, moved().message());
-        }
-    }
 }
 
 /// The node that hosts its messages' objects.
-impl<H: Host> Endpoint<H> {
-    pub(crate) fn on_flush(&mut self, l: u32, parties: Parties) {
-        match self.named_session(l, parties) {
+impl<H: Host> Link<H> {
+    pub(crate) fn on_flush(&mut self, parties: Parties) {
+        match self.named_session(parties) {
             // Later messages are not waited for, since a busy object may always have some.
             Some(s) if self.sessions[s].unstarted > 0 => {
                 let session = &mut self.sessions[s];
                 (session.asked_after, session.flush) = (session.unstarted, session.flush.wrapping_add(1));
             }
             // The answer could be taken for that of the next session.
-            None if self.links[l].is_stale(parties) => {}
-            _ => self.say_flushed(l, parties),
+            None if self.is_stale(parties) => {}
+            _ => self.say_flushed(parties),
         }
     }
 
     /// Counts a message that arrived after this many of the session's Flushes.
     #[inline]
-    pub(crate) fn count_unstarted(&mut self, s: u32, flush: u32) {
+    pub(crate) fn count_unstarted(&mut self, s: SessionSlot, flush: u32) {
         let session = &mut self.sessions[s];
         session.unstarted += 1;
         session.asked_after += u32::from(flush != session.flush);
@@ -136,7 +110,7 @@ impl<H: Host> Endpoint<H> {
 
     /// It has started, or never will.
     #[inline]
-    pub(crate) fn count_started(&mut self, s: u32, flush: u32) {
+    pub(crate) fn count_started(&mut self, s: SessionSlot, flush: u32) {
         let session = &mut self.sessions[s];
         session.unstarted -= 1;
         if flush == session.flush {
@@ -144,12 +118,12 @@ impl<H: Host> Endpoint<H> {
         }
         session.asked_after = session.asked_after.saturating_sub(1);
         if session.asked_after == 0 && session.is_live() {
-            let (l, parties) = (session.link, session.parties);
-            self.say_flushed(l, parties);
+            let parties = session.parties;
+            self.say_flushed(parties);
         }
     }
 
-    fn say_flushed(&mut self, l: u32, parties: Parties) {
-        self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Flushed { session });
+    fn say_flushed(&mut self, parties: Parties) {
+        self.write_about(parties, Some(Urgency::Normal), |session| Frame::Flushed { session });
     }
 }

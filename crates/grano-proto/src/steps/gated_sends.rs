@@ -3,55 +3,37 @@
 //! Their host would refuse them once that gate had closed. A sender cannot tell which of its imports are behind one,
 //! so this covers every session with a node that holds any. While that node keeps it waiting, it names those that get more.
 
-use std::collections::BTreeSet;
-
 use grano_wire::{Frame, ObjectId};
 
-use crate::endpoint::Endpoint;
 use crate::host::Host;
-use crate::ids::{Lane, LinkId, PeerId, SessionId};
+use crate::ids::{Lane, PeerId, SessionId, SessionSlot};
 use crate::link::log::Urgency;
+use crate::link::state::Link;
 use crate::session::Parties;
 
-/// The sessions that may still have such messages, each with whether its last Flush covered them all.
-#[derive(Default)]
-pub struct GatedSends(Vec<(SessionId, bool)>);
-
-impl GatedSends {
-    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
-        self.0.iter().map(|&(session, _)| session)
-    }
-}
-
-impl<H: Host> Endpoint<H> {
-    /// Those that have been accepted so far, for these links or else for all that hold any gate.
-    pub fn gated_sends(&self, links: Option<&BTreeSet<LinkId>>) -> GatedSends {
-        let sessions = self.sessions.iter().filter(|(_, session)| {
-            session.is_live()
-                && (session.has_sent_one_way || session.awaits_flushed)
-                && !self.links[session.link].gates.loans.rows.is_empty()
-                && links.is_none_or(|links| links.contains(&self.link_id(session.link)))
-        });
-        GatedSends(sessions.map(|(s, _)| (self.session_id(s), false)).collect())
+impl<H: Host> Link<H> {
+    /// The sessions that may have such messages.
+    pub(crate) fn gated_sends(&self) -> impl Iterator<Item = SessionId> {
+        let sessions =
+            (!self.gates.loans.rows.is_empty()).then(|| self.sessions.iter()).into_iter().flatten();
+        sessions
+            .filter(|(_, it)| it.is_live() && (it.has_sent_one_way || it.awaits_flushed))
+            .map(|(s, _)| self.sessions.id(s))
     }
 
-    /// Like [`Self::gated_sends`], for all the messages of these peers', behind a gate or not. With `calls`, it also
-    /// covers the calls that are unanswered now.
-    pub fn sends_of(&mut self, is_meant: impl Fn(PeerId) -> bool, calls: bool) -> GatedSends {
+    pub(crate) fn sends_of(&mut self, is_meant: impl Fn(PeerId) -> bool, calls: bool) -> Vec<SessionId> {
         let sessions = self.sessions.iter().filter(|(_, it)| it.is_live() && is_meant(it.peer));
         let sessions: Vec<_> = sessions.map(|(s, _)| s).collect();
         for &s in &sessions {
             let session = &mut self.sessions[s];
             session.has_sent_one_way |= calls && session.questions > 0;
         }
-        GatedSends(sessions.into_iter().map(|s| (self.session_id(s), false)).collect())
+        sessions.into_iter().map(|s| self.sessions.id(s)).collect()
     }
 
-    /// For a moment, refuses the session's new one-way messages that would keep a stop or a move waiting. Those are
-    /// the ones behind a gate, unless its peer `is_leaving` or they all wait for the path. Returns whether it is live.
-    pub fn hold_back(&mut self, session: SessionId, is_leaving: bool) -> bool {
-        let Some(s) = self.live_session(session) else { return false };
-        let (now, warnings) = (self.host.now(), &mut self.links[self.sessions[s].link].warnings);
+    pub(crate) fn hold_back(&mut self, session: SessionId, is_leaving: bool) -> bool {
+        let Some(s) = self.sessions.live(session) else { return false };
+        let (now, warnings) = (self.host.now(), &mut self.warnings);
         warnings.warn_gated(s, now);
         if is_leaving || self.sessions[s].waiting > 0 {
             warnings.warn(s, now);
@@ -68,27 +50,24 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    /// The local peer of a live session.
-    pub fn owner_of(&self, session: SessionId) -> Option<PeerId> {
-        self.live_session(session).map(|s| self.sessions[s].peer)
+    pub(crate) fn owner_of(&self, session: SessionId) -> Option<PeerId> {
+        self.sessions.live(session).map(|s| self.sessions[s].peer)
     }
 
-    /// Tells every sender to this peer to refuse new one-way messages. It must be repeated each tick.
-    pub fn warn_off_all(&mut self, peer: PeerId) {
-        let sessions = self.sessions_of[peer.0 as usize].slots(|s| self.sessions[s].place);
-        sessions.collect::<Vec<_>>().into_iter().for_each(|s| self.say_behind(s, None));
+    pub(crate) fn warn_off_all(&mut self, peer: PeerId) {
+        self.sessions.of_peer(peer).collect::<Vec<_>>().into_iter().for_each(|s| self.say_behind(s, None));
     }
 
-    fn say_behind(&mut self, s: u32, object: Option<ObjectId>) {
-        let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
-        if self.links[l].warnings.given.insert((s, object)) {
-            self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Behind { session, object });
+    fn say_behind(&mut self, s: SessionSlot, object: Option<ObjectId>) {
+        let parties = self.sessions[s].parties;
+        if self.warnings.given.insert((s, object)) {
+            self.write_about(parties, Some(Urgency::Normal), |session| Frame::Behind { session, object });
         }
     }
 
-    pub(crate) fn on_behind(&mut self, l: u32, parties: Parties, object: Option<ObjectId>) {
-        let Some(s) = self.named_session(l, parties) else { return };
-        let (now, warnings) = (self.host.now(), &mut self.links[l].warnings);
+    pub(crate) fn on_behind(&mut self, parties: Parties, object: Option<ObjectId>) {
+        let Some(s) = self.named_session(parties) else { return };
+        let (now, warnings) = (self.host.now(), &mut self.warnings);
         match object {
             Some(object) => warnings.note_gated(Lane { session: s, object }, now),
             None => warnings.warn(s, now),
@@ -98,20 +77,18 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    /// Asks after them. Returns whether each has started, or never will.
-    pub fn have_started(&mut self, sends: &mut GatedSends) -> bool {
-        sends.0.retain_mut(|(session, is_covered)| {
-            let Some(s) = self.live_session(*session) else { return false };
-            let session = &self.sessions[s];
-            if session.awaits_flushed {
-                return true;
-            } else if *is_covered || !session.has_sent_one_way {
-                return false;
-            }
-            *is_covered = session.waiting == 0;
-            self.ask_for_flush(s, Some(Urgency::Normal));
-            true
-        });
-        sends.0.is_empty()
+    /// Asks after a session's messages, and returns whether any may have yet to start. `is_covered` says that the last
+    /// Flush was behind them all.
+    pub(crate) fn ask_after(&mut self, session: SessionId, is_covered: &mut bool) -> bool {
+        let Some(s) = self.sessions.live(session) else { return false };
+        let session = &self.sessions[s];
+        if session.awaits_flushed {
+            return true;
+        } else if *is_covered || !session.has_sent_one_way {
+            return false;
+        }
+        *is_covered = !session.has_unwritten();
+        self.ask_for_flush(s, Some(Urgency::Normal));
+        true
     }
 }

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use grano_wire::{Contact, PublicKey};
+use grano_wire::{PublicKey, Time};
 
-use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::LinkId;
 use crate::link::log::Urgency;
-use crate::stats::{LinkStats, Stats};
+use crate::link::state::Link;
+use crate::stats::LinkStats;
 
-/// Exports examined by one call of [`Endpoint::holdings`].
+/// Exports examined by one call of [`Link::holdings`].
 const SLICE: u32 = 1024;
 
 /// What a transport needs to know of a link.
@@ -55,106 +55,56 @@ pub struct Holding<C> {
     pub lingering: bool,
 }
 
-impl<H: Host> Endpoint<H> {
-    /// Every link, including ended ones whose exports still linger.
-    pub fn link_ids(&self) -> Vec<LinkId> {
-        self.links.iter().map(|(l, _)| self.link_id(l)).collect()
-    }
-
-    /// The open link to `node`, if there is one. Nothing is dialled.
-    pub fn open_link(&self, node: &PublicKey) -> Option<LinkId> {
-        self.current.get(node).map(|&l| self.link_id(l))
-    }
-
-    pub fn status(&self, link: LinkId) -> Option<LinkStatus> {
-        let link = &self.links[self.served(link)?];
-        let silence = self.host.now() - link.lease.last_heard;
-        Some(LinkStatus {
-            remote: link.remote,
-            is_bound: link.terms.is_some(),
-            is_stranger: !link.is_wanted && link.exports.is_empty() && link.gates.len() == 0,
-            sponsor: link.sponsor.map(|id| LinkId(id, self.links.find(id).map_or(0, |l| self.links[l].life))),
-            is_closed: !link.is_open(),
-            is_fenced: link.is_fenced(),
-            urgency: link.urgency,
+impl<H: Host> Link<H> {
+    pub(crate) fn status(&self) -> LinkStatus {
+        let silence = self.host.now() - self.lease.last_heard;
+        LinkStatus {
+            remote: self.remote,
+            is_bound: self.terms.is_some(),
+            is_stranger: !self.is_wanted && self.exports.is_empty() && self.gates.len() == 0,
+            sponsor: self.sponsor,
+            is_closed: !self.is_open(),
+            is_fenced: self.is_fenced(),
+            urgency: self.urgency,
             silence,
-            until_overdue: link.patience(self.config.lease).saturating_sub(silence),
-            heartbeat: link.heartbeat(self.config.lease),
-        })
+            until_overdue: self.patience(self.node.config.lease).saturating_sub(silence),
+            heartbeat: self.heartbeat(self.node.config.lease),
+        }
     }
 
-    /// The other node, and where to dial it.
-    pub fn contact(&self, link: LinkId) -> Option<Contact> {
-        let link = &self.links[self.links.find(link.0)?];
-        Some(Contact { key: link.remote, hints: link.hints.split_whitespace().map(String::from).collect() })
-    }
-
-    /// The last batch through which the other side has acknowledged everything, and the last that was sealed.
-    pub fn progress(&self, link: LinkId) -> Option<(u64, u64)> {
-        let log = &self.links[self.served(link)?].log;
-        Some((log.acknowledged, log.sealed))
-    }
-
-    /// Whether a batch of the other side's is needed no more. One that came too early may have been ignored.
-    pub fn has_batch(&self, link: LinkId, number: u64) -> bool {
-        let link = self.served(link).map(|l| &self.links[l]);
-        link.is_none_or(|link| !link.is_open() || link.arrivals.has(number))
-    }
-
-    /// Some of what the other node holds, and where to go on from. Start at zero.
-    pub fn holdings(&self, link: LinkId, from: u32) -> (Vec<Holding<H::Cap>>, Option<u32>) {
-        let Some(link) = self.links.find(link.0).map(|l| &self.links[l]) else { return (Vec::new(), None) };
-        let (exports, next) = link.exports.scan(from, SLICE);
-        let objects = exports.filter_map(|(id, _)| link.exported_object(id)).map(|(lane, target)| {
+    pub(crate) fn holdings(&self, from: u32) -> (Vec<Holding<H::Cap>>, Option<u32>) {
+        let (exports, next) = self.exports.scan(from, SLICE);
+        let objects = exports.filter_map(|(id, _)| self.exported_object(id)).map(|(lane, target)| {
             let session = &self.sessions[lane.session];
-            Holding { holder: *link.names.key(session.parties.remote), target, lingering: !session.is_live() }
+            Holding { holder: *self.names.key(session.parties.remote), target, lingering: !session.is_live() }
         });
         (objects.collect(), next)
     }
 
-    pub fn link_stats(&self) -> Vec<LinkStats> {
-        let now = self.host.now();
-        let stats = self.links.iter().map(|(_, link)| LinkStats {
-            remote: link.remote,
-            hints: link.hints.split_whitespace().map(String::from).collect(),
-            is_bound: link.terms.is_some(),
-            is_overdue: now - link.lease.last_heard >= link.patience(self.config.lease),
-            open: link.is_open(),
-            silence: now - link.lease.last_heard,
-            sessions: link.session_count(),
-            exports: link.exports.len(),
-            imports: link.imports.len() + link.promises.len(),
-            questions: link.questions.len(),
-            other_entries: link.answers.len()
-                + link.holds.len()
-                + link.spent.len()
-                + link.gates.len()
-                + link.parked.len()
-                + link.queues.len()
-                + link.backlogs.len()
-                + link.watching.len()
-                + link.followers.len()
-                + link.watched.exports.len(),
-            names: link.names.len(),
-            unacknowledged_bytes: link.log.backlog,
-        });
-        stats.collect()
-    }
-
-    /// The tables and totals. Counting objects is left to the host.
-    pub fn stats(&self) -> Stats {
-        let links = self.link_stats();
-        let sum = |field: fn(&LinkStats) -> usize| links.iter().map(field).sum();
-        Stats {
-            peers: self.peers.len(),
-            links: self.current.len(),
-            sessions: sum(|link| link.sessions),
-            exports: sum(|link| link.exports),
-            imports: sum(|link| link.imports),
-            questions: sum(|link| link.questions),
-            table_entries: sum(|it| it.sessions + it.exports + it.imports + it.questions + it.other_entries),
-            budget_bytes: self.accounts.total(),
-            ..self.totals.clone()
+    pub(crate) fn stats(&self, now: Time) -> LinkStats {
+        LinkStats {
+            remote: self.remote,
+            hints: self.hints.split_whitespace().map(String::from).collect(),
+            is_bound: self.terms.is_some(),
+            is_overdue: now - self.lease.last_heard >= self.patience(self.node.config.lease),
+            open: self.is_open(),
+            silence: now - self.lease.last_heard,
+            sessions: self.sessions.len(),
+            exports: self.exports.len(),
+            imports: self.imports.len() + self.promises.len(),
+            questions: self.questions.len(),
+            other_entries: self.answers.len()
+                + self.holds.len()
+                + self.spent.len()
+                + self.gates.len()
+                + self.parked.len()
+                + self.queues.len()
+                + self.backlogs.len()
+                + self.watching.len()
+                + self.followers.len()
+                + self.watched.exports.len(),
+            names: self.names.len(),
+            unacknowledged_bytes: self.log.backlog,
         }
     }
 }

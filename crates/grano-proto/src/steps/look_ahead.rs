@@ -6,27 +6,26 @@
 use grano_wire::{Frame, Target, prefetch};
 use smallvec::SmallVec;
 
-use crate::endpoint::Endpoint;
 use crate::host::Host;
+use crate::link::state::Link;
 
 /// How many frames are looked at together.
 pub(crate) const LOOK_AHEAD: usize = 12;
 
 type Few<T> = SmallVec<[T; LOOK_AHEAD]>;
 
-impl<H: Host> Endpoint<H> {
+impl<H: Host> Link<H> {
     /// Each pass needs what the one before has asked for.
     #[inline]
-    pub(crate) fn look_ahead(&self, l: u32, frames: &[Frame<'_>]) {
+    pub(crate) fn look_ahead(&self, frames: &[Frame<'_>]) {
         // One frame has no other to share its waits with.
         if frames.len() == 1 {
             return;
         }
-        let link = &self.links[l];
         for frame in frames {
             if let Frame::Call { target: Target::Export(export), .. } | Frame::Release { export, .. } = *frame
             {
-                link.exports.prefetch(export);
+                self.exports.prefetch(export);
             }
         }
 
@@ -38,24 +37,24 @@ impl<H: Host> Endpoint<H> {
                     if last.replace(target) == Some(target) && target != Target::Redeem {
                         continue;
                     }
-                    let parties = link.names.parties(session);
-                    parties.iter().for_each(|parties| link.names.prefetch(parties.remote));
+                    let parties = self.names.parties(session);
+                    parties.iter().for_each(|parties| self.names.prefetch(parties.remote));
                     match target {
-                        Target::Export(export) => called.extend(link.exports.get(export)),
+                        Target::Export(export) => called.extend(self.exports.get(export)),
                         Target::Redeem => {
-                            sessions.extend(parties.ok().and_then(|it| link.sessions.get(&it).copied()))
+                            sessions.extend(parties.ok().and_then(|it| self.sessions.between(it)))
                         }
                         Target::Answer(_) => {}
                     }
                 }
                 Frame::Release { export, .. } => {
-                    if let Some(row) = link.exports.get(export) {
+                    if let Some(row) = self.exports.get(export) {
                         H::prefetch_target(row.target());
                         sessions.push(row.session());
                     }
                 }
                 Frame::Return { question, .. } => {
-                    if let Some(question) = link.questions.get(question) {
+                    if let Some(question) = self.questions.get(question) {
                         H::prefetch_caller(&question.caller);
                         sessions.push(question.session);
                     }

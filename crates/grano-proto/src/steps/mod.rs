@@ -7,7 +7,8 @@
 //! `checks` has signatures checked outside the endpoint, and `chores` does long work in slices.
 
 pub mod answer;
-pub mod checks;
+mod arrears;
+mod certified;
 pub mod chores;
 pub mod credit;
 pub mod crossing;
@@ -17,8 +18,9 @@ mod first_flight;
 pub mod flush;
 pub mod gated_sends;
 mod gates;
-pub mod handoff;
+pub mod giving;
 pub mod handshake;
+pub mod honouring;
 pub mod inspect;
 pub mod leave;
 mod look_ahead;
@@ -27,12 +29,15 @@ mod promises;
 mod pulse;
 mod rations;
 pub mod receive;
+mod redeeming;
 pub mod references;
 mod rejoin;
 pub mod relayed;
+mod rows;
 pub mod send;
 pub mod severance;
 pub mod stuck;
 pub mod transmit;
 pub mod upkeep;
 pub mod watch;
+mod writing;

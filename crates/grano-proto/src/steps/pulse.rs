@@ -2,43 +2,30 @@
 
 use grano_wire::{Pulse, Time};
 
-use crate::endpoint::Endpoint;
 use crate::host::Host;
-use crate::ids::LinkId;
+use crate::link::state::Link;
 
-impl<H: Host> Endpoint<H> {
-    /// A stamp and an echo, for a connection that is behind with the link's batches.
-    pub fn pulse(&mut self, link: LinkId) -> Option<Pulse> {
-        let (l, now) = self.leased(link)?;
-        Some(Pulse {
-            stamp: now,
-            echo: self.links[l].lease.pulse(now),
-            renews_after: self.renews_after(l, now),
-        })
+impl<H: Host> Link<H> {
+    pub(crate) fn pulse(&mut self) -> Option<Pulse> {
+        let now = self.leased()?;
+        Some(Pulse { stamp: now, echo: self.lease.pulse(now), renews_after: self.renews_after(now) })
     }
 
-    /// `part` is the number of the oldest batch that the connection has in part, and how far it has that.
-    pub fn take_pulse(
-        &mut self,
-        link: LinkId,
-        Pulse { stamp, echo, renews_after }: Pulse,
-        part: (u64, usize),
-    ) {
-        let Some((l, now)) = self.leased(link) else { return };
-        let it = &mut self.links[l];
-        if echo > it.lease.last_stamp {
-            return self.abandon(link, "an echo of a stamp that was never sent");
+    pub(crate) fn take_pulse(&mut self, Pulse { stamp, echo, renews_after }: Pulse, part: (u64, usize)) {
+        let Some(now) = self.leased() else { return };
+        if echo > self.lease.last_stamp {
+            return self.sever("an echo of a stamp that was never sent");
         }
-        it.lease.take_pulse(stamp, now, (part.0 == it.arrivals.through + 1).then_some(part));
-        it.lease.renew(echo, self.config.lease);
-        self.check_lease(l, now);
-        self.renew_holds_by(l, renews_after, echo);
+        self.lease.take_pulse(stamp, now, (part.0 == self.arrivals.through + 1).then_some(part));
+        self.lease.renew(echo, self.node.config.lease);
+        self.check_lease(now);
+        self.renew_holds_by(renews_after, echo);
     }
 
-    /// The link and the time, unless it has yet to begin or has lapsed.
-    fn leased(&mut self, link: LinkId) -> Option<(u32, Time)> {
-        let (l, now) = (self.served(link).filter(|&l| self.links[l].terms.is_some())?, self.host.now());
-        self.check_lease(l, now);
-        self.links[l].is_open().then_some((l, now))
+    /// The time, unless the link has yet to begin or has lapsed.
+    fn leased(&mut self) -> Option<Time> {
+        let now = self.terms.map(|_| self.host.now())?;
+        self.check_lease(now);
+        self.is_open().then_some(now)
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use grano_wire::{Frame, ObjectId, Payload, Ration, Result, Time};
 
 use crate::allowance::{Allowance, Claim, Room};
-use crate::endpoint::Endpoint;
 use crate::host::{Described, Host};
 use crate::ids::{Import, Lane, SessionId};
 use crate::link::log::Urgency;
+use crate::link::state::Link;
 use crate::rules::mark;
 use crate::session::Parties;
 
@@ -20,15 +20,15 @@ const LAPSE: Duration = Duration::from_secs(1);
 const MOST_FOR_OBJECTS: usize = 4096;
 
 /// The sender's side.
-impl<H: Host> Endpoint<H> {
+impl<H: Host> Link<H> {
     /// The key of the allowance that a lane draws on: its own, or else its session's.
     #[inline]
     pub(crate) fn allowance_key(&self, lane: Lane) -> Option<(SessionId, Option<ObjectId>)> {
-        let allowances = &self.links[self.sessions[lane.session].link].allowances;
+        let allowances = &self.allowances;
         if allowances.is_empty() {
             return None;
         }
-        let session = self.session_id(lane.session);
+        let session = self.sessions.id(lane.session);
         [(session, Some(lane.object)), (session, None)].into_iter().find(|key| allowances.contains_key(key))
     }
 
@@ -42,51 +42,43 @@ impl<H: Host> Endpoint<H> {
     ) -> Result<()> {
         let Some(key) = self.allowance_key(lane) else { return Ok(()) };
         let session = &self.sessions[lane.session];
-        let is_gift = |cap| matches!(self.host.describe(cap, &session.shared), Described::Import(it, ..) if it.session != key.0);
-        let (allowance, _) = self.links[session.link].allowances.get_mut(&key).expect("just found");
+        let is_gift = |cap| matches!(self.host.describe(cap, &session.shared), Described::Import { import: it, .. } if it.session != key.0);
+        let (allowance, _) = self.allowances.get_mut(&key).expect("just found");
         allowance.take(lane.object, || is_first_use || payload.caps.iter().any(is_gift))
     }
 
-    /// Whether the next message on this import is within its ration. If so, it keeps its place there.
-    pub fn promise_ration(&mut self, import: Import, claim: &mut Claim) -> Room {
-        let Some(s) = self.live_session(import.session) else { return Room::Promised };
+    pub(crate) fn promise_ration(&mut self, import: Import, claim: &mut Claim) -> Room {
+        let Some(s) = self.sessions.live(import.session) else { return Room::Promised };
         let Some(key) = self.allowance_key(Lane { session: s, object: import.object }) else {
             return Room::Promised;
         };
-        let (allowance, _) = self.links[self.sessions[s].link].allowances.get_mut(&key).expect("just found");
+        let (allowance, _) = self.allowances.get_mut(&key).expect("just found");
         allowance.promise(import.object, claim)
     }
 
-    pub(crate) fn on_pace(
-        &mut self,
-        l: u32,
-        parties: Parties,
-        object: Option<ObjectId>,
-        ration: Option<Ration>,
-    ) {
-        let Some(s) = self.named_session(l, parties) else { return };
-        let (key, until) = ((self.session_id(s), object), self.host.now() + LAPSE);
+    pub(crate) fn on_pace(&mut self, parties: Parties, object: Option<ObjectId>, ration: Option<Ration>) {
+        let Some(s) = self.named_session(parties) else { return };
+        let (key, until) = ((self.sessions.id(s), object), self.host.now() + LAPSE);
         self.host.has_room(&self.sessions[s].shared);
-        let link = &mut self.links[l];
-        let Some(mut ration) = ration else { return drop(link.allowances.remove(&key)) };
+        let Some(mut ration) = ration else { return drop(self.allowances.remove(&key)) };
         // What an outage has held up reaches the host bit by bit, like a load that lasts.
-        ration.is_firm &= !link.log.pace.rounds.is_after_outage();
-        if let Some((allowance, end)) = link.allowances.get_mut(&key) {
+        ration.is_firm &= !self.log.pace.rounds.is_after_outage();
+        if let Some((allowance, end)) = self.allowances.get_mut(&key) {
             allowance.renew(ration);
             *end = until;
-        } else if object.is_none() || link.allowances.len() < MOST_FOR_OBJECTS {
-            link.allowances.insert(key, (Allowance::new(ration), until));
+        } else if object.is_none() || self.allowances.len() < MOST_FOR_OBJECTS {
+            self.allowances.insert(key, (Allowance::new(ration), until));
         }
 
         let in_lane = |object| self.queue(Lane { session: s, object }).map_or(0, |queue| queue.waiters.len());
         let in_session = || {
             let own = (key.0, Some(ObjectId(0)))..=(key.0, Some(ObjectId(u64::MAX)));
-            let own = self.links[l].allowances.range(own).filter_map(|(key, _)| key.1);
+            let own = self.allowances.range(own).filter_map(|(key, _)| key.1);
             self.sessions[s].waiters.saturating_sub(own.map(in_lane).sum())
         };
         let messages = object.map_or_else(in_session, in_lane) as u32;
         if messages > 0 {
-            self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Waiting {
+            self.write_about(parties, Some(Urgency::Normal), |session| Frame::Waiting {
                 session,
                 object,
                 messages,
@@ -95,30 +87,30 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Call it every tick.
-    pub(crate) fn end_old_rations(&mut self, l: u32, now: Time) {
-        let ended = self.links[l].allowances.extract_if(.., |_, (_, until)| *until <= now);
-        for s in ended.filter_map(|((session, _), _)| self.sessions.find(session.0)) {
+    pub(crate) fn end_old_rations(&mut self, now: Time) {
+        let ended = self.allowances.extract_if(.., |_, (_, until)| *until <= now);
+        for s in ended.filter_map(|((session, _), _)| self.sessions.find(session)) {
             self.host.has_room(&self.sessions[s].shared);
         }
     }
 }
 
 /// The host's side.
-impl<H: Host> Endpoint<H> {
-    /// Gives a session its ration for one object or for all the others, or ends that. It must be renewed each tick.
-    pub fn give_ration(&mut self, session: SessionId, object: Option<ObjectId>, ration: Option<Ration>) {
-        let Some(s) = self.live_session(session) else { return };
+impl<H: Host> Link<H> {
+    pub(crate) fn give_ration(
+        &mut self,
+        session: SessionId,
+        object: Option<ObjectId>,
+        ration: Option<Ration>,
+    ) {
+        let Some(s) = self.sessions.live(session) else { return };
         mark("a host gave a sender its ration");
-        let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
-        self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Pace {
-            session,
-            object,
-            ration,
-        });
+        let parties = self.sessions[s].parties;
+        self.write_about(parties, Some(Urgency::Normal), |session| Frame::Pace { session, object, ration });
     }
 
-    pub(crate) fn on_waiting(&mut self, l: u32, parties: Parties, object: Option<ObjectId>, messages: u32) {
-        if let Some(s) = self.named_session(l, parties) {
+    pub(crate) fn on_waiting(&mut self, parties: Parties, object: Option<ObjectId>, messages: u32) {
+        if let Some(s) = self.named_session(parties) {
             self.host.waits_at_sender(&self.sessions[s].shared, object, messages);
         }
     }

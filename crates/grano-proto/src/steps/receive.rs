@@ -3,20 +3,18 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    Batch, Body, Descriptor, Error, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Record, Result, Time,
-    Tree, buffer, clip, decode, each,
+    Batch, Body, Descriptor, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Record, Result, Time, Tree,
+    buffer, clip, decode, each,
 };
 use smallvec::SmallVec;
 
 use crate::accounts::Resource;
-use crate::endpoint::Endpoint;
 use crate::host::{Hand, Host};
-use crate::ids::LinkId;
 use crate::link::arrivals::{Early, Resume};
 use crate::link::lease::Heard;
 use crate::link::log::{SHORTEST_FULL_BATCH, Urgency, hash};
 use crate::link::names::Vouch;
-use crate::link::state::Arrears;
+use crate::link::state::{Arrears, Link};
 use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
 use crate::steps::credit::INLINE_BYTES;
@@ -52,121 +50,113 @@ fn check_weight(batch: &Batch<'_>) -> Result<(), Malformed> {
     Ok(())
 }
 
-impl<H: Host> Endpoint<H> {
-    /// Takes a packet from the node at the other end of a link. An error means that it has ended the link.
-    pub fn receive(&mut self, link: LinkId, packet: &[u8]) -> Result<()> {
-        let l = self.served(link).ok_or_else(|| Error::not_delivered("the link is over"))?;
+impl<H: Host> Link<H> {
+    pub(crate) fn receive(&mut self, packet: &[u8]) -> Result<()> {
         let outcome = Packet::decode(packet).and_then(|decoded| match decoded {
-            Packet::Batch(batch) => self.on_batch(l, &batch, packet),
+            Packet::Batch(batch) => self.on_batch(&batch, packet),
             Packet::Goodbye { reason } => {
-                self.on_goodbye(l, clip(reason));
+                self.on_goodbye(clip(reason));
                 Ok(())
             }
         });
         if let Err(violation) = &outcome {
-            self.end_for(l, violation);
+            self.end_for(violation);
         }
-        self.settle();
         Ok(outcome?)
     }
 
     #[cold]
-    pub(crate) fn end_for(&mut self, l: u32, violation: &Malformed) {
+    pub(crate) fn end_for(&mut self, violation: &Malformed) {
         mark("a violation ended a link");
-        tracing::warn!(node = ?self.links[l].remote, %violation, "ending a link");
-        self.sever(l, &violation.to_string());
+        tracing::warn!(node = ?self.remote, %violation, "ending a link");
+        self.sever(&violation.to_string());
     }
 
-    fn on_batch(&mut self, l: u32, batch: &Batch<'_>, packet: &[u8]) -> Result<(), Malformed> {
+    fn on_batch(&mut self, batch: &Batch<'_>, packet: &[u8]) -> Result<(), Malformed> {
         let now = self.host.now();
-        self.check_lease(l, now);
-        let link = &mut self.links[l];
-        if !link.is_open() {
+        self.check_lease(now);
+        if !self.is_open() {
             return Ok(());
-        } else if link.terms.is_none() || batch.echo > link.lease.last_stamp {
+        } else if self.terms.is_none() || batch.echo > self.lease.last_stamp {
             return Err(Malformed("an echo of a stamp that was never sent"));
-        } else if link.arrivals.has(batch.number) {
+        } else if self.arrivals.has(batch.number) {
             mark("a repeated batch was dropped");
             return if Rule::DropDuplicateBatches.holds() {
                 Ok(())
             } else {
-                self.run_unordered(l, batch, 0).map(drop)
+                self.run_unordered(batch, 0).map(drop)
             };
         }
-        if link.arrivals.through == 0 && matches!(each(batch.frames).next(), Some(Ok(Frame::Start))) {
-            link.arrivals.start_at(batch.number)?;
+        if self.arrivals.through == 0 && matches!(each(batch.frames).next(), Some(Ok(Frame::Start))) {
+            self.arrivals.start_at(batch.number)?;
         }
-        let is_early = batch.number - 1 > link.arrivals.through;
+        let is_early = batch.number - 1 > self.arrivals.through;
         if is_early {
             mark("a batch came early");
-            let has_room = self.accounts.admit(link.account, Resource::LinkBytes, 0).is_ok();
+            let has_room = self.accounts.admit(self.account, Resource::LinkBytes, 0).is_ok();
             // It will be sent again, as if it had been lost.
-            if !has_room || !link.arrivals.has_room_for(batch.number) {
+            if !has_room || !self.arrivals.has_room_for(batch.number) {
                 return Ok(());
             }
         }
         let hash = hash(packet);
-        let may_run = link.arrivals.lineage.admit(batch, hash)?;
+        let may_run = self.arrivals.lineage.admit(batch, hash)?;
 
         check_weight(batch)?;
-        let (was_congested, had_chunk) = (link.is_congested(), self.has_chunk(l));
-        if self.links[l].is_parting && batch.frames.len() + batch.ordered.len() > 0 {
-            self.stay(l);
+        let (was_congested, had_chunk) = (self.is_congested(), self.has_chunk());
+        if self.is_parting && batch.frames.len() + batch.ordered.len() > 0 {
+            self.stay();
         }
-        let link = &mut self.links[l];
-        link.log.acknowledge(&batch.acknowledgement)?;
-        link.output_room = self.accounts.output_room();
-        link.lease.hear(batch.stamp, now);
+        self.log.acknowledge(&batch.acknowledgement)?;
+        self.output_room = self.accounts.output_room();
+        self.lease.hear(batch.stamp, now);
         if packet.len() >= SHORTEST_FULL_BATCH {
-            link.lease.last_bulk = now;
+            self.lease.last_bulk = now;
         }
-        link.lease.renew(batch.echo, self.config.lease);
+        self.lease.renew(batch.echo, self.node.config.lease);
         self.totals.bytes_received += packet.len();
-        self.check_lease(l, now);
+        self.check_lease(now);
         let resume = if may_run {
-            self.run_unordered(l, batch, 0)?
+            self.run_unordered(batch, 0)?
         } else {
             mark("a batch waited behind a long gap");
             Some(Resume { frame: 0, awaits_vouches: false })
         };
-        self.record(l, batch, (packet, hash), is_early, resume, now)?;
-        self.renew_holds_by(l, batch.renews_after, batch.echo);
+        self.record(batch, (packet, hash), is_early, resume, now)?;
+        self.renew_holds_by(batch.renews_after, batch.echo);
 
         if batch.prompt {
-            self.links[l].prompted = self.links[l].prompted.max(Some(batch.number));
-            self.want_flush(l, Urgency::Normal);
+            self.prompted = self.prompted.max(Some(batch.number));
+            self.want_flush(Urgency::Normal);
         }
-        self.answer_prompt(l);
-        if !had_chunk && self.has_chunk(l) {
-            self.want_flush(l, Urgency::Plenty);
+        self.answer_prompt();
+        if !had_chunk && self.has_chunk() {
+            self.want_flush(Urgency::Plenty);
         }
-        let link = &mut self.links[l];
-        if link.refusals.acknowledge(link.log.acknowledged) {
-            self.resume_choked(l);
+        if self.refusals.acknowledge(self.log.acknowledged) {
+            self.resume_choked();
         }
-        if was_congested && !self.links[l].is_congested() {
-            self.resume_choked(l);
-            self.end_congestion(l);
+        if was_congested && !self.is_congested() {
+            self.resume_choked();
+            self.end_congestion();
         }
-        self.go_on_leaving(l);
-        self.charge_link(l);
+        self.go_on_leaving();
+        self.charge_link();
         Ok(())
     }
 
     /// Sends a batch if the other side waits for an echo, or for word of a batch that has only now been taken in.
     #[inline]
-    fn answer_prompt(&mut self, l: u32) {
-        let link = &mut self.links[l];
-        let is_answered = link.prompted.take_if(|batch| *batch <= link.arrivals.through).is_some();
-        if is_answered || link.lease.is_echo_overdue(link.heartbeat(self.config.lease)) {
-            self.want_flush(l, Urgency::Normal);
+    fn answer_prompt(&mut self) {
+        let is_answered = self.prompted.take_if(|batch| *batch <= self.arrivals.through).is_some();
+        if is_answered || self.lease.is_echo_overdue(self.heartbeat(self.node.config.lease)) {
+            self.want_flush(Urgency::Normal);
         }
     }
 
     /// Notes a batch whose unordered frames have run up to `resume`, and runs whatever was waiting for it.
     fn record(
         &mut self,
-        l: u32,
         batch: &Batch<'_>,
         (packet, hash): (&[u8], u64),
         is_early: bool,
@@ -181,90 +171,88 @@ impl<H: Host> Endpoint<H> {
             packet: if defers { packet.to_vec() } else { Vec::new() },
             resume,
         });
-        let link = &mut self.links[l];
-        self.accounts.add(link.account, Resource::LinkBytes, early.as_ref().map_or(0, Early::cost));
-        link.arrivals.insert(batch.number, hash, early);
+        self.accounts.add(self.account, Resource::LinkBytes, early.as_ref().map_or(0, Early::cost));
+        self.arrivals.insert(batch.number, hash, early);
         if !is_kept || !Rule::StampsInOrder.holds() {
-            link.lease.count(heard);
+            self.lease.count(heard);
         }
         if !defers {
-            self.run_ordered(l, batch)?;
+            self.run_ordered(batch)?;
         }
         if !is_kept {
-            self.links[l].arrivals.advance();
+            self.arrivals.advance();
         }
-        self.catch_up(l)?;
-        self.unblock(l, batch.number);
+        self.catch_up()?;
+        self.unblock(batch.number);
         Ok(())
     }
 
     /// Takes in the batches that no longer wait for anything, or as many as one step has time for.
     #[inline]
-    pub(crate) fn catch_up(&mut self, l: u32) -> Result<(), Malformed> {
+    pub(crate) fn catch_up(&mut self) -> Result<(), Malformed> {
         let mut bytes = 0;
-        while let Some(next) = self.links[l].arrivals.next().filter(|_| self.links[l].is_open()) {
-            let (number, is_unfinished) = (self.links[l].arrivals.through + 1, next.resume.is_some());
+        while let Some(next) = self.arrivals.next().filter(|_| self.is_open()) {
+            let (number, is_unfinished) = (self.arrivals.through + 1, next.resume.is_some());
             if bytes >= CATCH_UP_BYTES {
-                let is_listed = matches!(self.links[l].arrears.back(), Some(Arrears::CatchUp));
-                self.put_off(l, (!is_listed).then_some(Arrears::CatchUp));
+                let is_listed = matches!(self.arrears.back(), Some(Arrears::CatchUp));
+                self.put_off((!is_listed).then_some(Arrears::CatchUp));
                 break;
             }
             bytes += next.cost();
             if is_unfinished {
-                self.unblock(l, 0);
-                self.resume_batch(l, number)?;
+                self.unblock(0);
+                self.resume_batch(number)?;
                 continue;
             }
-            let early = self.links[l].arrivals.take(number).expect("just found");
-            self.accounts.sub(self.links[l].account, Resource::LinkBytes, early.cost());
-            self.links[l].lease.count(early.stamp);
+            let early = self.arrivals.take(number).expect("just found");
+            self.accounts.sub(self.account, Resource::LinkBytes, early.cost());
+            self.lease.count(early.stamp);
             let kept = if let Ok(Packet::Batch(batch)) = decode(&early.packet) { Some(batch) } else { None };
             if let Some(batch) = &kept {
                 mark("ordered frames waited for an earlier batch");
-                self.run_ordered(l, batch)?;
+                self.run_ordered(batch)?;
             }
-            self.links[l].arrivals.advance();
-            kept.into_iter().for_each(|batch| self.renew_holds_by(l, batch.renews_after, batch.echo));
+            self.arrivals.advance();
+            kept.into_iter().for_each(|batch| self.renew_holds_by(batch.renews_after, batch.echo));
         }
         if bytes > 0 {
-            self.unblock(l, 0);
-            self.answer_prompt(l);
+            self.unblock(0);
+            self.answer_prompt();
         }
         Ok(())
     }
 
     /// Runs the unordered frames of a batch that were put off.
-    pub(crate) fn resume_batch(&mut self, l: u32, number: u64) -> Result<(), Malformed> {
-        let Some(mut early) = self.links[l].arrivals.take(number) else { return Ok(()) };
+    pub(crate) fn resume_batch(&mut self, number: u64) -> Result<(), Malformed> {
+        let Some(mut early) = self.arrivals.take(number) else { return Ok(()) };
         let mut outcome = Ok(());
         if let (Some(resume), Ok(Packet::Batch(batch))) = (early.resume, decode(&early.packet)) {
             // One that waited behind a long gap is now the next, so it is either admitted or refused.
-            let admitted = self.links[l].arrivals.lineage.admit(&batch, hash(&early.packet));
-            let ran = admitted.and_then(|_| self.run_unordered(l, &batch, resume.frame));
+            let admitted = self.arrivals.lineage.admit(&batch, hash(&early.packet));
+            let ran = admitted.and_then(|_| self.run_unordered(&batch, resume.frame));
             outcome = ran.map(|resume| early.resume = resume);
         }
-        self.links[l].arrivals.keep(number, early);
-        self.unblock(l, number);
+        self.arrivals.keep(number, early);
+        self.unblock(number);
         outcome
     }
 
-    fn run_ordered(&mut self, l: u32, batch: &Batch<'_>) -> Result<(), Malformed> {
+    fn run_ordered(&mut self, batch: &Batch<'_>) -> Result<(), Malformed> {
         if !batch.ordered.is_empty() {
             // Messages that were waiting for an earlier batch come before these frames.
-            self.unblock(l, batch.number);
+            self.unblock(batch.number);
         }
-        self.run_section(l, batch, batch.ordered, 0, true).map(drop)
+        self.run_section(batch, batch.ordered, 0, true).map(drop)
     }
 
     /// Starts at frame `from`. Returns where it stopped, if the rest must wait.
-    fn run_unordered(&mut self, l: u32, batch: &Batch<'_>, from: usize) -> Result<Option<Resume>, Malformed> {
-        self.run_section(l, batch, batch.frames, from, false)
+    fn run_unordered(&mut self, batch: &Batch<'_>, from: usize) -> Result<Option<Resume>, Malformed> {
+        self.run_section(batch, batch.frames, from, false)
     }
 
     #[inline]
     fn run_section(
         &mut self,
-        l: u32,
         batch: &Batch<'_>,
         frames: &[u8],
         from: usize,
@@ -276,10 +264,9 @@ impl<H: Host> Endpoint<H> {
         let (certificates, signature) =
             (Tree::new(batch.certificates)?, batch.signature.map(|it| it.into_array()));
         let context = Context {
-            link: l,
             batch: batch.number,
             stamp: batch.stamp,
-            echo: batch.echo.max(self.links[l].meeting.taken.unwrap_or_default()),
+            echo: batch.echo.max(self.meeting.taken.unwrap_or_default()),
             certificates: &certificates,
             signature: &signature,
             recipient: Hand::ThisNode,
@@ -297,16 +284,16 @@ impl<H: Host> Endpoint<H> {
             if group.is_empty() {
                 return Ok(None);
             }
-            self.look_ahead(l, &group);
+            self.look_ahead(&group);
             for frame in &group {
                 let is_name = matches!(frame, Frame::Name { .. });
-                if !self.links[l].is_open() {
+                if !self.is_open() {
                     return Ok(None);
                 } else if if is_ordered { is_name } else { frame.is_ordered() } {
                     return Err(Malformed("a frame in the wrong part of its batch"));
                 } else if self.on_frame(&context, frame)?.is_break() {
                     if is_name {
-                        self.await_vouches(l, batch, index)?;
+                        self.await_vouches(batch, index)?;
                     }
                     return Ok(Some(Resume { frame: index, awaits_vouches: is_name }));
                 }
@@ -318,9 +305,9 @@ impl<H: Host> Endpoint<H> {
 
     /// Has the vouches checked that a batch brings from frame `from` on. The batch then goes on from there.
     #[cold]
-    fn await_vouches(&mut self, l: u32, batch: &Batch<'_>, from: usize) -> Result<(), Malformed> {
+    fn await_vouches(&mut self, batch: &Batch<'_>, from: usize) -> Result<(), Malformed> {
         mark("a batch waited for its vouches");
-        let (names, mut checks) = (&mut self.links[l].names, Vec::new());
+        let (names, mut checks) = (&mut self.names, Vec::new());
         for frame in each(batch.frames).skip(from) {
             if let Frame::Name { name, key, vouch: Some(signature) } = frame? {
                 let party = names.learn(name, key)?;
@@ -330,7 +317,7 @@ impl<H: Host> Endpoint<H> {
                 }
             }
         }
-        self.put_off(l, checks.into_iter().chain([Arrears::Batch(batch.number)]));
+        self.put_off(checks.into_iter().chain([Arrears::Batch(batch.number)]));
         Ok(())
     }
 
@@ -353,84 +340,81 @@ impl<H: Host> Endpoint<H> {
         context: &Context<'_>,
         frame: &Frame<'_>,
     ) -> Result<ControlFlow<()>, Malformed> {
-        let l = context.link;
-        let parties = |pair| self.links[l].names.parties(pair);
+        let parties = |pair| self.names.parties(pair);
         match *frame {
             Frame::Call { .. } | Frame::Return { .. } => unreachable!("they have been taken"),
             Frame::Fail { question, fault } => self.on_fail(context, question, &fault.into()),
-            Frame::Cancel { question } => self.on_cancel(l, question),
-            Frame::Orphan { question } => self.on_orphan(l, question),
-            Frame::Stuck { session, object, probe } => self.on_stuck(l, parties(session)?, object, probe),
-            Frame::Finish { question } => self.on_finish(l, question),
+            Frame::Cancel { question } => self.on_cancel(question),
+            Frame::Orphan { question } => self.on_orphan(question),
+            Frame::Stuck { session, object, probe } => self.on_stuck(parties(session)?, object, probe),
+            Frame::Finish { question } => self.on_finish(question),
             Frame::Resolve { promise, reference } => self.on_resolve(context, promise, reference)?,
-            Frame::Relabel { promise, label } => self.on_relabel(l, promise, label),
-            Frame::Release { export, count } => self.on_release(l, export, count)?,
-            Frame::Credit { session, amount } => self.on_credit(l, parties(session)?, amount),
-            Frame::Backlog { session, object, change } => {
-                self.on_backlog(l, parties(session)?, object, change)
-            }
-            Frame::Behind { session, object } => self.on_behind(l, parties(session)?, object),
-            Frame::Chunk { upload, first, bytes } => self.on_chunk(l, upload, first, bytes)?,
-            Frame::Watch { export } => self.on_watch(l, export),
+            Frame::Relabel { promise, label } => self.on_relabel(promise, label),
+            Frame::Release { export, count } => self.on_release(export, count)?,
+            Frame::Credit { session, amount } => self.on_credit(parties(session)?, amount),
+            Frame::Backlog { session, object, change } => self.on_backlog(parties(session)?, object, change),
+            Frame::Behind { session, object } => self.on_behind(parties(session)?, object),
+            Frame::Chunk { upload, first, bytes } => self.on_chunk(upload, first, bytes)?,
+            Frame::Watch { export } => self.on_watch(export),
             Frame::Gone { session, export, object, fault } => {
-                self.on_gone(l, parties(session)?, (export, object), &fault.into())
+                self.on_gone(parties(session)?, (export, object), &fault.into())
             }
             Frame::Name { name, key, vouch } => {
-                let party = self.links[l].names.learn(name, key)?;
-                if vouch.is_some() && !self.links[l].names.is_vouched(party) {
+                let party = self.names.learn(name, key)?;
+                if vouch.is_some() && !self.names.is_vouched(party) {
                     return Ok(ControlFlow::Break(()));
                 }
             }
-            Frame::Forget { name } => self.links[l].names.unlearn(name, self.last_tick),
-            Frame::Break { session, reason } => self.on_break(l, parties(session)?, clip(reason)),
-            Frame::Broken { session } => self.on_broken(l, parties(session)?)?,
-            Frame::Leaving => self.note_drained(l),
-            Frame::Drained => self.on_drained(l),
-            Frame::Hold { hold, gate } => self.on_hold(l, hold, gate)?,
-            Frame::Open { hold, until } => self.on_open(l, hold, until),
-            Frame::Close { hold, fault } => self.on_close(l, hold, fault.into()),
-            Frame::Unhold { hold } => self.on_unhold(l, hold),
-            Frame::Pace { session, object, ration } => self.on_pace(l, parties(session)?, object, ration),
+            Frame::Forget { name } => self.names.unlearn(name, self.last_tick),
+            Frame::Break { session, reason } => self.on_break(parties(session)?, clip(reason)),
+            Frame::Broken { session } => self.on_broken(parties(session)?)?,
+            Frame::Leaving => self.note_drained(),
+            Frame::Drained => self.on_drained(),
+            Frame::Hold { hold, gate } => self.on_hold(hold, gate)?,
+            Frame::Open { hold, until } => self.on_open(hold, until),
+            Frame::Close { hold, fault } => self.on_close(hold, fault.into()),
+            Frame::Unhold { hold } => self.on_unhold(hold),
+            Frame::Pace { session, object, ration } => self.on_pace(parties(session)?, object, ration),
             Frame::Waiting { session, object, messages } => {
-                self.on_waiting(l, parties(session)?, object, messages)
+                self.on_waiting(parties(session)?, object, messages)
             }
-            Frame::Flush { session } => self.on_flush(l, parties(session)?),
-            Frame::Flushed { session } => self.on_flushed(l, parties(session)?),
-            Frame::Idle { through } => self.on_idle(l, through),
-            Frame::Heard { question } => self.on_heard(l, question),
-            Frame::Cut { party, is_last } => self.on_cut(l, party, is_last),
-            Frame::Deaf { party } => self.on_deaf(l, party),
-            Frame::Beacon { beacon } => self.on_beacon(l, context.batch, beacon),
+            Frame::Flush { session } => self.on_flush(parties(session)?),
+            Frame::Flushed { session } => self.on_flushed(parties(session)?),
+            Frame::Idle { through } => self.on_idle(through),
+            Frame::Heard { question } => self.on_heard(question),
+            Frame::Cut { party, is_last } => self.on_cut(party, is_last),
+            Frame::Deaf { party } => self.on_deaf(party),
+            Frame::Beacon { beacon } => self.on_beacon(context.batch, beacon),
             Frame::Stay => {}
-            Frame::Start if context.batch == self.links[l].arrivals.start => {}
+            Frame::Start if context.batch == self.arrivals.start => {}
             Frame::Start => return Err(Malformed("a Start in another batch than the first")),
         }
         Ok(ControlFlow::Continue(()))
     }
 
-    fn on_chunk(&mut self, l: u32, upload: u8, first: bool, bytes: &[u8]) -> Result<(), Malformed> {
-        let mut download = self.take_body(l, Body::Uploaded(upload))?;
+    fn on_chunk(&mut self, upload: u8, first: bool, bytes: &[u8]) -> Result<(), Malformed> {
+        let mut download = self.take_body(Body::Uploaded(upload))?;
         if first {
             download = Download::default();
         }
-        let (link, is_whole) = (&mut self.links[l], download.bytes.len() == download.len);
+        let is_whole = download.bytes.len() == download.len;
         download.len += bytes.len();
         if download.len > MAX_MESSAGE {
             return Err(Malformed("a message beyond the size limit"));
-        } else if is_whole && self.accounts.admit(link.account, Resource::LinkBytes, 2 * download.len).is_ok()
+        } else if is_whole && self.accounts.admit(self.account, Resource::LinkBytes, 2 * download.len).is_ok()
         {
             download.bytes.extend_from_slice(bytes);
         } else {
             mark("an upload was dropped for want of room");
             download.bytes = Vec::new();
         }
-        self.accounts.add(link.account, Resource::LinkBytes, download.bytes.len());
-        link.uploads.receiving[usize::from(upload)] = download;
+        self.accounts.add(self.account, Resource::LinkBytes, download.bytes.len());
+        self.uploads.receiving[usize::from(upload)] = download;
         Ok(())
     }
 
     #[inline(always)]
-    pub(crate) fn take_body(&mut self, l: u32, body: Body<'_>) -> Result<Download, Malformed> {
+    pub(crate) fn take_body(&mut self, body: Body<'_>) -> Result<Download, Malformed> {
         match body {
             Body::Inline(bytes) if bytes.len() > INLINE_BYTES => {
                 Err(Malformed("a large body that is not in chunks"))
@@ -441,10 +425,9 @@ impl<H: Host> Endpoint<H> {
                 Ok(Download { len: bytes.len(), bytes })
             }
             Body::Uploaded(upload) => {
-                let link = &mut self.links[l];
-                let download = link.uploads.receiving.get_mut(usize::from(upload)).map(std::mem::take);
+                let download = self.uploads.receiving.get_mut(usize::from(upload)).map(std::mem::take);
                 let download = download.ok_or(Malformed("no such upload"))?;
-                self.accounts.sub(link.account, Resource::LinkBytes, download.bytes.len());
+                self.accounts.sub(self.account, Resource::LinkBytes, download.bytes.len());
                 Ok(download)
             }
         }

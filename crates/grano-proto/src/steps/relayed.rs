@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use grano_wire::{Behalf, Error, Frame, PartyId};
 
-use crate::endpoint::Endpoint;
 use crate::host::{Host, Receipt};
-use crate::ids::{Lane, LinkId};
+use crate::ids::Lane;
 use crate::link::log::Urgency;
 use crate::link::relayed::Obstacle;
+use crate::link::state::Link;
 use crate::rules::mark;
 use crate::steps::delivery::Verdict;
 
@@ -27,22 +27,22 @@ impl Receipt {
 }
 
 /// The host's side.
-impl<H: Host> Endpoint<H> {
+impl<H: Host> Link<H> {
     /// A call is being failed.
-    pub(crate) fn note_failure(&mut self, l: u32, behalf: Behalf, question: u64, error: &Error) {
+    pub(crate) fn note_failure(&mut self, behalf: Behalf, question: u64, error: &Error) {
         if let Some(party) = behalf.party().filter(|_| error.is_refusal()) {
-            self.links[l].relayed.refuse(party, question);
+            self.relayed.refuse(party, question);
         }
     }
 
     /// What becomes of a message that is about to start, if any party stands in its way.
     #[cold]
     pub(crate) fn clear_with_parties(&mut self, lane: Lane, receipt: &Receipt) -> Option<Verdict> {
-        let (l, is_followed) = (self.sessions[lane.session].link, self.is_exempt(lane, receipt.number));
-        match self.links[l].relayed.obstacle(lane, receipt.party(), receipt.number, is_followed)? {
+        let is_followed = self.is_exempt(lane, receipt.number);
+        match self.relayed.obstacle(lane, receipt.party(), receipt.number, is_followed)? {
             Obstacle::UnheardRefusal => {
                 mark("a message waited for its party to hear of a refusal");
-                self.links[l].choked.insert(receipt.peer);
+                self.choked.insert(receipt.peer);
                 Some(if is_followed { Verdict::Hold } else { Verdict::Wait })
             }
             Obstacle::Cut => {
@@ -55,58 +55,53 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    pub(crate) fn on_heard(&mut self, l: u32, question: u64) {
-        self.links[l].relayed.hear(question);
-        self.resume_choked(l);
+    pub(crate) fn on_heard(&mut self, question: u64) {
+        self.relayed.hear(question);
+        self.resume_choked();
     }
 
-    pub(crate) fn on_cut(&mut self, l: u32, party: PartyId, is_last: bool) {
-        self.links[l].relayed.cut_off(party, is_last);
-        self.resume_choked(l);
+    pub(crate) fn on_cut(&mut self, party: PartyId, is_last: bool) {
+        self.relayed.cut_off(party, is_last);
+        self.resume_choked();
     }
 }
 
 /// The relay's side.
-impl<H: Host> Endpoint<H> {
-    /// The party whose call this was has heard that it failed, or will never listen again and wants the rest to run.
-    pub fn say_heard(&mut self, link: LinkId, question: u64) {
-        if let Some(l) = self.links.find(link.0).filter(|&l| self.links[l].is_open()) {
-            self.write(l, &Frame::Heard { question }, false, Some(Urgency::Urgent));
+impl<H: Host> Link<H> {
+    pub(crate) fn say_heard(&mut self, question: u64) {
+        if self.is_open() {
+            self.write(&Frame::Heard { question }, false, Some(Urgency::Urgent));
         }
     }
 
-    /// Nothing more that this party has sent is to start at the other end of the link.
-    pub fn cut_party(&mut self, link: LinkId, party: PartyId) {
-        if let Some(l) = self.links.find(link.0).filter(|&l| self.links[l].is_open())
-            && self.links[l].relayed.cut.insert(party)
-        {
-            self.write(l, &Frame::Cut { party, is_last: false }, false, Some(Urgency::Urgent));
+    pub(crate) fn cut_party(&mut self, party: PartyId) {
+        if self.is_open() && self.relayed.cut.insert(party) {
+            self.write(&Frame::Cut { party, is_last: false }, false, Some(Urgency::Urgent));
         }
     }
 
-    pub(crate) fn on_deaf(&mut self, l: u32, party: PartyId) {
+    pub(crate) fn on_deaf(&mut self, party: PartyId) {
         if self.host.cut_off_party(party) {
-            self.cut_party(self.link_id(l), party);
+            self.cut_party(party);
         }
     }
 }
 
-impl<H: Host> Endpoint<H> {
+impl<H: Host> Link<H> {
     /// Both sides' work of each tick.
-    pub(crate) fn review_parties(&mut self, l: u32) {
-        for (party, (s, held_others)) in self.links[l].relayed.tick() {
-            let is_live = self.sessions.get(s).is_some_and(|it| it.link == l && it.is_live());
-            if held_others > OTHERS_PATIENCE + self.config.lease && is_live {
+    pub(crate) fn review_parties(&mut self) {
+        for (party, (s, held_others)) in self.relayed.tick() {
+            let is_live = self.sessions.get(s).is_some_and(|it| it.is_live());
+            if held_others > OTHERS_PATIENCE + self.node.config.lease && is_live {
                 self.break_one(s, "a relay kept others waiting for a party that reads no refusal");
             } else if held_others > OTHERS_PATIENCE {
-                self.write(l, &Frame::Deaf { party }, false, Some(Urgency::Urgent));
+                self.write(&Frame::Deaf { party }, false, Some(Urgency::Urgent));
             }
         }
-        let link = &mut self.links[l];
-        if link.waiters == 0 && link.uploads.is_empty() && link.is_open() {
+        if self.waiters == 0 && self.uncertified == 0 && self.uploads.is_empty() && self.is_open() {
             let gone: Vec<_> =
-                link.relayed.cut.extract_if(.., |&party| !self.host.has_party(party)).collect();
-            gone.into_iter().for_each(|party| self.tell(l, &Frame::Cut { party, is_last: true }));
+                self.relayed.cut.extract_if(.., |&party| !self.host.has_party(party)).collect();
+            gone.into_iter().for_each(|party| self.tell(&Frame::Cut { party, is_last: true }));
         }
     }
 }

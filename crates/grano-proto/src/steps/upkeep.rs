@@ -3,13 +3,13 @@
 use grano_wire::{ExportId, Frame, Time};
 
 use crate::accounts::Resource;
-use crate::endpoint::{Chore, Endpoint};
 use crate::host::Host;
-use crate::ids::LinkId;
 use crate::link::burials::Burials;
+use crate::link::chores::Chore;
 use crate::link::log::Urgency;
+use crate::link::state::Link;
 use crate::rules::mark;
-use crate::steps::chores::{Slice, Unfinished};
+use crate::slice::{Slice, Unfinished};
 
 /// Ticks that a release and its like wait for a batch that is going anyway.
 const LAZY_TICKS: u8 = 3;
@@ -21,140 +21,125 @@ const SLOTS_PER_SWEEP: u32 = 2048;
 const MODEST_ROWS: usize = 1 << 20;
 const MODEST_OUTPUT: usize = 64 << 20;
 
-impl<H: Host> Endpoint<H> {
-    /// Call it every [`TICK`](crate::TICK).
-    pub fn tick(&mut self) {
+impl<H: Host> Link<H> {
+    /// Call it every [`TICK`](crate::TICK), with how many links the node has.
+    pub(crate) fn tick(&mut self, links: usize) {
+        // Read here, since the stamps of a link's batches must never fall.
         let now = self.host.now();
-        let last = std::mem::replace(&mut self.last_tick, now);
-        let is_new_second = now.0 >> 30 != last.0 >> 30;
-        if is_new_second {
-            self.offers.retain(|_, (_, until)| now < *until);
-            self.beacons.forget_older(now, self.config.lease / 2);
+        let is_new_second = now.0 >> 30 != std::mem::replace(&mut self.last_tick, now).0 >> 30;
+        self.check_lease(now);
+        self.expire(now);
+        self.tick_flight();
+        match &self.ending {
+            None => {
+                self.review_link(now, is_new_second);
+                self.keep_alive(now, links);
+            }
+            Some(ending) if now >= ending.fence => self.report_link(),
+            Some(_) => {}
         }
-        self.expire_flushes(now);
-        for l in self.links.slots() {
-            self.check_lease(l, now);
-            self.expire(l, now);
-            self.tick_flight(l);
-            match &self.links[l].ending {
-                None => {
-                    self.review_link(l, now, is_new_second);
-                    self.keep_alive(l, now);
-                }
-                Some(ending) if now >= ending.fence => self.report_link(l),
-                Some(_) => {}
-            }
-            self.tidy(l);
-            if self.links[l].is_over(now) && !std::mem::replace(&mut self.links[l].is_tidying, true) {
-                self.add_chore(Chore::Tidy(self.link_id(l)));
-            }
-            self.settle();
+        self.tidy();
+        if self.is_over(now) && !std::mem::replace(&mut self.is_tidying, true) {
+            self.add_chore(Chore::Tidy);
         }
     }
 
-    fn expire(&mut self, l: u32, now: Time) {
-        self.check_term(l, now);
-        let (id, link) = (self.link_id(l), &mut self.links[l]);
-        link.spent.expire(now);
-        let mut may_bury = link.burials.due.is_some_and(|due| due <= now);
-        if may_bury && link.burials.are_needless(|set| H::is_dead(set, now)) {
-            (may_bury, link.burials.due) = (false, Some(now + self.config.burial_pause()));
+    fn expire(&mut self, now: Time) {
+        self.check_term(now);
+        self.spent.expire(now);
+        let mut may_bury = self.burials.due.is_some_and(|due| due <= now);
+        if may_bury && self.burials.are_needless(|set| H::is_dead(set, now)) {
+            (may_bury, self.burials.due) = (false, Some(now + self.node.config.burial_pause()));
         }
-        if link.sweep.is_none() && (may_bury || link.lingering.first().is_some_and(|&until| until <= now)) {
-            link.burials = Burials::new();
-            link.lingering.extract_if(..=now, |_| true).for_each(drop);
-            link.sweep = Some(0);
-            self.add_chore(Chore::Sweep(id));
+        if self.sweep.is_none() && (may_bury || self.lingering.first().is_some_and(|&until| until <= now)) {
+            self.burials = Burials::new();
+            self.lingering.extract_if(..=now, |_| true).for_each(drop);
+            self.sweep = Some(0);
+            self.add_chore(Chore::Sweep);
         }
-        self.charge_link(l);
+        self.charge_link();
     }
 
     /// Looks at an open link's small tables.
-    fn review_link(&mut self, l: u32, now: Time, is_new_second: bool) {
-        let (link, sessions) = (&mut self.links[l], &self.sessions);
-        link.imports.ripen();
-        link.log.tick();
-        link.wants_prompt |= link.log.pace.rounds.tick(link.log.acknowledged);
-        link.exempt.retain(|lane, _| sessions.get(lane.session).is_some_and(|it| it.undelivered > 0));
-        for s in link.warnings.expire(now) {
+    fn review_link(&mut self, now: Time, is_new_second: bool) {
+        let sessions = &self.sessions;
+        self.imports.ripen();
+        self.log.tick();
+        self.wants_prompt |= self.log.pace.rounds.tick(self.log.acknowledged);
+        self.exempt.retain(|lane, _| sessions.get(lane.session).is_some_and(|it| it.undelivered > 0));
+        for s in self.warnings.expire(now) {
             sessions.get(s).into_iter().for_each(|session| self.host.has_room(&session.shared));
         }
         if is_new_second {
-            link.promise_search = link.promise_search.or((link.promises.len() > 0).then_some(0));
-            link.trim();
+            self.promise_search = self.promise_search.or((self.promises.len() > 0).then_some(0));
+            self.trim();
         }
-        self.end_old_rations(l, now);
-        self.review_parties(l);
-        self.resume_choked(l);
+        self.end_old_rations(now);
+        self.review_parties();
+        self.resume_choked();
     }
 
     /// Drops one slice of the rows that nothing needs any more, and leaves the rest to a chore.
-    pub(crate) fn tidy(&mut self, l: u32) {
-        let is_done = self.tidy_slice(l, &mut Slice::new()).is_ok();
-        if !is_done && !std::mem::replace(&mut self.links[l].is_tidying, true) {
-            self.add_chore(Chore::Tidy(self.link_id(l)));
+    pub(crate) fn tidy(&mut self) {
+        let is_done = self.tidy_slice(&mut Slice::new()).is_ok();
+        if !is_done && !std::mem::replace(&mut self.is_tidying, true) {
+            self.add_chore(Chore::Tidy);
         }
     }
 
-    pub(crate) fn go_on_tidying(&mut self, link: LinkId, slice: &mut Slice) -> Result<(), Unfinished> {
-        let Some(l) = self.links.find(link.0) else { return Ok(()) };
-        self.tidy_slice(l, slice)?;
-        if self.links[l].is_over(self.last_tick) {
-            return self.remove_link(l, slice);
+    pub(crate) fn go_on_tidying(&mut self, slice: &mut Slice) -> Result<(), Unfinished> {
+        self.tidy_slice(slice)?;
+        if self.is_over(self.last_tick) {
+            return self.dismantle(slice);
         }
-        self.links[l].is_tidying = false;
+        self.is_tidying = false;
         Ok(())
     }
 
-    fn tidy_slice(&mut self, l: u32, slice: &mut Slice) -> Result<(), Unfinished> {
-        self.expire_gates(l, self.last_tick, slice)?;
-        let (now, link) = (self.last_tick, &self.links[l]);
-        if !link.is_open() {
-            let holds_end = if link.is_fenced() { Time::NEVER } else { now };
-            self.end_sessions(l, slice)?;
-            return self.end_holds(l, holds_end, slice);
+    fn tidy_slice(&mut self, slice: &mut Slice) -> Result<(), Unfinished> {
+        self.expire_gates(self.last_tick, slice)?;
+        let now = self.last_tick;
+        if !self.is_open() {
+            let holds_end = if self.is_fenced() { Time::NEVER } else { now };
+            self.end_sessions(slice)?;
+            return self.end_holds(holds_end, slice);
         }
-        self.end_holds(l, now, slice)?;
+        self.end_holds(now, slice)?;
         // What a barrier waits for may be anywhere in the giver's backlog, and a slow path only delays.
-        if now >= self.barrier_expiry(self.links[l].lease.last_bulk) {
-            self.expire_barriers(l, now, slice)?;
+        if now >= self.barrier_expiry(self.lease.last_bulk) {
+            self.expire_barriers(now, slice)?;
         }
-        self.forget_breaks(l, now, slice)?;
-        self.drop_empty_sessions(l, now, slice)?;
-        self.release_forgotten_promises(l, slice)?;
+        self.forget_breaks(now, slice)?;
+        self.drop_empty_sessions(now, slice)?;
+        self.release_forgotten_promises(slice)?;
         loop {
             slice.row()?;
-            let link = &mut self.links[l];
-            let Some(name) = link.names.next_to_forget(now, link.log.open_number()) else { return Ok(()) };
+            let Some(name) = self.names.next_to_forget(now, self.log.open_number()) else { return Ok(()) };
             mark("a name was forgotten");
-            self.write(l, &Frame::Forget { name }, false, None);
+            self.write(&Frame::Forget { name }, false, None);
         }
     }
 
-    fn forget_breaks(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
-        let link = &mut self.links[l];
+    fn forget_breaks(&mut self, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
         while let Some(&(batch, parties)) =
-            link.break_order.front().filter(|it| it.0 <= link.log.acknowledged)
+            self.break_order.front().filter(|it| it.0 <= self.log.acknowledged)
         {
             slice.row()?;
-            link.break_order.pop_front();
-            if link.recent_breaks.get(&parties) == Some(&batch) {
-                link.recent_breaks.remove(&parties);
-                link.names.let_go(parties, now);
+            self.break_order.pop_front();
+            if self.recent_breaks.get(&parties) == Some(&batch) {
+                self.recent_breaks.remove(&parties);
+                self.names.let_go(parties, now);
             }
         }
         Ok(())
     }
 
-    fn drop_empty_sessions(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
-        while let Some(&s) = self.links[l].idle.front() {
+    fn drop_empty_sessions(&mut self, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
+        while self.sessions.has_idle() {
             slice.row()?;
-            self.links[l].idle.pop_front();
-            let session = &mut self.sessions[s];
-            session.is_listed = false;
-            if session.rows > 0 {
-                continue;
-            } else if session.is_live() {
+            let Some(s) = self.sessions.pop_idle() else { continue };
+            let session = &self.sessions[s];
+            if session.is_live() {
                 self.pay(s, None);
                 if self.sessions[s].outstanding > 0 {
                     continue;
@@ -165,36 +150,33 @@ impl<H: Host> Endpoint<H> {
                 }
                 mark("an empty session was dropped");
                 self.unlist_session(s);
-            } else if session.reported().is_some() {
-                self.links[l].ended.remove(&s);
-            } else {
+            } else if session.reported().is_none() {
                 continue;
             }
             let session = self.sessions.remove(s);
             self.accounts.sub(session.peer, Resource::Sessions, 1);
-            self.links[l].names.let_go(session.parties, now);
+            self.names.let_go(session.parties, now);
         }
         Ok(())
     }
 
-    fn keep_alive(&mut self, l: u32, now: Time) {
-        self.part_if_idle(l, now);
-        let (has_few_links, link) = (self.links.len() <= FEW_LINKS, &mut self.links[l]);
-        link.lazy_ticks =
-            link.lazy_ticks.saturating_add((link.log.has_unsealed() || link.imports.ripe() > 0).into());
-        let heartbeat = link.lease.next_heartbeat(link.heartbeat(self.config.lease));
-        let is_worth_a_packet = has_few_links || link.imports.ripe() >= MANY_RELEASES;
-        if link.lazy_ticks >= LAZY_TICKS && is_worth_a_packet || now >= heartbeat {
-            self.want_flush(l, Urgency::Upkeep);
+    fn keep_alive(&mut self, now: Time, links: usize) {
+        self.part_if_idle(now, links);
+        let has_few_links = links <= FEW_LINKS;
+        self.lazy_ticks =
+            self.lazy_ticks.saturating_add((self.log.has_unsealed() || self.imports.ripe() > 0).into());
+        let heartbeat = self.lease.next_heartbeat(self.heartbeat(self.node.config.lease));
+        let is_worth_a_packet = has_few_links || self.imports.ripe() >= MANY_RELEASES;
+        if self.lazy_ticks >= LAZY_TICKS && is_worth_a_packet || now >= heartbeat {
+            self.want_flush(Urgency::Upkeep);
         }
-        self.tick_leaving(l, now);
+        self.tick_leaving(now);
     }
 
     /// Frees some of the exports that have finished lingering, and the objects of those that are dead.
-    pub(crate) fn sweep(&mut self, link: LinkId) -> Result<(), Unfinished> {
-        let Some(l) = self.links.find(link.0) else { return Ok(()) };
-        let (now, link) = (self.host.now(), &self.links[l]);
-        let (exports, next) = link.exports.scan(link.sweep.unwrap_or(0), SLOTS_PER_SWEEP);
+    pub(crate) fn sweep(&mut self) -> Result<(), Unfinished> {
+        let now = self.host.now();
+        let (exports, next) = self.exports.scan(self.sweep.unwrap_or(0), SLOTS_PER_SWEEP);
         let due = exports.filter_map(|(id, export)| {
             let is_over = self.sessions[export.session()].has_lingered(now);
             (is_over || H::may_die(export.target())).then_some((id, is_over))
@@ -202,63 +184,62 @@ impl<H: Host> Endpoint<H> {
         for (export, is_over) in due.collect::<Vec<_>>() {
             if is_over {
                 mark("a lingering export was swept");
-                self.remove_export(l, export);
+                self.remove_export(export);
             } else {
-                self.bury_if_dead(l, export, now);
+                self.bury_if_dead(export, now);
             }
         }
-        self.links[l].sweep = next;
+        self.sweep = next;
         next.map_or(Ok(()), |_| Err(Unfinished))
     }
 
     /// A dead export stays for as long as its holder likes, but must not keep its object.
-    fn bury_if_dead(&mut self, l: u32, id: ExportId, now: Time) {
-        let exports = &mut self.links[l].exports;
+    fn bury_if_dead(&mut self, id: ExportId, now: Time) {
+        let exports = &mut self.exports;
         let export = exports.get(id).expect("just scanned");
-        let Some(tombstone) = H::tombstone(export.target(), now, self.config.lease + self.config.cert_ttl)
+        let Some(tombstone) =
+            H::tombstone(export.target(), now, self.node.config.lease + self.node.config.cert_ttl)
         else {
             let target = H::unpack(export.target());
-            return self.plan_burial(l, &target);
+            return self.plan_burial(&target);
         };
         if !export.is_indexed() {
-            H::set_export_slot(&H::unpack(export.target()), None);
+            H::forget_export_slot(&H::unpack(export.target()));
         }
         exports.replace(id, H::pack(tombstone));
     }
 
     #[inline]
-    pub(crate) fn plan_burial(&mut self, l: u32, target: &H::Cap) {
+    pub(crate) fn plan_burial(&mut self, target: &H::Cap) {
         if let Some(set) = H::gate_set(target) {
-            let burials = &mut self.links[l].burials;
-            burials.due.get_or_insert_with(|| self.last_tick + self.config.burial_pause());
+            let burials = &mut self.burials;
+            burials.due.get_or_insert_with(|| self.last_tick + self.node.config.burial_pause());
             burials.note(set, || H::weak_gates(target));
         }
     }
 
     /// Brings a link's own account up to date.
-    pub(crate) fn count_link(&mut self, l: u32) {
-        let link = &mut self.links[l];
-        let now = [link.imposed_bytes() + link.spent.bytes(), link.gates.tabs.bytes(), link.log.backlog];
-        let before = std::mem::replace(&mut link.charged, now);
+    pub(crate) fn count_link(&mut self) {
+        let now = [self.imposed_bytes() + self.spent.bytes(), self.gates.tabs.bytes(), self.log.backlog];
+        let before = std::mem::replace(&mut self.charged, now);
         for (index, resource) in
             [Resource::LinkRows, Resource::LinkGates, Resource::LinkOutput].into_iter().enumerate()
         {
-            self.accounts.add(link.account, resource, now[index]);
-            self.accounts.sub(link.account, resource, before[index]);
+            self.accounts.add(self.account, resource, now[index]);
+            self.accounts.sub(self.account, resource, before[index]);
         }
-        link.output_room = link.output_room.min(self.accounts.output_room());
+        self.output_room = self.output_room.min(self.accounts.output_room());
     }
 
     /// Does that, and ends the link if what cannot be refused has outgrown its share.
-    pub(crate) fn charge_link(&mut self, l: u32) {
-        self.count_link(l);
-        let link = &self.links[l];
+    pub(crate) fn charge_link(&mut self) {
+        self.count_link();
         let is_over =
             |resource, bytes, modest| bytes > modest && self.accounts.outweighs_what_is_free(resource, bytes);
-        if is_over(Resource::LinkRows, link.imposed_bytes(), MODEST_ROWS) {
-            self.sever(l, "the other node has named too many peers or sessions");
-        } else if is_over(Resource::LinkOutput, link.log.backlog, MODEST_OUTPUT) {
-            self.sever(l, "the other node is not reading");
+        if is_over(Resource::LinkRows, self.imposed_bytes(), MODEST_ROWS) {
+            self.sever("the other node has named too many peers or sessions");
+        } else if is_over(Resource::LinkOutput, self.log.backlog, MODEST_OUTPUT) {
+            self.sever("the other node is not reading");
         }
     }
 }

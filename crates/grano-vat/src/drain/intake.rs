@@ -190,7 +190,7 @@ impl Peer {
             return;
         }
         let Some((account, _)) = target.account(Some(self)) else { return };
-        let tables = &mut self.vat.lock().host;
+        let tables = &mut *self.vat.lock().host;
         for scope in tables.drains.iter_mut().filter(|scope| tables.awake >= scope.patience_ends()) {
             if scope.laggards.contains(&account.peer) && !matches!(target.end().0, Kind::Remote(_)) {
                 scope.feeders.insert(self.id);

@@ -123,7 +123,7 @@ impl Drain {
             abandoned: None,
             outcome: None,
         };
-        drain.list_sends(&state);
+        drain.list_sends(&mut state);
         drain
     }
 
@@ -175,7 +175,9 @@ impl Drain {
         let round = if self.outcome == Some(Progress::GaveUp) { self.round } else { u32::MAX };
         state.have_started(&mut self.sends);
         let mut behind = self.owed(&state, round);
-        for peer in self.sends.sessions().filter_map(|it| state.host.live_peer(state.owner_of(it)?)) {
+        for peer in
+            self.sends.sessions().filter_map(|it| state.owner_of(it).and_then(|it| state.host.live_peer(it)))
+        {
             match behind.iter_mut().find(|it| it.id() == Some(peer.id)) {
                 Some(known) => known.messages += 1,
                 None => behind.push(Behind { peer: Some(peer), messages: 1 }),
@@ -210,7 +212,7 @@ impl Drain {
         peers.map(Some).chain([None]).filter_map(of).collect()
     }
 
-    fn list_sends(&mut self, state: &State) {
+    fn list_sends(&mut self, state: &mut State) {
         self.sends = state.gated_sends(self.extent.tenure().map(|tenure| tenure.borrowers()).as_ref());
     }
 

@@ -123,7 +123,7 @@ impl Gates {
     pub(crate) fn expiry(&self) -> Time {
         let Some(row) = self.row() else { return Time::NEVER };
         let held = self.iter().filter_map(|gate| gate.held.as_ref()).take(row.held.into());
-        held.map(|held| held.own.until()).fold(row.expires.time(), Time::min)
+        held.map(|held| held.term.until()).fold(row.expires.time(), Time::min)
     }
 
     pub(crate) fn tenures(&self) -> impl Iterator<Item = &Arc<Tenure>> {
@@ -133,7 +133,8 @@ impl Gates {
     /// What may bring a failure, other than its expiry.
     pub(crate) fn changes(&self) -> impl Iterator<Item = EventListener> {
         self.row().into_iter().flat_map(|row| {
-            let leases = row.tenures().map(|it| &it.changed).chain(row.terms.iter().map(|it| &it.changed));
+            let leases =
+                row.tenures().map(|it| &it.changed).chain(row.terms.iter().flat_map(|it| it.events()));
             leases.chain([&row.changed]).map(Event::listen)
         })
     }

@@ -1,6 +1,6 @@
 //! Gates across nodes, for the endpoint: enforcing those that other nodes made, and putting them on objects.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use async_task::Task;
 use grano_proto::rules::Rule;
@@ -57,18 +57,34 @@ impl Gatekeeper for Tables {
         self.push(Effect::Chore(Box::new(move || notify_all(&term.changed))));
     }
 
-    fn hold_gate(&mut self, name: GateName, term: &Arc<Term>, hold: HoldId) -> (Arc<Gate>, Weak<Gate>) {
-        let held = Held { link: term.clone(), own: Term::new(expired) };
+    fn expect_gate(&mut self, name: GateName) -> Arc<Gate> {
+        let held = Held { term: Term::new(expired), release: OnceLock::new() };
         let gate = Gate::with_terms(GateSpec { is_membrane: true, ..GateSpec::default() }, Some(held));
+        gate.name.get_or_init(|| self.vat().list_gate(name, &gate));
+        gate
+    }
+
+    fn refuse_gate(&mut self, gate: Arc<Gate>, why: Error) {
+        let term = gate.held.as_ref().expect("it was expected").term.clone();
+        term.cut_short(&why);
+        self.push(Effect::Chore(Box::new(move || notify_all(&term.changed))));
+    }
+
+    fn hold_gate(&mut self, gate: &Arc<Gate>, term: &Arc<Term>, hold: HoldId) -> Weak<Gate> {
+        let held = gate.held.as_ref().expect("it was expected");
         let release = scopeguard::guard(self.vat.clone(), move |vat| {
             vat.upgrade().into_iter().for_each(|vat| vat.command(Command::Unhold(hold)));
         });
-        gate.name.get_or_init(|| self.vat().list_gate(name, &gate, release));
-        (gate.clone(), Arc::downgrade(&gate))
+        held.release.get_or_init(|| Box::new(release));
+        held.term.confine_to(term);
+        // Whoever waits already has yet to listen to the link's term.
+        let own = held.term.clone();
+        self.push(Effect::Chore(Box::new(move || notify_all(&own.changed))));
+        Arc::downgrade(gate)
     }
 
     fn open_gate(&mut self, gate: &Weak<Gate>, until: Time) {
-        let term = gate.upgrade().and_then(|gate| Some(gate.held.as_ref()?.own.clone()));
+        let term = gate.upgrade().and_then(|gate| Some(gate.held.as_ref()?.term.clone()));
         if let Some(term) = term.filter(|term| term.renew(until, self.env.now())) {
             self.push(Effect::Chore(Box::new(move || notify_all(&term.changed))));
         }
@@ -79,7 +95,7 @@ impl Gatekeeper for Tables {
         // Any other kind would tell a holder to try again, or that its method ran.
         let why = if why.kind() == ErrorKind::Revoked { why } else { Error::not_delivered(why.message()) };
         // At once, since the link's term is renewed from now on, however long the task waits.
-        if !gate.held.as_ref().is_some_and(|held| held.own.cut_short(&why)) {
+        if !gate.held.as_ref().is_some_and(|held| held.term.cut_short(&why)) {
             return;
         }
         let closing = async move {

@@ -66,9 +66,10 @@ pub struct Gate {
 
 /// What another node's gate depends on here.
 pub(crate) struct Held {
-    pub link: Arc<Term>,
     /// It begins with the maker's answer, and ends when the original expires.
-    pub own: Arc<Term>,
+    pub term: Arc<Term>,
+    /// Tells the maker, once that has been asked, when the gate is dropped.
+    pub release: OnceLock<Box<dyn Send + Sync>>,
 }
 
 pub(crate) fn expired() -> Error {

@@ -75,7 +75,7 @@ impl Gate {
 
     /// False while another node's gate waits for its maker's word.
     pub(crate) fn is_answered(&self) -> bool {
-        self.held.as_ref().is_none_or(|held| held.own.has_begun())
+        self.held.as_ref().is_none_or(|held| held.term.has_begun())
     }
 
     /// Whether it is known to be the gate of another peer of this node.
@@ -89,7 +89,7 @@ impl Gate {
     }
 
     pub(super) fn terms(&self) -> impl Iterator<Item = &Arc<Term>> {
-        self.held.iter().flat_map(|held| [&held.link, &held.own])
+        self.held.iter().map(|held| &held.term)
     }
 
     /// Whether it has closed, expired, lapsed or lost its ledger. Its ancestors do not count.

@@ -1,5 +1,6 @@
 //! How long a gate that another node made stays open here.
 
+use std::iter::{once, once_with};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
@@ -15,13 +16,30 @@ pub struct Term {
     until: AtomicU64,
     lapse: fn() -> Error,
     reason: OnceLock<Error>,
+    /// It ends no later than this one.
+    within: OnceLock<Arc<Term>>,
     pub(crate) changed: Event,
 }
 
 impl Term {
     /// It has no end until it is first renewed.
     pub(crate) fn new(lapse: fn() -> Error) -> Arc<Term> {
-        Arc::new(Term { until: NOT_BEGUN.into(), lapse, reason: OnceLock::new(), changed: Event::new() })
+        Arc::new(Term {
+            until: NOT_BEGUN.into(),
+            lapse,
+            reason: OnceLock::new(),
+            within: OnceLock::new(),
+            changed: Event::new(),
+        })
+    }
+
+    pub(crate) fn confine_to(&self, outer: &Arc<Term>) {
+        self.within.get_or_init(|| outer.clone());
+    }
+
+    /// What tells of its beginning and its end. Listen in this order, since the first also tells that there is a second.
+    pub(crate) fn events(&self) -> impl Iterator<Item = &Event> {
+        once(&self.changed).chain(once_with(|| self.within.get().map(|outer| &outer.changed)).flatten())
     }
 
     /// Returns whether that began it.
@@ -57,11 +75,17 @@ impl Term {
     #[inline]
     pub(crate) fn is_over(&self) -> bool {
         self.until.load(SeqCst) == LAPSED
+            || self.within.get().is_some_and(|outer| outer.until() == Time(LAPSED))
+    }
+
+    #[inline]
+    pub(crate) fn failure(&self, now: Time) -> Option<Error> {
+        self.within.get().and_then(|outer| outer.own_failure(now)).or_else(|| self.own_failure(now))
     }
 
     /// Whoever sees a lapse records it, so that a renewal under way cannot undo what they saw.
     #[inline]
-    pub(crate) fn failure(&self, now: Time) -> Option<Error> {
+    fn own_failure(&self, now: Time) -> Option<Error> {
         let lapsed = self.until.fetch_update(SeqCst, SeqCst, |until| (now.0 >= until).then_some(LAPSED));
         lapsed.is_ok().then(|| self.reason.get().cloned().unwrap_or_else(self.lapse))
     }

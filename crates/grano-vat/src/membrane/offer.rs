@@ -81,7 +81,7 @@ impl Vat {
     /// What other nodes call a gate.
     pub(crate) fn name(self: &Arc<Self>, gate: &Arc<Gate>) -> GateName {
         let name = || GateName { maker: self.key(), id: GateId(self.env.random()) };
-        gate.name.get_or_init(|| self.list_gate(name(), gate, ())).0
+        gate.name.get_or_init(|| self.list_gate(name(), gate)).0
     }
 
     /// The same for a set. A maker closes a gate when an ancestor closes, so those are left out. But if this node only
@@ -103,7 +103,6 @@ impl Vat {
         self: &Arc<Self>,
         name: GateName,
         gate: &Arc<Gate>,
-        keepsake: impl Send + Sync + 'static,
     ) -> (GateName, Box<dyn Send + Sync>) {
         self.gate_names.lock().insert(name, Arc::downgrade(gate));
         let listing = scopeguard::guard(Arc::downgrade(self), move |vat: Weak<Vat>| {
@@ -114,7 +113,7 @@ impl Vat {
                 names.remove(&name);
             }
         });
-        (name, Box::new((listing, keepsake)))
+        (name, Box::new(listing))
     }
 
     /// The gate that goes by this name here, while it is in use.

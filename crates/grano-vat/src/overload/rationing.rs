@@ -20,7 +20,7 @@ struct Review {
 
 /// Call it every tick.
 pub(crate) fn tick(state: &mut State) {
-    let (tables, mut review) = (&mut state.host, Review::default());
+    let (tables, mut review) = (&mut *state.host, Review::default());
     for (peer, tenant) in (0..).map(PeerId).zip(&mut tables.tenants) {
         review.node.started += tenant.as_ref().map_or(0, |it| it.mailbox.delivered);
         if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {

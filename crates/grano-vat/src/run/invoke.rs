@@ -109,11 +109,11 @@ pub(crate) fn open<'a>(
     let (cost, mut from, mut provenance) = (payload.cost(), ObjectId::default(), None);
     let (stake, is_for_share, responder, origin, options, underway);
     match source {
-        Source::Remote(session, mut receipt) => {
+        Source::Remote(session, receipt) => {
             let question = receipt.is_call.then_some(receipt.number);
-            underway = Underway::Remote(state.begin_start(&receipt));
-            (stake, options) = (receipt.stake, receipt.options.take());
-            state.consume(receipt);
+            stake = receipt.stake;
+            let start = state.start(receipt);
+            (underway, options) = (Underway::Remote(start.0), start.1);
             // Another node's call may be a long poll, and is owed only its start.
             token = token.filter(|_| question.is_none());
             is_for_share = options.as_ref().is_some_and(|it| it.is_for_share);

@@ -74,7 +74,7 @@ impl Vat {
             return true;
         }
         let state = self.state.lock();
-        let Tables { runnable, effects, next_wake, cores, .. } = &state.host;
+        let Tables { runnable, effects, next_wake, cores, .. } = &*state.host;
         runnable.iter().any(|peers| !peers.is_empty())
             || !effects.is_empty()
             || has_protocol_jobs(&state)
@@ -153,7 +153,8 @@ impl Vat {
         (entered, underway): (Entered, Underway),
     ) {
         let now = state.host.last_seen;
-        let methods = state.accounts.used(peer, Resource::RunningMethods);
+        let has_tasks = !state.host.tenant(peer).tasks.is_empty();
+        let methods = if has_tasks { state.accounts.used(peer, Resource::RunningMethods) } else { 0 };
         let tenant = state.host.tenant(peer);
         tenant.polls_due = tenant.tasks.len().min(methods).min(POLLS_PER_MESSAGE);
         tenant.starting += 1;

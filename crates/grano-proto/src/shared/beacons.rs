@@ -8,7 +8,7 @@ use grano_wire::{Beacon, Time};
 use crate::slab::{Hasher, Map};
 
 /// A beacon is passed on for this part of a lease, before the next takes over.
-const BEACONS_IN_LEASE: u32 = 20;
+pub const BEACONS_IN_LEASE: u32 = 20;
 
 pub(crate) struct Beacons {
     /// The next one. Nobody knows it yet, so it does not age.

@@ -1,0 +1,123 @@
+//! Sending messages.
+
+use grano_wire::{Contact, Error, PartyId, Payload, Probe, PublicKey, Result};
+
+use crate::allowance::{Claim, Room};
+use crate::duty::Duty;
+use crate::errors::link_ended;
+use crate::host::{Host, Message};
+use crate::ids::{Import, LinkId, PeerId, SessionId};
+use crate::node::endpoint::Endpoint;
+use crate::steps::send::Unpiped;
+
+impl<H: Host> Endpoint<H> {
+    /// A handle to the root object of peer `host` on `node`, which is dialled if need be.
+    pub fn root_of(&mut self, peer: PeerId, node: &Contact, host: PublicKey) -> Result<H::Cap> {
+        self.with_node(node.key, &node.hints.join(" "), None, |link| link?.root_of(peer, host))
+    }
+
+    /// Sends a message to an import, of which `target` is a handle. Returns its number, or gives it back.
+    pub fn send(
+        &mut self,
+        import: Import,
+        target: &H::Cap,
+        message: Message<H>,
+    ) -> Result<u64, (Message<H>, Error)> {
+        self.with(
+            import.session.link,
+            #[inline(always)]
+            |link| match link {
+                Some(link) => link.send(import, target, message),
+                None => Err((message, link_ended())),
+            },
+        )
+    }
+
+    /// Sends a message to the answer of a question. It is given back if it must wait for that answer instead.
+    pub fn pipe(
+        &mut self,
+        session: SessionId,
+        question: u64,
+        mut message: Message<H>,
+    ) -> Result<u64, Message<H>> {
+        let mut certified = None;
+        loop {
+            let piped = self.with(session.link, |link| match link {
+                Some(link) => link.pipe(session, question, message, certified),
+                None => Err((message, Unpiped::Refused)),
+            });
+            match piped {
+                Ok(number) => return Ok(number),
+                Err((message, Unpiped::Refused)) => return Err(message),
+                Err((unsent, Unpiped::Uncertified(uncertified))) => {
+                    let (mut references, recipient) = *uncertified;
+                    self.certify(session.link, recipient, &mut references, false);
+                    (message, certified) = (unsent, Some(references));
+                }
+            }
+        }
+    }
+
+    /// Whether to accept a message that will be sent later, when `held` bytes of others wait for that too.
+    pub fn admit_held(
+        &mut self,
+        import: Import,
+        payload: &Payload<H::Cap>,
+        duty: Duty,
+        held: usize,
+    ) -> Result<()> {
+        self.on(import.session.link, |link| link.admit_held(import, payload, duty, held)).unwrap_or(Ok(()))
+    }
+
+    /// Has a call's method told that its caller has gone. A cancellation would keep it from starting, and leave a gap.
+    pub fn orphan(&mut self, session: SessionId, number: u64) {
+        self.on(session.link, |link| link.orphan(session, number));
+    }
+
+    /// Asks that a call not run. Its answer says whether that was in time.
+    pub fn cancel(&mut self, session: SessionId, number: u64) {
+        self.on(session.link, |link| link.cancel(session, number));
+    }
+
+    /// Forgets a call that has been cancelled and whose caller has stopped waiting, since its host may never answer.
+    ///
+    /// Only the host can say whether the calls piped on it ran, so it stays for as long as one of those waits.
+    pub fn give_up(&mut self, session: SessionId, number: u64) {
+        self.on(session.link, |link| link.give_up(session, number));
+    }
+
+    /// The bytes that wait for an import's session, if as many again would be refused.
+    pub fn waiting_if_half_full(&mut self, import: Import) -> Option<usize> {
+        self.on(import.session.link, |link| link.waiting_if_half_full(import))?
+    }
+
+    /// Whether a message that is sent now would not join a queue, or the reference has broken.
+    pub fn has_room(&mut self, import: Import) -> bool {
+        self.on(import.session.link, |link| link.has_room(import)).unwrap_or(true)
+    }
+
+    /// The same for the path, and for what all the peer's sessions share. The host is not told when this changes.
+    pub fn has_shared_room(&mut self, import: Import) -> bool {
+        self.on(import.session.link, |link| link.has_shared_room(import)).unwrap_or(true)
+    }
+
+    /// Whether the next message on this import is within its ration. If so, it keeps its place there.
+    pub fn promise_ration(&mut self, import: Import, claim: &mut Claim) -> Room {
+        self.on(import.session.link, |link| link.promise_ration(import, claim)).unwrap_or(Room::Promised)
+    }
+
+    /// The party whose call this was has heard that it failed, or will never listen again and wants the rest to run.
+    pub fn say_heard(&mut self, link: LinkId, question: u64) {
+        self.on(link.key, |link| link.say_heard(question));
+    }
+
+    /// Nothing more that this party has sent is to start at the other end of the link.
+    pub fn cut_party(&mut self, link: LinkId, party: PartyId) {
+        self.on(link.key, |link| link.cut_party(party));
+    }
+
+    /// Tells an import's host that a forward waits for room there.
+    pub fn say_stuck(&mut self, import: Import, probe: Probe) {
+        self.on(import.session.link, |link| link.say_stuck(import, probe));
+    }
+}

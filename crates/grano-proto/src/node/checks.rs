@@ -1,0 +1,134 @@
+//! Signatures, which cost as much as a hundred messages each. The host checks them without holding any link.
+
+use grano_wire::{
+    CERTIFICATE_DOMAIN, Certificate, Digest, Error, Malformed, PublicKey, Record, Redemption, Result,
+    Signature, VOUCH_DOMAIN,
+};
+
+use crate::accounts::Resource;
+use crate::host::Host;
+use crate::ids::LinkKey;
+use crate::link::state::Link;
+use crate::node::endpoint::Endpoint;
+use crate::steps::honouring::{Presented, link_is_over, refuse};
+
+/// A signature to check. Bring the verdict to [`Endpoint::checked`].
+pub struct Check {
+    pub key: PublicKey,
+    pub message: Digest,
+    pub signature: Signature,
+    /// The one that it came on.
+    link: LinkKey,
+    subject: Subject,
+}
+
+enum Subject {
+    Vouch,
+    Redemption { question: u64, body: Vec<u8> },
+}
+
+impl Check {
+    /// What the message was signed for.
+    pub fn domain(&self) -> &'static str {
+        match self.subject {
+            Subject::Vouch => VOUCH_DOMAIN,
+            Subject::Redemption { .. } => CERTIFICATE_DOMAIN,
+        }
+    }
+}
+
+fn read_redemption(body: &[u8]) -> Result<(Redemption<'_>, Certificate<'_>), Malformed> {
+    let redemption = Redemption::decode(body)?;
+    let certificate = Certificate::decode(redemption.certificate)?;
+    Ok((redemption, certificate))
+}
+
+fn unsigned() -> Error {
+    refuse("the certificate is not signed by its giver")
+}
+
+impl<H: Host> Endpoint<H> {
+    /// Whether [`Self::next_check`] has anything to do.
+    #[inline]
+    pub fn has_checks(&self) -> bool {
+        !self.agenda.redemptions.is_empty() || !self.agenda.in_arrears[0].is_empty()
+    }
+
+    /// Takes the next step that a hand-off may be waiting for. If that is a signature, it is left to the host.
+    pub fn next_check(&mut self) -> Option<Check> {
+        // A redemption is cheap to turn away, and there are few newcomers.
+        if self.agenda.in_arrears[0].is_empty() { self.next_redemption() } else { self.next_arrears(0) }
+    }
+
+    /// Whether [`Self::next_slow_check`] has anything to do.
+    #[inline]
+    pub fn has_slow_checks(&self) -> bool {
+        !self.agenda.in_arrears[1].is_empty()
+    }
+
+    /// The same for links that have brought a crowd of new peers.
+    pub fn next_slow_check(&mut self) -> Option<Check> {
+        self.next_arrears(1)
+    }
+
+    /// Goes on with whatever waited for a signature.
+    pub fn checked(&mut self, Check { key, message, link, subject, .. }: Check, is_signed: bool) {
+        let Subject::Redemption { question, body } = subject else {
+            self.on(link, |link| link.vouch_checked(&key, is_signed));
+            return;
+        };
+        let Some(claim) = self.on(link, |link| link.claim(question)) else { return };
+        let (redemption, certificate) = read_redemption(&body).expect("it has been examined");
+        let root = (!redemption.path.is_empty()).then_some(message);
+        let honoured = if is_signed {
+            self.on_giver(&certificate, |giver| giver.honour_signed(claim, &certificate, root))
+        } else {
+            Err(unsigned())
+        };
+        self.or_refuse(link, question, honoured);
+    }
+
+    fn next_arrears(&mut self, line: usize) -> Option<Check> {
+        let link = self.agenda.in_arrears[line].pop_front()?;
+        self.on(link, |link| {
+            let (key, signature) = link.next_arrears()?;
+            Some(Check { key, message: link.remote.0, signature, link: link.id.key, subject: Subject::Vouch })
+        })?
+    }
+
+    /// Looks at the next redemption. If its signature must be checked, that is left to the host.
+    fn next_redemption(&mut self) -> Option<Check> {
+        let (link, question, body) = self.agenda.redemptions.pop_front()?;
+        let claim = self.on(link, |link| {
+            link.accounts.sub(link.account, Resource::LinkBytes, body.len());
+            link.claim(question)
+        })?;
+        let check = claim.and_then(|claim| self.examine(claim, body));
+        self.or_refuse(link, question, check)?
+    }
+
+    fn examine(&mut self, claim: Presented, body: Vec<u8>) -> Result<Option<Check>> {
+        let (redemption, certificate) = read_redemption(&body)?;
+        let Some((key, message)) =
+            self.on_giver(&certificate, |giver| giver.examine(claim, &redemption, &certificate))?
+        else {
+            return Ok(None);
+        };
+        let signature = redemption.signature.ok_or_else(unsigned)?.into_array();
+        let subject = Subject::Redemption { question: claim.question, body };
+        Ok(Some(Check { key, message, signature, link: claim.session.link, subject }))
+    }
+
+    fn on_giver<R>(
+        &mut self,
+        certificate: &Certificate<'_>,
+        step: impl FnOnce(&mut Link<H>) -> Result<R>,
+    ) -> Result<R> {
+        let giver = self.node.directory.lock().with_nonce(certificate.link);
+        giver.and_then(|giver| self.on(giver, step)).ok_or_else(link_is_over)?
+    }
+
+    fn or_refuse<R>(&mut self, link: LinkKey, question: u64, outcome: Result<R>) -> Option<R> {
+        outcome.map_err(|error| self.on(link, |link| link.reply(question, Err(error)))).ok()
+    }
+}

@@ -1,0 +1,235 @@
+//! A worker's endpoint, and the only ways to reach a link.
+
+use std::collections::VecDeque;
+use std::mem::{replace, swap};
+use std::sync::Arc;
+
+use grano_wire::{PublicKey, Time};
+
+use crate::accounts::Accounts;
+use crate::config::Config;
+use crate::host::Host;
+use crate::ids::{LinkId, LinkKey, PeerId, WorkerId};
+use crate::lent::Lent;
+use crate::link::chores::Later;
+use crate::link::errands::Errands;
+use crate::link::state::Link;
+use crate::node::table::Links;
+use crate::shared::Shared;
+use crate::slab::Hasher;
+
+/// A turn at long work.
+#[derive(Clone, Copy)]
+pub(super) enum Task {
+    /// For one of the link's own chores.
+    Chore(LinkKey),
+    /// Breaking the sessions of a peer that has been removed.
+    RemovePeer(PeerId),
+}
+
+/// What this worker's steps have left for it.
+#[derive(Default)]
+pub(super) struct Agenda {
+    /// Each with its question and its body.
+    pub redemptions: VecDeque<(LinkKey, u64, Vec<u8>)>,
+    /// Links with a few arrears, and those with many.
+    pub in_arrears: [VecDeque<LinkKey>; 2],
+    pub tasks: VecDeque<Task>,
+}
+
+/// One worker's hold on the CapTP state of a node. Others get theirs from [`Self::another`].
+///
+/// Most methods lock the one link that they are about, and take a *step* there. A step sees no other link, checks
+/// no signature and makes none. Another worker's steps may come between any two of this one's.
+pub struct Endpoint<H: Host> {
+    pub host: Lent<H>,
+    /// The host charges its own queues here too.
+    pub accounts: Lent<Accounts>,
+    pub(super) node: Arc<Shared>,
+    links: Arc<Links<H>>,
+    worker: WorkerId,
+    pub(super) agenda: Agenda,
+    /// Empty between calls, unless a simulator [holds](Self::hold_errands) them.
+    pub(super) errands: Errands<H>,
+    /// Errands are not to be carried just now, or are being carried already.
+    pub(super) defers_errands: bool,
+    pub(super) last_tick: Time,
+}
+
+impl<H: Host> Endpoint<H> {
+    /// The first worker of a node with no peers or links, which tells others to find it at `hints`.
+    pub fn new(mut host: H, config: Config, key: PublicKey, hints: &[String]) -> Self {
+        let (hasher, accounts) = (Hasher::with_seed(host.random()), Accounts::new(&config));
+        Self::join(host, accounts, Arc::new(Shared::new(config, key, hints, hasher)), Arc::new(Links::new()))
+    }
+
+    /// One more worker of the same node. There can be 256.
+    pub fn another(&self, host: H) -> Self {
+        Self::join(host, self.accounts.another(), self.node.clone(), self.links.clone())
+    }
+
+    fn join(host: H, accounts: Accounts, node: Arc<Shared>, links: Arc<Links<H>>) -> Self {
+        let worker = WorkerId(node.ready.push(Default::default()).try_into().expect("there are few workers"));
+        let (agenda, errands, defers_errands) = Default::default();
+        let (last_tick, host, accounts) = (host.now(), Lent::new(host), Lent::new(accounts));
+        Endpoint { host, accounts, node, links, worker, agenda, errands, defers_errands, last_tick }
+    }
+
+    #[inline]
+    pub fn worker(&self) -> WorkerId {
+        self.worker
+    }
+
+    /// Takes a step on a link, or on `None` if that has gone. Then it lets go, and carries the step's errands.
+    #[inline(always)]
+    pub(super) fn with<R>(&mut self, key: LinkKey, step: impl FnOnce(Option<&mut Link<H>>) -> R) -> R {
+        let mut slot = self.links.lock(key);
+        let mut loan = slot
+            .as_deref_mut()
+            .filter(|link| link.id.key == key)
+            .map(|link| Loan::new(link, &mut self.host, &mut self.accounts));
+        let result = step(loan.as_mut().map(|loan| &mut *loan.link));
+        if loan.is_some_and(|loan| loan.link.end_step()) {
+            let dismantled =
+                take_leavings(&mut slot, &mut self.agenda, &mut self.errands, || self.host.wake(self.worker));
+            drop(slot);
+            dismantled.into_iter().for_each(|link| self.forget(&link));
+            self.carry_errands();
+        }
+        result
+    }
+
+    /// Looks at a link's own tables, unless it has gone. The link is lent no host and no accounts.
+    pub(super) fn peek<R>(&self, key: LinkKey, look: impl FnOnce(&Link<H>) -> R) -> Option<R> {
+        self.links.lock(key).as_deref().filter(|link| link.id.key == key).map(look)
+    }
+
+    /// For work that makes or binds links. One worker does that at a time.
+    pub(super) fn meet<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> R {
+        let (links, was_deferring) = (self.links.clone(), replace(&mut self.defers_errands, true));
+        let result = {
+            let _alone = links.meeting.lock();
+            work(self)
+        };
+        self.defers_errands = was_deferring;
+        self.carry_errands();
+        result
+    }
+
+    pub(super) fn add_link(
+        &mut self,
+        node: PublicKey,
+        nonce: u128,
+        prepare: impl FnOnce(&mut Link<H>),
+    ) -> LinkKey {
+        let key = self.links.new_key();
+        let mut link =
+            Box::new(Link::new(key, node, nonce, self.host.now(), &self.node, self.accounts.open()));
+        prepare(&mut link);
+        self.links.lock(key).insert(link).list();
+        key
+    }
+
+    #[cold]
+    fn forget(&mut self, link: &Link<H>) {
+        self.node.directory.lock().forget(link.id.key);
+        self.node.totals.lock().add_totals(&link.totals);
+        self.accounts.close(link.account);
+        self.links.free(link.id.key);
+    }
+}
+
+/// A link has the worker's host and accounts until this is dropped, even by a panic.
+struct Loan<'a, H: Host> {
+    link: &'a mut Link<H>,
+    host: &'a mut Lent<H>,
+    accounts: &'a mut Lent<Accounts>,
+}
+
+impl<'a, H: Host> Loan<'a, H> {
+    #[inline(always)]
+    fn new(link: &'a mut Link<H>, host: &'a mut Lent<H>, accounts: &'a mut Lent<Accounts>) -> Self {
+        let mut loan = Loan { link, host, accounts };
+        loan.exchange();
+        loan
+    }
+
+    #[inline(always)]
+    fn exchange(&mut self) {
+        swap(self.host, &mut self.link.host);
+        swap(self.accounts, &mut self.link.accounts);
+    }
+}
+
+impl<H: Host> Drop for Loan<'_, H> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        self.exchange();
+    }
+}
+
+/// Takes what a step has left in a link. Returns the link itself if it has been dismantled.
+#[inline(never)]
+fn take_leavings<H: Host>(
+    slot: &mut Option<Box<Link<H>>>,
+    agenda: &mut Agenda,
+    errands: &mut Errands<H>,
+    wake: impl FnOnce(),
+) -> Option<Box<Link<H>>> {
+    let link = slot.as_deref_mut()?;
+    errands.extend(std::iter::from_fn(|| link.errands.pop_front()));
+    if !link.later.is_empty() {
+        wake();
+    }
+    for later in link.later.drain(..) {
+        match later {
+            Later::Chore => agenda.tasks.push_back(Task::Chore(link.id.key)),
+            Later::Redemption(question, body) => agenda.redemptions.push_back((link.id.key, question, body)),
+            Later::Arrears { is_slow } => agenda.in_arrears[usize::from(is_slow)].push_back(link.id.key),
+        }
+    }
+    slot.take_if(|link| link.is_dismantled)
+}
+
+/// Shorter ways to say the same.
+impl<H: Host> Endpoint<H> {
+    /// Takes a step on a link, unless that has gone.
+    #[inline(always)]
+    pub(super) fn on<R>(&mut self, key: LinkKey, step: impl FnOnce(&mut Link<H>) -> R) -> Option<R> {
+        self.with(
+            key,
+            #[inline(always)]
+            |link| link.map(step),
+        )
+    }
+
+    /// The same for a step that takes `value`. That is given back if the link has gone.
+    #[inline(always)]
+    pub(super) fn on_with<T, R>(
+        &mut self,
+        key: LinkKey,
+        value: T,
+        step: impl FnOnce(&mut Link<H>, T) -> R,
+    ) -> Result<R, T> {
+        self.with(
+            key,
+            #[inline(always)]
+            |link| match link {
+                Some(link) => Ok(step(link, value)),
+                None => Err(value),
+            },
+        )
+    }
+
+    /// For the link that a connection serves, unless that has since begun again as a new link.
+    #[inline(always)]
+    pub(super) fn on_served<R>(&mut self, id: LinkId, step: impl FnOnce(&mut Link<H>) -> R) -> Option<R> {
+        self.with(id.key, |link| link.filter(|link| link.id == id).map(step))
+    }
+
+    /// Takes a step on each link in turn.
+    pub(super) fn on_each<R>(&mut self, mut step: impl FnMut(&mut Link<H>) -> R) -> Vec<R> {
+        let keys = self.node.directory.lock().links(|_| true);
+        keys.into_iter().filter_map(|key| self.on(key, &mut step)).collect()
+    }
+}

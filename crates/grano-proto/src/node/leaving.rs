@@ -1,0 +1,156 @@
+//! A stop or a move, which first gets what has been accepted to where it was going.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use grano_wire::PublicKey;
+
+use crate::host::Host;
+use crate::ids::{LinkId, PeerId, SessionId};
+use crate::link::state::Link;
+use crate::node::endpoint::Endpoint;
+use crate::shared::closing::Spared;
+use crate::slice::Slice;
+
+/// Sessions whose one-way messages may have yet to start, each with whether its last Flush covered them all.
+#[derive(Default)]
+pub struct GatedSends(Vec<(SessionId, bool)>);
+
+impl GatedSends {
+    fn of(sessions: Vec<SessionId>) -> GatedSends {
+        GatedSends(sessions.into_iter().map(|session| (session, false)).collect())
+    }
+
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.0.iter().map(|&(session, _)| session)
+    }
+}
+
+/// Waiting for messages.
+impl<H: Host> Endpoint<H> {
+    /// The one-way messages so far that may be behind a gate which this node has lent, on these links or else on any.
+    pub fn gated_sends(&mut self, links: Option<&BTreeSet<LinkId>>) -> GatedSends {
+        let mut sessions = Vec::new();
+        self.on_each(|link| {
+            if links.is_none_or(|links| links.contains(&link.id)) {
+                sessions.extend(link.gated_sends());
+            }
+        });
+        GatedSends::of(sessions)
+    }
+
+    /// Like [`Self::gated_sends`], for all the messages of these peers', behind a gate or not. With `calls`, it also
+    /// covers the calls that are unanswered now.
+    pub fn sends_of(&mut self, is_meant: impl Fn(PeerId) -> bool, calls: bool) -> GatedSends {
+        let mut sessions = Vec::new();
+        self.on_each(|link| sessions.extend(link.sends_of(&is_meant, calls)));
+        GatedSends::of(sessions)
+    }
+
+    /// Asks after them. Returns whether each has started, or never will.
+    pub fn have_started(&mut self, sends: &mut GatedSends) -> bool {
+        sends.0.retain_mut(|(session, is_covered)| {
+            self.on(session.link, |link| link.ask_after(*session, is_covered)).unwrap_or_default()
+        });
+        sends.0.is_empty()
+    }
+
+    /// For a moment, refuses the session's new one-way messages that would keep a stop or a move waiting. Those are
+    /// the ones behind a gate, unless its peer `is_leaving` or they all wait for the path. Returns whether it is live.
+    pub fn hold_back(&mut self, session: SessionId, is_leaving: bool) -> bool {
+        self.on(session.link, |link| link.hold_back(session, is_leaving)).unwrap_or_default()
+    }
+
+    /// The local peer of a live session.
+    pub fn owner_of(&mut self, session: SessionId) -> Option<PeerId> {
+        self.on(session.link, |link| link.owner_of(session))?
+    }
+
+    /// Tells every sender to this peer to refuse new one-way messages. It must be repeated each tick.
+    pub fn warn_off_all(&mut self, peer: PeerId) {
+        for link in self.node.peers.links(peer, usize::MAX) {
+            self.on(link, |link| link.warn_off_all(peer));
+        }
+    }
+
+    /// For a stop. It asks after all that has been sent, so that the count has little that is old.
+    pub fn begin_counting_unconfirmed(&mut self) {
+        self.node.closing.unconfirmed.lock().get_or_insert_default();
+        let mut sends = self.sends_of(|_| true, false);
+        self.have_started(&mut sends);
+    }
+
+    /// How many of each peer's one-way messages may not have started at other nodes, once the node has halted.
+    pub fn take_unconfirmed(&mut self) -> BTreeMap<PublicKey, usize> {
+        self.node.closing.unconfirmed.lock().take().unwrap_or_default()
+    }
+}
+
+/// Ending the links.
+impl<H: Host> Endpoint<H> {
+    /// Takes no new messages, and ends each link once the other side has started all those sent to it.
+    pub fn leave(&mut self) {
+        self.leave_links(None);
+    }
+
+    /// The same, but `peer` can still call `nodes`, whose links stay until [`Self::leave`].
+    pub fn leave_all_but(&mut self, peer: PeerId, nodes: Vec<PublicKey>) {
+        self.leave_links(Some((peer, nodes)));
+    }
+
+    fn leave_links(&mut self, spared: Option<Spared>) {
+        self.meet(|this| this.node.closing.begin(spared));
+        self.on_each(Link::leave);
+    }
+
+    /// Whether every link has ended.
+    pub fn has_left(&self) -> bool {
+        self.node.directory.lock().open_len() == 0
+    }
+
+    /// A node that is leaving still does, if an accepted message waits for a hand-off or for a ticket to be opened.
+    pub fn may_dial(&self) -> bool {
+        self.node.closing.may_dial(|| self.host.has_unsent())
+    }
+
+    /// Says goodbye on every link. The transport goes on until [`Self::is_fenced`].
+    pub fn close(&mut self) {
+        self.meet(|this| this.node.closing.finish());
+        self.on_each(|link| link.sever("the node shut down"));
+    }
+
+    /// Whether no message that this node sent can still be delivered.
+    pub fn is_fenced(&mut self) -> bool {
+        !self.on_each(|link| link.is_fenced()).contains(&false)
+    }
+
+    /// Frees the exports of a node that has closed, where no certificate can be redeemed. Returns whether it had any.
+    pub fn drop_exports(&mut self) -> bool {
+        let mut has_dropped = false;
+        self.on_each(|link| has_dropped |= link.drop_exports());
+        has_dropped
+    }
+
+    /// Fails whatever still waits, fenced or not, and frees every link. No other worker may take a step meanwhile.
+    pub fn halt(&mut self) {
+        self.hold_errands(false);
+        self.close();
+        self.on_each(|link| {
+            link.meeting.flight = None;
+            link.report_link();
+        });
+        // Their turns may be on other workers' agendas.
+        while self.on_each(|link| link.chores.is_empty()).contains(&false) {
+            self.on_each(|link| {
+                while !link.chores.is_empty() {
+                    _ = link.do_chore(&mut Slice::new());
+                    link.settle();
+                }
+            });
+        }
+        while self.has_chores() {
+            self.do_chores();
+        }
+        self.on_each(|link| while link.dismantle(&mut Slice::new()).is_err() {});
+        self.agenda.redemptions.clear();
+    }
+}

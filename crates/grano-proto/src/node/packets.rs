@@ -1,0 +1,122 @@
+//! What a transport asks of its links.
+
+use grano_wire::{Beacon, CERTIFICATE_DOMAIN, Contact, Error, Pulse, Result};
+
+use crate::host::Host;
+use crate::ids::LinkId;
+use crate::link::log::{Cursor, Transmit};
+use crate::link::state::Link;
+use crate::node::endpoint::Endpoint;
+use crate::steps::inspect::LinkStatus;
+use crate::steps::transmit::LARGEST_CHUNK;
+
+impl<H: Host> Endpoint<H> {
+    /// A link of this worker's that is new, has new or more urgent output, or has ended. One may come twice.
+    pub fn next_ready_link(&mut self) -> Option<LinkId> {
+        loop {
+            let link = self.node.ready[self.worker().0.into()].pop()?;
+            let carrier = self.on(link.key, |link| link.carrier).filter(|&it| it != self.worker());
+            let Some(other) = carrier else { return Some(link) };
+            self.node.ready[other.0.into()].push(link);
+            self.host.wake(other);
+        }
+    }
+
+    /// Makes this worker the one whose transport sends the link's output. The first worker does until then.
+    pub fn carry(&mut self, link: LinkId) {
+        let worker = self.worker();
+        self.on_served(link, |link| {
+            link.carrier = worker;
+            link.announce();
+        });
+    }
+
+    /// The next packet for a connection: an unacknowledged batch that it has not sent, or else a new one.
+    pub fn transmit(&mut self, link: LinkId, cursor: &mut Cursor) -> Option<Transmit> {
+        self.transmit_chunked(link, cursor, LARGEST_CHUNK)
+    }
+
+    /// The same, for a path on which other frames should not wait behind more than `chunk_bytes` of a large body.
+    pub fn transmit_chunked(
+        &mut self,
+        link: LinkId,
+        cursor: &mut Cursor,
+        chunk_bytes: usize,
+    ) -> Option<Transmit> {
+        let mut signed = None;
+        loop {
+            let step = |link: &mut Link<H>| {
+                signed
+                    .into_iter()
+                    .for_each(|(unsigned, signature)| link.log.take_signature(unsigned, signature));
+                link.transmit_chunked(cursor, chunk_bytes)
+            };
+            match self.on_served(link, step)? {
+                Ok(batch) => return batch,
+                Err(unsigned) => {
+                    signed = Some((unsigned, self.host.sign(CERTIFICATE_DOMAIN, &unsigned.root)))
+                }
+            }
+        }
+    }
+
+    /// The next batch of a link's first flight, and its beacon, unless the rest must wait for an answer. It has at
+    /// most `room` bytes.
+    pub fn transmit_early(
+        &mut self,
+        link: LinkId,
+        cursor: &mut Cursor,
+        room: usize,
+    ) -> Option<(Beacon, Transmit)> {
+        self.on_served(link, |link| link.transmit_early(cursor, room))?
+    }
+
+    /// Takes a packet from the node at the other end of a link. An error means that it has ended the link.
+    pub fn receive(&mut self, link: LinkId, packet: &[u8]) -> Result<()> {
+        self.on_served(link, |link| link.receive(packet))
+            .ok_or_else(|| Error::not_delivered("the link is over"))?
+    }
+
+    /// A stamp and an echo, for a connection that is behind with the link's batches.
+    pub fn pulse(&mut self, link: LinkId) -> Option<Pulse> {
+        self.on_served(link, |link| link.pulse())?
+    }
+
+    /// `part` is the number of the oldest batch that the connection has in part, and how far it has that.
+    pub fn take_pulse(&mut self, link: LinkId, pulse: Pulse, part: (u64, usize)) {
+        self.on_served(link, |link| link.take_pulse(pulse, part));
+    }
+
+    /// Says that making this link again would take several round trips, as over TCP.
+    pub fn keep_longer(&mut self, link: LinkId) {
+        self.on_served(link, |link| link.keep_longer());
+    }
+
+    /// Ends a link, as when the transport has given up on it.
+    #[cold]
+    pub fn abandon(&mut self, link: LinkId, why: &str) {
+        self.on_served(link, |link| link.sever(why));
+    }
+
+    pub fn status(&mut self, link: LinkId) -> Option<LinkStatus> {
+        self.on_served(link, |link| link.status())
+    }
+
+    /// The other node, and where to dial it.
+    pub fn contact(&mut self, link: LinkId) -> Option<Contact> {
+        self.on(link.key, |link| Contact {
+            key: link.remote,
+            hints: link.hints.split_whitespace().map(String::from).collect(),
+        })
+    }
+
+    /// The last batch through which the other side has acknowledged everything, and the last that was sealed.
+    pub fn progress(&mut self, link: LinkId) -> Option<(u64, u64)> {
+        self.on_served(link, |link| (link.log.acknowledged, link.log.sealed))
+    }
+
+    /// Whether a batch of the other side's is needed no more. One that came too early may have been ignored.
+    pub fn has_batch(&mut self, link: LinkId, number: u64) -> bool {
+        self.on_served(link, |link| !link.is_open() || link.arrivals.has(number)).unwrap_or(true)
+    }
+}

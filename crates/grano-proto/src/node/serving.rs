@@ -1,0 +1,97 @@
+//! Starting and answering the messages that have arrived.
+
+use grano_wire::{CallOptions, Error, ObjectId, Payload, Ration, Result, Time};
+
+use crate::accounts::Resource;
+use crate::host::{Host, Receipt};
+use crate::ids::SessionId;
+use crate::node::endpoint::Endpoint;
+use crate::session::running::Activity;
+use crate::steps::answer::caller_cut_off;
+use crate::steps::delivery::Verdict;
+use crate::steps::leave::Start;
+
+impl<H: Host> Endpoint<H> {
+    /// Judges a queued message just before it would start. `now` must be a fresh reading of the clock.
+    #[inline]
+    pub fn clear(&mut self, receipt: &Receipt, now: Time, peer: Activity) -> Verdict {
+        self.on(receipt.session.link, |link| link.clear(receipt, now, peer)).unwrap_or(Verdict::Drop)
+    }
+
+    /// If a queued message will never run, whatever it waits for, what its caller has yet to be told.
+    pub fn fate(&self, receipt: &Receipt, now: Time) -> Option<Option<Error>> {
+        self.peek(receipt.session.link, |link| link.fate(receipt, now)).unwrap_or(Some(None))
+    }
+
+    /// Whether a session still delivers, for a message that has been cleared and has yet to reach its method.
+    #[inline]
+    pub fn still_delivers(&mut self, session: SessionId, now: Time) -> bool {
+        self.on(session.link, |link| link.still_delivers(session, now)).unwrap_or_default()
+    }
+
+    /// Says that a queued message waits at its object, and no longer for its peer.
+    pub fn set_aside(&mut self, receipt: &mut Receipt) {
+        self.on(receipt.session.link, |link| link.set_aside(receipt));
+    }
+
+    /// Consumes a message that has been cleared, and returns its options. A leaver waits for it until
+    /// [`Self::end_start`], so as not to report a break before the method's first line.
+    #[inline]
+    pub fn start(&mut self, receipt: Receipt) -> (Start, Option<Box<CallOptions>>) {
+        if self
+            .on(receipt.session.link, |link| {
+                link.begin_start(&receipt);
+                link.consume(&receipt);
+            })
+            .is_none()
+        {
+            self.refund(&receipt);
+        }
+        (Start::of(&receipt), receipt.options)
+    }
+
+    /// The method has returned, or has come to its first wait.
+    #[inline]
+    pub fn end_start(&mut self, start: Start) {
+        self.on(start.session.link, |link| link.end_start(start));
+    }
+
+    /// A message will never start.
+    #[inline]
+    pub fn consume(&mut self, receipt: Receipt) {
+        if self.on(receipt.session.link, |link| link.consume(&receipt)).is_none() {
+            self.refund(&receipt);
+        }
+    }
+
+    /// For a message whose link has gone.
+    fn refund(&mut self, receipt: &Receipt) {
+        self.accounts.sub(receipt.peer, Resource::InboxBytes, receipt.cost as usize);
+    }
+
+    /// Answers a call. Nothing happens if it is over.
+    #[inline]
+    pub fn answer(&mut self, session: SessionId, question: u64, result: Result<Payload<H::Cap>>) {
+        self.on(session.link, |link| link.answer(session, question, result));
+    }
+
+    /// Whether the session's methods that have started should wait before they go on, and perhaps make replies.
+    pub fn must_hold_replies(&mut self, session: SessionId) -> bool {
+        self.on(session.link, |link| link.must_hold_replies(session)).unwrap_or_default()
+    }
+
+    /// Gives a session its ration for one object or for all the others, or ends that. It must be renewed each tick.
+    pub fn give_ration(&mut self, session: SessionId, object: Option<ObjectId>, ration: Option<Ration>) {
+        self.on(session.link, |link| link.give_ration(session, object, ration));
+    }
+
+    /// Completes `watcher` with an error if the caller of a running call cancels it or is cut off, and with an
+    /// empty payload once the call has been answered.
+    pub fn watch_caller(&mut self, session: SessionId, question: u64, watcher: H::Caller) {
+        if let Err(watcher) =
+            self.on_with(session.link, watcher, |link, watcher| link.watch_caller(session, question, watcher))
+        {
+            self.host.complete(watcher, Err(caller_cut_off()), None);
+        }
+    }
+}

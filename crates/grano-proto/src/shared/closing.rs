@@ -1,0 +1,58 @@
+//! How far a node has got with shutting down.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use grano_wire::PublicKey;
+use parking_lot::Mutex;
+
+use crate::ids::PeerId;
+
+/// A peer that can still call these nodes.
+pub type Spared = (PeerId, Vec<PublicKey>);
+
+#[derive(Default)]
+pub struct Closing {
+    has_begun: AtomicBool,
+    is_final: AtomicBool,
+    spared: Mutex<Option<Spared>>,
+    /// Present in a stop: each peer's sends whose sessions have ended before they were known to have started.
+    pub unconfirmed: Mutex<Option<BTreeMap<PublicKey, usize>>>,
+}
+
+impl Closing {
+    /// No more links are made, and no new messages taken.
+    pub fn begin(&self, spared: Option<Spared>) {
+        *self.spared.lock() = spared;
+        self.has_begun.store(true, SeqCst);
+    }
+
+    /// Nor are links made for what had been accepted.
+    pub fn finish(&self) {
+        self.is_final.store(true, SeqCst);
+        self.has_begun.store(true, SeqCst);
+    }
+
+    #[inline]
+    pub fn has_begun(&self) -> bool {
+        self.has_begun.load(SeqCst)
+    }
+
+    pub fn is_final(&self) -> bool {
+        self.is_final.load(SeqCst)
+    }
+
+    /// A node that is leaving still does, if an accepted message waits for a hand-off or for a ticket to be opened.
+    pub fn may_dial(&self, has_unsent: impl FnOnce() -> bool) -> bool {
+        !self.has_begun() || !self.is_final() && has_unsent()
+    }
+
+    pub fn spares_node(&self, node: &PublicKey) -> bool {
+        self.spared.lock().as_ref().is_some_and(|(_, nodes)| nodes.contains(node))
+    }
+
+    pub fn spares_peer(&self, peer: PeerId) -> bool {
+        self.spared.lock().as_ref().is_some_and(|(spared, _)| *spared == peer)
+    }
+}

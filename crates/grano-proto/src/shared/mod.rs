@@ -1,0 +1,55 @@
+//! The little that all of a node's links share.
+//!
+//! A link may use any of it in the middle of a step. Each lock here is held for a moment, and no link is taken under it.
+
+pub mod beacons;
+pub mod closing;
+pub mod directory;
+pub mod peers;
+
+use crossbeam_queue::SegQueue;
+use crossbeam_utils::CachePadded;
+use grano_wire::PublicKey;
+use parking_lot::Mutex;
+
+use self::beacons::Beacons;
+use self::closing::Closing;
+use self::directory::{Directory, usable_hints};
+use self::peers::Peers;
+use crate::config::Config;
+use crate::ids::LinkId;
+use crate::slab::Hasher;
+use crate::stats::Stats;
+
+pub struct Shared {
+    pub config: Config,
+    pub key: PublicKey,
+    pub hints: String,
+    pub hasher: Hasher,
+    pub peers: Peers,
+    pub directory: CachePadded<Mutex<Directory>>,
+    pub beacons: CachePadded<Mutex<Beacons>>,
+    pub closing: Closing,
+    /// The totals that belong to no link, or to one that has gone.
+    pub totals: Mutex<Stats>,
+    /// For each worker, the links that its transport should look at.
+    pub ready: boxcar::Vec<SegQueue<LinkId>>,
+}
+
+impl Shared {
+    pub fn new(config: Config, key: PublicKey, hints: &[String], hasher: Hasher) -> Shared {
+        let (closing, totals, ready) = Default::default();
+        Shared {
+            config,
+            key,
+            hints: usable_hints(hints.iter().map(String::as_str)).join(" "),
+            peers: Peers::new(&hasher),
+            directory: Mutex::new(Directory::new(&hasher)).into(),
+            beacons: Mutex::new(Beacons::new(&hasher)).into(),
+            hasher,
+            closing,
+            totals,
+            ready,
+        }
+    }
+}
