@@ -64,3 +64,6 @@ Another model reviewed the window and the heartbeats' turns, and ran 600 seeds o
 - **An empty keeper could stay in a dead history for ever.** Mending the first fault shifted seed 2 of the disasters onto this older one. A former keeper was forced, and an empty one joined its history before any record came.
   The home was then forced too. The empty keeper's vouching kept both histories in dispute, so it waited, and its status said only that it was catching up.
   It now leaves a history of which it has no record, once all who hold that have stopped and the home leads another. That is as safe as wiping it.
+
+A third showed only once it had landed: the test of a small write beside 25 MB/s failed 16 runs of 40. Two followers' tasks drew their transfers' numbers from one generator, in an order that no seed decides, so each path now counts its own.
+And the test gave a single write 80 ms, where one with no load takes 60 to 90. It now bounds the mean of twenty, by that and by their mean with no load, and demands an exact replay.

@@ -24,8 +24,8 @@ const FRESH: Duration = ms(1000);
 
 #[derive(Default)]
 pub(super) struct Path {
-    /// Held by the request whose parts are leaving.
-    pub turn: tokio::sync::Mutex<()>,
+    /// Held by the request whose parts are leaving. It counts the requests.
+    pub turn: tokio::sync::Mutex<u64>,
     pub landed: Notify,
     in_flight: Mutex<usize>,
     pace: Mutex<Pace>,

@@ -22,11 +22,18 @@ use crate::{
     wire::{Part, Reply, Request, Response},
 };
 
-#[derive(Default)]
 pub(super) struct Parts {
+    /// Each path numbers its transfers from this. It is random, so that no earlier process's parts are taken for them.
+    first_transfer: u64,
     paths: Mutex<BTreeMap<MemberId, Arc<Path>>>,
     /// By sender and transfer.
     arriving: Mutex<BTreeMap<(MemberId, u64), Arriving>>,
+}
+
+impl Parts {
+    pub(super) fn new(first_transfer: u64) -> Self {
+        Self { first_transfer, paths: Mutex::default(), arriving: Mutex::default() }
+    }
 }
 
 /// Parts may come in any order, and overlap.
@@ -61,8 +68,10 @@ impl Group {
         if !in_turn {
             return self.exchange(to, request, path.pass(self.host.now()), timeout).await?;
         }
-        let mut turn = Some(path.turn.lock().await);
-        let (total, whole, transfer) = (request.len(), Bytes::from(request), self.host.random());
+        let mut turn = path.turn.lock().await;
+        *turn += 1;
+        let transfer = self.parts.first_transfer.wrapping_add(*turn);
+        let (total, whole, mut turn) = (request.len(), Bytes::from(request), Some(turn));
         let (mut unsent, mut answers) = (VecDeque::from_iter(Some(0..total)), FuturesUnordered::new());
         while !unsent.is_empty() || !answers.is_empty() {
             let landed = path.landed.notified();

@@ -1,9 +1,11 @@
 //! Writes, and the pieces of a snapshot, do not wait for each other's round trips.
 
+use std::time::Duration;
+
 use futures_util::FutureExt;
 
 use super::{HOME, Sim, Verdict, disk::Image};
-use crate::{Batch, Commit, wire::Request};
+use crate::{Batch, Commit, time::ms, wire::Request};
 
 /// With the simulation's steps, a round trip takes 40 to 50 ms, and messages pass each other.
 fn with_far_keepers(seed: u64) -> Sim {
@@ -24,19 +26,38 @@ fn expect_commit(sim: &mut Sim, millis: u64, commit: Commit) {
     sim.expect(matches!(write.now_or_never(), Some(Ok(Ok(())))), "it succeeds");
 }
 
-#[test]
-fn a_small_write_takes_one_round_trip_beside_25_megabytes_a_second() {
+/// The mean time of twenty small writes, while others of `bytes` come every 20 ms, and the trace of the packets.
+fn small_writes_beside(bytes: usize) -> (Duration, u64) {
     let mut sim = with_far_keepers(0);
     sim.compact_entries = 4096;
     (0..3).for_each(|node| sim.restart(node));
     sim.settle();
-    for key in 0..100 {
-        drop(write(&sim, key, 500_000));
-        sim.run(20);
+    let step = |sim: &mut Sim| {
+        let now = sim.now().as_millis();
+        if now.is_multiple_of(20) {
+            drop(write(sim, (now / 20 % 100) as u16, bytes));
+        }
+        sim.step();
+    };
+    (0..200).for_each(|_| step(&mut sim));
+    let start = sim.now();
+    for _ in 0..20 {
+        let mut small = write(&sim, 0, 1);
+        while (&mut small).now_or_never().map(Result::unwrap).is_none() {
+            assert!(sim.now() < start + ms(10_000), "the write never ends");
+            step(&mut sim);
+        }
     }
-    let small = write(&sim, 0, 1);
-    expect_commit(&mut sim, 80, small);
+    let mean = (sim.now() - start) / 20;
     assert_eq!(sim.finish(), Ok(()));
+    (mean, sim.net.trace)
+}
+
+#[test]
+fn a_small_write_takes_one_round_trip_beside_25_megabytes_a_second() {
+    let [(alone, _), (beside, trace), again] = [1, 500_000, 500_000].map(small_writes_beside);
+    assert!(beside <= ms(80) && beside <= alone + ms(5), "{beside:?}, against {alone:?}");
+    assert_eq!((beside, trace), again, "it replays exactly");
 }
 
 fn refilling(seed: u64, megabytes: u16) -> (Sim, impl Fn(&Sim) -> bool) {
