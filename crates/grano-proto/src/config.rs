@@ -148,6 +148,13 @@ impl Default for Quotas {
     }
 }
 
+impl Quotas {
+    /// For how many MiB one lane's large messages may wait here, so that they leave most of an inbox to others.
+    pub(crate) fn upload_window(&self) -> u8 {
+        ((self.inbox_bytes / 4) >> 20).clamp(1, 8) as u8
+    }
+}
+
 /// This many waiting messages are not an overload, however slow they are.
 pub const JAM_DEPTH: usize = 64;
 

@@ -41,6 +41,7 @@ fn the_examples_are_what_a_node_writes() {
         hints: "a:1",
         process: None,
         took_flight: false,
+        upload_window: 8,
         features: Features::KNOWN,
     };
     assert_eq!(example("hello"), hello.to_bytes());

@@ -57,6 +57,7 @@ impl Mallory {
             hints: "",
             process: None,
             took_flight: false,
+            upload_window: 8,
             features: Features::KNOWN,
         }
         .to_bytes();

@@ -32,6 +32,8 @@ pub struct Hello<'a> {
     pub lease: Duration,
     /// The lifetime of certificates for the sender's objects.
     pub cert_ttl: Duration,
+    /// A lane may start an upload to the sender while fewer MiB than this wait at its object.
+    pub upload_window: u8,
     /// Where the sender listens, as `host:port` separated by spaces.
     pub hints: &'a str,
     /// Which of its node's processes the sender is, if it can tell.

@@ -27,8 +27,6 @@ use crate::slice::{Slice, Unfinished};
 pub(crate) const INLINE_BYTES: usize = 32 << 10;
 /// Credit goes back in lumps of this size, so a quiet session sends none.
 const LUMP: usize = WINDOW / 8;
-/// A lane may start a large message while less than this waits at its object.
-const LARGE_WINDOW: usize = 8 << 20;
 /// A session may start a message while less than this waits at all its objects. The host moves half as much.
 const SESSION_BACKLOG: usize = 128 << 20;
 /// A waiting message keeps objects from being freed. So with this many on a link, a lane that has waited this long
@@ -42,10 +40,10 @@ fn is_large<C>(payload: &Payload<C>) -> bool {
     payload.bytes.len() > INLINE_BYTES
 }
 
-fn can_start<H: Host>(queue: &Queue<H>) -> bool {
+fn can_start<H: Host>(queue: &Queue<H>, upload_window: usize) -> bool {
     queue.uploading.is_none()
         && queue.waiters.front().is_some_and(|(_, waiter)| match waiter {
-            Waiter::Message { message, .. } if is_large(&message.payload) => queue.backlog < LARGE_WINDOW,
+            Waiter::Message { message, .. } if is_large(&message.payload) => queue.backlog < upload_window,
             Waiter::Message { .. } => queue.backlog < WINDOW,
             // A barrier cannot name messages that have no batch yet.
             Waiter::Pass { .. } | Waiter::HandOver(_) | Waiter::Withdrawn => queue.started.is_empty(),
@@ -254,11 +252,16 @@ impl<H: Host> Link<H> {
         })
     }
 
+    /// A lane may start a large message while less than this waits at its object.
+    fn upload_window(&self) -> usize {
+        self.terms.as_ref().map_or(WINDOW, |terms| WINDOW.max(usize::from(terms.upload_window) << 20))
+    }
+
     /// Gives a lane a turn if it could use one, or drops its queue if that is empty.
     pub(crate) fn review(&mut self, lane: Lane) {
-        let session = &self.sessions[lane.session];
+        let (session, upload_window) = (&self.sessions[lane.session], self.upload_window());
         let Some(queue) = self.queues.get_mut(&lane).filter(|queue| !queue.has_turn) else { return };
-        if can_start(queue) {
+        if can_start(queue, upload_window) {
             queue.has_turn = true;
             self.rotations.entry(lane.session).or_default().push_back(lane.object);
         } else if !queue.is_waiting() {
@@ -289,9 +292,9 @@ impl<H: Host> Link<H> {
             if rotation.is_empty() {
                 self.rotations.remove(&s);
             }
-            let queue = self.queue_mut(lane);
+            let (upload_window, queue) = (self.upload_window(), self.queue_mut(lane));
             queue.has_turn = false;
-            if can_start(queue) {
+            if can_start(queue, upload_window) {
                 let waiter = queue.pop().expect("it can start");
                 self.waiters -= 1;
                 let bytes =
@@ -308,7 +311,9 @@ impl<H: Host> Link<H> {
 
     /// A message of this many `bytes` has left its lane.
     fn go_on_with_turn(&mut self, lane: Lane, bytes: usize) {
-        let queue = self.queues.get_mut(&lane).filter(|queue| !queue.has_turn && can_start(queue));
+        let upload_window = self.upload_window();
+        let queue =
+            self.queues.get_mut(&lane).filter(|queue| !queue.has_turn && can_start(queue, upload_window));
         let lanes = self.rotations.get(&lane.session).map_or(0, |rotation| rotation.len());
         let turn = if queue.is_some() { lane_turn(lanes) } else { 0 };
         let keeps_turn = self.log.pace.rounds.count(lane.session, bytes, turn);

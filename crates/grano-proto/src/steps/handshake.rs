@@ -18,8 +18,20 @@ pub(crate) fn new_nonce(host: &mut impl Host) -> u128 {
 /// A hello for a link that has nothing yet.
 pub(crate) fn fresh_hello(node: &Shared, nonce: u128, knows: u128, stamp: Time) -> Hello<'_> {
     let Config { lease, cert_ttl, process, .. } = node.config;
-    let (hints, features) = (&node.hints, Features::KNOWN);
-    Hello { nonce, knows, received: 0, stamp, lease, cert_ttl, hints, process, took_flight: false, features }
+    let (hints, features, upload_window) = (&node.hints, Features::KNOWN, node.config.quotas.upload_window());
+    Hello {
+        nonce,
+        knows,
+        received: 0,
+        stamp,
+        lease,
+        cert_ttl,
+        upload_window,
+        hints,
+        process,
+        took_flight: false,
+        features,
+    }
 }
 
 pub(crate) fn that_link_is_over() -> Error {
@@ -97,12 +109,13 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn bind(&mut self, hello: &Hello<'_>) -> Result<Cursor> {
-        let (now, Hello { nonce, lease, cert_ttl, stamp, process, .. }) = (self.host.now(), *hello);
+        let (now, Hello { nonce, lease, cert_ttl, upload_window, stamp, process, .. }) =
+            (self.host.now(), *hello);
         self.check_lease(now);
         if self.terms.is_none() && self.is_open() {
             // The first echo gets a whole lease, however long the dialling took.
             self.lease.deliver_until = now + self.node.config.lease;
-            self.terms = Some(Terms { nonce, lease, cert_ttl, process });
+            self.terms = Some(Terms { nonce, lease, cert_ttl, upload_window, process });
             // Later stamps count only in batches, behind all that was sent before them.
             self.lease.count(Heard { stamp, at: now });
             self.node.beacons.lock().note_answer(nonce, now);

@@ -93,7 +93,9 @@ impl Body<'_> {
         match self {
             Body::Raw(bytes) => bytes.to_vec(),
             Body::Challenge(token) => encode(&(2_u8, token)),
-            Body::Parity { group, members, seals, sum } => [&encode(&(1_u8, group, members, seals))[..], sum].concat(),
+            Body::Parity { group, members, seals, sum } => {
+                [&encode(&(1_u8, group, members, seals))[..], sum].concat()
+            }
             Body::Data { group, floor, is_prompt, ack, items } => {
                 let runs: Vec<u8> = ack.runs.iter().flat_map(|run| encode(&run.get())).collect();
                 let ack = (
@@ -204,8 +206,20 @@ impl Run {
 
     fn shake_hands(&mut self) -> Option<()> {
         let Config { lease, cert_ttl, .. } = *self.node.vat.config();
-        let hello =
-            Hello { nonce: 1, knows: 0, received: 0, stamp: Time(1), lease, cert_ttl, hints: "", process: None, took_flight: false, features: Features::KNOWN }.to_bytes();
+        let hello = Hello {
+            nonce: 1,
+            knows: 0,
+            received: 0,
+            stamp: Time(1),
+            lease,
+            cert_ttl,
+            hints: "",
+            process: None,
+            took_flight: false,
+            upload_window: 8,
+            features: Features::KNOWN,
+        }
+        .to_bytes();
         self.greet(&encode(&(key(STRANGER).public(), Bytes::from(&hello[..]), None::<()>)))
     }
 

@@ -34,7 +34,20 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
                 let knows = ours.map_or(0, |ours| Hello::parse(&ours).unwrap().nonce);
                 let [lease, cert_ttl] = millis.map(|millis| Duration::from_millis(millis.into()));
                 let (nonce, stamp) = (nonce.into(), Time(stamp));
-                Hello { nonce, knows, received, stamp, lease, cert_ttl, hints, process: None, took_flight: false, features: Features::KNOWN }.to_bytes()
+                Hello {
+                    nonce,
+                    knows,
+                    received,
+                    stamp,
+                    lease,
+                    cert_ttl,
+                    hints,
+                    process: None,
+                    took_flight: false,
+                    upload_window: 8,
+                    features: Features::KNOWN,
+                }
+                .to_bytes()
             }
         };
         match (step, link) {

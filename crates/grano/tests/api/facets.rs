@@ -404,3 +404,19 @@ async fn a_forward_gets_its_turn_at_a_target_that_others_keep_full() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_forwards_wait_for_room_in_a_small_inbox_on_another_node() {
+    let (network, doc) = (Network::new(), Doc::default());
+    let quotas = Quotas { inbox_bytes: 4 << 20, ..Quotas::default() };
+    let node = network.node(Node::builder().quotas(quotas)).await.unwrap();
+    let (alice, carol, dave) = (network.peer().await, network.peer().await, node.transient_peer());
+    let own = dave.host(doc.clone());
+    let role = carol.host(Role { doc: Unsaved(Some(give(&dave, &own, &carol).await.unwrap())) });
+    let (alices, _busy) = (give(&carol, &role, &alice).await.unwrap(), own.stay_busy());
+
+    (0..100usize).for_each(|number| alices.oneway().append(number, PAGE).unwrap());
+    sleep(30 * SECOND).await;
+    assert_eq!(role.append(100usize, 0usize).await, Ok(()));
+    assert_eq!(*doc.lines.lock(), Vec::from_iter(0..=100));
+}
