@@ -8,7 +8,7 @@
 
 We suspected the leases: the hold of a node that is behind, heartbeats behind a backlog, or a full socket buffer. Half a million is about what one link carries.
 So a build printed why each link and session ended, each lease that fell under 7 s of its 10, and each gap between ticks.
-In nine runs on a loaded machine, with a quarter to a half of a core for each node, no link between live nodes ended, and no node lost its ledger.
+In ten runs on a loaded machine, with a quarter to a half of a core for each node, no link between live nodes ended, and no node lost its ledger.
 The counts should have told us: a link cannot break only three references.
 
 ## The cause
@@ -36,6 +36,13 @@ It needs a slow hold and a share within it, which is why most runs had none.
 Reading the rule showed another, which a test then confirmed. Alice shares the promise of a call, and a ration refuses that call. The reference is broken with `Overloaded`, so Bob's call on it failed alike, and broke their session.
 Nothing later can run on a broken reference, so such a call leaves no gap, and now breaks nothing.
 
+With both fixes, seeds 8202, 8204 and 8205 broke none. That says little, since most runs broke none before.
+
+## A third: a small inbox (9.23)
+
+A sender let 8 MiB of large messages wait at one object, whatever its host's `inbox_bytes`. A smaller inbox refused the rest, and a refused forward breaks its session.
+Letting them pass the quota would have had the tenant's other callers refused instead. So a hello now says how much may wait: a quarter of the inbox, from 1 to 8 MiB. It costs one byte.
+
 ## What is left
 
-A quota of another node's can still refuse such a call, and that still breaks the whole session.
+Several senders together can fill an inbox. So a quota of another node's can still refuse such a call, and that still breaks the whole session.

@@ -27,6 +27,23 @@ These are on virtual time, from one seed: 20 tenants, 20 peers, and 4,000 calls 
 
 **Shedding** refuses a sender's waiting calls when her ration turns firm. It shows that the first backlog is the whole cause. But the host cannot tell which of them had awaited `ready()`, and those must never be refused. It also refuses a burst after the fact. It is only in the history.
 
+## On real nodes
+
+`bench micro overload` ran three times each way, in turn, on a loaded machine. Only about three quarters of what should fit did, so 1.2 times was nearer 1.6, and 85% within 1 s was out of reach. In a further run the host never idled under the load.
+
+| | `36f22108` | With 1 to 4 |
+|---|---|---|
+| 5 times: p99, s | 9.2, 9.2, 8.9 | 4.5, 4.5, 4.1, but 7.9 and 7.8 in two other runs |
+| Within 1 s | 63%, 66%, 66% | **59%, 54%, 68%**, and 52% and 58% |
+| Normal after, s | 2.0, 2.0, 1.7 | 0.5, 0.7, 0.6 |
+| 1.2 times: normal after, s | 2.4, 0.3, 2.9 | 0.5, 0.4, 1.1 |
+
+The part within 1 s is of seconds 4 to 8. So slow a host may still be clearing then, which we did not confirm.
+
+`rush-hour` ran once at 13% of its rates and with no fault, while its busiest node was stopped for 70% of the time. Nothing between other nodes was refused.
+At the largest tenant, remote senders of under 10 messages a second had 9% refused, and heavier ones 54 to 66%. That node's other tenants refused no such light sender, and 2% of the others' messages. Their shares did not fail, but had a p99 of 1.2 to 1.4 s, which is not traced.
+`storm` with 1% loss, at 13% of its messages and a tenth of its objects, had no bystander error. Its times on that machine say nothing.
+
 ## A wrong guess
 
 At first floods gave way until the node's whole backlog had gone. At one flooded root, the flooder's queue then ran dry while her bystanders' was still long, so they were refused. With nothing in flight she also lost her ration, and began afresh.

@@ -91,6 +91,19 @@ fn a_peer_that_floods_every_tenant_gets_no_bystander_refused() {
 }
 
 #[test]
+fn a_tenant_that_outgrows_its_core_refuses_only_its_heavy_senders_and_slows_no_neighbours_share() {
+    let mut stage = Stage::new(20);
+    let [mut heavy, mut light] = [5, 50].map(|peers| stage.callers(GATEWAY, peers, 2, Manner::Call));
+    [&mut heavy, &mut light].into_iter().for_each(|it| it.objects.truncate(1));
+    let mut shares = stage.callers(GATEWAY, 5, 2, Manner::Share);
+    shares.objects.remove(0);
+    stage.run(8., &mut [(&mut heavy, 2.), (&mut light, 0.3), (&mut shares, 0.1)]);
+    assert!(heavy.refused() > heavy.served());
+    assert_served(&light, 50);
+    assert_served(&shares, 50);
+}
+
+#[test]
 fn a_flood_of_one_object_gets_none_of_its_other_callers_refused() {
     let mut stage = Stage::new(1);
     let roots = |stage: &mut Stage, peers| {
