@@ -65,6 +65,8 @@ Restoring over a live tenant was left out. Both sets of records have the same ke
 ## In the audit
 
 Giving the audit's ordinary tenants new homes would have excused nearly every break. So two more tenants, the nomads, move every few seconds through the storm, under the same load, and the others are held to the same promises as before.
+An optimised run with 70 s of storm had 13 moves done, 9 called off, and no violation. An unoptimised one on starved cores failed, as it did there without nomads, and showed a fault of ours all the same:
+a move that waited long had its neighbours' sends refused, on promises and behind other gates, as a ledger's drain does. It now gives up instead. It still waits for the gated sends of every tenant on the links over which it has lent.
 
 ## Adding and retiring a node
 

@@ -219,6 +219,7 @@ impl Pending {
         let now = state.host.awake;
         let refuses = |scope: &&Scope| match (scope.step, scope.extent.has(tenant)) {
             (Step::Cut, is_inside) => is_inside && !scope.extent.has_moved(),
+            (_, false) if scope.extent.is_one_tenant() => false,
             (_, is_inside) => scope.refuses(tenant, true, is_inside && scope.has_held_long(now), now),
         };
         state.host.drains.iter().find(refuses).map_or(Ok(()), |scope| Err(scope.extent.refusal()))

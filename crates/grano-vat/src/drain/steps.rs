@@ -282,7 +282,8 @@ impl Drain {
         }
         // A third node's fault can hold a Flush up for a lease, and refusing a neighbour's messages would not help.
         let (now, &mut Scope { first_began, grace, .. }) = (state.host.awake, self.scope(state));
-        let is_due = |it: &SessionId| now - first_began >= grace / 3 || self.extent.has(state.owner_of(*it));
+        let are_all_due = now - first_began >= grace / 3 && !self.extent.is_one_tenant();
+        let is_due = |it: &SessionId| are_all_due || self.extent.has(state.owner_of(*it));
         self.slow_sessions.extend(self.sends.sessions().filter(is_due));
     }
 

@@ -35,6 +35,11 @@ impl Extent {
         self.tenure().is_none()
     }
 
+    /// Such a move gives up rather than refuse a neighbour's messages that pass none of its gates.
+    pub fn is_one_tenant(&self) -> bool {
+        self.tenure().is_some_and(|tenure| tenure.tenant().is_some())
+    }
+
     pub fn has_moved(&self) -> bool {
         self.tenure().is_some_and(|tenure| tenure.is_ended())
     }
@@ -54,7 +59,7 @@ impl Extent {
             Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
             Reach::Tenures => true,
             // One tenant's move must not wait for every promise of its neighbours.
-            Reach::Promise => tenure.tenant().is_none(),
+            Reach::Promise => !self.is_one_tenant(),
         })
     }
 

@@ -300,6 +300,28 @@ async fn a_move_that_is_refused_or_gives_up_breaks_nothing() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_waits_for_a_send_through_its_share_and_refuses_that_neighbour_nothing_else() -> Result<()> {
+    let it = Estate::with(2, |_, builder| builder.grace(Duration::from_secs(3))).await?;
+    let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].peer("dave").await?);
+    let carols = dave.mint::<Sheet>("sheet").outright().await?;
+    let alices = carol.mint::<Clip>(&carols.ticket().to_string()).outright().await?;
+    let sheet = it.nodes[0].transient_peer().open::<Clip>(alices.ticket()).sheet().await?;
+    grano_vat::untyped::Raw::raw(&dave).throttle(Some(0.0));
+    sheet.oneway().write()?;
+    let (promise, _resolver) = Promise::<Note>::pending();
+    let sending = dave.spawn(async move {
+        while promise.oneway().push(1).is_ok() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    tokio::select! {
+        moved = it.try_moving(&carol, 1) => assert!(moved.unwrap_err().message().contains("\"dave\" has 1")),
+        _ = sending => panic!("Dave's own send was refused"),
+    }
+    Ok(())
+}
+
 mod earlier {
     #[derive(Default, grano::Data)]
     pub struct Jar(pub grano::Table<u32, String>);
