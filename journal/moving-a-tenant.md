@@ -64,9 +64,12 @@ Restoring over a live tenant was left out. Both sets of records have the same ke
 
 ## In the audit
 
-Giving the audit's ordinary tenants new homes would have excused nearly every break. So two more tenants, the nomads, move every few seconds through the storm, under the same load, and the others are held to the same promises as before.
+Giving the audit's ordinary tenants new homes would have excused nearly every break. So in commit `b484dc9c` two more tenants, the nomads, move every few seconds through the storm, under the same load, and the others are held to the same promises as before.
 An optimised run with 70 s of storm had 13 moves done, 9 called off, and no violation. An unoptimised one on starved cores failed, as it did there without nomads, and showed a fault of ours all the same:
 a move that waited long had its neighbours' sends refused, on promises and behind other gates, as a ledger's drain does. It now gives up instead. It still waits for the gated sends of every tenant on the links over which it has lent.
+
+That commit is not merged, since the short audit has not passed with it. Optimised and after that fix, still on starved cores, two references broke at a hand-back 27 s after its fault, where 25 s are allowed.
+A nomad was leaving that ledger for 9 s of the hand-back, and whether that delayed it is not known. Under that load, moves took 4 to 14 s.
 
 ## Adding and retiring a node
 
