@@ -1,9 +1,7 @@
 //! Hosts the objects that the public OCapN test suite expects, and prints its locator.
-//!
-//! Pass `--legacy` for revisions of the suite that still use `op:deliver-only`.
 
 use grano::{Any, Error, ErrorKind, Node};
-use grano_ocapn::{Config, Dialect, Framing, Ocapn, SturdyRef, Value};
+use grano_ocapn::{Config, Dialect, Ocapn, SturdyRef, Value};
 
 fn usage(text: &'static str) -> Error {
     Error::new(ErrorKind::Invalid, text)
@@ -11,11 +9,11 @@ fn usage(text: &'static str) -> Error {
 
 fn car_factory(ocapn: Ocapn) -> impl Fn(Vec<Value>) -> grano::Result<Value> {
     move |args| match &args[..] {
-        [Value::List(wish)] if let [Value::Symbol(colour), Value::Symbol(model)] = &wish[..] => {
+        [Value::Symbol(colour), Value::Symbol(model)] => {
             let noise = Value::Text(format!("Vroom! I am a {colour} {model} car!"));
             Ok(ocapn.function(move |_| Ok(noise.clone())).into())
         }
-        _ => Err(usage("a car needs a list of two symbols: its colour and its model")),
+        _ => Err(usage("a car needs two symbols: its colour and its model")),
     }
 }
 
@@ -48,14 +46,9 @@ fn publish_objects(ocapn: &Ocapn) {
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let dialect = match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
-        [] => Dialect::Current,
-        [flag] if flag == "--legacy" => Dialect::Legacy,
-        _ => return Err("usage: ocapn_test_peer [--legacy]".into()),
-    };
     let node = Node::builder().listen("127.0.0.1:0").await?;
     let testing_tcp = Some("127.0.0.1:0".parse()?);
-    let config = Config { testing_tcp, testing_framing: Framing::Bare, dialect, ..Config::default() };
+    let config = Config { testing_tcp, dialect: Dialect::Draft, ..Config::default() };
     let ocapn = Ocapn::start(&node.transient_peer(), config).await?;
     publish_objects(&ocapn);
     println!("{}", ocapn.locator());

@@ -29,6 +29,7 @@ pub struct Config {
     /// Turns on the `tcp-testing-only` netlayer, which has no security, on this loopback address.
     pub testing_tcp: Option<SocketAddr>,
     pub testing_framing: Framing,
+    /// The dialect in which it dials first. A caller is answered in her own.
     pub dialect: Dialect,
     /// How many connections may be open or opening, in each direction. At most an eighth of the limit on
     /// open files is used.
@@ -74,18 +75,18 @@ impl Config {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Framing {
-    /// Each message is a Syrup byte string, as Endo expects.
+    /// Each message is a Syrup byte string, as Endo and the public test suite expect.
     Prefixed,
-    /// Messages simply follow each other, as the public test suite expects.
+    /// Messages simply follow each other.
     Bare,
 }
 
-/// Which labels to send. Both sets are always accepted.
+/// The two forms of CapTP that are in use. A session keeps to that of its first hello.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Dialect {
     /// As Endo speaks.
     Current,
-    /// `op:deliver-only`, `op:gc-export` and `op:gc-answer`.
-    Legacy,
+    /// As the public test suite speaks: keys as plain bytes, `op:deliver-only`, and listen modes.
+    Draft,
 }

@@ -1,11 +1,13 @@
 //! Ed25519 keys, signatures and the identifiers made from them, as OCapN writes them.
+//!
+//! The dialects write them differently, and hashes and signatures cover what is written. So each keeps its dialect.
 
 use aws_lc_rs::{
     digest::{SHA256, digest},
     signature::{ED25519, Ed25519KeyPair, KeyPair as _, UnparsedPublicKey},
 };
 
-use crate::syrup::Syrup;
+use crate::{Dialect, syrup::Syrup};
 
 /// Names a session, or one side of it.
 pub(crate) type Id = [u8; 32];
@@ -34,23 +36,30 @@ fn bytes_at<'a>(value: &'a Syrup, path: &[usize]) -> Option<&'a [u8]> {
     path.iter().try_fold(value, |value, index| value.as_list()?.get(*index))?.as_bytes()
 }
 
-pub(crate) struct KeyPair(Ed25519KeyPair);
+pub(crate) struct KeyPair(Ed25519KeyPair, Dialect);
 
 impl KeyPair {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed"))
+        Self(Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed"), Dialect::Current)
     }
 
     pub fn generate() -> Self {
         Self::from_seed(&random_bytes())
     }
 
+    pub fn in_dialect(self, dialect: Dialect) -> Self {
+        Self(self.0, dialect)
+    }
+
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.public_key().as_ref().try_into().expect("a public key has 32 bytes"))
+        PublicKey(self.0.public_key().as_ref().try_into().expect("a public key has 32 bytes"), self.1)
     }
 
     pub fn sign(&self, value: &Syrup) -> Signature {
-        Signature(self.0.sign(&value.to_bytes()).as_ref().try_into().expect("a signature has 64 bytes"))
+        Signature(
+            self.0.sign(&value.to_bytes()).as_ref().try_into().expect("a signature has 64 bytes"),
+            self.1,
+        )
     }
 
     pub fn seal(&self, content: Syrup) -> Envelope {
@@ -59,11 +68,18 @@ impl KeyPair {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct PublicKey(pub [u8; 32]);
+pub(crate) struct PublicKey(pub [u8; 32], pub Dialect);
 
 impl PublicKey {
+    pub fn dialect(&self) -> Dialect {
+        self.1
+    }
+
     pub fn id(&self) -> Id {
-        double_sha256(&self.to_syrup().to_bytes())
+        match self.1 {
+            Dialect::Current => double_sha256(&self.to_syrup().to_bytes()),
+            Dialect::Draft => double_sha256(&self.0),
+        }
     }
 
     pub fn is_weak(&self) -> bool {
@@ -76,6 +92,9 @@ impl PublicKey {
     }
 
     pub fn to_syrup(self) -> Syrup {
+        if self.1 == Dialect::Draft {
+            return Syrup::Bytes(self.0.into());
+        }
         let curve = labelled("curve", [Syrup::symbol("Ed25519")]);
         let flags = labelled("flags", [Syrup::symbol("eddsa")]);
         labelled(
@@ -85,22 +104,33 @@ impl PublicKey {
     }
 
     pub fn from_syrup(value: &Syrup) -> Option<Self> {
-        Some(Self(bytes_at(value, &[1, 3, 1])?.try_into().ok()?)).filter(|key| key.to_syrup() == *value)
+        if let Some(bytes) = value.as_bytes() {
+            return Some(Self(bytes.try_into().ok()?, Dialect::Draft));
+        }
+        Some(Self(bytes_at(value, &[1, 3, 1])?.try_into().ok()?, Dialect::Current))
+            .filter(|key| key.to_syrup() == *value)
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Signature(pub [u8; 64]);
+pub(crate) struct Signature(pub [u8; 64], pub Dialect);
 
 impl Signature {
     pub fn to_syrup(self) -> Syrup {
+        if self.1 == Dialect::Draft {
+            return Syrup::Bytes(self.0.into());
+        }
         let half = |label, bytes: &[u8]| labelled(label, [Syrup::Bytes(bytes.into())]);
         labelled("sig-val", [labelled("eddsa", [half("r", &self.0[..32]), half("s", &self.0[32..])])])
     }
 
     pub fn from_syrup(value: &Syrup) -> Option<Self> {
+        if let Some(bytes) = value.as_bytes() {
+            return Some(Self(bytes.try_into().ok()?, Dialect::Draft));
+        }
         let bytes = [bytes_at(value, &[1, 1, 1])?, bytes_at(value, &[1, 2, 1])?].concat();
-        Some(Self(bytes.try_into().ok()?)).filter(|signature| signature.to_syrup() == *value)
+        Some(Self(bytes.try_into().ok()?, Dialect::Current))
+            .filter(|signature| signature.to_syrup() == *value)
     }
 }
 

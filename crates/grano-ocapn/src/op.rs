@@ -7,6 +7,12 @@ use crate::{
 };
 
 const VERSION: &str = "1.0";
+/// Only the draft's hello names it.
+const CRYPTO: &str = "Ed25519_SHA256";
+/// The draft's listen modes: what a resolver wants to hear of.
+const SHORTENING: u64 = 1;
+const SETTLING: u64 = 2;
+const EITHER: u64 = 3;
 const MAX_LOCATION: usize = 1024;
 pub(crate) const IMPORT_OBJECT: &str = "desc:import-object";
 pub(crate) const IMPORT_PROMISE: &str = "desc:import-promise";
@@ -57,6 +63,7 @@ pub(crate) enum Selector {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Hello {
     pub version: String,
+    pub crypto: String,
     pub key: PublicKey,
     /// As it was signed, which is also how certificates must repeat it.
     pub location: Syrup,
@@ -67,13 +74,27 @@ impl Hello {
     pub fn new(key: &KeyPair, locator: &Locator) -> Self {
         let location = locator.to_syrup();
         let signature = key.sign(&Syrup::record("my-location", [location.clone()]));
-        Self { version: VERSION.into(), key: key.public(), location, signature }
+        Self { version: VERSION.into(), crypto: CRYPTO.into(), key: key.public(), location, signature }
+    }
+
+    fn into_syrup(self) -> Syrup {
+        let (version, crypto) = (Syrup::String(self.version), Syrup::String(self.crypto));
+        let (key, signature) = (self.key.to_syrup(), self.signature.to_syrup());
+        match self.key.dialect() {
+            Dialect::Current => Syrup::record("op:start-session", [version, key, self.location, signature]),
+            Dialect::Draft => {
+                Syrup::record("op:start-session", [version, crypto, key, self.location, signature])
+            }
+        }
     }
 
     /// The location that the sender claims. Its signature is by a throwaway key, so it proves no ownership.
     pub fn check(&self) -> Result<Locator, &'static str> {
         if self.version != VERSION {
             return Err("only CapTP version 1.0 is spoken here");
+        }
+        if self.crypto != CRYPTO {
+            return Err("only the crypto version Ed25519_SHA256 is spoken here");
         }
         if !self.key.has_signed(&Syrup::record("my-location", [self.location.clone()]), &self.signature) {
             return Err("the location's signature is wrong");
@@ -99,6 +120,14 @@ pub(crate) enum Op {
     Listen {
         to: Target,
         resolver: Position,
+    },
+    /// A delivery or a listen whose resolver only wants to hear that its promise has moved to another peer. None here
+    /// does, since messages on it are passed on.
+    Unheeded {
+        resolver: Position,
+        to: Target,
+        /// The arguments and the answer, if it is a delivery.
+        call: Option<(Vec<Syrup>, Option<Position>)>,
     },
     Select {
         from: Target,
@@ -141,12 +170,29 @@ impl Op {
                 answer: optional(answer, Syrup::as_u64)?,
                 resolver: optional(resolve_me, resolver)?,
             },
+            ("op:deliver", [to, Syrup::List(args), answer, resolve_me, mode]) => {
+                let (to, args) = (Target::from_syrup(to)?, std::mem::take(args));
+                let (answer, resolver) = (optional(answer, Syrup::as_u64)?, resolver(resolve_me)?);
+                match mode.as_u64()? {
+                    SHORTENING => Self::Unheeded { resolver, to, call: Some((args, answer)) },
+                    EITHER => Self::Deliver { to, args, answer, resolver: Some(resolver) },
+                    _ => return None,
+                }
+            }
             ("op:deliver-only", [to, Syrup::List(args)]) => {
                 let (to, args) = (Target::from_syrup(to)?, std::mem::take(args));
                 Self::Deliver { to, args, answer: None, resolver: None }
             }
             ("op:listen", [to, resolve_me] | [to, resolve_me, Syrup::Bool(_)]) => {
                 Self::Listen { to: Target::from_syrup(to)?, resolver: resolver(resolve_me)? }
+            }
+            ("op:listen", [to, resolve_me, mode]) => {
+                let (to, resolver) = (Target::from_syrup(to)?, resolver(resolve_me)?);
+                match mode.as_u64()? {
+                    SHORTENING => Self::Unheeded { resolver, to, call: None },
+                    SETTLING | EITHER => Self::Listen { to, resolver },
+                    _ => return None,
+                }
             }
             ("op:get", [from, name, answer]) => select(from, Selector::Field(name.as_str()?.into()), answer)?,
             ("op:index", [from, index, answer]) => select(from, Selector::Index(index.as_u64()?), answer)?,
@@ -160,35 +206,50 @@ impl Op {
             ("op:abort", [reason]) => {
                 Self::Abort(reason.as_str().or(reason.as_symbol()).unwrap_or("").into())
             }
-            ("op:start-session", [version, key, location, signature]) => Self::Hello(Box::new(Hello {
-                version: version.as_str()?.into(),
-                key: PublicKey::from_syrup(key)?,
-                location: location.clone(),
-                signature: Signature::from_syrup(signature)?,
-            })),
+            ("op:start-session", [version, crypto @ .., key, location, signature]) => {
+                let key = PublicKey::from_syrup(key)?;
+                let crypto = match (key.dialect(), &*crypto) {
+                    (Dialect::Current, []) => CRYPTO,
+                    (Dialect::Draft, [crypto]) => crypto.as_str()?,
+                    _ => return None,
+                };
+                Self::Hello(Box::new(Hello {
+                    version: version.as_str()?.into(),
+                    crypto: crypto.into(),
+                    key,
+                    location: location.clone(),
+                    signature: Signature::from_syrup(signature)?,
+                }))
+            }
             _ => return None,
         })
     }
 
     pub fn into_syrup(self, dialect: Dialect) -> Syrup {
-        let legacy = dialect == Dialect::Legacy;
+        let is_draft = dialect == Dialect::Draft;
+        let or_false = |field: Option<Syrup>| field.unwrap_or(Syrup::Bool(false));
+        let with_mode = |mode: u64, resolver, to: Target, call: Option<(Vec<Syrup>, Option<Position>)>| {
+            let (to, resolver, mode) = (to.to_syrup(), descriptor(IMPORT_OBJECT, resolver), Syrup::int(mode));
+            let Some((args, answer)) = call else { return Syrup::record("op:listen", [to, resolver, mode]) };
+            Syrup::record(
+                "op:deliver",
+                [to, Syrup::List(args), or_false(answer.map(Syrup::int)), resolver, mode],
+            )
+        };
         match self {
-            Self::Hello(hello) => Syrup::record(
-                "op:start-session",
-                [
-                    Syrup::String(hello.version),
-                    hello.key.to_syrup(),
-                    hello.location,
-                    hello.signature.to_syrup(),
-                ],
-            ),
+            Self::Hello(hello) => hello.into_syrup(),
             Self::Abort(reason) => Syrup::record("op:abort", [Syrup::String(reason)]),
-            Self::Deliver { to, args, answer: None, resolver: None } if legacy => {
+            Self::Deliver { to, args, answer: None, resolver: None } if is_draft => {
                 Syrup::record("op:deliver-only", [to.to_syrup(), Syrup::List(args)])
             }
+            Self::Deliver { to, args, answer, resolver: Some(resolver) } if is_draft => {
+                with_mode(EITHER, resolver, to, Some((args, answer)))
+            }
+            Self::Listen { to, resolver } if is_draft => with_mode(EITHER, resolver, to, None),
+            Self::Unheeded { resolver, to, call } => with_mode(SHORTENING, resolver, to, call),
             Self::Deliver { to, args, answer, resolver } => {
-                let answer = answer.map_or(Syrup::Bool(false), Syrup::int);
-                let resolver = resolver.map_or(Syrup::Bool(false), |at| descriptor(IMPORT_OBJECT, at));
+                let answer = or_false(answer.map(Syrup::int));
+                let resolver = or_false(resolver.map(|at| descriptor(IMPORT_OBJECT, at)));
                 Syrup::record("op:deliver", [to.to_syrup(), Syrup::List(args), answer, resolver])
             }
             // The last field declines news of a promise that has only resolved to another promise.
@@ -205,12 +266,10 @@ impl Op {
                 Syrup::record(label, [from.to_syrup(), selector, Syrup::int(answer)])
             }
             Self::GcExports(releases) => Syrup::record(
-                if legacy { "op:gc-export" } else { "op:gc-exports" },
+                "op:gc-exports",
                 [number_list(releases.iter().map(|r| r.0)), number_list(releases.iter().map(|r| r.1))],
             ),
-            Self::GcAnswers(positions) => {
-                Syrup::record(if legacy { "op:gc-answer" } else { "op:gc-answers" }, [number_list(positions)])
-            }
+            Self::GcAnswers(positions) => Syrup::record("op:gc-answers", [number_list(positions)]),
         }
     }
 }

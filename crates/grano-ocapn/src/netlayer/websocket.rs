@@ -153,7 +153,7 @@ impl WebSocket {
         let key = BASE32_NOPAD.decode(peer.designator.to_uppercase().as_bytes()).ok();
         let key = key
             .and_then(|key| key.try_into().ok())
-            .map(PublicKey)
+            .map(|key| PublicKey(key, crate::Dialect::Current))
             .ok_or_else(|| problem("its designator is not a key"))?;
         if key.is_weak() {
             return Err(problem("its designator is a key that anyone can sign for"));

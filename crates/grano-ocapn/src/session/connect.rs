@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Handshake, Session};
 use crate::{
-    Locator,
+    Dialect, Locator,
     directory::{CROSSED, Dial},
     endpoint::Endpoint,
     handle::{Command, Handle},
@@ -24,7 +24,6 @@ use crate::{
 };
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-const DIAL_ATTEMPTS: u32 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -98,7 +97,7 @@ impl Endpoint {
         };
         // A WebSocket caller can claim any location. The testing netlayer believes claims by definition.
         let is_trusted = via == Netlayer::TestingTcp && locator.transport == testing_tcp::TRANSPORT;
-        let key = KeyPair::generate();
+        let key = KeyPair::generate().in_dialect(hello.key.dialect());
         let reply = Some(Hello::new(&key, ours));
         let mut directory = self.directory.lock();
         if is_trusted && let Err(why) = directory.admit(&locator, hello.key.id()) {
@@ -138,10 +137,12 @@ impl Endpoint {
             .shared()
     }
 
-    /// A refusal usually means that the peer's own dial crossed ours, so look again before giving up.
+    /// A refusal usually means that the peer's own dial crossed ours, so look again before giving up. It may
+    /// also mean that the peer speaks the other dialect.
     async fn dial(self: &Arc<Self>, peer: &Locator) -> io::Result<Arc<Handle>> {
-        let mut refusal = String::new();
-        for attempt in 0..DIAL_ATTEMPTS {
+        let (mut refusal, usual) = (String::new(), self.config.dialect);
+        let other = if usual == Dialect::Draft { Dialect::Current } else { Dialect::Draft };
+        for (dialect, is_repeat) in [(usual, false), (usual, true), (usual, true), (other, false)] {
             let is_claimed = {
                 let directory = self.directory.lock();
                 if let Some(session) = directory.trusted(peer) {
@@ -149,9 +150,10 @@ impl Endpoint {
                 }
                 directory.claiming(peer).next().is_some()
             };
-            match self.greet(peer, is_claimed || attempt > 0).await? {
+            match self.greet(peer, is_claimed || is_repeat, dialect).await? {
                 Ok(session) => return Ok(session),
-                Err(why) => refusal = why,
+                Err(why) if dialect == usual => refusal = why,
+                Err(_) => {}
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -184,9 +186,10 @@ impl Endpoint {
         self: &Arc<Self>,
         peer: &Locator,
         as_alias: bool,
+        dialect: Dialect,
     ) -> io::Result<Result<Arc<Handle>, String>> {
         let slot = self.outbound_slot().await?;
-        let (key, lost) = (KeyPair::generate(), CancellationToken::new());
+        let (key, lost) = (KeyPair::generate().in_dialect(dialect), CancellationToken::new());
         self.directory.lock().hellos.insert(peer.name(), (key.public().id(), lost.clone()));
         let (mut connection, ours) = match (peer.transport.as_str(), &self.testing_tcp) {
             (websocket::TRANSPORT, _) => {
@@ -201,6 +204,9 @@ impl Endpoint {
         let mut directory = self.directory.lock();
         directory.hellos.remove(&peer.name());
         let refusal = match greeting.filter(|_| !lost.is_cancelled()) {
+            Some(Ok((hello, _))) if hello.key.dialect() != dialect => {
+                Refusal::ByUs("the hello is in another dialect".into())
+            }
             Some(Ok((hello, locator))) if locator.is_same_peer(peer) => {
                 let handshake = Handshake { key, hello, locator, is_trusted: true, reply: None };
                 return Ok(Ok(Session::start(self, &mut directory, handshake, connection, slot)));

@@ -31,6 +31,14 @@ impl Session {
                 let reply = self.expect(None, Some(resolver), 0)?;
                 self.answered(reply, Ok(Payload::of_cap(promise)))
             }
+            Op::Unheeded { resolver, to, call } => {
+                self.hold(resolver);
+                self.let_go(resolver);
+                match call {
+                    Some((args, answer)) => self.deliver(to, args, answer, None, size),
+                    None => self.target(to).map(drop),
+                }
+            }
             Op::Select { from, selector, answer } => self.select(from, selector, answer, size),
             Op::GcExports(releases) => {
                 releases.into_iter().try_for_each(|(at, delta)| self.released(at, delta))

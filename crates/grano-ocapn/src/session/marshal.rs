@@ -96,10 +96,12 @@ impl Session {
         op::descriptor(IMPORT_PROMISE, position)
     }
 
-    /// Whether the other side can be expected to dial `exporter`. If not, its messages go through us.
+    /// Whether the other side can be expected to dial `exporter` and be understood. If not, its messages go through us.
     fn can_introduce(&self, exporter: &Handle) -> bool {
+        let is_understood = self.handle.their_key.dialect() == exporter.their_key.dialect();
         let (receiver, exporter) = (&self.handle.locator, &exporter.locator);
-        receiver.transport == exporter.transport
+        is_understood
+            && receiver.transport == exporter.transport
             && !receiver.is_same_peer(exporter)
             && exporter.has_address()
             && portable::check_locator(exporter).is_ok()

@@ -320,7 +320,7 @@ impl Session {
     }
 
     fn encode(&self, op: Op) -> Vec<u8> {
-        op.into_syrup(self.endpoint.config.dialect).to_bytes()
+        op.into_syrup(self.handle.their_key.dialect()).to_bytes()
     }
 
     fn send(&mut self, op: Op) {

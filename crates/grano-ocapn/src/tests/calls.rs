@@ -6,7 +6,6 @@ use grano_vat::untyped::AsCap;
 
 use super::*;
 use crate::{
-    Dialect,
     netlayer::websocket::WebSocket,
     op::{IMPORT_PROMISE, Selector},
 };
@@ -189,17 +188,6 @@ async fn on_websocket_a_release_waits_for_a_round_trip() {
     wire.outcome().await.unwrap();
     assert!(wire.connection.receive().now_or_never().is_none());
     wire.expect_release(wire.next_resolver, 1).await;
-}
-
-#[tokio::test]
-async fn the_legacy_dialect_differs_in_its_labels() {
-    let host = Host::with(Config { dialect: Dialect::Legacy, ..Config::default() }, PATIENCE / 2).await;
-    let mut wire = Site::new("a").await.session(&host).await;
-    wire.ask(Target::Export(BOOTSTRAP), fetch("echo")).await;
-    for label in ["op:deliver-only", "op:gc-export"] {
-        let message = wire.next_raw().await.unwrap();
-        assert!(message.fields::<2>(label).is_some() && Op::from_syrup(message).is_some());
-    }
 }
 
 #[tokio::test]

@@ -34,8 +34,8 @@ async fn a_key_that_anyone_can_sign_for_starts_no_session() {
     // With the neutral point as the key, that point and a zero sign every message.
     let neutral = std::array::from_fn(|i| u8::from(i == 0));
     let forged = Hello {
-        key: PublicKey(neutral),
-        signature: Signature(std::array::from_fn(|i| u8::from(i == 0))),
+        key: PublicKey(neutral, crate::Dialect::Current),
+        signature: Signature(std::array::from_fn(|i| u8::from(i == 0)), crate::Dialect::Current),
         ..Hello::new(&KeyPair::generate(), &site.tcp.locator)
     };
     let mut wire = site.dial(&host).await;

@@ -1,6 +1,7 @@
 //! The protocol, message by message, against a scripted peer on the testing netlayer.
 
 mod calls;
+mod dialects;
 mod ends;
 mod handoffs;
 mod hellos;
@@ -98,7 +99,7 @@ impl Site {
         Wire {
             connection,
             key,
-            their_key: PublicKey([0; 32]),
+            their_key: PublicKey([0; 32], crate::Dialect::Current),
             locator,
             next_resolver: 1000,
             releases: Vec::new(),
