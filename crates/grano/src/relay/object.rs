@@ -26,7 +26,7 @@ const LOOKUPS: usize = 32;
 /// use grano::{Node, Relay};
 ///
 /// # #[tokio::main] async fn main() -> grano::Result<()> {
-/// let server = Node::builder().serve_relays().listen("127.0.0.1:0").await?;
+/// let server = Node::builder().temporary().serve_relays().listen("127.0.0.1:0").await?;
 /// let grant = server.peer("operator").await?.mint::<Relay>("guests=10").outright().await?;
 ///
 /// let laptop = Node::builder().relay(grant.ticket()).start().await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use grano::{Bytes, ErrorKind, Grant, Node, NodeBuilder, Peer, Ref, Relay, Result, Ticket};
+use grano::{Bytes, Contact, ErrorKind, Grant, Node, NodeBuilder, Peer, Ref, Relay, Result, Ticket};
 
 use crate::machine::{firewall, on_own_machine, run};
 use crate::nat::{build_internet, map_ports, start_at_home};
@@ -110,6 +110,41 @@ fn losing_either_of_two_relays_breaks_nothing() {
             until(|| guests(lost) == 1).await;
         }
         assert_eq!(bob.node.stats().links_broken, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_relay_that_first_met_its_guest_through_another_comes_to_serve_it() {
+    on_own_machine(async {
+        build_internet();
+        let first = Server::at("203.0.113.1:7000", "default").await?;
+        let second = Server::at("203.0.113.2:7000", "default").await?;
+        firewall("ip saddr 192.0.2.1 ip daddr 203.0.113.2 drop");
+        let carol = attached(start_at_home(1, first.guest().relay(second.grant.ticket())).await?).await?;
+        second.site.dial(&carol.node.contact()).await?;
+        until(|| second.site.node.net_stats().relay_guests == 1).await;
+        run("nft flush ruleset");
+
+        let bob = start_at_home(2, host()).await?;
+        let through_second = Contact { key: carol.node.key(), hints: vec!["via:203.0.113.2:7000".into()] };
+        while bob.dial(&through_second).await.is_err() {}
+        Ok(())
+    });
+}
+
+#[test]
+fn a_guest_goes_when_its_ticket_expires() {
+    case(async {
+        let relay = Server::at("127.0.0.1:0", "default").await?;
+        let grant =
+            relay.operator.mint::<Relay>("default").first_contact().expires_in(secs(10)).outright().await?;
+        let carol = attached(Site::at("127.0.0.1:0", host().relay(grant.ticket())).await?).await?;
+        while carol.node.relayed().await.is_ok() {
+            tokio::time::sleep(secs(1)).await;
+        }
+        let error = Site::start().await?.dial(&carol.node.contact()).await.unwrap_err();
+        assert!(error.message().contains("attached to none of its relays"), "{error}");
         Ok(())
     });
 }
