@@ -1,4 +1,4 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
+Of this entry's code, the tables of imports and exports are only in commit 832e36d.
 
 # Where the main job's memory goes
 

@@ -4,11 +4,12 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use grano_vat::{Cap, Gate, Pause, Result, WeakCap};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::Notify;
 
 use super::Services;
 use super::records::{ObjectName, Space};
@@ -18,14 +19,45 @@ use super::term::{LeaderTerm, moved};
 /// How many milliseconds an eviction waits for running methods.
 const EVICTION_TRIES: usize = 5000;
 
-type Key = (Space, ObjectName);
+/// A hash of a peer's space and a name. Every loaded or minted object has a row, so the name itself is not kept.
+type Key = [u8; 24];
+
+fn key(space: Space, name: &ObjectName) -> Key {
+    let hash = blake3::hash(&space.object(name));
+    std::array::from_fn(|at| hash.as_bytes()[at])
+}
 
 /// The instances of saved and restored objects whose `Drop` has not returned.
 #[derive(Default)]
 pub(super) struct Instances {
-    named: Arc<Mutex<BTreeMap<Arc<Key>, Vec<Instance>>>>,
+    named: Arc<Register>,
     /// The objects that nothing can rebuild, by the numbers that their grants bear.
     unique: Mutex<HashMap<u128, Unique>>,
+}
+
+#[derive(Default)]
+struct Register {
+    /// By name and serial.
+    rows: Mutex<BTreeMap<(Key, u64), Instance>>,
+    serial: AtomicU64,
+    /// Notified whenever an instance has been dropped.
+    dropped: Notify,
+}
+
+impl Register {
+    fn under(&self, key: Key) -> Vec<((Key, u64), Instance)> {
+        self.rows.lock().range((key, 0)..=(key, u64::MAX)).map(|(row, it)| (*row, it.clone())).collect()
+    }
+
+    async fn until_dropped(&self, row: (Key, u64)) {
+        loop {
+            let dropped = self.dropped.notified();
+            if !self.rows.lock().contains_key(&row) {
+                return;
+            }
+            dropped.await;
+        }
+    }
 }
 
 /// With the gates of its own that it has.
@@ -43,8 +75,6 @@ pub(super) fn is_fit(object: &WeakCap, gates: &[Arc<Gate>]) -> bool {
 struct Instance {
     object: WeakCap,
     maker: Maker,
-    /// It has no permits, and closes once the instance has been dropped. A `watch` channel is six times as large.
-    dropped: Arc<Semaphore>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,20 +87,14 @@ pub(super) enum Maker {
 
 impl Instances {
     pub fn enrol(&self, space: Space, name: &ObjectName, object: &Cap, maker: Maker) {
-        let (key, alive) = (Arc::new((space, name.clone())), Arc::new(Semaphore::new(0)));
-        let instance =
-            Instance { object: object.downgrade().unwrap_or_default(), maker, dropped: alive.clone() };
-        self.named.lock().entry(key.clone()).or_insert_with(|| Vec::with_capacity(1)).push(instance);
-        let all = self.named.clone();
-        object.keep_until_dropped(scopeguard::guard(alive, move |alive| {
-            alive.close();
-            let mut all = all.lock();
-            if let Some(instances) = all.get_mut(&key) {
-                instances.retain(|instance| !instance.dropped.is_closed());
-                if instances.is_empty() {
-                    all.remove(&key);
-                }
-            }
+        let row = (key(space, name), self.named.serial.fetch_add(1, Relaxed));
+        self.named
+            .rows
+            .lock()
+            .insert(row, Instance { object: object.downgrade().unwrap_or_default(), maker });
+        object.keep_until_dropped(scopeguard::guard(self.named.clone(), move |named| {
+            named.rows.lock().remove(&row);
+            named.dropped.notify_waiters();
         }));
     }
 
@@ -96,14 +120,14 @@ impl Instances {
 impl Services {
     /// Waits for the earlier instances of a name to be dropped. Its slot must be held.
     pub(super) async fn make_way(&self, term: &LeaderTerm, space: Space, name: &ObjectName) -> Result<()> {
-        let earlier = self.instances.named.lock().get(&(space, name.clone())).cloned();
+        let earlier = self.instances.named.under(key(space, name));
         // The list could hold a later term's instance, which is in use.
         if term.is_ended() {
             return Err(moved());
         }
-        for instance in earlier.into_iter().flatten() {
+        for (row, instance) in earlier {
             match instance.object.upgrade() {
-                None => _ = instance.dropped.acquire().await,
+                None => self.instances.named.until_dropped(row).await,
                 // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
                 Some(object) if instance.maker == Maker::Node => {
                     self.blocking(move || Ok(object.pause().is_some_and(|pause| evict(&pause)))).await?;
