@@ -14,3 +14,5 @@ tokio threads meanwhile. That table and the node's list of instances also grew b
 
 **Still open.** The rest is some twenty blocks, none over 352 bytes: the object and its row, its gate and that gate's tree of rows, its outbox, its image, and the trees that find it. The allocator adds about half again.
 Halving that would take objects that share one gate and one outbox until they are used, which was not built.
+
+**One small row for each instance** later took an empty object from 2,916 bytes of heap to 2,753. Its row had a semaphore, a list and a copy of its name.
