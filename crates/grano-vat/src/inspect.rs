@@ -7,7 +7,7 @@ use grano_proto::{LinkId, LinkStats, Resource, Stats};
 
 use crate::cap::{Cap, Kind};
 use crate::peer::Peer;
-use crate::vat::Vat;
+use crate::vat::{Links, Vat};
 
 /// One reference that a peer on another node holds to an object here.
 pub type Holding = grano_proto::Holding<Cap>;
@@ -74,10 +74,14 @@ impl Vat {
 impl Peer {
     /// What the peer uses.
     pub fn stats(&self) -> PeerStats {
-        let mut state = self.vat.lock();
-        state.obey(&self.vat);
-        let mailbox = &state.host.tenant(self.id).mailbox;
-        let (inbox_messages, delivered) = (mailbox.len(), mailbox.delivered);
+        let (mut inbox_messages, mut delivered) = (0, 0);
+        for worker in self.vat.workers.iter() {
+            let mut state = Links::of(worker);
+            state.obey();
+            let mailbox = &state.host.tenant(self.id).mailbox;
+            (inbox_messages, delivered) = (inbox_messages + mailbox.len(), delivered + mailbox.delivered);
+        }
+        let state = self.vat.lock();
         let used = |resource| state.accounts.used(self.id, resource);
         PeerStats {
             objects: self.objects.load(Relaxed),

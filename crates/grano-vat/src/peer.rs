@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
 use event_listener::Event;
 use grano_proto::{PeerId, absent};
@@ -21,8 +20,10 @@ use crate::mailbox::queue::Deliver;
 use crate::membrane::Stalled;
 use crate::owed::Account;
 use crate::run::Command;
-use crate::vat::{Links, Vat};
+use crate::run::throttle::Throttle;
+use crate::vat::Vat;
 use crate::wait::notify_all;
+use crate::workers::Whole;
 
 /// A tenant: an identity that hosts objects and holds references. It is freed once nothing refers to it.
 pub struct Peer {
@@ -166,13 +167,11 @@ impl Peer {
 
     /// Limits deliveries to this many a second, evenly spaced, or lifts the limit. Senders wait for credit.
     pub fn throttle(&self, per_second: Option<f64>) {
-        let throttle = per_second.map(|rate| match Duration::try_from_secs_f64(rate.recip()) {
-            Ok(gap) => (gap, self.vat.now()),
-            Err(_) => (Duration::MAX, Time::NEVER),
-        });
-        let mut state = self.vat.lock();
-        state.host.tenant(self.id).mailbox.throttle = throttle;
-        state.host.list(self.id);
+        let throttle = per_second.map(|rate| Arc::new(Throttle::new(rate, self.vat.now())));
+        for tables in self.vat.lock_all().tables_mut() {
+            tables.tenant(self.id).throttle = throttle.clone();
+            tables.list(self.id);
+        }
     }
 
     /// Why a reference to one of this peer's objects, through `gates`, is broken.
@@ -187,23 +186,22 @@ impl Peer {
     /// Clears no more turns, and runs `then` once those already cleared have started. A holder who heard
     /// of a break any sooner could see a method begin after it.
     pub(crate) fn stop_turns(&self, then: impl FnOnce() + Send + 'static) {
-        let mut state = self.vat.lock();
-        let tenant = state.host.tenant(self.id);
-        let ending = tenant.ending.get_or_insert_default();
-        if tenant.starting > 0 {
-            ending.push(Box::new(then));
+        let ending = self.vat.lock_all().end_turns(self.id);
+        let mut last = ending.lock();
+        if last.starting > 0 {
+            last.then.push(Box::new(then));
         } else {
-            drop(state);
+            drop(last);
             then();
         }
     }
 
     /// Starts no more of its messages, and refuses them in slices. Returns the lock under which none is left.
-    pub(crate) fn empty_mailbox(&self) -> Links<'_> {
+    pub(crate) fn empty_mailbox(&self) -> Whole<'_> {
         loop {
-            let mut state = self.vat.lock();
-            state.host.tenant(self.id).ending.get_or_insert_default();
-            if state.empty_mailbox(self.id) {
+            let mut state = self.vat.lock_all();
+            state.end_turns(self.id);
+            if state.states_mut().all(|state| state.empty_mailbox(self.id)) && !state.has_mail() {
                 return state;
             }
         }
@@ -225,7 +223,10 @@ impl Peer {
 
 impl Drop for Peer {
     fn drop(&mut self) {
-        self.vat.command(Command::ForgetPeer(self.id));
+        let workers: Vec<_> = self.vat.workers.iter().collect();
+        for (number, worker) in std::iter::repeat_n(Arc::new(self.id), workers.len()).zip(workers) {
+            self.vat.command_at(worker, Command::ForgetPeer(number));
+        }
         // The layer above may keep anything here, and this may be under the lock.
         let extension = self.extension.take();
         crate::flat::run(move || drop(extension));

@@ -127,7 +127,7 @@ impl Peer {
     fn has_inbox_room(&self, bytes: usize) -> bool {
         let mut state = self.vat.lock();
         // The last calls' room may not have been counted yet.
-        state.obey(&self.vat);
+        state.obey();
         state.accounts.admit_many(self.id, Resource::InboxBytes, bytes, 0).is_ok()
     }
 }

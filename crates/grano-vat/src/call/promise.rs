@@ -437,8 +437,9 @@ impl Drop for Promise {
 
 impl Cap {
     fn has_room(&self) -> bool {
-        self.hosted()
-            .is_some_and(|(object, host)| host.vat.lock().host.tenant(host.id).mailbox.has_room(object.id()))
+        self.hosted().is_some_and(|(object, host)| {
+            host.vat.lock_at(object.id()).host.tenant(host.id).mailbox.has_room(object.id())
+        })
     }
 }
 

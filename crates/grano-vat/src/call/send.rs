@@ -350,7 +350,8 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     }
 
     let is_urgent = payload.caps.iter().any(Cap::is_gift);
-    let mut state = host.vat.lock();
+    let mut state = host.vat.claim(object.id());
+    state.host.open_mail();
     state.host.refresh();
     let admit = || {
         if host.is_removed() {
@@ -366,6 +367,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     let token = match admit() {
         Ok(counts) => (is_owed && counts).then(|| host.owed.tokens.token(Reach::of(target), cause)),
         Err(error) => {
+            state.host.common.claims.release(object.id());
             drop(state);
             return responder.refuse(error);
         }

@@ -19,7 +19,7 @@ use crate::turn;
 
 pub(crate) struct Object {
     pub owner: OnceArc<Peer>,
-    /// The random identifier, and flags that change only under the vat's lock.
+    /// The random identifier, and flags. Those for turns change only under the lock of the worker that has it.
     pub word: AtomicU64,
     /// Its place in the cycle collector's books.
     pub standing: AtomicU32,
@@ -71,11 +71,13 @@ impl Object {
         self.word.load(Relaxed) & flags != 0
     }
 
-    /// Only under the vat's lock.
     #[inline]
     pub fn set(&self, flag: u64, on: bool) {
-        let word = self.word.load(Relaxed);
-        self.word.store(if on { word | flag } else { word & !flag }, Relaxed);
+        if on {
+            self.word.fetch_or(flag, Relaxed)
+        } else {
+            self.word.fetch_and(!flag, Relaxed)
+        };
     }
 
     #[inline]
@@ -150,7 +152,6 @@ impl Cap {
     pub fn keep_until_dropped(&self, keepsake: impl Any + Send) {
         if let Some((object, host)) = self.hosted() {
             host.keepsakes.lock().entry(object.id()).or_default().push(Box::new(keepsake));
-            let _state = host.vat.lock();
             object.set(KEEPSAKES, true);
         }
     }
@@ -182,7 +183,7 @@ impl Cap {
     /// Pauses a hosted local object.
     pub fn pause(&self) -> Option<Pause> {
         let (object, host) = self.hosted()?;
-        let mut state = host.vat.lock();
+        let mut state = host.vat.claim(object.id());
         let mailbox = &mut state.host.tenant(host.id).mailbox;
         *mailbox.pauses.entry(object.id()).or_default() += 1;
         mailbox.backlogs.objects.entry(object.id()).and_modify(|backlog| backlog.was_paused = true);
@@ -227,8 +228,8 @@ impl Pause {
 
     /// Drops the object's state on this thread. Returns false, and does nothing, while a method is running.
     pub fn empty(&self) -> bool {
-        let mut state = self.host().vat.lock();
-        state.obey(&self.host().vat);
+        let mut state = self.host().vat.lock_at(self.0.id());
+        state.obey();
         let is_running = self.0.has(BUSY | READ);
         drop(state);
         if !is_running {
@@ -248,6 +249,7 @@ impl Drop for Pause {
     fn drop(&mut self) {
         // The cycle collector counts on a touch whenever a reference leaves an object.
         self.0.touch();
-        self.host().vat.command(Command::Unpause(self.0.clone()));
+        let vat = &self.host().vat;
+        vat.command_at(vat.worker_at(self.0.id()), Command::Unpause(self.0.clone()));
     }
 }

@@ -214,7 +214,7 @@ impl Cap {
                 }
                 (_, Some((object, host))) => {
                     let has_room = || {
-                        let mut state = host.vat.lock();
+                        let mut state = host.vat.lock_at(object.id());
                         let mailbox = &mut state.host.tenant(host.id).mailbox;
                         // A relay's objects share connections, so one that waits for its own gets no window to fill.
                         let is_stuck =
@@ -226,7 +226,7 @@ impl Cap {
                     until(&host.room, has_room).await;
                     let sender = turn::peer().or_else(|| cap.holder().cloned()).map(|peer| peer.id);
                     let has_ration = || {
-                        let mut state = host.vat.lock();
+                        let mut state = host.vat.lock_at(object.id());
                         let backlogs = &mut state.host.tenant(host.id).mailbox.backlogs;
                         room = backlogs.promise_ration(sender, object.id(), &mut claim);
                         room != Room::InLine

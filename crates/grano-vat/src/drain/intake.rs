@@ -19,8 +19,9 @@ use crate::mailbox::Delivery;
 use crate::owed::{Cause, Extent, LONGEST_CHAIN, PATIENCE, Reach, Scope, Step, Token};
 use crate::peer::Peer;
 use crate::turn;
-use crate::vat::{State, Tables, Vat};
+use crate::vat::{Tables, Vat};
 use crate::wait::until;
+use crate::workers::Whole;
 
 /// What becomes of the messages from other nodes to one object.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -254,8 +255,8 @@ pub fn host_leaving() -> impl Future<Output = ()> + Send + use<> {
 }
 
 /// Renews the warnings, and lets the messages that a move has held fail once it is over. Call it every tick.
-pub(crate) fn tick(state: &mut State) {
-    state.host.end_drains(|scope| scope.step == Step::Cut && scope.extent.has_moved());
+pub(crate) fn tick(state: &mut Whole<'_>) {
+    state.end_drains(|scope| scope.step == Step::Cut && scope.extent.has_moved());
     let warned: BTreeSet<_> = state.host.drains.iter().flat_map(|scope| &scope.warned).copied().collect();
     warned.into_iter().for_each(|peer| state.warn_off_all(peer));
 }

@@ -144,9 +144,11 @@ impl Vat {
         let (vat, began, mut before) = (self.clone(), self.now(), None);
         move || {
             let waited = vat.now() - began;
-            if !vat.tasks.are_cancelled() {
-                if vat.is_fenced() && !vat.has_jobs() || waited >= FOR_BREAKS {
-                    vat.tasks.cancel();
+            if !vat.are_tasks_cancelled() {
+                if vat.is_fenced() && !vat.workers.iter().any(|it| vat.has_jobs_at(it))
+                    || waited >= FOR_BREAKS
+                {
+                    vat.cancel_tasks();
                 }
                 return false;
             }
@@ -164,16 +166,15 @@ impl Vat {
     /// How many objects the node hosts, if it has no job that could drop one.
     fn objects_at_rest(&self) -> Option<usize> {
         let is_collecting = self.books.lock().next_pass == Time::NEVER;
-        let state = self.lock();
-        let tenants = || state.host.tenants.iter().flatten();
+        let state = self.lock_all();
         // A method that blocks its thread has had its time, and may keep the rest of its peer's work waiting.
         let is_at_rest =
             |it: &Tenant| it.starting > 0 || it.running == 0 && it.remains.is_empty() && it.tasks.is_empty();
-        let is_at_rest = tenants().all(|tenant| is_at_rest(tenant))
-            && self.commands.is_empty()
-            && state.host.effects.is_empty()
-            && !state.has_chores();
-        let peers: Vec<_> = tenants().filter_map(|tenant| tenant.peer.upgrade()).collect();
+        let is_at_rest = state.tenants().all(is_at_rest)
+            && state
+                .states()
+                .all(|it| it.host.inbox.is_empty() && it.host.effects.is_empty() && !it.has_chores());
+        let peers: Vec<_> = state.host.peers().collect();
         drop(state);
         (is_at_rest && !is_collecting).then(|| peers.iter().map(|peer| peer.objects.load(Relaxed)).sum())
     }

@@ -9,6 +9,7 @@
 //! [refused](Intake::Shed) instead of being let in.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::PeerId;
 use grano_wire::ObjectId;
@@ -17,6 +18,7 @@ use super::intake::Intake;
 use crate::cap::Cap;
 use crate::mailbox::{Delivery, Mailbox, Source};
 use crate::vat::Tables;
+use crate::workers::Mail;
 
 impl Mailbox {
     /// The number of the last held message that this one must follow. With no cut on record, it follows them all.
@@ -27,7 +29,9 @@ impl Mailbox {
 
     /// For a message from another node that is being held.
     pub fn hold_for_stop(&mut self, held: &Delivery) {
-        self.first_held.entry(held.object().id()).or_insert(held.number);
+        // Two that came at once, at different workers, may be queued against the order of their numbers.
+        let first = self.first_held.entry(held.object().id()).or_insert(held.number);
+        *first = held.number.min(*first);
     }
 
     /// Whether a message that may start has to let held ones go first.
@@ -87,28 +91,42 @@ impl Tables {
         self.wake_held();
     }
 
-    /// The number of a message that is about to be queued.
+    /// A number that is higher than any worker has given so far.
+    #[inline]
+    pub(crate) fn number_in_drain(&self) -> Option<u64> {
+        (!self.drains.is_empty()).then(|| self.common.posted.fetch_add(1, Relaxed) + 1)
+    }
+
+    /// The number of a message that is about to be queued, unless the worker that read it has given it one.
     #[inline]
     pub(crate) fn number(&mut self, peer: PeerId, delivery: &Delivery) -> u64 {
-        let (before, intake) = (self.posted, self.intake(&delivery.target));
+        let given = Some(delivery.number).filter(|&it| it > 0).or_else(|| self.number_in_drain());
+        let (number, intake) = (given.unwrap_or(self.posted + 1), self.intake(&delivery.target));
         let mailbox = &mut self.tenant(peer).mailbox;
         if !mailbox.cuts.is_empty() && mailbox.is_empty() {
             mailbox.cuts.clear();
         }
         if matches!(delivery.source, Source::Remote(..)) && intake != Intake::Open {
-            mailbox.cuts.entry(delivery.object().id()).or_insert(before);
+            mailbox.cuts.entry(delivery.object().id()).or_insert(number - 1);
         }
-        self.posted += 1;
-        self.posted
+        self.posted = self.posted.max(number);
+        number
     }
 
     /// A message from another node is starting, which gives this node its arguments.
     #[inline]
     pub(crate) fn note_arguments(&mut self, started: &Delivery) {
+        if self.drains.is_empty() {
+            return;
+        }
         for (object, host) in
             started.payload.caps.iter().filter(|cap| cap.own_promise().is_none()).filter_map(Cap::hosted)
         {
-            self.tenant(host.id).mailbox.note_given(object.id(), started.number);
+            self.tell_holder(
+                object.id(),
+                host.id,
+                Mail::Given { object: object.id(), number: started.number },
+            );
         }
     }
 }

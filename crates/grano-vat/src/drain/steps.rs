@@ -14,6 +14,7 @@ use crate::peer::Peer;
 use crate::run::Tenant;
 use crate::vat::{State, Tables, Vat};
 use crate::wait::notify_all;
+use crate::workers::Whole;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
 const LONGEST_COMMIT: Duration = Duration::from_secs(8);
@@ -93,7 +94,7 @@ impl Vat {
 
 impl Drain {
     fn begin(vat: &Arc<Vat>, extent: Extent) -> Drain {
-        let (mut state, extent) = (vat.links(), Arc::new(extent));
+        let (mut state, extent) = (vat.lock_all(), Arc::new(extent));
         let (now, id) = (state.host.awake, vat.rounds.current.fetch_add(1, SeqCst) + 1);
         vat.rounds.drains.fetch_add(1, SeqCst);
         state.host.drains.push(Scope {
@@ -130,14 +131,14 @@ impl Drain {
     /// Says that this is another try at a move that has given up, so that loops have had their time already.
     pub fn follow(&mut self, earlier: &Drain) {
         self.first_began = earlier.first_began;
-        self.scope(&mut self.vat.lock()).first_began = earlier.first_began;
+        self.scope(&mut self.vat.lock_all()).first_began = earlier.first_began;
     }
 
     /// Takes as many steps as it can.
     pub fn poll(&mut self) -> Progress {
         let vat = self.vat.clone();
-        let mut state = vat.links();
-        while state.obey(&vat) {}
+        let mut state = vat.lock_all();
+        state.obey();
         self.slow_sessions.retain(|&session| {
             let is_leaving = self.extent.has(state.owner_of(session));
             state.hold_back(session, is_leaving)
@@ -161,7 +162,7 @@ impl Drain {
 
     /// Goes on to the second step at once, to stage what happens in it.
     pub fn skip_to_hold(&mut self) {
-        self.enter(&mut self.vat.clone().links(), Step::Hold);
+        self.enter(&mut self.vat.clone().lock_all(), Step::Hold);
     }
 
     /// Whether it is too late to call it off.
@@ -171,7 +172,7 @@ impl Drain {
 
     /// What it has given up on, and is still unfinished. Another try at a move is of use once this is empty.
     pub fn behind(&mut self) -> Vec<Behind> {
-        let mut state = self.vat.links();
+        let mut state = self.vat.lock_all();
         let round = if self.outcome == Some(Progress::GaveUp) { self.round } else { u32::MAX };
         state.have_started(&mut self.sends);
         let mut behind = self.owed(&state, round);
@@ -194,9 +195,9 @@ impl Drain {
     }
 
     /// The work of earlier rounds than this that it must wait for.
-    fn owed(&self, state: &State, round: u32) -> Vec<Behind> {
-        let peers = state.host.tenants.iter().flatten().filter_map(|tenant| tenant.peer.upgrade());
-        let peers = peers.filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer);
+    fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
+        let peers =
+            state.host.peers().filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer);
         let of = |peer: Option<Arc<Peer>>| {
             let account = peer.as_ref().map_or(&state.host.owed, |peer| &peer.owed);
             let is_inside = self.extent.has(account.peer);
@@ -212,16 +213,16 @@ impl Drain {
         peers.map(Some).chain([None]).filter_map(of).collect()
     }
 
-    fn list_sends(&mut self, state: &mut State) {
+    fn list_sends(&mut self, state: &mut Whole<'_>) {
         self.sends = state.gated_sends(self.extent.tenure().map(|tenure| tenure.borrowers()).as_ref());
     }
 
     /// Begins a step, and a round with it.
-    fn enter(&mut self, state: &mut State, step: Step) -> bool {
+    fn enter(&mut self, state: &mut Whole<'_>, step: Step) -> bool {
         let now = state.host.awake;
         let scope = self.scope(state);
         if std::mem::replace(&mut scope.step, step) == Step::Hold && step == Step::CatchUp {
-            state.host.end_cuts();
+            state.tables_mut().for_each(Tables::end_cuts);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
         self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
@@ -234,14 +235,11 @@ impl Drain {
     }
 
     /// What other nodes send from now on could come too late, so those that are sending are told to hold off.
-    fn warn_senders(&self, state: &mut State) {
+    fn warn_senders(&self, state: &mut Whole<'_>) {
         let now = state.host.awake;
         for peer in (0..state.host.tenants.len() as u32).map(PeerId).filter(|&it| self.extent.has(Some(it))) {
-            let tenant = state.host.tenants[peer.0 as usize].as_mut();
-            if let Some(last) =
-                tenant.and_then(|it| it.last_send.as_mut()).filter(|last| now - **last < PATIENCE)
-            {
-                *last = now;
+            if state.host.has_tenant(peer) && state.since_last_send(peer).is_some_and(|it| it < PATIENCE) {
+                state.host.tenant(peer).last_send = Some(now);
                 self.scope(state).warned.insert(peer);
                 state.warn_off_all(peer);
             }
@@ -251,20 +249,19 @@ impl Drain {
     /// Whether more may be on its way to a tenant whose senders have been told that.
     ///
     /// Some never fall silent: what they have accepted on a promise, or have held for a save, is sent regardless.
-    fn expects_more(&self, state: &State, peer: PeerId) -> bool {
+    fn expects_more(&self, state: &Whole<'_>, peer: PeerId) -> bool {
         let now = state.host.awake;
-        let last = state.host.tenants[peer.0 as usize].as_ref().and_then(|tenant| tenant.last_send);
         let listens = |scope: &Scope| {
             scope.id == self.id
                 && scope.step == Step::Hold
                 && now - scope.since < PATIENCE
                 && scope.warned.contains(&peer)
         };
-        last.is_some_and(|last| now - last < TICK) && state.host.drains.iter().any(listens)
+        state.since_last_send(peer).is_some_and(|it| it < TICK) && state.host.drains.iter().any(listens)
     }
 
     /// These have stayed behind, and so have the sessions that it waits for, and the tenants that add to either.
-    fn slow_down(&mut self, state: &mut State, behind: &[Behind]) {
+    fn slow_down(&mut self, state: &mut Whole<'_>, behind: &[Behind]) {
         let senders = self
             .sends
             .sessions()
@@ -288,7 +285,7 @@ impl Drain {
     }
 
     /// Each of these returns whether it has gone on to the next step.
-    fn catch_up(&mut self, state: &mut State) -> bool {
+    fn catch_up(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, &mut Scope { since, began, grace, .. }) = (state.host.awake, self.scope(state));
         let (behind, is_slow) = (self.owed(state, self.round), now - since >= PATIENCE);
         if state.have_started(&mut self.sends) && behind.is_empty() {
@@ -323,13 +320,13 @@ impl Drain {
             if behind.is_empty() {
                 self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
             }
-            state.host.end_drains(|scope| scope.id == self.id);
+            state.end_drains(|scope| scope.id == self.id);
             (self.outcome, self.slow_sessions) = (Some(Progress::GaveUp), BTreeSet::new());
             false
         }
     }
 
-    fn hold(&mut self, state: &mut State) -> bool {
+    fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         let mut behind = self.owed(state, u32::MAX);
         let abandoned = self.abandoned.clone().filter(|_| held >= PATIENCE).unwrap_or_default();
@@ -356,7 +353,7 @@ impl Drain {
     }
 
     /// Whether there is work that somebody waits for: calls, saves, and for a stop's first moment tasks.
-    fn is_busy(&self, state: &State, held: Duration, abandoned: &BTreeSet<Option<PeerId>>) -> bool {
+    fn is_busy(&self, state: &Whole<'_>, held: Duration, abandoned: &BTreeSet<Option<PeerId>>) -> bool {
         let waits_for_tasks = self.extent.is_stop() && held < PATIENCE;
         let is_busy = |tenant: &Tenant, peer: Arc<Peer>| {
             let is_ours =
@@ -368,20 +365,15 @@ impl Drain {
                     || tenant.mailbox.startable().any(is_ours))
         };
         self.has_errands()
-            || waits_for_tasks && !state.host.effects.is_empty()
-            || state
-                .host
-                .tenants
-                .iter()
-                .flatten()
-                .any(|it| it.peer.upgrade().is_some_and(|peer| is_busy(it, peer)))
+            || waits_for_tasks && state.tables().any(|tables| !tables.effects.is_empty())
+            || state.tenants().any(|it| it.peer.upgrade().is_some_and(|peer| is_busy(it, peer)))
     }
 
     fn has_errands(&self) -> bool {
         self.extent.tenure().map_or_else(|| self.vat.has_errands(), |tenure| tenure.has_errands())
     }
 
-    fn cut(&mut self, state: &mut State) -> bool {
+    fn cut(&mut self, state: &mut Whole<'_>) -> bool {
         match self.extent.tenure() {
             Some(tenure) => tenure.stop_work(),
             None => _ = self.vat.cut(),
@@ -391,7 +383,7 @@ impl Drain {
         true
     }
 
-    fn commit(&mut self, state: &mut State) -> bool {
+    fn commit(&mut self, state: &mut Whole<'_>) -> bool {
         let is_late = state.host.awake - self.scope(state).since >= LONGEST_COMMIT;
         if self.has_errands() && !is_late {
             self.all_listed = None;
@@ -415,21 +407,23 @@ impl Drain {
 
 impl Drop for Drain {
     fn drop(&mut self) {
-        self.vat.lock().host.end_drains(|scope| scope.id == self.id && scope.step != Step::Cut);
+        self.vat.lock_all().end_drains(|scope| scope.id == self.id && scope.step != Step::Cut);
     }
 }
 
-impl Tables {
+impl Whole<'_> {
     /// Has the messages that those have held looked at again.
     pub(super) fn end_drains(&mut self, is_over: impl Fn(&Scope) -> bool) {
-        let ended = self.drains.extract_if(.., |scope| is_over(scope)).count();
+        let ended = self.host.drains.extract_if(.., |scope| is_over(scope)).count();
         if ended > 0 {
-            self.owed.tokens.rounds.drains.fetch_sub(ended, SeqCst);
-            self.end_cuts();
+            self.host.owed.tokens.rounds.drains.fetch_sub(ended, SeqCst);
+            self.tables_mut().for_each(Tables::end_cuts);
         }
     }
 
-    fn live_peer(&self, peer: PeerId) -> Option<Arc<Peer>> {
-        self.tenants.get(peer.0 as usize)?.as_ref()?.peer.upgrade()
+    /// How long ago a one-way message last came for a peer from another node.
+    fn since_last_send(&self, peer: PeerId) -> Option<Duration> {
+        let last = self.parts_of(peer).filter_map(|tenant| tenant.last_send).max()?;
+        Some(self.host.awake.saturating_sub(last))
     }
 }

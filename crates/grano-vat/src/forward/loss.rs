@@ -75,7 +75,7 @@ impl Trail {
         match &self.came_by {
             Some(Upstream::Remote(session)) => {
                 let (path, tombstone) = (facet.path_hash(), facet.dead_copy(why.clone()));
-                let mut state = vat.lock();
+                let mut state = vat.lock_all();
                 state.cut_export(session.id, facet, path, &tombstone);
                 self.state.lock().last_queued = Some(state.host.posted);
             }

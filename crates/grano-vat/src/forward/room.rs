@@ -53,7 +53,8 @@ impl Lane {
     pub fn has_room(&self, route: &Cap) -> bool {
         // Each parking has all that waits at the facet set aside and put back, so a long backlog goes on in large
         // parts. It has been admitted, and takes little more memory at its target.
-        let of_backlog = || self.0.vat.lock().host.tenant(self.0.id).mailbox.backlog_bytes(self.1.1) / 2;
+        let of_backlog =
+            || self.0.vat.lock_at(self.1.1).host.tenant(self.0.id).mailbox.backlog_bytes(self.1.1) / 2;
         let Window { unanswered, extra } = self.window();
         (unanswered < WINDOW || extra > 0 || unanswered < of_backlog()) && route.has_memory()
             || route.is_clear(WINDOW)
@@ -65,7 +66,7 @@ impl Lane {
     fn would_close_ring(&self, route: &Cap) -> bool {
         let Lane(peer, (sender, facet)) = self;
         let target = route.object().filter(|_| *sender == Sender::Here);
-        target.is_some_and(|target| peer.vat.lock().host.waits_for(target.id(), *facet))
+        target.is_some_and(|target| peer.vat.waits_for(target.id(), *facet))
     }
 
     /// For one that is parked. Waking has every held message looked at again, so it waits until many can go.
@@ -140,7 +141,7 @@ impl Cap {
         };
         // The inbox may be full of what waits behind this forward, so an idle object takes it all the same.
         let limit = if self.has_memory() { limit } else { 1 };
-        let mut state = host.vat.lock();
+        let mut state = host.vat.lock_at(object.id());
         let mailbox = &mut state.host.tenant(host.id).mailbox;
         let is_clear = mailbox.has_room(object.id()) && mailbox.backlog_bytes(object.id()) < limit;
         mailbox.wants_room |= !is_clear;

@@ -115,11 +115,10 @@ impl Trail {
         if let Some(trail) = facet.trail(came_by.as_ref()) {
             return trail;
         }
-        let (object, host) = facet.hosted().expect("it is hosted");
+        let object = facet.object().expect("it is hosted");
         let trails = facet.trails().unwrap_or_else(|| {
             let trails = Arc::<Trails>::default();
             facet.keep_until_dropped(trails.clone());
-            let _state = host.vat.lock();
             object.set(FORWARDS, true);
             trails
         });

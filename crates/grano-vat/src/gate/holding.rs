@@ -112,8 +112,7 @@ impl Gatekeeper for Tables {
     }
 
     fn may_renew_loans(&mut self, now: Time) -> bool {
-        self.lenders.retain(|tenure| tenure.has_loans());
-        !self.lenders.iter().any(|tenure| tenure.may_be_replaced(now)) || !Rule::RenewWhileLeading.holds()
+        !self.common.lenders.may_be_replaced(now) || !Rule::RenewWhileLeading.holds()
     }
 }
 

@@ -2,11 +2,14 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use grano_proto::HoldId;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, Result, Time};
+use parking_lot::Mutex;
 
 use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, Gates, Lent};
@@ -15,6 +18,34 @@ use crate::wait::{any, either};
 
 /// With less than this to go, an expiry is not sent again. The holder is then early by a fiftieth of a second.
 const LAST_NOTICE: Duration = Duration::from_secs(2);
+
+/// The leaderships that other nodes may hold gates of.
+#[derive(Default)]
+pub(crate) struct Lenders {
+    has_any: AtomicBool,
+    all: Mutex<Vec<Arc<Tenure>>>,
+}
+
+impl Lenders {
+    fn add(&self, tenure: &Arc<Tenure>) {
+        let mut all = self.all.lock();
+        if !all.iter().any(|known| Arc::ptr_eq(known, tenure)) {
+            all.push(tenure.clone());
+            self.has_any.store(true, SeqCst);
+        }
+    }
+
+    /// Whether another node may be about to succeed any of them.
+    pub fn may_be_replaced(&self, now: Time) -> bool {
+        if !self.has_any.load(SeqCst) {
+            return false;
+        }
+        let mut all = self.all.lock();
+        all.retain(|tenure| tenure.has_loans());
+        self.has_any.store(!all.is_empty(), SeqCst);
+        all.iter().any(|tenure| tenure.may_be_replaced(now))
+    }
+}
 
 impl Vat {
     /// Serves one hold. The endpoint drops this once the holder can start nothing through the gate.
@@ -62,7 +93,6 @@ impl Vat {
         let mut counted = scopeguard::guard(Vec::<Arc<Tenure>>::new(), move |tenures| {
             tenures.iter().for_each(|tenure| tenure.close_loan(hold.link(), vat.now()));
         });
-        let mut state = self.lock();
         let now = self.now();
         gates.failure(now).map_or(Ok(()), Err)?;
         for tenure in gates.tenures() {
@@ -70,11 +100,14 @@ impl Vat {
                 return Ok(None);
             }
             counted.push(tenure.clone());
-            if !state.host.lenders.iter().any(|known| Arc::ptr_eq(known, tenure.whole())) {
-                state.host.lenders.push(tenure.whole().clone());
-            }
+            self.common.lenders.add(tenure.whole());
         }
-        state.open_loan(hold, gates.expiry());
+        // Another worker may have renewed the link's loans before these were listed, so they must have held until now.
+        let now = self.now();
+        if !gates.tenures().all(|tenure| tenure.holds_at(now)) {
+            return Ok(None);
+        }
+        self.lock().open_loan(hold, gates.expiry());
         Ok(Some((lent, counted)))
     }
 

@@ -14,7 +14,7 @@ use crate::cap::Cap;
 use crate::mailbox::{Delivery, Mailbox, Sender, Source};
 use crate::peer::Peer;
 use crate::turn::{self, Origin, Turn};
-use crate::vat::Tables;
+use crate::vat::Vat;
 
 /// Keeps one sender's messages to an object from starting, until this is dropped. See `parking`.
 pub(crate) struct Hold(pub Arc<Peer>, pub HoldKey);
@@ -52,10 +52,13 @@ impl Hold {
             let awaited = target.object().filter(|_| sender == Sender::Here).map(|it| it.id());
             let (handed, from, target) =
                 (turn.tally.came.handed, turn.tally.came.from, target.object().map(|it| it.giver()));
-            let mut state = peer.vat.lock();
-            state.host.posted += 1;
-            let key = (object, sender, state.host.posted);
-            state.host.held_here.extend(awaited.map(|awaited| (key, awaited)));
+            let mut state = peer.vat.claim(object);
+            // Whoever has been handed the object since must be held too.
+            state.host.open_mail();
+            let number = state.host.number_in_drain().unwrap_or(state.host.posted + 1);
+            state.host.posted = number;
+            let key = (object, sender, number);
+            peer.vat.held_here.lock().extend(awaited.map(|awaited| (key, awaited)));
             let mailbox = &mut state.host.tenant(peer.id).mailbox;
             mailbox.parked.insert(key, Parked { handed, from, target });
             mailbox.hold_lane((sender, object), handed);
@@ -68,25 +71,26 @@ impl Drop for Hold {
     fn drop(&mut self) {
         let (peer, key) = (self.0.clone(), self.1);
         self.0.vat.chore(move || {
-            let tables = &mut peer.vat.lock().host;
+            let tables = &mut peer.vat.lock_at(key.0).host;
             tables.tenant(peer.id).mailbox.parked.remove(&key);
-            tables.held_here.remove(&key);
+            peer.vat.held_here.lock().remove(&key);
             tables.wake_tenant(peer.id);
             tables.offer_room(peer.id);
+            tables.common.claims.release(key.0);
         });
     }
 }
 
-impl Tables {
+impl Vat {
     /// Whether `object` is `facet`, or takes nothing from this node until `facet` has room, directly or through others.
     pub(crate) fn waits_for(&self, object: ObjectId, facet: ObjectId) -> bool {
         let (mut next, mut seen) = (vec![object], BTreeSet::new());
+        let held_here = self.held_here.lock();
         while let Some(object) = next.pop() {
             if object == facet {
                 return true;
             } else if seen.insert(object) {
-                let holds =
-                    self.held_here.range((object, Sender::Here, 0)..=(object, Sender::Here, u64::MAX));
+                let holds = held_here.range((object, Sender::Here, 0)..=(object, Sender::Here, u64::MAX));
                 next.extend(holds.map(|(_, &awaited)| awaited));
             }
         }

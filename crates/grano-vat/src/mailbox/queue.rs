@@ -26,7 +26,7 @@ use crate::run::{Effect, Tenant};
 use crate::vat::{State, Tables};
 use crate::wait::notify_all;
 
-/// A peer's undelivered messages.
+/// A peer's undelivered messages at one worker.
 #[derive(Default)]
 pub(crate) struct Mailbox {
     /// The newest. While the peer keeps up, they start from here.
@@ -57,8 +57,6 @@ pub(crate) struct Mailbox {
     /// How many async `&self` methods, and how many pauses, each object has.
     pub readers: BTreeMap<ObjectId, usize>,
     pub pauses: BTreeMap<ObjectId, usize>,
-    /// The least time between deliveries, and when the next is due.
-    pub throttle: Option<(Duration, Time)>,
     pub delivered: u64,
     /// See `sweep`. It goes on from this object's backlog.
     pub is_sweep_due: bool,
@@ -238,7 +236,7 @@ impl Tenant {
 }
 
 impl Tables {
-    /// Queues a message that has been charged to its peer.
+    /// Queues a message that has been charged to its peer, and has claimed its object for this worker.
     #[inline]
     pub(crate) fn post(&mut self, peer: PeerId, mut delivery: Delivery) {
         (delivery.number, delivery.arrived) = (self.number(peer, &delivery), self.awake);
@@ -373,6 +371,7 @@ impl Deliver for State {
             self.host.tenant(peer).mailbox.backlogs.count(&mut delivery, Metered::No, awake);
         }
         delivery.note_refused();
+        let object = delivery.object().id();
         match delivery.source {
             Source::Remote(session, receipt) => {
                 let question = receipt.is_call.then_some(receipt.number);
@@ -389,6 +388,7 @@ impl Deliver for State {
                 }
             }
         }
+        self.host.common.claims.release(object);
     }
 
     fn empty_mailbox(&mut self, peer: PeerId) -> bool {

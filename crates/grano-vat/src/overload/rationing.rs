@@ -9,28 +9,45 @@ use grano_wire::{ObjectId, Ration, Result};
 use crate::mailbox::{Backlogs, Delivery, Line, Sender, Source};
 use crate::overload::fullness::{Fullness, Reading};
 use crate::overload::meter::{Crowd, Meter, Word};
-use crate::vat::State;
+use crate::vat::Vat;
+use crate::workers::Whole;
 
 /// What a tick has found at all the peers so far.
 #[derive(Default)]
 struct Review {
     node: Reading,
-    words: Vec<(SessionId, Option<ObjectId>, Option<Ration>)>,
+    words: BTreeMap<(SessionId, Option<ObjectId>), Option<Ration>>,
+}
+
+impl Review {
+    /// A sender whose messages wait at several workers gets the sum of their rations.
+    fn tell(&mut self, session: SessionId, object: Option<ObjectId>, ration: Option<Ration>) {
+        let word = self.words.entry((session, object)).or_default();
+        if let Some(Ration { messages, shares, is_firm }) = ration {
+            let sum = word.get_or_insert_default();
+            sum.messages = sum.messages.saturating_add(messages);
+            sum.shares = sum.shares.saturating_add(shares);
+            sum.is_firm |= is_firm;
+        }
+    }
 }
 
 /// Call it every tick.
-pub(crate) fn tick(state: &mut State) {
-    let (tables, mut review) = (&mut *state.host, Review::default());
-    for (peer, tenant) in (0..).map(PeerId).zip(&mut tables.tenants) {
-        review.node.started += tenant.as_ref().map_or(0, |it| it.mailbox.delivered);
-        if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {
-            // The ledger sizes its own messages, and must never be refused.
-            let queue_delay = if tables.own_peer == Some(peer) { Duration::MAX } else { tables.queue_delay };
-            tenant.mailbox.backlogs.review(tables.awake, queue_delay, &tables.fullness, &mut review);
+pub(crate) fn tick(vat: &Vat, state: &mut Whole<'_>) {
+    let (mut fullness, mut review) = (vat.fullness.lock(), Review::default());
+    let queue_delay = vat.config.quotas.queue_delay;
+    for tables in state.tables_mut() {
+        for (peer, tenant) in (0..).map(PeerId).zip(&mut tables.tenants) {
+            review.node.started += tenant.as_ref().map_or(0, |it| it.mailbox.delivered);
+            if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {
+                // The ledger sizes its own messages, and must never be refused.
+                let queue_delay = if tables.own_peer == Some(peer) { Duration::MAX } else { queue_delay };
+                tenant.mailbox.backlogs.review(tables.awake, queue_delay, &fullness, &mut review);
+            }
         }
     }
-    tables.fullness.note(&review.node, tables.last_seen, tables.queue_delay);
-    for (session, object, ration) in review.words {
+    fullness.note(&review.node, state.host.last_seen, queue_delay);
+    for ((session, object), ration) in review.words {
         state.give_ration(session, object, ration);
     }
 }
@@ -67,7 +84,7 @@ impl Backlogs {
                     Word::CaughtUp => None,
                 };
                 match (sender, &mut meter.allowance, ration) {
-                    (Sender::Remote(session), ..) => review.words.push((*session, name, ration)),
+                    (Sender::Remote(session), ..) => review.tell(*session, name, ration),
                     (_, Some(allowance), Some(ration)) => allowance.renew(ration),
                     (_, allowance, _) => *allowance = ration.map(Allowance::new),
                 }

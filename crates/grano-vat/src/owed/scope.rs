@@ -76,6 +76,7 @@ pub(crate) enum Step {
 }
 
 /// The part of a drain that messages are judged by. Times are on the clock of the node's queues.
+#[derive(Clone)]
 pub(crate) struct Scope {
     /// The round that began with it, which no other drain's did.
     pub id: u32,
@@ -97,6 +98,13 @@ pub(crate) struct Scope {
 }
 
 impl Scope {
+    /// Adds what messages have noted in another worker's copy.
+    pub fn merge(&mut self, copy: &Scope) {
+        self.feeders.extend(&copy.feeders);
+        self.suppliers.extend(&copy.suppliers);
+        self.warned.extend(&copy.warned);
+    }
+
     /// From then on it refuses what methods send too.
     pub fn patience_ends(&self) -> Duration {
         self.first_began + self.grace / 10
@@ -115,6 +123,6 @@ impl Streak {
         if sent == 0 {
             self.1.store(now, Relaxed);
         }
-        sent >= LONGEST_CHAIN && u64::from(now - self.1.load(Relaxed)) >= limit.as_secs()
+        sent >= LONGEST_CHAIN && u64::from(now.saturating_sub(self.1.load(Relaxed))) >= limit.as_secs()
     }
 }

@@ -14,7 +14,7 @@ use crate::mailbox::{Delivery, Sender, Source};
 use crate::peer::Peer;
 use crate::relay::party::Party;
 use crate::turn::{self, Context};
-use crate::vat::Vat;
+use crate::vat::{Links, Vat};
 
 impl Peer {
     /// Says that its objects stand for other parties' objects, so that it has no right to them of its own. What it
@@ -70,10 +70,17 @@ impl Passage {
     }
 }
 
+impl Vat {
+    /// Has the messages that wait for a party looked at again.
+    fn wake_sleepers(&self) {
+        self.workers.iter().for_each(|worker| Links::of(worker).host.wake_sleepers(true));
+    }
+}
+
 impl Party {
     /// One whose wire can show what it has [heard](Party::heard). The default's cannot.
     pub fn that_confirms(vat: &Vat) -> Arc<Party> {
-        vat.lock().host.parties.add()
+        vat.common.parties.lock().add()
     }
 
     /// Sends its next message. An error, which also goes to `responder`, means that it was not queued.
@@ -86,15 +93,12 @@ impl Party {
     pub fn pass_on(&self, cap: &Cap, vat: &Vat) {
         if cap.is_pending() {
             if self.note_promise_passed() {
-                vat.lock().host.wake_sleepers(true);
+                vat.wake_sleepers();
             }
         } else if let Some((object, host)) = cap.hosted().filter(|_| self.has_waiting()) {
-            host.vat.lock().host.note_handed(
-                host.id,
-                object.id(),
-                [Sender::Party(self.address()), Sender::Here],
-                true,
-            );
+            let mut state = host.vat.lock_at(object.id());
+            state.host.open_mail();
+            state.host.note_handed(host.id, object.id(), [Sender::Party(self.address()), Sender::Here], true);
         }
     }
 
@@ -103,7 +107,7 @@ impl Party {
         self.add_unsent(bytes, room);
         Box::new(scopeguard::guard((self.clone(), vat.clone()), move |(party, vat)| {
             if party.remove_unsent(bytes, room) {
-                vat.clone().chore(move || vat.lock().host.wake_sleepers(true));
+                vat.clone().chore(move || vat.wake_sleepers());
             }
         }))
     }
@@ -111,7 +115,7 @@ impl Party {
     /// It has heard that these calls were [refused](Party::refuse).
     pub fn heard(&self, numbers: &[u64], vat: &Vat) {
         self.note_heard(numbers, vat.now());
-        vat.lock().host.wake_sleepers(true);
+        vat.wake_sleepers();
     }
 }
 
@@ -161,7 +165,7 @@ impl Cap {
     /// The bytes that a message sent now would wait behind, if the object is on this node.
     pub fn bytes_ahead(&self) -> Option<usize> {
         let (object, host) = self.hosted()?;
-        Some(host.vat.lock().host.tenant(host.id).mailbox.bytes_ahead(object.id()))
+        Some(host.vat.lock_at(object.id()).host.tenant(host.id).mailbox.bytes_ahead(object.id()))
     }
 
     /// The same for any object, if half of the room in which its messages wait on this node has been taken.

@@ -10,7 +10,7 @@ use crate::cap::{Method, Object};
 use crate::peer::Peer;
 use crate::run::Effect;
 use crate::run::schedule::forget_if_done;
-use crate::vat::{Links, Tables, Vat};
+use crate::vat::{Links, State, Tables};
 
 /// What may be asked of the vat at any moment, even under its lock.
 pub(crate) enum Command {
@@ -27,58 +27,69 @@ pub(crate) enum Command {
     Charge(Arc<Peer>, Resource, usize),
     Refund(Arc<Peer>, Resource, usize),
     Unpause(Arc<Object>),
-    ForgetPeer(PeerId),
+    /// Each worker gets one, and the last to be done with the peer frees its number.
+    ForgetPeer(Arc<PeerId>),
     Chore(Box<dyn FnOnce() + Send>),
 }
 
 const COMMANDS_PER_STEP: usize = 256;
 
 impl Links<'_> {
-    /// Carries out some of the commands that wait. Returns whether there are more.
     #[inline]
-    pub(crate) fn obey(&mut self, vat: &Vat) -> bool {
-        // Popping an empty queue would take a fence.
-        !vat.commands.is_empty() && self.obey_some(vat)
+    pub(crate) fn obey(&mut self) -> bool {
+        obey(self)
     }
+}
 
-    #[inline(never)]
-    fn obey_some(&mut self, vat: &Vat) -> bool {
-        for _ in 0..COMMANDS_PER_STEP {
-            let Some(command) = vat.commands.pop() else { return false };
-            match command {
-                Command::DropImport(import) => self.drop_import(import),
-                Command::Unwatch(watch) => self.unwatch(watch),
-                Command::Chore(work) => self.host.push(Effect::Chore(work)),
-                Command::Unhold(hold) => self.unhold(hold),
-                Command::Task(None, task) => self.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
-                Command::Task(Some(peer), task) if vat.tasks.are_cancelled() => {
-                    self.host.tenant(peer).remains.push(Box::new(task));
-                    self.host.list(peer);
-                }
-                Command::Task(Some(peer), task) => self.host.queue_task(peer, task),
-                Command::Dispose(peer, remains) => {
-                    self.host.tenant(peer).remains.push(remains);
-                    self.host.list(peer);
-                }
-                Command::MethodEnded(peer, bytes, method) => {
-                    self.accounts.sub(peer.id, Resource::RunningMethods, 1);
-                    self.accounts.sub(peer.id, Resource::RunningBytes, bytes);
-                    if let Some((object, method)) = method {
-                        self.host.release(&object, if method.exclusive { BUSY } else { READ });
-                    }
-                }
-                Command::Charge(peer, resource, count) => self.accounts.add(peer.id, resource, count),
-                Command::Refund(peer, resource, count) => self.accounts.sub(peer.id, resource, count),
-                Command::Unpause(object) => self.host.release(&object, PAUSED),
-                Command::ForgetPeer(peer) => {
-                    self.unlist_peer(peer);
-                    self.host.tenant(peer).is_dropped = true;
-                    forget_if_done(self, peer);
+/// Opens a worker's mail, and carries out some of its commands. Returns whether there are more.
+#[inline]
+pub(crate) fn obey(state: &mut State) -> bool {
+    // Popping an empty queue would take a fence.
+    !state.host.inbox.is_empty() && obey_some(state)
+}
+
+#[inline(never)]
+fn obey_some(state: &mut State) -> bool {
+    state.host.open_mail();
+    for _ in 0..COMMANDS_PER_STEP {
+        let Some(command) = state.host.inbox.commands.pop() else { return false };
+        match command {
+            Command::DropImport(import) => state.drop_import(import),
+            Command::Unwatch(watch) => state.unwatch(watch),
+            Command::Chore(work) => state.host.push(Effect::Chore(work)),
+            Command::Unhold(hold) => state.unhold(hold),
+            Command::Task(None, task) => state.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
+            Command::Task(Some(peer), task)
+                if state.host.is_closed && state.host.vat().are_tasks_cancelled() =>
+            {
+                state.host.tenant(peer).remains.push(Box::new(task));
+                state.host.list(peer);
+            }
+            Command::Task(Some(peer), task) => state.host.queue_task(peer, task),
+            Command::Dispose(peer, remains) => {
+                state.host.tenant(peer).remains.push(remains);
+                state.host.list(peer);
+            }
+            Command::MethodEnded(peer, bytes, method) => {
+                state.host.tenant(peer.id).methods -= 1;
+                state.accounts.sub(peer.id, Resource::RunningMethods, 1);
+                state.accounts.sub(peer.id, Resource::RunningBytes, bytes);
+                if let Some((object, method)) = method {
+                    state.host.release(&object, if method.exclusive { BUSY } else { READ });
                 }
             }
+            Command::Charge(peer, resource, count) => state.accounts.add(peer.id, resource, count),
+            Command::Refund(peer, resource, count) => state.accounts.sub(peer.id, resource, count),
+            Command::Unpause(object) => state.host.release(&object, PAUSED),
+            Command::ForgetPeer(number) => {
+                let peer = *number;
+                state.unlist_peer(peer);
+                state.host.tenant(peer).dropped = Some(number);
+                forget_if_done(state, peer);
+            }
         }
-        true
     }
+    true
 }
 
 impl Tables {
@@ -89,5 +100,6 @@ impl Tables {
         if mailbox.has_work() {
             self.list(peer);
         }
+        self.common.claims.release(object.id());
     }
 }

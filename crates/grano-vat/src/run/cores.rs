@@ -37,7 +37,7 @@ impl Vat {
         let tables = &mut self.lock().host;
         tables.cores.blocked = blocked;
         if !tables.cores.line.is_empty() {
-            self.env.count_blocked_threads();
+            tables.env.count_blocked_threads();
         }
     }
 }

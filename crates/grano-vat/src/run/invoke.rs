@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::ready;
 
-use grano_proto::{Duty, PeerId, Reason, Resource, Start};
+use grano_proto::{Duty, PeerId, Reason, Resource, Start, WorkerId};
 use grano_wire::{CallOptions, Error, ErrorKind, ObjectId, Result};
 
 use crate::call::{Recipient, Responder, Upstream};
@@ -25,11 +25,12 @@ use crate::vat::{Links, State};
 const USUAL_STATE: usize = 256;
 
 /// Counts a method that has started and not ended against its peer, however it ends. With its object, if it holds that.
-pub(crate) struct Running(Arc<Peer>, usize, Option<(Arc<Object>, Method)>);
+pub(crate) struct Running(Arc<Peer>, usize, Option<(Arc<Object>, Method)>, WorkerId);
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.0.vat.command(Command::MethodEnded(self.0.clone(), self.1, self.2.take()));
+        let ended = Command::MethodEnded(self.0.clone(), self.1, self.2.take());
+        self.0.vat.command_at(self.0.vat.workers.get(self.3), ended);
     }
 }
 
@@ -55,9 +56,9 @@ impl Peer {
 
     /// Locks the vat, if a method that would go on after its turn may start.
     fn admit_method(&self, turn: &Turn) -> Result<Links<'_>> {
-        let mut state = self.vat.lock();
+        let mut state = self.vat.lock_at(turn.object().id());
         // Methods that have just ended may still be counted.
-        state.obey(&self.vat);
+        state.obey();
         let admitted = [Resource::RunningMethods, Resource::RunningBytes]
             .into_iter()
             .try_for_each(|resource| state.accounts.admit(self.id, resource, 0));
@@ -85,13 +86,17 @@ impl Peer {
         bytes: usize,
         method: Option<(Arc<Object>, Method)>,
     ) -> Running {
+        state.host.tenant(self.id).methods += 1;
         state.accounts.add(self.id, Resource::RunningMethods, 1);
         state.accounts.add(self.id, Resource::RunningBytes, bytes);
+        if let Some((object, _)) = &method {
+            state.host.common.claims.take(object.id(), state.host.id);
+        }
         if let Some((object, Method { exclusive: false, .. })) = &method {
             *state.host.tenant(self.id).mailbox.readers.entry(object.id()).or_default() += 1;
             object.set(READ, true);
         }
-        Running(self.clone(), bytes, method)
+        Running(self.clone(), bytes, method, state.host.id)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano_proto::{Declined, PeerId, Resource};
+use grano_proto::{Declined, PeerId};
 use grano_wire::{Result, Time};
 
 use crate::call::slot::Notice;
@@ -19,6 +19,7 @@ use crate::run::schedule::{
 };
 use crate::turn::Context;
 use crate::vat::{Links, State, Tables, Vat};
+use crate::workers::Worker;
 
 /// Work that may run user code, and so waits until the lock is released.
 pub(crate) enum Effect {
@@ -60,7 +61,7 @@ impl Vat {
 
     /// Whether it may have anything to do.
     pub fn has_protocol_jobs(&self) -> bool {
-        has_protocol_jobs(&self.state.lock())
+        has_protocol_jobs(&self.workers.current().state.lock())
     }
 
     /// Like [`Vat::run`], but only for the steps of hand-offs.
@@ -70,10 +71,20 @@ impl Vat {
 
     /// Whether [`Vat::run`] may have anything to do.
     pub fn has_jobs(&self) -> bool {
-        if !self.commands.is_empty() {
+        self.has_jobs_at(self.workers.current())
+    }
+
+    /// Whether results that this worker's links have brought have yet to reach their callers. Another worker may not
+    /// carry those links until then, or a later result could pass them.
+    pub fn has_results(&self) -> bool {
+        self.lock().host.effects.iter().any(|effect| matches!(effect, Effect::Complete(..)))
+    }
+
+    pub(crate) fn has_jobs_at(&self, worker: &Worker) -> bool {
+        if !worker.inbox.is_empty() {
             return true;
         }
-        let state = self.state.lock();
+        let state = worker.state.lock();
         let Tables { runnable, effects, next_wake, cores, .. } = &*state.host;
         runnable.iter().any(|peers| !peers.is_empty())
             || !effects.is_empty()
@@ -84,7 +95,7 @@ impl Vat {
 
     /// Whether [`Vat::run_urgent`] may.
     pub fn has_urgent_jobs(&self) -> bool {
-        let state = self.state.lock();
+        let state = self.workers.current().state.lock();
         state.has_checks() || !state.host.runnable[URGENT].is_empty()
     }
 
@@ -95,7 +106,7 @@ impl Vat {
     ) -> usize {
         let (mut done, mut effects, mut state) = (0, Vec::new(), self.links());
         loop {
-            let (now, has_more) = (state.host.last_seen, state.obey(self));
+            let (now, has_more) = (state.host.last_seen, state.obey());
             if now >= state.host.next_wake {
                 state.host.wake_sleepers(false);
             }
@@ -134,6 +145,7 @@ impl Vat {
         let (Some(entered), Some(delivery)) = (entered, next) else {
             return state.unlocked(|| ());
         };
+        let object = delivery.object().id();
         invoke::open(
             state,
             peer,
@@ -141,6 +153,7 @@ impl Vat {
             #[inline(always)]
             |state, context, call, underway| self.start_turn(state, peer, context, call, (entered, underway)),
         );
+        state.host.common.claims.release(object);
     }
 
     #[inline(always)]
@@ -153,13 +166,11 @@ impl Vat {
         (entered, underway): (Entered, Underway),
     ) {
         let now = state.host.last_seen;
-        let has_tasks = !state.host.tenant(peer).tasks.is_empty();
-        let methods = if has_tasks { state.accounts.used(peer, Resource::RunningMethods) } else { 0 };
         let tenant = state.host.tenant(peer);
-        tenant.polls_due = tenant.tasks.len().min(methods).min(POLLS_PER_MESSAGE);
+        tenant.polls_due = tenant.tasks.len().min(tenant.methods).min(POLLS_PER_MESSAGE);
         tenant.starting += 1;
         tenant.mailbox.delivered += 1;
-        tenant.mailbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
+        tenant.throttle.iter().for_each(|throttle| throttle.count(now));
         let (target, start) = self.as_job(
             state,
             peer,
@@ -201,7 +212,7 @@ impl Vat {
             #[inline(always)]
             || {
                 if is_slow {
-                    self.env.expect_slow_job();
+                    self.workers.current().inbox.env.expect_slow_job();
                 }
                 job()
             },

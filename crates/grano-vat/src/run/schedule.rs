@@ -1,7 +1,7 @@
 //! Choosing the next job, fairly between peers.
 
 use std::collections::VecDeque;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_task::Runnable;
@@ -13,9 +13,11 @@ use crate::cap::object::BUSY;
 use crate::mailbox::Mailbox;
 use crate::peer::Peer;
 use crate::run::Effect;
+use crate::run::ending::Ending;
+use crate::run::throttle::Throttle;
 use crate::vat::{State, Tables};
 
-/// The part of a peer that is behind the vat's lock.
+/// One worker's part of a peer.
 #[derive(Default)]
 pub(crate) struct Tenant {
     pub peer: Weak<Peer>,
@@ -32,16 +34,19 @@ pub(crate) struct Tenant {
     /// Threads that are running its jobs, and how many of those jobs are turns.
     pub running: usize,
     pub starting: usize,
+    /// Its methods that have started here, and go on after their turn.
+    pub methods: usize,
     /// A slow job raises it, and each quick one lowers it.
     pub slowness: u8,
     /// It is in [`Cores::line`](super::Cores::line).
     pub awaits_core: bool,
     /// When a one-way message last came from another node, on [`Tables::awake`].
     pub last_send: Option<Duration>,
-    /// Set when no more turns are cleared: what waits for the last ones to start.
-    pub ending: Option<Vec<Box<dyn FnOnce() + Send>>>,
-    /// The peer has been freed, and this goes once it has no work left.
-    pub is_dropped: bool,
+    pub throttle: Option<Arc<Throttle>>,
+    /// Set when no more turns are cleared.
+    pub ending: Option<Ending>,
+    /// Set when the peer has been freed. This goes once it has no work left.
+    pub dropped: Option<Arc<PeerId>>,
 }
 
 pub(crate) const URGENT: usize = 0;
@@ -205,20 +210,28 @@ fn next_in_line<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> 
 /// Frees the number of a dropped peer, once its last objects have been disposed of.
 pub(crate) fn forget_if_done(state: &mut State, peer: PeerId) {
     let tenant = state.host.tenant(peer);
-    if tenant.is_dropped
+    if tenant.dropped.is_some()
         && tenant.running == 0
         && tenant.is_listed == [false; 3]
         && !tenant.awaits_core
         && tenant.remains.is_empty()
     {
+        let is_last = tenant.dropped.take().and_then(Arc::into_inner).is_some();
         state.host.tenants[peer.0 as usize] = None;
         state.host.sleepers.remove(&peer);
         state.host.own_peer.take_if(|own| *own == peer);
-        state.forget_peer(peer);
+        if is_last && let Some(vat) = state.host.vat.upgrade() {
+            crate::flat::run(move || vat.lock_all().forget_peer(peer));
+        }
     }
 }
 
 impl Tenant {
+    pub fn for_new_worker(&self) -> Option<Box<Tenant>> {
+        let (peer, throttle, ending) = (self.peer.clone(), self.throttle.clone(), self.ending.clone());
+        (peer.strong_count() > 0).then(|| Box::new(Tenant { peer, throttle, ending, ..Tenant::default() }))
+    }
+
     #[inline]
     fn has_mail(&self) -> bool {
         self.ending.is_none() && self.mailbox.has_work()
@@ -226,7 +239,7 @@ impl Tenant {
 
     #[inline]
     fn throttled_until(&self, now: Time) -> Option<Time> {
-        self.mailbox.throttle.map(|(_, due)| due).filter(|&due| now < due)
+        self.throttle.as_ref().map(|throttle| throttle.due()).filter(|&due| now < due)
     }
 
     /// Its next kind of work in that line. The kinds take turns.
@@ -266,6 +279,15 @@ impl Tables {
     #[inline]
     pub(crate) fn tenant(&mut self, peer: PeerId) -> &mut Tenant {
         self.tenants[peer.0 as usize].as_mut().expect("a peer's work keeps it")
+    }
+
+    /// False once the peer has been freed, and this worker has done with it.
+    pub(crate) fn has_tenant(&self, peer: PeerId) -> bool {
+        matches!(self.tenants.get(peer.0 as usize), Some(Some(_)))
+    }
+
+    pub(crate) fn live_peer(&self, peer: PeerId) -> Option<Arc<Peer>> {
+        self.tenants.get(peer.0 as usize)?.as_ref()?.peer.upgrade()
     }
 
     #[inline]
@@ -326,6 +348,7 @@ impl Tables {
     #[inline(always)]
     pub(crate) fn finish(&mut self, peer: PeerId, began: Time, turn: Option<Option<Cap>>) {
         let tenant = self.end_job(peer, began);
+        let ending = tenant.ending.as_ref().filter(|_| turn.is_some()).cloned();
         if let Some(target) = turn {
             tenant.starting -= 1;
             target
@@ -334,20 +357,13 @@ impl Tables {
                 .into_iter()
                 .for_each(|object| tenant.mailbox.release(object, BUSY));
         }
-        let is_ending = tenant.ending.is_some();
         let has_work = || tenant.mailbox.has_work() || !tenant.tasks.is_empty() || !tenant.remains.is_empty();
-        if !tenant.is_in_its_lines() && (has_work() || tenant.is_dropped || tenant.mailbox.has_yielded) {
+        if !tenant.is_in_its_lines() && (has_work() || tenant.dropped.is_some() || tenant.mailbox.has_yielded)
+        {
             self.add_to_lines(peer);
         }
-        if is_ending {
-            self.end_if_due(peer);
-        }
-    }
-
-    pub(crate) fn end_if_due(&mut self, peer: PeerId) {
-        let tenant = self.tenant(peer);
-        if let Some(ending) = tenant.ending.as_mut().filter(|_| tenant.starting == 0).map(std::mem::take) {
-            ending.into_iter().for_each(|then| self.push(Effect::Chore(then)));
+        if let Some(ending) = ending {
+            self.count_last_turn(&ending);
         }
     }
 

@@ -79,7 +79,7 @@ impl Peer {
         self: &Arc<Self>,
         future: impl Future<Output = T> + Send + 'static,
     ) -> (Runnable, Task<T>) {
-        let (peer, future) = (self.clone(), self.vat.tasks.list(future));
+        let (peer, future) = (self.clone(), self.vat.workers.current().tasks.list(future));
         let schedule = move |runnable| peer.schedule(runnable);
         async_task::Builder::new().propagate_panic(true).spawn(|()| future, schedule)
     }
@@ -87,11 +87,13 @@ impl Peer {
     /// A task may be woken at any moment, so this never waits for the lock. Those of a vat that has closed go by
     /// its commands, where they are cancelled.
     fn schedule(&self, task: Runnable) {
-        if self.vat.tasks.are_cancelled() {
+        if self.vat.are_tasks_cancelled() {
             self.vat.command(Command::Task(Some(self.id), task));
         } else if CATCH.is_set() && CATCH.with(|catch| catch.vat == Arc::as_ptr(&self.vat)) {
             CATCH.with(|catch| catch.task.set(Some((self.id, task))));
-        } else if let Some(mut state) = self.vat.state.try_lock().filter(|state| !state.host.is_closed) {
+        } else if let Some(mut state) =
+            self.vat.workers.current().state.try_lock().filter(|state| !state.host.is_closed)
+        {
             state.host.queue_task(self.id, task);
         } else {
             self.vat.command(Command::Task(Some(self.id), task));

@@ -15,7 +15,9 @@ use crate::call::slot;
 /// The most room for waiting tasks that is kept once none waits.
 const SPARE_PLACES: usize = 4096;
 
+/// Those that one worker has spawned.
 #[derive(Default)]
+#[repr(align(64))]
 pub(crate) struct Tasks {
     waiting: Mutex<Slab<Waker>>,
     are_cancelled: AtomicBool,
@@ -67,9 +69,12 @@ impl Tasks {
         self.are_cancelled.load(SeqCst)
     }
 
-    /// Drops every task, and with them the methods that wait.
+    /// Has each task dropped when it is next woken, and with them the methods that wait.
     pub fn cancel(&self) {
         self.are_cancelled.store(true, SeqCst);
+    }
+
+    pub fn wake_all(&self) {
         let waiting: Vec<_> = self.waiting.lock().iter().map(|(_, task)| task.clone()).collect();
         waiting.into_iter().for_each(Waker::wake);
     }

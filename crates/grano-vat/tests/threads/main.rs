@@ -3,6 +3,8 @@
 //!
 //! The clock moves only when a test moves it, so a slow machine changes nothing but the interleaving.
 
+mod staged;
+
 use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -13,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use grano_vat::{
     BoxFuture, Call, Cap, Config, Cursor, Env, Error, ErrorKind, Gate, GateSpec, LONGEST_LAPSE, LinkId,
-    Method, Payload, Peer, SecretKey, Servant, Tenure, Time, Vat, turn,
+    Method, Payload, Peer, SecretKey, Servant, Tenure, Time, Vat, WorkerId, as_worker, turn,
 };
 use parking_lot::Mutex;
 
@@ -37,6 +39,10 @@ impl Env for Clock {
     }
 
     fn wake(&self) {}
+
+    fn max_workers(&self) -> usize {
+        DRIVERS
+    }
 
     fn max_threads(&self) -> usize {
         DRIVERS
@@ -126,8 +132,8 @@ fn key(seed: u8) -> SecretKey {
 }
 
 impl Nodes {
-    /// With three sets of peers.
-    fn new() -> (Nodes, [Rig; 3]) {
+    /// With so many workers each, and three sets of peers.
+    fn new(workers: usize) -> (Nodes, [Rig; 3]) {
         let clock = Arc::new(Clock(1.into()));
         let node = |seed| Vat::new(Config::default(), key(seed), vec!["here:1".into()], clock.clone());
         let (client, host) = (node(1), node(2));
@@ -139,6 +145,9 @@ impl Nodes {
             let door = alice.root_of(&host.contact(), carol.key());
             Rig { clock: clock.clone(), alice, carol, dave, door, offers }
         });
+        for node in [&client, &host] {
+            (1..workers).for_each(|_| _ = node.add_worker(clock.clone()).unwrap());
+        }
         let dialled = client.links().open_link(&host.key()).unwrap();
         let hello = client.links().hello(dialled).unwrap();
         let accepted = host.links().accept(client.key(), &hello);
@@ -177,23 +186,32 @@ struct Rig {
 }
 
 impl Rig {
-    /// Runs `round` over and over on three threads, while four others drive the nodes.
+    /// Runs `round` over and over on three threads, while four others drive the nodes: first as one worker, and then
+    /// as each of four in turn. Any of them may read the next batch.
     fn race(round: impl Fn(&Rig, usize) + Sync) {
-        let ((nodes, rigs), done) = (Nodes::new(), AtomicBool::new(false));
-        scope(|threads| {
-            for _ in 0..DRIVERS {
-                threads.spawn(|| {
-                    while !done.load(SeqCst) {
-                        if !nodes.drive() {
-                            std::thread::sleep(Duration::from_micros(20));
-                        }
-                    }
-                });
+        [1, DRIVERS].into_iter().for_each(|workers| Rig::race_on(workers, &round));
+    }
+
+    fn race_on(workers: usize, round: &(impl Fn(&Rig, usize) + Sync)) {
+        let ((nodes, rigs), done) = (Nodes::new(workers), AtomicBool::new(false));
+        let worker = |n: usize| WorkerId((n % workers) as u8);
+        let drive = |first: usize| {
+            for pass in (first..).take_while(|_| !done.load(SeqCst)) {
+                if !as_worker(worker(pass), || nodes.drive()) {
+                    std::thread::sleep(Duration::from_micros(20));
+                }
             }
-            let round = &round;
+        };
+        scope(|threads| {
+            for n in 0..DRIVERS {
+                threads.spawn(move || drive(n));
+            }
             let racers: Vec<_> = rigs
                 .iter()
-                .map(|rig| threads.spawn(move || (0..ROUNDS).for_each(|n| round(rig, n))))
+                .map(|rig| {
+                    threads
+                        .spawn(move || (0..ROUNDS).for_each(|n| as_worker(worker(n / 3), || round(rig, n))))
+                })
                 .collect();
             let outcomes: Vec<_> = racers.into_iter().map(|racer| racer.join()).collect();
             done.store(true, SeqCst);
@@ -524,7 +542,7 @@ fn a_revocation_waits_for_a_turn_that_its_holder_has_cleared() {
 
 #[test]
 fn a_held_gate_s_lapse_is_not_reported_under_a_cleared_turn() {
-    let (nodes, [rig, ..]) = Nodes::new();
+    let (nodes, [rig, ..]) = Nodes::new(1);
     let settle = || (0..4).for_each(|_| while nodes.drive() {});
     let (pause, diary) = (Arc::new(Barrier::new(2)), Arc::<Diary>::default());
     let import = rig.share(rig.dave.host(Box::new(Hesitant(pause.clone(), Counter(diary.clone())))));
