@@ -16,6 +16,7 @@ use tracing::info;
 use crate::address::own_hints;
 use crate::address_book::{AddressBook, Resolver};
 use crate::config::NetConfig;
+use crate::crew::{Crew, FIRST, Spreading};
 use crate::env::SystemEnv;
 use crate::network::Network;
 use crate::pool::WorkerPool;
@@ -33,7 +34,7 @@ pub struct Driver {
     pub(crate) runtime: Arc<Runtime>,
     port: Arc<Port>,
     addresses: Arc<AddressBook>,
-    counters: Arc<Counters>,
+    pub(crate) crew: Arc<Crew>,
     switchboard: Arc<Mutex<Switchboard>>,
     stopping: Once,
 }
@@ -60,6 +61,8 @@ impl Driver {
 
         let env = Arc::new(SystemEnv::new(poll.registry(), WorkerPool::new(net.threads, counters.clone())?)?);
         let vat = Vat::new(config, key.clone(), hints, env.clone());
+        let crew = Crew::new(vat.clone(), key.clone(), port.clone(), env.clone());
+        let spreading = Spreading::new(crew.clone(), net.has_restless_workers);
         let resolver = Resolver::new(addresses.clone(), counters.clone(), env.wakeup.clone());
         let datagrams = Transport::new(vat.clone(), &key, rand::random()).with_relays(net.relays);
         let switchboard = datagrams.switchboard().clone();
@@ -69,12 +72,13 @@ impl Driver {
             datagrams,
             poll.registry(),
             port.clone(),
-            resolver,
+            (resolver, spreading),
             counters.clone(),
         )?;
-        let shard = Shard::new(vat.clone(), env.clone(), counters.clone(), poll, network)?;
-        let runtime = Runtime::start(vat, env, shard)?;
-        Ok(Self { runtime, port, addresses, counters, switchboard, stopping: Once::new() })
+        let runtime = Runtime::new(vat.clone(), env.clone(), FIRST);
+        *runtime.shard.lock() = Some(Shard::new(vat, env, poll, Box::new(network))?);
+        runtime.start()?;
+        Ok(Self { runtime, port, addresses, crew, switchboard, stopping: Once::new() })
     }
 
     /// The vat that this runs.
@@ -106,17 +110,17 @@ impl Driver {
 
     /// What the driver has done so far.
     pub fn stats(&self) -> NetStats {
-        self.counters.snapshot()
+        self.crew.stats()
     }
 
     /// For benchmarks: from now on, each packet that is sent or received holds the node up for this long.
     pub fn set_packet_cost(&self, cost: Duration) {
-        self.counters.toll.set_price(cost);
+        self.crew.envs().for_each(|env| env.counters.toll.set_price(cost));
     }
 
     /// A timer that is precise to microseconds. A task of this node wakes from it with no switch of thread.
     pub fn sleep_until(&self, deadline: Instant) -> Sleep {
-        Sleep::new(self.runtime.env.timers.clone(), deadline)
+        Sleep::new(self.crew.env_for_timer().timers.clone(), deadline)
     }
 
     /// Blocks until the sends and replies that the node has accepted have arrived or their links have
@@ -147,8 +151,8 @@ impl Driver {
                 port.free();
                 runtime.vat.close();
             }
-            let counters = self.counters.clone();
-            let finish = move || wind_down(&runtime, &port, &counters);
+            let crew = self.crew.clone();
+            let finish = move || wind_down(&runtime, &port, &crew);
             match Builder::new().name("grano-shutdown".into()).spawn(finish.clone()) {
                 Ok(closer) => wait_briefly_until(|| !may_block || closer.is_finished()),
                 Err(_) => finish(),
@@ -163,17 +167,19 @@ fn clear_out(runtime: &Runtime, port: &Port) {
     wait_until(runtime.vat.clear_out());
 }
 
-fn wind_down(runtime: &Runtime, port: &Port, counters: &Counters) {
+fn wind_down(runtime: &Runtime, port: &Port, crew: &Crew) {
     clear_out(runtime, port);
     // A fence always comes within a lease.
     wait_until(|| runtime.vat.is_fenced());
-    wait_briefly_until(|| counters.connections.get() == 0);
+    wait_briefly_until(|| crew.stats().connections == 0);
     runtime.stop();
-    wait_briefly_until(|| runtime.env.pool.threads() == 0);
+    crew.stop();
+    wait_briefly_until(|| crew.envs().all(|env| env.pool.threads() == 0));
     runtime.shard.lock().take();
-    counters.connections.set(0);
+    crew.others().for_each(|other| drop(other.shard.lock().take()));
+    crew.envs().for_each(|env| env.counters.connections.set(0));
     runtime.vat.halt();
-    runtime.env.timers.clear();
+    crew.envs().for_each(|env| env.timers.clear());
 }
 
 impl Drop for Driver {

@@ -6,27 +6,50 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
-use grano_vat::{Env, Runnable, Time};
+use grano_vat::{Env, MAX_WORKERS, Runnable, Time};
 use mio::Registry;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::census::Census;
+use crate::crew::Desk;
+use crate::output::Overlaps;
 use crate::pool::WorkerPool;
+use crate::stats::Counters;
 use crate::timers::Timers;
 use crate::tokio_context;
 use crate::wakeup::Wakeup;
 
+/// One worker's.
 pub(crate) struct SystemEnv {
     pub(crate) wakeup: Arc<Wakeup>,
     pub(crate) timers: Arc<Timers>,
     pub(crate) pool: WorkerPool,
     pub(crate) census: Census,
+    pub(crate) desk: Desk,
+    pub(crate) counters: Arc<Counters>,
+    pub(crate) overlaps: Arc<Overlaps>,
 }
 
 impl SystemEnv {
     pub(crate) fn new(registry: &Registry, pool: WorkerPool) -> io::Result<Self> {
-        let wakeup = Arc::new(Wakeup::new(registry)?);
-        Ok(Self { timers: Arc::new(Timers::new(wakeup.clone())), wakeup, pool, census: Census::default() })
+        let (wakeup, counters) = (Arc::new(Wakeup::new(registry)?), pool.counters.clone());
+        let (census, desk, overlaps) = Default::default();
+        Ok(Self {
+            timers: Arc::new(Timers::new(wakeup.clone())),
+            wakeup,
+            pool,
+            census,
+            desk,
+            counters,
+            overlaps,
+        })
+    }
+
+    /// For another worker of the same node.
+    pub(crate) fn sibling(&self, registry: &Registry) -> io::Result<Self> {
+        let sibling = Self::new(registry, self.pool.sibling()?)?;
+        sibling.counters.toll.set_price(self.counters.toll.price());
+        Ok(Self { overlaps: self.overlaps.clone(), ..sibling })
     }
 }
 
@@ -74,12 +97,16 @@ impl Env for SystemEnv {
         let _ = DISCARDED.0.send(task);
     }
 
+    fn max_workers(&self) -> usize {
+        self.pool.parallelism().min(MAX_WORKERS)
+    }
+
     fn max_threads(&self) -> usize {
         self.pool.max_running()
     }
 
     fn max_computing(&self) -> usize {
-        self.pool.parallelism()
+        self.pool.cores()
     }
 
     fn count_blocked_threads(&self) {

@@ -9,6 +9,9 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::hash::Hash;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -42,8 +45,23 @@ pub struct OutputRule<Link> {
     ordinary: BinaryHeap<Reverse<(Time, u64, Link)>>,
     /// Keeps links that are due at one time in the order of their offers.
     offers: u64,
-    /// Each overlap moves this ahead of the present.
-    overlaps_until: Time,
+    overlaps: Arc<Overlaps>,
+}
+
+/// A time that each overlap, at any of a node's workers, moves ahead of the present.
+#[derive(Default)]
+pub(crate) struct Overlaps(AtomicU64);
+
+impl Overlaps {
+    /// One that coincides with another may go uncounted.
+    fn count(&self, now: Time) {
+        let until = (Time(self.0.load(Relaxed)).max(now) + OVERLAP_GAP).min(now + LONGEST_LEAD);
+        self.0.store(until.0, Relaxed);
+    }
+
+    fn are_frequent(&self, now: Time) -> bool {
+        Time(self.0.load(Relaxed)) > now + BUSY_LEAD
+    }
 }
 
 #[derive(Default)]
@@ -57,8 +75,14 @@ struct LinkState {
 
 impl<Link: Ord> Default for OutputRule<Link> {
     fn default() -> Self {
+        Self::sharing(Arc::default())
+    }
+}
+
+impl<Link: Ord> OutputRule<Link> {
+    pub(crate) fn sharing(overlaps: Arc<Overlaps>) -> Self {
         let (links, urgent, ordinary) = Default::default();
-        Self { links, urgent, ordinary, offers: 0, overlaps_until: Time(0) }
+        Self { links, urgent, ordinary, offers: 0, overlaps }
     }
 }
 
@@ -81,14 +105,14 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         let overlaps = state.is_unanswered && urgency > Urgency::Upkeep;
         if overlaps && state.last_overlap.is_none_or(|last| now >= last + LINK_OVERLAP_GAP) {
             state.last_overlap = Some(now);
-            self.overlaps_until = (self.overlaps_until.max(now) + OVERLAP_GAP).min(now + LONGEST_LEAD);
+            self.overlaps.count(now);
         }
         let last_offer = state.last_offer.replace(now);
         let wait = match urgency {
             Urgency::Urgent => return self.urgent.push_back(link),
             Urgency::Plenty => Duration::ZERO,
             Urgency::Normal | Urgency::Upkeep => {
-                let is_busy = self.overlaps_until > now + BUSY_LEAD;
+                let is_busy = self.overlaps.are_frequent(now);
                 let is_streaming = is_busy && state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD);
                 let is_active = last_offer.is_some_and(|last| now < last + SILENT_WAITS * hold);
                 let busy_wait = (round_trip / WAITS_IN_ROUND_TRIP).clamp(BUSY_WAIT, LONGEST_PATH_WAIT);
@@ -141,7 +165,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
 
     /// Whether the node should wake every `BUSY_TICK`, and not for each packet.
     pub fn is_busy(&self, now: Time) -> bool {
-        self.overlaps_until > now + BUSY_LEAD
+        self.overlaps.are_frequent(now)
     }
 }
 

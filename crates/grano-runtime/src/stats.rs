@@ -1,8 +1,9 @@
 //! Counters of what the driver has done.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use grano_transport::{Census, PacketCause};
+use grano_transport::{Census, PacketCause, Totals};
 
 use crate::toll::Toll;
 
@@ -39,6 +40,14 @@ macro_rules! counters {
             $(pub(crate) $name: Counter,)*
             /// The transport's own count.
             pub(crate) sealed: Census<Counter>,
+        }
+
+        impl NetStats {
+            /// Adds another worker's.
+            pub(crate) fn plus(self, other: NetStats) -> NetStats {
+                let sealed = std::array::from_fn(|cause| self.sealed[cause] + other.sealed[cause]);
+                NetStats { $($name: self.$name + other.$name,)* sealed }
+            }
         }
 
         impl Counters {
@@ -96,9 +105,26 @@ counters! {
     wakeups,
     /// Times that a slow method made another thread take the sockets over.
     takeovers,
+    /// Times that a link was given to a further worker, because another was nearly full.
+    links_moved,
 }
 
 impl Counters {
+    /// Takes over a transport's totals, of which `reported` has been counted already.
+    pub(crate) fn report(&self, new: Totals, reported: &mut Totals, tcp_connections: usize) {
+        self.connections.set(new.connections + tcp_connections);
+        self.tcp_connections.set(tcp_connections);
+        let old = std::mem::replace(reported, new);
+        if new != old {
+            self.dials.add((new.dials - old.dials) as usize);
+            self.handshakes.add((new.handshakes - old.handshakes) as usize);
+            self.handshakes_failed.add((new.handshakes_failed - old.handshakes_failed) as usize);
+            self.packets_lost.set(new.lost as usize);
+            self.repeats.set(new.sent[PacketCause::Parity as usize] as usize);
+            self.sealed.iter().zip(new.sent).for_each(|(counter, sent)| counter.set(sent as usize));
+        }
+    }
+
     pub(crate) fn sent(&self, packets: usize, bytes: usize) {
         self.packets_sent.add(packets);
         self.bytes_sent.add(bytes);

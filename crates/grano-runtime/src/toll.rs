@@ -1,6 +1,7 @@
 //! Makes each packet cost time, as on a small virtual machine whose tunnel shares its one core.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// A shorter sleep would mostly overshoot.
@@ -16,6 +17,10 @@ pub(crate) struct Toll {
 impl Toll {
     pub(crate) fn set_price(&self, price: Duration) {
         self.price_nanos.store(price.as_nanos() as i64, Relaxed);
+    }
+
+    pub(crate) fn price(&self) -> Duration {
+        Duration::from_nanos(self.price_nanos.load(Relaxed) as u64)
     }
 
     /// Holds the thread that owns the sockets for as long as `packets` cost.

@@ -1,5 +1,7 @@
 //! A node's connections: which one a datagram is for, which one carries a link, and their timers.
 
+mod detached;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tracing::debug;
 
+pub use self::detached::Detached;
 use crate::admission::{Initiation, Rate};
 use crate::allowance::{Allowance, Metered};
 use crate::census::Census;
@@ -94,6 +97,9 @@ pub struct Transport {
     entries: HashMap<ConnectionId, Box<Entry>>,
     /// Each link's connections. The last carries its batches, and the others only listen.
     links: HashMap<LinkId, SmallVec<[ConnectionId; MAX_CONNECTIONS]>>,
+    /// The connections that siblings have, and where their links were.
+    away: HashMap<ConnectionId, LinkId>,
+    addresses_away: HashMap<LinkId, Address>,
     timers: BinaryHeap<Reverse<(Time, ConnectionId)>>,
     next_tidy: Time,
     changed: VecDeque<LinkId>,
@@ -121,6 +127,8 @@ impl Transport {
             handshakes: Handshakes::new(key),
             entries: HashMap::default(),
             links: HashMap::default(),
+            away: HashMap::default(),
+            addresses_away: HashMap::default(),
             timers: BinaryHeap::new(),
             next_tidy: Time(0),
             changed: VecDeque::new(),
@@ -145,7 +153,8 @@ impl Transport {
 
     /// Where `link`'s other end has last proved to be, with no relay between.
     pub fn address_of(&self, link: LinkId) -> Option<Address> {
-        let entries = self.links.get(&link)?.iter().map(|id| &self.entries[id]);
+        let Some(ids) = self.links.get(&link) else { return self.addresses_away.get(&link).copied() };
+        let entries = ids.iter().map(|id| &self.entries[id]);
         let proved = entries.filter(|it| it.allowance.is_none() && it.connection.way.label.is_none());
         proved.max_by_key(|it| it.connection.last_heard).map(|it| it.connection.way.address)
     }
@@ -209,7 +218,7 @@ impl Transport {
     fn new_id(&mut self) -> ConnectionId {
         loop {
             let id = self.shared.secret.draw();
-            if !self.entries.contains_key(&id) && !self.handshakes.has(id) {
+            if !self.entries.contains_key(&id) && !self.away.contains_key(&id) && !self.handshakes.has(id) {
                 return id;
             }
         }
@@ -471,6 +480,23 @@ impl Transport {
 
     /// Sends whatever has become due: answers, acknowledgements, parity, repairs and output that was waiting.
     pub fn send(&mut self, socket: &mut dyn Socket, now: Time) {
+        self.serve_timers(socket, now);
+        if self.handshakes.admission.deadline() <= now {
+            let id = self.new_id();
+            for outcome in self.handshakes.answer(&self.vat, context!(self, socket, now), id) {
+                match outcome {
+                    Outcome::Opened(opened) => self.add(*opened),
+                    Outcome::Repeated(id) => {
+                        self.entries.get_mut(&id).into_iter().for_each(|it| it.earn(socket))
+                    }
+                }
+            }
+        }
+        self.handshakes.beacons.review(&self.vat, now);
+        self.tidy_if_due(socket, now);
+    }
+
+    fn serve_timers(&mut self, socket: &mut dyn Socket, now: Time) {
         let mut due = SmallVec::<[ConnectionId; 16]>::new();
         while self.first_timer() <= now && (self.shared.lag.is_zero() || due.len() < DUE_WHILE_BEHIND) {
             due.extend(self.timers.pop().map(|Reverse((_, id))| id));
@@ -488,18 +514,9 @@ impl Transport {
             }
             entry.set_timer(id, &mut self.timers);
         }
-        if self.handshakes.admission.deadline() <= now {
-            let id = self.new_id();
-            for outcome in self.handshakes.answer(&self.vat, context!(self, socket, now), id) {
-                match outcome {
-                    Outcome::Opened(opened) => self.add(*opened),
-                    Outcome::Repeated(id) => {
-                        self.entries.get_mut(&id).into_iter().for_each(|it| it.earn(socket))
-                    }
-                }
-            }
-        }
-        self.handshakes.beacons.review(&self.vat, now);
+    }
+
+    fn tidy_if_due(&mut self, socket: &mut dyn Socket, now: Time) {
         if self.next_tidy <= now {
             self.next_tidy = now + TIDY_GAP;
             self.tidy(socket, now);

@@ -1,6 +1,7 @@
 //! Real nodes on loopback.
 
 mod connections;
+mod crew;
 mod datagrams;
 mod driver;
 mod relay;

@@ -137,6 +137,15 @@ impl Crowd {
         Some((member.shared, bytes))
     }
 
+    /// Gives up a sender's socket, if it has one.
+    pub(super) fn remove(&mut self, sender: SocketAddr, shared: usize) -> Option<Bound> {
+        self.senders.remove(&(sender, shared)).then_some(())?;
+        let (token, member) =
+            self.members.extract_if(|_, it| (it.sender, it.shared) == (sender, shared)).next()?;
+        self.ready.iter_mut().for_each(|ready| ready.retain(|it| *it != token));
+        Some(member.bound)
+    }
+
     /// Closes the sockets that are needed no more.
     pub(super) fn tidy(&mut self, now: Time) {
         let is_needless = |it: &Member| !it.bound.may_have_input && now > self.until.min(it.last_read + CALM);

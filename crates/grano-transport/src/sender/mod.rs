@@ -72,6 +72,11 @@ impl Shared {
         let versions = secret.fork();
         Self { secret, versions, lag, pool, held, lost: 0, sent: Census::default() }
     }
+
+    /// A batch keeps its version when its connection moves, and the limit on what is held is the node's.
+    pub fn sibling(&self, random: [u8; 32]) -> Self {
+        Self { versions: self.secret.fork(), held: self.held.clone(), ..Self::new(random) }
+    }
 }
 
 /// What a sender works with for one turn.

@@ -50,7 +50,7 @@ pub(crate) struct Tenant {
 }
 
 pub(crate) const URGENT: usize = 0;
-const ALL: usize = 1;
+pub(super) const ALL: usize = 1;
 const FREEING: usize = 2;
 /// How long one peer keeps the front of the line.
 const VISIT: Duration = Duration::from_micros(100);

@@ -6,14 +6,17 @@ use std::sync::Arc;
 use std::task::{self, Poll, Waker};
 
 use async_task::{Runnable, Task};
-use grano_proto::PeerId;
 use grano_proto::rules::Rule;
+use grano_proto::{PeerId, WorkerId};
 use pin_project_lite::pin_project;
 
 use crate::peer::Peer;
 use crate::run::Command;
+use crate::run::schedule::ALL;
 use crate::turn::Context;
 use crate::vat::{Tables, Vat};
+
+const MOST_SHARED: usize = 256;
 
 /// Takes a task that is woken by a thread which has its vat's lock.
 struct Catch {
@@ -97,6 +100,22 @@ impl Peer {
             state.host.queue_task(self.id, task);
         } else {
             self.vat.command(Command::Task(Some(self.id), task));
+        }
+    }
+}
+
+impl Vat {
+    /// Gives another worker about half of the tasks that are ready at this one.
+    pub fn share_tasks(&self, other: WorkerId) {
+        let (tables, mut seen) = (&mut *self.lock().host, 0);
+        for place in 0..tables.runnable[ALL].len().min(MOST_SHARED) {
+            let peer = tables.runnable[ALL][place];
+            let tasks = &mut tables.tenant(peer).tasks;
+            let before = seen / 2;
+            seen = (seen + tasks.len()).min(2 * MOST_SHARED);
+            for task in tasks.drain(tasks.len() - (seen / 2 - before)..) {
+                self.command_at(self.workers.get(other), Command::Task(Some(peer), task));
+            }
         }
     }
 }

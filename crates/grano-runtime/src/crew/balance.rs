@@ -1,0 +1,204 @@
+//! Which links should move to another worker. It has no clock or sockets of its own.
+//!
+//! A second worker costs wake-ups and cache misses, so one joins only when another is nearly full, and leaves when its
+//! load would fit elsewhere.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// A worker that uses this part of a core is nearly full.
+const FULL: f32 = 0.88;
+/// A smaller difference between two loads is not worth a move.
+const UNEVEN: f32 = 0.15;
+/// Two workers become one once their loads have added up to less than this for so many reviews.
+const LIGHT: f32 = 0.75;
+const LIGHT_REVIEWS: u32 = 50;
+/// A move shows in the loads after this many reviews.
+const SETTLING_REVIEWS: u32 = 3;
+/// A datagram costs about as much as this many bytes of messages.
+const DATAGRAM_BYTES: u64 = 100;
+
+/// How much a link has carried since the last review.
+#[derive(Clone, Default)]
+pub(super) struct Traffic(Arc<AtomicU64>);
+
+impl Traffic {
+    pub(super) fn count(&self, bytes: usize) {
+        self.0.fetch_add(bytes as u64 + DATAGRAM_BYTES, Relaxed);
+    }
+
+    pub(super) fn take(&self) -> u64 {
+        self.0.swap(0, Relaxed)
+    }
+}
+
+/// One worker, which need not have started.
+pub(super) struct Reading<Link> {
+    pub(super) load: f32,
+    /// Each with its traffic.
+    pub(super) links: Vec<(Link, u64)>,
+}
+
+pub(super) enum Move<Link> {
+    Link {
+        link: Link,
+        to: usize,
+    },
+    /// Half of those that are ready. Only a task that waits for replies follows the links by itself.
+    Tasks {
+        from: usize,
+        to: usize,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Balance {
+    settling: u32,
+    light: u32,
+}
+
+impl Balance {
+    /// It has been so many `reviews`' time since the last call.
+    pub(super) fn review<Link: Copy>(
+        &mut self,
+        mut workers: Vec<Reading<Link>>,
+        reviews: u32,
+    ) -> Vec<Move<Link>> {
+        self.settling = self.settling.saturating_sub(reviews);
+        if self.settling > 0 {
+            return Vec::new();
+        }
+        let mut moves = relieve(&mut workers);
+        let at_work = at_work(&workers);
+        if let &[to, .., from] = &at_work[..]
+            && moves.is_empty()
+            && workers[from].load >= FULL.max(workers[to].load + UNEVEN)
+        {
+            moves.push(Move::Tasks { from, to });
+        }
+        match at_work[..] {
+            [one, other, ..] if workers[one].load + workers[other].load < LIGHT && moves.is_empty() => {
+                self.light += reviews;
+                if self.light >= LIGHT_REVIEWS {
+                    let (to, from) = (one.min(other), one.max(other));
+                    moves.extend(workers[from].links.iter().map(|&(link, _)| Move::Link { link, to }));
+                }
+            }
+            _ => self.light = 0,
+        }
+        self.settling = if moves.is_empty() { 0 } else { SETTLING_REVIEWS };
+        moves
+    }
+}
+
+/// Evens each full worker out with an emptier one.
+fn relieve<Link: Copy>(workers: &mut [Reading<Link>]) -> Vec<Move<Link>> {
+    let mut moves = Vec::new();
+    let mut order: Vec<_> = (0..workers.len()).collect();
+    // One that is at work already and has half a core to spare comes before a new one.
+    let rank = |&it: &usize| if it > 0 && workers[it].links.is_empty() { 0.5 } else { workers[it].load };
+    order.sort_by(|one, other| rank(one).total_cmp(&rank(other)));
+    for (&to, &from) in order.iter().zip(order.iter().rev()).take(order.len() / 2) {
+        let mut gap = workers[from].load - workers[to].load;
+        let Reading { load, links } = &mut workers[from];
+        if *load < FULL {
+            break;
+        }
+        let total = links.iter().map(|it| it.1).sum::<u64>() as f32;
+        links.sort_by_key(|it| Reverse(it.1));
+        for &(link, traffic) in links.iter().filter(|it| it.1 > 0) {
+            let part = *load * traffic as f32 / total;
+            if part + UNEVEN <= gap {
+                gap -= 2. * part;
+                moves.push(Move::Link { link, to });
+            }
+        }
+    }
+    moves
+}
+
+/// The first worker and those that have links, the emptiest first.
+fn at_work<Link>(workers: &[Reading<Link>]) -> Vec<usize> {
+    let mut at_work: Vec<_> =
+        (0..workers.len()).filter(|&it| it == 0 || !workers[it].links.is_empty()).collect();
+    at_work.sort_by(|&one, &other| workers[one].load.total_cmp(&workers[other].load));
+    at_work
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Four workers, whose links each need that part of a core.
+    #[derive(Default)]
+    struct Node {
+        balance: Balance,
+        places: Vec<usize>,
+    }
+
+    impl Node {
+        /// Returns how many moves those reviews make, and each worker's load after them.
+        fn run(&mut self, needs: &[f32], reviews: usize) -> (usize, [f32; 4]) {
+            self.places.resize(needs.len(), 0);
+            let read = |places: &[usize], worker| {
+                let links = (0..needs.len()).filter(|&link| places[link] == worker);
+                let load = links.clone().map(|link| needs[link]).sum::<f32>().min(1.);
+                Reading { load, links: links.map(|link| (link, (needs[link] * 1e6) as u64)).collect() }
+            };
+            let mut count = 0;
+            for _ in 0..reviews {
+                let moves = self.balance.review((0..4).map(|it| read(&self.places, it)).collect(), 1);
+                count += moves.len();
+                for step in moves {
+                    if let Move::Link { link, to } = step {
+                        self.places[link] = to;
+                    }
+                }
+            }
+            (count, [0, 1, 2, 3].map(|it| read(&self.places, it).load))
+        }
+    }
+
+    #[test]
+    fn a_load_that_one_worker_can_carry_stays_there() {
+        assert_eq!(Node::default().run(&[0.1; 8], 1000).0, 0);
+    }
+
+    #[test]
+    fn a_lone_link_is_not_passed_around() {
+        assert_eq!(Node::default().run(&[3.], 1000).0, 0);
+    }
+
+    #[test]
+    fn a_surge_is_spread_in_a_few_reviews_and_then_stays_put() {
+        let mut node = Node::default();
+        let (_, loads) = node.run(&[0.2; 16], 7);
+        assert!(loads.iter().all(|&load| load < FULL), "{loads:?}");
+        assert_eq!(node.run(&[0.2; 16], 1000).0, 0);
+    }
+
+    #[test]
+    fn an_overload_moves_nothing_once_all_are_full() {
+        let mut node = Node::default();
+        assert_eq!(node.run(&[1.; 8], 10).1, [1.; 4]);
+        assert_eq!(node.run(&[1.; 8], 1000).0, 0);
+    }
+
+    #[test]
+    fn a_full_worker_whose_link_is_too_heavy_to_move_gives_up_tasks() {
+        let workers = [1., 0.4].map(|load| Reading { load, links: vec![((), 1)] });
+        assert!(matches!(Balance::default().review(workers.into(), 1)[..], [Move::Tasks { from: 0, to: 1 }]));
+    }
+
+    #[test]
+    fn every_link_comes_back_after_a_surge() {
+        for after in [0., 0.03] {
+            let mut node = Node::default();
+            node.run(&[0.2; 16], 100);
+            node.run(&[after; 16], 100);
+            assert_eq!(node.places, [0; 16]);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What workers leave for each other, and what each says of its load.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
+
+use crossbeam_queue::SegQueue;
+use grano_transport::{Address, Detached};
+use grano_vat::{LinkId, WorkerId};
+
+use super::balance::Traffic;
+use crate::env::SystemEnv;
+use crate::udp::Dedicated;
+use crate::worker::thread_cpu_time;
+
+/// Beyond this many letters, datagrams are dropped, as a full socket would drop them.
+const MOST_DATAGRAMS: usize = 1024;
+/// A load is measured over this long, and each reading counts as much as all before it.
+pub(super) const SPAN: Duration = Duration::from_millis(10);
+
+pub(super) enum Letter {
+    /// From the first worker.
+    Carry(Detached, Dedicated, Traffic),
+    GiveBack(LinkId),
+    /// To the first worker.
+    Returned(Detached, Dedicated),
+    /// A link has output at a worker that does not have it.
+    Unknown(LinkId),
+    /// It has come to the wrong worker's socket.
+    Datagram(Address, Vec<u8>),
+}
+
+#[derive(Default)]
+pub(crate) struct Desk {
+    pub(super) letters: SegQueue<Letter>,
+    /// The bits of an `f32`.
+    load: AtomicU32,
+    /// It has been given links.
+    pub(super) is_needed: AtomicBool,
+    /// The number of a worker that should have some of its tasks, plus one.
+    pub(super) relief: AtomicU8,
+}
+
+impl Desk {
+    pub(crate) fn take_relief(&self) -> Option<WorkerId> {
+        self.relief.swap(0, Relaxed).checked_sub(1).map(WorkerId)
+    }
+
+    /// The part of a core that the worker has lately used.
+    pub(super) fn load(&self) -> f32 {
+        f32::from_bits(self.load.load(Relaxed))
+    }
+}
+
+impl SystemEnv {
+    pub(super) fn leave(&self, letter: Letter) {
+        if !matches!(letter, Letter::Datagram(..)) || self.desk.letters.len() < MOST_DATAGRAMS {
+            self.desk.letters.push(letter);
+            self.wakeup.wake();
+        }
+    }
+}
+
+/// Measures a worker's load.
+pub(crate) struct Gauge {
+    since: Instant,
+    idle: Duration,
+    /// The thread that had the sockets then, and its CPU time.
+    thread: Option<(ThreadId, Duration)>,
+}
+
+impl Gauge {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { since: now, idle: Duration::ZERO, thread: None }
+    }
+
+    /// Call it each turn.
+    pub(crate) fn record(&mut self, now: Instant, idle: Duration, desk: &Desk) {
+        self.idle += idle;
+        let span = now - self.since;
+        if span < SPAN {
+            return;
+        }
+        // More workers help neither a thread that waits for a core, nor one that slow methods keep replacing.
+        let (thread, cpu_time) = (thread::current().id(), thread_cpu_time());
+        let before = self.thread.filter(|it| it.0 == thread).map_or(cpu_time, |it| it.1);
+        let load = (cpu_time - before).min(span.saturating_sub(self.idle)).div_duration_f32(span);
+        let kept = 0.5_f32.powf(span.div_duration_f32(SPAN));
+        desk.load.store((kept * desk.load() + (1. - kept) * load).to_bits(), Relaxed);
+        *self = Self { since: now, idle: Duration::ZERO, thread: Some((thread, cpu_time)) };
+    }
+}

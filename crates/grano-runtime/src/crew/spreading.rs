@@ -1,0 +1,220 @@
+//! The first worker's part: giving links to the others, and taking them back.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use grano_transport::{Address, Transport};
+use grano_vat::{Env, LinkId, Time, WorkerId};
+use tracing::debug;
+
+use super::balance::{Balance, Move, Reading, Traffic};
+use super::desk::{Letter, SPAN};
+use super::{Crew, FIRST};
+use crate::socket;
+use crate::udp::UdpSockets;
+
+/// Each takes several system calls.
+const MOVES_PER_TURN: usize = 8;
+/// The pause after a worker or a socket could not be made.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// A link that has had traffic lately, or that another worker has.
+struct Place {
+    worker: WorkerId,
+    traffic: Traffic,
+    /// Its traffic in the last few reviews.
+    lately: u64,
+    is_recalled: bool,
+}
+
+pub(crate) struct Spreading {
+    crew: Arc<Crew>,
+    places: HashMap<LinkId, Place>,
+    /// How many links each worker has been given. The first's count stays zero.
+    given: Vec<usize>,
+    /// The links that will go to another worker, once the first has them.
+    plan: Vec<(LinkId, WorkerId)>,
+    balance: Balance,
+    last_review: Time,
+    most_sockets: usize,
+    is_restless: bool,
+}
+
+impl Spreading {
+    pub(crate) fn new(crew: Arc<Crew>, is_restless: bool) -> Self {
+        let (places, plan, balance) = Default::default();
+        let (given, last_review) = (vec![0; crew.first.max_workers()], crew.vat.now());
+        Self {
+            crew,
+            places,
+            given,
+            plan,
+            balance,
+            last_review,
+            most_sockets: socket::descriptors() / 4,
+            is_restless,
+        }
+    }
+
+    /// Counts a datagram that the first worker has taken or sent.
+    #[inline]
+    pub(crate) fn count(&mut self, link: LinkId, bytes: usize) {
+        if self.given.len() > 1 {
+            let new = || Place { worker: FIRST, traffic: Traffic::default(), lately: 0, is_recalled: false };
+            self.places.entry(link).or_insert_with(new).traffic.count(bytes);
+        }
+    }
+
+    fn worker_of(&self, link: LinkId) -> WorkerId {
+        self.places.get(&link).map_or(FIRST, |place| place.worker)
+    }
+
+    pub(crate) fn is_away(&self, link: LinkId) -> bool {
+        self.worker_of(link) != FIRST
+    }
+
+    /// For a datagram of a link that is away.
+    pub(crate) fn pass_on(&self, link: LinkId, address: Address, datagram: &[u8]) {
+        self.crew.env(self.worker_of(link)).leave(Letter::Datagram(address, datagram.to_vec()));
+    }
+
+    /// Asks for a link back, if it is away.
+    pub(crate) fn recall(&mut self, link: LinkId) {
+        if let Some(place) = self.places.get_mut(&link).filter(|it| it.worker != FIRST && !it.is_recalled) {
+            place.is_recalled = true;
+            self.crew.env(place.worker).leave(Letter::GiveBack(link));
+        }
+    }
+
+    pub(crate) fn has_letters(&self) -> bool {
+        !self.crew.first.desk.letters.is_empty()
+    }
+
+    /// Takes what the other workers have left. Returns the links that have come back.
+    pub(crate) fn read_letters(
+        &mut self,
+        datagrams: &mut Transport,
+        sockets: &mut UdpSockets,
+    ) -> Vec<LinkId> {
+        let mut returned = Vec::new();
+        for _ in 0..self.crew.first.desk.letters.len() {
+            match self.crew.first.desk.letters.pop() {
+                Some(Letter::Returned(connections, socket)) => {
+                    let link = connections.link;
+                    datagrams.attach(connections);
+                    sockets.retire(socket);
+                    self.place(link, FIRST);
+                    self.crew.vat.links().carry(link);
+                    returned.push(link);
+                }
+                Some(Letter::Unknown(link)) if !self.is_away(link) => self.crew.vat.links().carry(link),
+                Some(Letter::Datagram(address, mut bytes)) => match datagrams.link_away(&bytes) {
+                    Some(link) => self.pass_on(link, address, &bytes),
+                    None => _ = datagrams.receive(sockets, self.crew.vat.now(), address, &mut bytes),
+                },
+                _ => {}
+            }
+        }
+        returned
+    }
+
+    fn place(&mut self, link: LinkId, worker: WorkerId) {
+        let place = self.places.get_mut(&link).expect("a link that moves has a place");
+        let before = std::mem::replace(&mut place.worker, worker);
+        place.is_recalled = false;
+        let (other, change) = if worker == FIRST { (before, -1) } else { (worker, 1) };
+        let given = &mut self.given[usize::from(other.0)];
+        *given = given.strict_add_signed(change);
+        self.crew.env(other).desk.is_needed.store(*given > 0, Relaxed);
+        self.crew.first.pool.set_workers(1 + self.given.iter().filter(|&&links| links > 0).count());
+    }
+
+    /// Call it each turn. Only a link that `may_move` leaves the first worker.
+    pub(crate) fn spread(
+        &mut self,
+        now: Time,
+        datagrams: &mut Transport,
+        sockets: &mut UdpSockets,
+        may_move: impl Fn(LinkId) -> bool,
+    ) {
+        if self.given.len() > 1 && now >= self.last_review + SPAN {
+            self.review(now, |link| may_move(link) && datagrams.steady_address(link).is_some());
+        }
+        if self.plan.is_empty() || self.crew.vat.has_results() {
+            return;
+        }
+        let mut plan = std::mem::take(&mut self.plan);
+        let due: Vec<_> =
+            plan.extract_if(.., |(link, _)| !self.is_away(*link)).take(MOVES_PER_TURN).collect();
+        self.plan = plan;
+        for (link, worker) in due.into_iter().filter(|it| may_move(it.0)) {
+            if let Err(error) = self.give(link, worker, datagrams, sockets) {
+                debug!(%error, "cannot give a link to another worker");
+                (self.plan, self.last_review) = (Vec::new(), now + RETRY);
+                return;
+            }
+        }
+    }
+
+    fn give(
+        &mut self,
+        link: LinkId,
+        worker: WorkerId,
+        datagrams: &mut Transport,
+        sockets: &mut UdpSockets,
+    ) -> std::io::Result<()> {
+        let has_room = self.given.iter().sum::<usize>() < self.most_sockets;
+        let traffic = self.places.get(&link).filter(|_| has_room).map(|place| place.traffic.clone());
+        let Some((address, traffic)) = datagrams.steady_address(link).zip(traffic) else { return Ok(()) };
+        while self.crew.others().count() < worker.0.into() {
+            self.crew.grow(datagrams)?;
+        }
+        let socket = sockets.dedicate(address)?;
+        debug!(address = %address.remote, worker = worker.0, "a link has gone to another worker");
+        self.place(link, worker);
+        self.crew.first.counters.links_moved.add(1);
+        self.crew.env(worker).leave(Letter::Carry(datagrams.send_away(link), socket, traffic));
+        Ok(())
+    }
+
+    fn review(&mut self, now: Time, is_steady: impl Fn(LinkId) -> bool) {
+        let reviews = (now - std::mem::replace(&mut self.last_review, now)).div_duration_f32(SPAN) as u32;
+        let loads = self.crew.envs().map(|env| env.desk.load()).chain(std::iter::repeat(0.));
+        let mut workers: Vec<_> =
+            loads.take(self.given.len()).map(|load| Reading { load, links: Vec::new() }).collect();
+        self.places.retain(|&link, place| {
+            place.lately = place.lately * 3 / 4 + place.traffic.take();
+            if place.worker != FIRST || is_steady(link) {
+                workers[usize::from(place.worker.0)].links.push((link, place.lately));
+            }
+            place.worker != FIRST || place.lately > 0
+        });
+        let moves =
+            if self.is_restless { at_random(&workers) } else { self.balance.review(workers, reviews) };
+        for step in moves {
+            match step {
+                Move::Link { link, to } => {
+                    self.recall(link);
+                    self.plan.retain(|it| it.0 != link);
+                    self.plan.extend((to > 0).then_some((link, WorkerId(to as u8))));
+                }
+                Move::Tasks { from, to } => {
+                    self.crew.env(WorkerId(from as u8)).desk.relief.store(to as u8 + 1, Relaxed);
+                }
+            }
+        }
+    }
+}
+
+/// See [`NetConfig::has_restless_workers`](crate::NetConfig).
+fn at_random(workers: &[Reading<LinkId>]) -> Vec<Move<LinkId>> {
+    let links = workers.iter().enumerate().flat_map(|(at, it)| it.links.iter().map(move |link| (at, link.0)));
+    let chosen = links.filter(|&(at, _)| rand::random_ratio(1, if at == 0 { 2 } else { 8 }));
+    let any = || rand::random_range(0..workers.len().min(4));
+    chosen
+        .map(|(_, link)| Move::Link { link, to: any() })
+        .chain([Move::Tasks { from: any(), to: any() }])
+        .collect()
+}
