@@ -36,13 +36,17 @@ pub(crate) struct Desk {
     pub(super) letters: SegQueue<Letter>,
     /// The bits of an `f32`.
     load: AtomicU32,
-    /// It has been given links.
+    /// It is the first, or has been given links.
     pub(super) is_needed: AtomicBool,
     /// The number of a worker that should have some of its tasks, plus one.
     pub(super) relief: AtomicU8,
 }
 
 impl Desk {
+    pub(crate) fn is_needed(&self) -> bool {
+        self.is_needed.load(Relaxed)
+    }
+
     pub(crate) fn take_relief(&self) -> Option<WorkerId> {
         self.relief.swap(0, Relaxed).checked_sub(1).map(WorkerId)
     }

@@ -41,6 +41,7 @@ pub(crate) struct Crew {
 
 impl Crew {
     pub(crate) fn new(vat: Arc<Vat>, key: SecretKey, port: Arc<Port>, first: Arc<SystemEnv>) -> Arc<Self> {
+        first.desk.is_needed.store(true, Relaxed);
         Arc::new(Self { vat, key, port, first, others: Default::default(), has_stopped: false.into() })
     }
 
@@ -59,7 +60,7 @@ impl Crew {
     /// Where a task that sleeps on this thread should wake: here, unless this worker is needed no more.
     pub(crate) fn env_for_timer(&self) -> &SystemEnv {
         let env = self.env(grano_vat::current_worker());
-        if env.desk.is_needed.load(Relaxed) { env } else { &self.first }
+        if env.desk.is_needed() { env } else { &self.first }
     }
 
     pub(crate) fn stats(&self) -> NetStats {

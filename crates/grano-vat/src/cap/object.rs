@@ -23,7 +23,7 @@ pub(crate) struct Object {
     pub word: AtomicU64,
     /// Its place in the cycle collector's books.
     pub standing: AtomicU32,
-    /// The slot of one of its exports, plus one. It changes only under the vat's lock.
+    /// The slot of one of its exports, plus one.
     pub export_slot: AtomicU32,
     pub servant: RwLock<Option<Box<dyn Servant>>>,
 }

@@ -37,7 +37,7 @@ pub trait Servant: Any + Send + Sync {
     /// Looks a method up.
     fn method(&self, name: &str) -> Option<Method>;
 
-    /// Whether that method [answers later](Peer::count_late_answer), and so needs room before it starts.
+    /// Whether that method [answers later](crate::Peer::count_late_answer), and so needs room before it starts.
     fn answers_later(&self, _method: u32) -> bool {
         false
     }

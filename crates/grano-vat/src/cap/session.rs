@@ -10,7 +10,7 @@ use grano_wire::{Error, PublicKey};
 use crate::peer::Peer;
 use crate::vat::Vat;
 
-/// As much of a session as its handles need without the vat's lock.
+/// As much of a session as its handles need without a worker's lock.
 pub struct Session {
     pub(crate) id: SessionId,
     pub(crate) link: LinkId,

@@ -179,7 +179,7 @@ pub(crate) enum Underway {
 }
 
 impl Underway {
-    /// Returns what must be ended under the vat's lock.
+    /// Returns what must be ended under a worker's lock.
     #[inline]
     pub fn end(self) -> Option<Start> {
         match self {
@@ -232,7 +232,7 @@ fn refuse(call: Call, why: Error) {
     contain_panic(|| call.responder.reply(Err(why)));
 }
 
-/// Runs a turn, without the vat's lock.
+/// Runs a turn, without a worker's lock.
 #[inline(always)]
 pub(crate) fn start(context: &mut Option<Context>, call: Call) -> Started {
     if let Some((call, method, running)) = start_unless_async(context.as_ref()?, call) {

@@ -18,7 +18,7 @@ use crate::vat::{Tables, Vat};
 
 const MOST_SHARED: usize = 256;
 
-/// Takes a task that is woken by a thread which has its vat's lock.
+/// Takes a task that is woken by a thread which has a worker's lock.
 struct Catch {
     vat: *const Vat,
     task: Cell<Option<(PeerId, Runnable)>>,

@@ -26,7 +26,10 @@ fn holder(row: u32) -> Option<WorkerId> {
 
 impl Claims {
     pub fn new(max_workers: usize) -> Claims {
-        Claims((0..if max_workers > 1 { ROWS } else { 1 }).map(|_| AtomicU32::new(0)).collect())
+        // Pages that are never touched take no memory.
+        let rows = Box::new_zeroed_slice(if max_workers > 1 { ROWS } else { 1 });
+        // SAFETY: zero is a valid `AtomicU32`.
+        Claims(unsafe { rows.assume_init() })
     }
 
     #[inline]

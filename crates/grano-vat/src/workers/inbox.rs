@@ -22,7 +22,6 @@ pub(crate) struct Inbox {
 }
 
 /// News for one peer's mailbox. It is all opened before the next message is queued there, so it keeps its place.
-#[expect(clippy::large_enum_variant, reason = "most are messages")]
 pub(crate) enum Mail {
     /// It has claimed its object.
     Message(Delivery),

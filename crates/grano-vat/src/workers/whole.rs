@@ -85,10 +85,11 @@ impl Whole<'_> {
 
 impl Drop for Whole<'_> {
     fn drop(&mut self) {
-        let Tables { drains, awake, .. } = &*self.first.host;
+        let Tables { drains, awake, posted, .. } = &*self.first.host;
         for other in &mut self.others {
             other.host.drains.clone_from(drains);
             other.host.awake = other.host.awake.max(*awake);
+            other.host.posted = other.host.posted.max(*posted);
         }
     }
 }
