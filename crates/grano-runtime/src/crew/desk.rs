@@ -18,6 +18,8 @@ use crate::worker::thread_cpu_time;
 const MOST_DATAGRAMS: usize = 1024;
 /// A load is measured over this long, and each reading counts as much as all before it.
 pub(super) const SPAN: Duration = Duration::from_millis(10);
+/// A thread that has had less than this part of its working time as CPU time never counts as full.
+const ENOUGH_CPU: f32 = 0.65;
 
 pub(super) enum Letter {
     /// From the first worker.
@@ -72,11 +74,13 @@ pub(crate) struct Gauge {
     idle: Duration,
     /// The thread that had the sockets then, and its CPU time.
     thread: Option<(ThreadId, Duration)>,
+    /// It has had a core for most of its working time. More workers would not help one that waits for a core.
+    has_core: bool,
 }
 
 impl Gauge {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { since: now, idle: Duration::ZERO, thread: None }
+        Self { since: now, idle: Duration::ZERO, thread: None, has_core: true }
     }
 
     /// Call it each turn.
@@ -86,12 +90,13 @@ impl Gauge {
         if span < SPAN {
             return;
         }
-        // More workers help neither a thread that waits for a core, nor one that slow methods keep replacing.
-        let (thread, cpu_time) = (thread::current().id(), thread_cpu_time());
-        let before = self.thread.filter(|it| it.0 == thread).map_or(cpu_time, |it| it.1);
-        let load = (cpu_time - before).min(span.saturating_sub(self.idle)).div_duration_f32(span);
+        let (thread, cpu_time, worked) = (thread::current().id(), thread_cpu_time(), span.saturating_sub(self.idle));
+        if let Some((_, before)) = self.thread.filter(|it| it.0 == thread) {
+            self.has_core = cpu_time - before >= worked.mul_f32(ENOUGH_CPU);
+        }
+        let load = worked.div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
         let kept = 0.5_f32.powf(span.div_duration_f32(SPAN));
         desk.load.store((kept * desk.load() + (1. - kept) * load).to_bits(), Relaxed);
-        *self = Self { since: now, idle: Duration::ZERO, thread: Some((thread, cpu_time)) };
+        (self.since, self.idle, self.thread) = (now, Duration::ZERO, Some((thread, cpu_time)));
     }
 }
