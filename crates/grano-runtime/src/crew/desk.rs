@@ -90,7 +90,8 @@ impl Gauge {
         if span < SPAN {
             return;
         }
-        let (thread, cpu_time, worked) = (thread::current().id(), thread_cpu_time(), span.saturating_sub(self.idle));
+        let (thread, cpu_time, worked) =
+            (thread::current().id(), thread_cpu_time(), span.saturating_sub(self.idle));
         if let Some((_, before)) = self.thread.filter(|it| it.0 == thread) {
             self.has_core = cpu_time - before >= worked.mul_f32(ENOUGH_CPU);
         }

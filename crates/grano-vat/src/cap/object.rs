@@ -132,6 +132,7 @@ impl Drop for Object {
 }
 
 impl Cap {
+    #[inline]
     pub(crate) fn hosted(&self) -> Option<(&Arc<Object>, &Arc<Peer>)> {
         let object = self.object()?;
         Some((object, object.owner()?))

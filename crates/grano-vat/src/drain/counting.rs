@@ -21,7 +21,9 @@ impl Reach {
     /// That of a message to a local object.
     #[inline]
     pub fn of(target: &Cap) -> Reach {
-        let Some((_, host)) = target.hosted() else { return Reach::Nobody };
+        let has_any =
+            |(_, host): &(_, &Arc<Peer>)| target.gates().needs_lease() || host.kept_for.get().is_some();
+        let Some((_, host)) = target.hosted().filter(has_any) else { return Reach::Nobody };
         target.leaderships().fold(Reach::Nobody, |so_far, tenure| so_far.through(tenure, host.id))
     }
 }

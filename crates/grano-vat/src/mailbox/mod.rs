@@ -4,6 +4,7 @@ pub(crate) mod backlogs;
 mod delivery;
 pub(crate) mod handed;
 pub(crate) mod parking;
+pub(crate) mod plain;
 pub(crate) mod queue;
 pub(crate) mod sweep;
 

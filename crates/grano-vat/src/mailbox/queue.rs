@@ -67,7 +67,7 @@ pub(crate) struct Mailbox {
 
 const SPARE_QUEUES: usize = 64;
 /// A peer is behind once a message has waited this long.
-const MOMENT: Duration = Duration::from_millis(5);
+pub(super) const MOMENT: Duration = Duration::from_millis(5);
 
 impl Source {
     #[inline]
@@ -191,8 +191,8 @@ impl Mailbox {
         }
     }
 
-    #[inline]
-    fn pop_queue(&mut self) -> Option<Delivery> {
+    #[inline(always)]
+    pub(super) fn pop_queue(&mut self) -> Option<Delivery> {
         let delivery = self.queue.front()?;
         self.queue_bytes -= delivery.payload.cost();
         self.urgent -= usize::from(delivery.is_urgent);
@@ -229,7 +229,7 @@ impl Mailbox {
 impl Tenant {
     /// An idle peer would set all of a session's calls aside, only to find that it has nothing else to do.
     #[inline]
-    fn activity(&self) -> Activity {
+    pub(super) fn activity(&self) -> Activity {
         let is_idle = self.mailbox.from_here == 0 && self.tasks.is_empty() && self.running == 0;
         if is_idle { Activity::Idle } else { Activity::Busy { idles: self.mailbox.idles } }
     }
@@ -237,7 +237,7 @@ impl Tenant {
 
 impl Tables {
     /// Queues a message that has been charged to its peer, and has claimed its object for this worker.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn post(&mut self, peer: PeerId, mut delivery: Delivery) {
         (delivery.number, delivery.arrived) = (self.number(peer, &delivery), self.awake);
         let mailbox = &mut self.tenants[peer.0 as usize].as_mut().expect("a peer's work keeps it").mailbox;
@@ -257,7 +257,7 @@ impl Tables {
 
     /// Takes the ring of a peer's queue, which is empty.
     #[inline]
-    fn keep_spare(&mut self, peer: PeerId) {
+    pub(super) fn keep_spare(&mut self, peer: PeerId) {
         let mut queue = std::mem::take(&mut self.tenant(peer).mailbox.queue);
         if self.spare_queues.len() < SPARE_QUEUES {
             // Rewinds the ring.

@@ -10,6 +10,8 @@ use crate::call::{Payload, Responder};
 use crate::cap::Call;
 use crate::flat::contain_panic;
 use crate::gate::Entered;
+use crate::mailbox::Delivery;
+use crate::mailbox::plain::clear_if_plain;
 use crate::mailbox::queue::Deliver;
 use crate::mailbox::sweep::sweep;
 use crate::run::invoke::{self, Underway};
@@ -135,16 +137,13 @@ impl Vat {
 
     #[inline(never)]
     fn run_turn(&self, state: &mut Links<'_>, peer: PeerId, is_urgent: bool) {
-        let now = state.host.last_seen;
-        // As a job by itself it could take every visit, once a round of the peers lasts for a tick.
-        if state.host.tenant(peer).mailbox.is_sweep_due {
-            sweep(state, peer, now);
-        }
         let mut next = None;
-        let entered = state.clear_next(peer, is_urgent, now, &mut next);
-        let (Some(entered), Some(delivery)) = (entered, next) else {
+        let Some(entered) =
+            clear_if_plain(state, peer, &mut next).or_else(|| clear_any(state, peer, is_urgent, &mut next))
+        else {
             return state.unlocked(|| ());
         };
+        let delivery = next.expect("it has been cleared");
         let object = delivery.object().id();
         invoke::open(
             state,
@@ -218,6 +217,21 @@ impl Vat {
             },
         )
     }
+}
+
+#[inline(never)]
+fn clear_any(
+    state: &mut State,
+    peer: PeerId,
+    is_urgent: bool,
+    next: &mut Option<Delivery>,
+) -> Option<Entered> {
+    let now = state.host.last_seen;
+    // As a job by itself it could take every visit, once a round of the peers lasts for a tick.
+    if state.host.tenant(peer).mailbox.is_sweep_due {
+        sweep(state, peer, now);
+    }
+    state.clear_next(peer, is_urgent, now, next)
 }
 
 impl Effect {

@@ -61,7 +61,7 @@ impl Inbox {
     }
 
     #[inline(never)]
-    fn leave(&self, peer: PeerId, mail: Mail) {
+    pub fn leave(&self, peer: PeerId, mail: Mail) {
         let mut all = self.mail.lock();
         all.push((peer, mail));
         if all.len() == 1 {

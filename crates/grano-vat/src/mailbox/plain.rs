@@ -1,0 +1,87 @@
+//! The usual turn: its peer keeps up, and nothing holds its message back.
+//!
+//! This only ever says yes. On any doubt the message stays where it is, and `queue` judges it.
+
+use grano_proto::{Activity, PeerId, Verdict};
+use grano_wire::Time;
+
+use super::queue::MOMENT;
+use super::{Delivery, Mailbox, Source};
+use crate::cap::object::{BACKLOGGED, BUSY, PAUSED, READ};
+use crate::gate::Entered;
+use crate::vat::State;
+
+impl Mailbox {
+    #[inline(always)]
+    fn is_plain(&self) -> bool {
+        self.aside.is_empty()
+            && self.parked.is_empty()
+            && !self.backlogs.has_work()
+            && !(self.is_putting_back | self.is_sweep_due | self.wants_room)
+    }
+
+    #[cold]
+    fn unpop(&mut self, delivery: Delivery) {
+        self.queue_bytes += delivery.payload.cost();
+        self.urgent += usize::from(delivery.is_urgent);
+        self.queue.push_front(delivery);
+    }
+}
+
+impl Delivery {
+    /// Whether nothing on this node is against it. Its gates have been entered.
+    #[inline(always)]
+    fn is_unopposed(&self, now: Time) -> bool {
+        let gates = self.target.gates();
+        let has_plain_sender = match &self.source {
+            Source::Remote(..) => true,
+            Source::Local { slip, .. } => {
+                slip.is_none() && self.target.as_held().and_then(|via| via.gap()).is_none()
+            }
+        };
+        has_plain_sender
+            && !self.object().owner().is_some_and(|host| host.has_outstayed(now))
+            && !gates.awaits_lease(now)
+            && gates.failure(now).is_none()
+            && self.screen_deadline().is_ok()
+    }
+}
+
+#[inline(always)]
+fn link_allows(state: &mut State, source: &Source, now: Time, activity: Activity) -> bool {
+    match source {
+        Source::Remote(_, receipt) => state.clear(receipt, now, activity) == Verdict::Run,
+        Source::Local { .. } => true,
+    }
+}
+
+/// Like [`Deliver::clear_next`](super::queue::Deliver::clear_next), but changes nothing unless the message may start.
+#[inline(always)]
+pub(crate) fn clear_if_plain(
+    state: &mut State,
+    peer: PeerId,
+    next: &mut Option<Delivery>,
+) -> Option<Entered> {
+    let (now, awake, is_draining) = (state.host.last_seen, state.host.awake, !state.host.drains.is_empty());
+    let tenant = state.host.tenant(peer);
+    let (activity, mailbox) = (tenant.activity(), &mut tenant.mailbox);
+    let first = mailbox.queue.front().filter(|_| !is_draining && mailbox.is_plain())?;
+    let is_last = mailbox.queue.len() == 1;
+    if !is_last && awake >= first.arrived + MOMENT || first.object().has(BUSY | PAUSED | READ | BACKLOGGED) {
+        return None;
+    }
+    let entered = Entered::new(first.target.gates());
+    if first.is_unopposed(now) {
+        let delivery = next.insert(mailbox.pop_queue()?);
+        if link_allows(state, &delivery.source, now, activity) {
+            if is_last && state.host.tenant(peer).mailbox.queue.is_empty() {
+                state.host.keep_spare(peer);
+            }
+            delivery.object().set(BUSY, true);
+            return Some(entered);
+        }
+        state.host.tenant(peer).mailbox.unpop(next.take()?);
+    }
+    crate::flat::run(move || drop(entered));
+    None
+}
