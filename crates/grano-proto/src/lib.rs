@@ -27,6 +27,7 @@ mod session;
 mod shared;
 mod slab;
 mod slice;
+pub mod spin;
 mod stats;
 mod steps;
 mod tab;

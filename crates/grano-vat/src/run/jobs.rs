@@ -63,7 +63,7 @@ impl Vat {
 
     /// Whether it may have anything to do.
     pub fn has_protocol_jobs(&self) -> bool {
-        has_protocol_jobs(&self.workers.current().state.lock())
+        has_protocol_jobs(&self.workers.current().lock())
     }
 
     /// Like [`Vat::run`], but only for the steps of hand-offs.
@@ -86,7 +86,7 @@ impl Vat {
         if !worker.inbox.is_empty() {
             return true;
         }
-        let state = worker.state.lock();
+        let state = worker.lock();
         let Tables { runnable, effects, next_wake, cores, .. } = &*state.host;
         runnable.iter().any(|peers| !peers.is_empty())
             || !effects.is_empty()
@@ -97,7 +97,7 @@ impl Vat {
 
     /// Whether [`Vat::run_urgent`] may.
     pub fn has_urgent_jobs(&self) -> bool {
-        let state = self.workers.current().state.lock();
+        let state = self.workers.current().lock();
         state.has_checks() || !state.host.runnable[URGENT].is_empty()
     }
 

@@ -9,11 +9,13 @@ mod inbox;
 mod whole;
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use grano_proto::WorkerId;
+use grano_proto::{WorkerId, spin};
 use grano_wire::ObjectId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 pub(crate) use self::claims::Claims;
 pub(crate) use self::inbox::{Inbox, Mail};
@@ -46,6 +48,7 @@ pub(crate) struct Worker {
     pub state: Mutex<State>,
     pub inbox: Arc<Inbox>,
     pub tasks: Arc<Tasks>,
+    is_alone: AtomicBool,
 }
 
 pub(crate) struct Workers {
@@ -56,7 +59,23 @@ pub(crate) struct Workers {
 
 impl Worker {
     fn new(state: State) -> Worker {
-        Worker { inbox: state.host.inbox.clone(), tasks: Arc::default(), state: Mutex::new(state) }
+        Worker {
+            inbox: state.host.inbox.clone(),
+            tasks: Arc::default(),
+            is_alone: (state.host.id.0 == 0).into(),
+            state: Mutex::new(state),
+        }
+    }
+
+    #[inline(always)]
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.try_lock().unwrap_or_else(|| self.wait())
+    }
+
+    /// A node with one worker may have one core, which the lock's holder then needs.
+    #[cold]
+    fn wait(&self) -> MutexGuard<'_, State> {
+        if self.is_alone.load(Relaxed) { self.state.lock() } else { spin::wait(&self.state) }
     }
 }
 
@@ -105,6 +124,7 @@ impl Vat {
         whole.tables_mut().for_each(|tables| tables.inboxes.push(inbox.clone()));
         let tables = whole.host.for_new_worker();
         place.get_or_init(|| Box::new(Worker::new(whole.another(tables))));
+        self.workers.first.is_alone.store(false, Relaxed);
         Some(id)
     }
 

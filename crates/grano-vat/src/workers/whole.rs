@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use grano_proto::{PeerId, effort};
 use parking_lot::MutexGuard;
 
+use super::Worker;
 use crate::flat::Section;
 use crate::run::Tenant;
 use crate::run::commands::obey;
@@ -22,8 +23,8 @@ impl Vat {
     /// This stops every thread of the node, so it is for rare steps.
     pub(crate) fn lock_all(&self) -> Whole<'_> {
         effort::next_step();
-        let (_section, first) = (Section::locked(), self.workers.first.state.lock());
-        let others = self.workers.others().map(|worker| worker.state.lock()).collect();
+        let (_section, first) = (Section::locked(), self.workers.first.lock());
+        let others = self.workers.others().map(Worker::lock).collect();
         let mut whole = Whole { first, others, _section };
         whole.gather();
         whole
