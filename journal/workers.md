@@ -1,0 +1,69 @@
+# Workers: one node on several cores
+
+## The problem
+
+One lock guarded a node's endpoint, mailboxes and run lists (`one-owner.md`). On the ramp of `federation`'s mix, four cores carried 0.9 of what one did.
+Giving each link its own lock is half of the cure. This entry is the other half: who runs an object, and who reads a socket.
+
+## Options for the vat
+
+Only the last was built. The others were rejected on reading.
+
+| | |
+|---|---|
+| A lock for each tenant's mailbox, taken after a link's | Judging a message needs its link and its mailbox together. With that order it must let go of the mailbox in between, and so every rule for setting messages aside gains a race: a lost `resume`, or a put-back that passes the message in hand. One large tenant would also have one contended lock, taken three times for each message. |
+| The same, taken before a link's, with deliveries left in a queue | It keeps the rules, but the tenant's lock is then held over link steps, and one tenant still has one core. |
+| A home worker for each tenant | A message takes its link's lock five times. Most would do so from another core than the one that read them. |
+| A shared read lock on the whole node, for ordinary steps | It keeps rare steps atomic, but adds a lock to every step. |
+| **A whole set of tables for each worker, and a claim on each object** | Built. |
+
+A worker has what the node had: one lock, and mailboxes, run lists and effects behind it. The mailbox's code hardly changed. A node with one worker is exactly as atomic as before.
+All the workers' locks together are the old lock, so a drain's step, a removal and a close needed no new reasoning. That is the fourth option for nothing, since a thread holds its own worker's lock anyway.
+
+What is left to reason about is small:
+
+| Race | Rule |
+|---|---|
+| Two workers read messages for one object. | The first claim chooses the worker. The other leaves its message in that one's inbox, before it lets go of the link. |
+| The holder reads a later message itself. | It opens its inbox before it queues anything. So does a local sender. |
+| A gift is noted at one worker, and its giver's message waits at another. | The note takes the same inbox, and so stays ahead of the recipient's messages. |
+| A hold compares the numbers of messages at two workers. | During a drain, numbers come from one counter, when the message is read. Otherwise no counter is shared. |
+| A peer is removed while another worker starts its turn. | The count of last turns is taken under all locks, and shared. |
+| A batch renews a loan between the ledger's check and its listing. | List first, and then check the lease by a fresh clock. |
+| A freed peer's number is reused while a worker has its remains. | Each worker is told, and the last frees the number. |
+| A reply passes an earlier resolution when a link moves. | A link moves only when its worker has no result waiting. |
+
+### Where a claim is kept
+
+It needs a worker's number and a count. An object is exactly one cache line, and has no spare bit.
+
+| | |
+|---|---|
+| Four more bytes | Every object takes 80 bytes in place of 64, and straddles two lines. |
+| Bits from the identifier | 57 are few enough already. |
+| No count: the holder looks through its queue at the end of a turn | Quadratic, or else a second protocol with the inbox. |
+| **A table of 131,072 counts, by identifier** | 512 KiB for a node. Objects that share a row share a worker, which is never wrong. |
+
+### What is only nearly as before
+
+- A remote sender whose messages wait at two workers has a meter at each, and gets the sum of their rations.
+- A local sender's window and ration are each worker's own. `ready` asks the worker that has the object at that moment.
+- Each worker that has started has a row for each peer.
+
+## Options for the sockets
+
+| | |
+|---|---|
+| One reader, which hands datagrams on | It was measured before: 1.2 times. |
+| `SO_REUSEPORT`, with the kernel's hash | Every worker would wake at any load, and the node could not choose who has a link. Each would need handshakes, routes and TCP. |
+| **The first worker lends steady links, each with a connected socket** | Built. The others have no handshakes, dials or TCP. Anything unusual sends the link back. |
+
+Each further worker is a second copy of the runtime, with its own watchdog, so slow methods needed no new rule. The rule for a busy node's output is shared: a worker with one link would otherwise never count as busy.
+
+## Wrong guesses
+
+- I measured a worker's load by its CPU time. A full worker that slept on a link's lock then read 0.7, and nothing moved. It is now the time that was not spent waiting for work, unless the thread was short of a core.
+- I expected a contended lock to cost its holder's remaining time. `parking_lot` yields and then sleeps after a few spins, and the sleeper holds its own worker's lock meanwhile.
+  On a loaded machine, two workers waited for links for about 320 ms of each second, and for each other for 160. With 200 µs of spinning first, that was about 120 and 30.
+- The threads test hung when each of its four threads had one worker, and a method blocked. That was the rig: it had no stand-in, as the runtime has.
+- A second copy of the whole turn, for the usual case, saved no instruction: the compiler stopped inlining what both called. Only the clearing is separate now. With two smaller changes that saves 3% of a one-way message.
