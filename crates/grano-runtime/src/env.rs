@@ -11,7 +11,7 @@ use mio::Registry;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::census::Census;
-use crate::crew::Desk;
+use crate::desk::{Desk, Letter};
 use crate::output::Overlaps;
 use crate::pool::WorkerPool;
 use crate::stats::Counters;
@@ -43,6 +43,11 @@ impl SystemEnv {
             counters,
             overlaps,
         })
+    }
+
+    pub(crate) fn leave(&self, letter: Letter) {
+        self.desk.put(letter);
+        self.wakeup.wake();
     }
 
     /// For another worker of the same node.

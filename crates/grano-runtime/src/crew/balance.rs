@@ -4,9 +4,6 @@
 //! load would fit elsewhere.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// A worker that uses this part of a core is nearly full.
 const FULL: f32 = 0.88;
@@ -17,22 +14,6 @@ const LIGHT: f32 = 0.75;
 const LIGHT_REVIEWS: u32 = 50;
 /// A move shows in the loads after this many reviews.
 const SETTLING_REVIEWS: u32 = 3;
-/// A datagram costs about as much as this many bytes of messages.
-const DATAGRAM_BYTES: u64 = 100;
-
-/// How much a link has carried since the last review.
-#[derive(Clone, Default)]
-pub(super) struct Traffic(Arc<AtomicU64>);
-
-impl Traffic {
-    pub(super) fn count(&self, bytes: usize) {
-        self.0.fetch_add(bytes as u64 + DATAGRAM_BYTES, Relaxed);
-    }
-
-    pub(super) fn take(&self) -> u64 {
-        self.0.swap(0, Relaxed)
-    }
-}
 
 /// One worker, which need not have started.
 pub(super) struct Reading<Link> {

@@ -10,9 +10,7 @@ use grano_transport::{Address, Path, Totals, Transport};
 use grano_vat::{LinkId, Time, Vat};
 use mio::{Events, Registry, Token};
 
-use super::Crew;
-use super::balance::Traffic;
-use super::desk::Letter;
+use crate::desk::{Letter, Traffic};
 use crate::env::SystemEnv;
 use crate::port::Port;
 use crate::shard::Wires;
@@ -40,12 +38,13 @@ pub(super) struct Carrier {
 
 impl Carrier {
     pub(super) fn new(
-        crew: &Crew,
+        vat: Arc<Vat>,
+        env: Arc<SystemEnv>,
+        first: Arc<SystemEnv>,
+        port: Arc<Port>,
         datagrams: Transport,
         registry: &Registry,
-        env: Arc<SystemEnv>,
     ) -> io::Result<Self> {
-        let (vat, first, port) = (crew.vat.clone(), crew.first.clone(), crew.port.clone());
         let (inbox, links, leaving, reported) = Default::default();
         let sockets = DedicatedSockets::new(registry, env.counters.clone())?;
         Ok(Self { vat, env, first, port, datagrams, sockets, inbox, links, leaving, reported })

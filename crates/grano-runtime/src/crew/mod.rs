@@ -6,7 +6,6 @@
 
 mod balance;
 mod carrier;
-mod desk;
 mod spreading;
 
 use std::io;
@@ -19,7 +18,6 @@ use mio::Poll;
 use parking_lot::Mutex;
 
 use self::carrier::Carrier;
-pub(crate) use self::desk::{Desk, Gauge};
 pub(crate) use self::spreading::Spreading;
 use crate::env::SystemEnv;
 use crate::port::Port;
@@ -71,8 +69,14 @@ impl Crew {
     fn grow(&self, first: &Transport) -> io::Result<()> {
         let (has_stopped, poll) = (self.has_stopped.lock(), Poll::new()?);
         let env = Arc::new(self.first.sibling(poll.registry())?);
-        let carrier =
-            Carrier::new(self, first.sibling(&self.key, rand::random()), poll.registry(), env.clone())?;
+        let carrier = Carrier::new(
+            self.vat.clone(),
+            env.clone(),
+            self.first.clone(),
+            self.port.clone(),
+            first.sibling(&self.key, rand::random()),
+            poll.registry(),
+        )?;
         let (count, vat) = (self.others().count(), self.vat.clone());
         let shard = Shard::new(vat.clone(), env.clone(), poll, Box::new(carrier))?;
         // Its threads come first, since work may be left for a worker as soon as the vat has it.

@@ -9,9 +9,9 @@ use grano_transport::{Address, Transport};
 use grano_vat::{Env, LinkId, Time, WorkerId};
 use tracing::debug;
 
-use super::balance::{Balance, Move, Reading, Traffic};
-use super::desk::{Letter, SPAN};
+use super::balance::{Balance, Move, Reading};
 use super::{Crew, FIRST};
+use crate::desk::{Letter, SPAN, Traffic};
 use crate::socket;
 use crate::udp::UdpSockets;
 

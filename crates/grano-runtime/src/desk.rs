@@ -1,7 +1,8 @@
 //! What workers leave for each other, and what each says of its load.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
@@ -9,19 +10,33 @@ use crossbeam_queue::SegQueue;
 use grano_transport::{Address, Detached};
 use grano_vat::{LinkId, WorkerId};
 
-use super::balance::Traffic;
-use crate::env::SystemEnv;
+use crate::census::thread_cpu_time;
 use crate::udp::Dedicated;
-use crate::worker::thread_cpu_time;
 
 /// Beyond this many letters, datagrams are dropped, as a full socket would drop them.
 const MOST_DATAGRAMS: usize = 1024;
 /// A load is measured over this long, and each reading counts as much as all before it.
-pub(super) const SPAN: Duration = Duration::from_millis(10);
+pub(crate) const SPAN: Duration = Duration::from_millis(10);
 /// A thread that has had less than this part of its working time as CPU time never counts as full.
 const ENOUGH_CPU: f32 = 0.65;
+/// A datagram costs about as much as this many bytes of messages.
+const DATAGRAM_BYTES: u64 = 100;
 
-pub(super) enum Letter {
+/// How much a link has carried since the last review.
+#[derive(Clone, Default)]
+pub(crate) struct Traffic(Arc<AtomicU64>);
+
+impl Traffic {
+    pub(crate) fn count(&self, bytes: usize) {
+        self.0.fetch_add(bytes as u64 + DATAGRAM_BYTES, Relaxed);
+    }
+
+    pub(crate) fn take(&self) -> u64 {
+        self.0.swap(0, Relaxed)
+    }
+}
+
+pub(crate) enum Letter {
     /// From the first worker.
     Carry(Detached, Dedicated, Traffic),
     GiveBack(LinkId),
@@ -35,13 +50,13 @@ pub(super) enum Letter {
 
 #[derive(Default)]
 pub(crate) struct Desk {
-    pub(super) letters: SegQueue<Letter>,
+    pub(crate) letters: SegQueue<Letter>,
     /// The bits of an `f32`.
     load: AtomicU32,
     /// It is the first, or has been given links.
-    pub(super) is_needed: AtomicBool,
+    pub(crate) is_needed: AtomicBool,
     /// The number of a worker that should have some of its tasks, plus one.
-    pub(super) relief: AtomicU8,
+    pub(crate) relief: AtomicU8,
 }
 
 impl Desk {
@@ -54,16 +69,13 @@ impl Desk {
     }
 
     /// The part of a core that the worker has lately used.
-    pub(super) fn load(&self) -> f32 {
+    pub(crate) fn load(&self) -> f32 {
         f32::from_bits(self.load.load(Relaxed))
     }
-}
 
-impl SystemEnv {
-    pub(super) fn leave(&self, letter: Letter) {
-        if !matches!(letter, Letter::Datagram(..)) || self.desk.letters.len() < MOST_DATAGRAMS {
-            self.desk.letters.push(letter);
-            self.wakeup.wake();
+    pub(crate) fn put(&self, letter: Letter) {
+        if !matches!(letter, Letter::Datagram(..)) || self.letters.len() < MOST_DATAGRAMS {
+            self.letters.push(letter);
         }
     }
 }
