@@ -65,5 +65,7 @@ Each further worker is a second copy of the runtime, with its own watchdog, so s
 - I measured a worker's load by its CPU time. A full worker that slept on a link's lock then read 0.7, and nothing moved. It is now the time that was not spent waiting for work, unless the thread was short of a core.
 - I expected a contended lock to cost its holder's remaining time. `parking_lot` yields and then sleeps after a few spins, and the sleeper holds its own worker's lock meanwhile.
   On a loaded machine, two workers waited for links for about 320 ms of each second, and for each other for 160. With 200 µs of spinning first, that was about 120 and 30.
+- Two workers first became one only below 0.75 cores together. But one worker uses 0.66 of a core at 60,000 messages a second, and 0.77 at 150,000: most of a light load is wake-ups and packets.
+  A node that had once spread would have stayed so. They now try at 1.3, and remember a failure.
 - The threads test hung when each of its four threads had one worker, and a method blocked. That was the rig: it had no stand-in, as the runtime has.
 - A second copy of the whole turn, for the usual case, saved no instruction: the compiler stopped inlining what both called. Only the clearing is separate now. With two smaller changes that saves 3% of a one-way message.

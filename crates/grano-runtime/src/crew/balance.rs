@@ -9,9 +9,14 @@ use std::cmp::Reverse;
 const FULL: f32 = 0.88;
 /// A smaller difference between two loads is not worth a move.
 const UNEVEN: f32 = 0.15;
-/// Two workers become one once their loads have added up to less than this for so many reviews.
-const LIGHT: f32 = 0.75;
+/// Two workers become one once their loads have added up to less than this for so many reviews. It is more than a core,
+/// since much of a light load is wake-ups and small packets, which they then share.
+const LIGHT: f32 = 1.3;
 const LIGHT_REVIEWS: u32 = 50;
+/// If the one is full again as soon, the next try waits for this part of that sum. The limit then creeps back up.
+const AFTER_FAILURE: f32 = 0.8;
+const RECOVERY_PER_REVIEW: f32 = 0.00005;
+const SURELY_LIGHT: f32 = 0.75;
 /// A move shows in the loads after this many reviews.
 const SETTLING_REVIEWS: u32 = 3;
 
@@ -38,6 +43,10 @@ pub(super) enum Move<Link> {
 pub(super) struct Balance {
     settling: u32,
     light: u32,
+    /// How far the limit is below [`LIGHT`].
+    caution: f32,
+    /// The sum of the last two loads that were joined, and for how many more reviews that can count as failed.
+    trial: (f32, u32),
 }
 
 impl Balance {
@@ -48,10 +57,15 @@ impl Balance {
         reviews: u32,
     ) -> Vec<Move<Link>> {
         self.settling = self.settling.saturating_sub(reviews);
+        self.trial.1 = self.trial.1.saturating_sub(reviews);
+        self.caution = (self.caution - RECOVERY_PER_REVIEW * reviews as f32).max(0.);
         if self.settling > 0 {
             return Vec::new();
         }
         let mut moves = relieve(&mut workers);
+        if !moves.is_empty() && std::mem::take(&mut self.trial.1) > 0 {
+            self.caution = LIGHT - SURELY_LIGHT.max(AFTER_FAILURE * self.trial.0);
+        }
         let at_work = at_work(&workers);
         if let &[to, .., from] = &at_work[..]
             && moves.is_empty()
@@ -60,10 +74,15 @@ impl Balance {
             moves.push(Move::Tasks { from, to });
         }
         match at_work[..] {
-            [one, other, ..] if workers[one].load + workers[other].load < LIGHT && moves.is_empty() => {
+            [one, other, ..]
+                if workers[one].load + workers[other].load < LIGHT - self.caution
+                    && workers[other].load < FULL
+                    && moves.is_empty() =>
+            {
                 self.light += reviews;
                 if self.light >= LIGHT_REVIEWS {
                     let (to, from) = (one.min(other), one.max(other));
+                    self.trial = (workers[to].load + workers[from].load, LIGHT_REVIEWS);
                     moves.extend(workers[from].links.iter().map(|&(link, _)| Move::Link { link, to }));
                 }
             }
@@ -158,6 +177,14 @@ mod tests {
         let (_, loads) = node.run(&[0.2; 16], 7);
         assert!(loads.iter().all(|&load| load < FULL), "{loads:?}");
         assert_eq!(node.run(&[0.2; 16], 1000).0, 0);
+    }
+
+    #[test]
+    fn two_workers_seldom_try_again_to_become_one_that_was_too_full() {
+        let mut node = Node::default();
+        node.run(&[0.55; 2], 100);
+        assert_eq!(node.run(&[0.55; 2], 3000), (0, [0.55, 0.55, 0., 0.]));
+        assert_eq!(node.run(&[0.4; 2], 100), (1, [0.8, 0., 0., 0.]));
     }
 
     #[test]
