@@ -53,3 +53,17 @@ At first floods gave way until the node's whole backlog had gone. At one flooded
 - A p99 of 0.5 s is out of reach while a burst may take 0.5 s to make and nothing accepted is dropped: at 5 times that is 2 s of work, and over 4% of 45 s.
 - 1.2 times for 8 s now has 6,178 calls refused, and had 4,314. 5 times for 1 s has 10,284, and had 8,175.
 - A task that awaits `ready()` in a session that also floods can wait up to 5 s.
+- The short audit had 91 needless failures in one run on four crowded cores, and seven of the eight shown were a ration's. It failed so before too, and we have no control to say whether this made it worse.
+
+## A neighbour's wait on a slow path (9.13)
+
+It is still open. `eb88e215` has three switches, each of which ran the expected failure six times on a loaded machine. The case allows 2 s, at 1 Mbit/s.
+
+| Switch | Over 2 s |
+|---|---|
+| None | 6, at 2.2 to 3.2 s |
+| A light session waits for no turn at the link | 4 |
+| Only 8 KiB of messages may wait in unsealed batches | 0 |
+| The congestion window never grows | 0 |
+
+So the call waits behind the unsealed batches and the window together, and little for its turn. Either cap as tried would slow a fast path. The room in unsealed batches is four ticks of what was *sealed*, and at least 64 KiB. Sizing it by what was acknowledged is untried.
