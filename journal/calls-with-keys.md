@@ -32,3 +32,5 @@ A receipt holds no reference. One that did would lack the gates of whoever repea
 `examples/workspace/trial.py` has three payers, a writer and a reader go through three kills, an upgrade that migrates the accounts, and a kill of all nodes. Each payment is followed by a repeat of an earlier one.
 
 Receipts have no quota, only their 30 days. A holder can fill a disk with them, as she can by growing any object that sets no limit.
+
+The first test of repeats sent them 600 calls apart, and passed without the memory of uncommitted receipts. It now also sends each twice in a row.

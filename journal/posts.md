@@ -63,6 +63,8 @@ A removal deleted the tenant's waiting posts with its other records. It now wait
 Refusing the tenant's writes first would break its references though the removal may be refused. So the removal takes all of the tenant's room in the ledger's queue, which only makes its saves wait.
 `--force` is needed for any tenant that has an object, so everybody types it. Dropping posts has a flag of its own.
 
+Deleting an object lost its timed posts to others in the same silence. They are still cancelled, but are now listed.
+
 ## Alarms
 
 An alarm is deleted by the turn that it causes, so it needs no numbers. A timed post to another object is an alarm whose turn writes the post. Numbering it when it is set would let next month's rent block today's payment.

@@ -43,3 +43,5 @@ So the second case got worse: its bound is now the tenant's share of the memory 
 With `GRANO_READERS=100000`, each of 99,999 readers heard five lines while one read nothing, and that one then heard all five.
 
 `subscribe` was not kept as a wrapper. Each subscriber's task would hold its own copy of a line outside the budget, and bounding that is the old feed again.
+
+Taking out any of these fails a test: the wait for the commit, the cancelling of a dropped reader's call, and asking again after a refusal. The heist finds a source that is given outright.

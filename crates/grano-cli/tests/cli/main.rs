@@ -15,6 +15,7 @@ mod logs;
 mod memory;
 mod ocapn;
 mod operations;
+mod posts;
 mod recovery;
 mod relays;
 mod released;

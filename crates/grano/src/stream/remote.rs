@@ -68,7 +68,7 @@ impl<T: OwnedData> Remote<T> {
 
 /// `ready` knows nothing of a host's quotas, so there is a pause too.
 async fn room_at(source: Ref<Any>) {
-    if let Some(holder) = source.as_cap().holding_peer().or_else(|| source.as_cap().local_peer()) {
+    if let Some(holder) = source.as_cap().holding_peer() {
         let pause = std::time::Duration::from_millis(rand::random_range(50..250));
         crate::Peer::from_raw(holder).sleep(pause).await;
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use futures_util::{TryStreamExt, stream};
 use grano::testing::{Network, give};
 use grano::{Any, Bytes, Error, ErrorKind, Peer, Ref, Result, Revoker, Stream, Trace, Value};
@@ -187,5 +188,25 @@ async fn any_client_reads_one_by_calling_next_once_at_a_time() -> Result<()> {
     assert!(source.call("next", &[]).await.unwrap_err().message().contains("another reader"));
     spring.pour(7).await?;
     assert_eq!(first.await?.to::<Vec<u64>>()?, [7]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_that_a_full_host_refuses_ask_again() -> Result<()> {
+    let network = Network::new();
+    let quotas = grano::Quotas { running_methods: 2, ..Default::default() };
+    let (node, alice) = (network.node(grano::Node::builder().quotas(quotas)).await?, network.peer().await);
+    let carol = node.transient_peer();
+    let own = carol.host(Spring::default());
+    let spring = give(&carol, &own, &alice).await?;
+    let taps = try_join_all((0..10).map(|_| spring.tap())).await?;
+    let pouring = async {
+        sleep(10 * A_WHILE).await;
+        own.pour(7).await
+    };
+    // Each then drops its stream, or its next call would keep one of the two places.
+    let hearing = try_join_all(taps.into_iter().map(async |mut tap| tap.next().await));
+    let (heard, _) = tokio::try_join!(async { timeout(100 * A_WHILE, hearing).await.unwrap() }, pouring)?;
+    assert_eq!(heard, [Some(7); 10]);
     Ok(())
 }

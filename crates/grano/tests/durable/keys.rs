@@ -89,8 +89,8 @@ async fn repeats_get_the_first_result_before_its_commit_and_after_a_crash() -> R
     let ticket = bank.card().await?;
     for _ in 0..2 {
         let card = bank.alice.open::<Card>(&ticket).await?;
-        let totals = try_join_all((0..1200).map(|call| card.spend((call % 600).to_string(), 1))).await?;
-        assert!(totals.into_iter().eq((1..=600).chain(1..=600)));
+        let totals = try_join_all((0..2400).map(|call| card.spend((call / 2 % 600).to_string(), 1))).await?;
+        assert!(totals.into_iter().eq((1..=600).chain(1..=600).flat_map(|total| [total; 2])));
         assert_eq!(card.spend("large", 101).await.unwrap_err().message(), "too much");
         assert_eq!(bank.purse().await.runs().await?, 601);
         bank.crash().await?;

@@ -229,14 +229,14 @@ impl<'a> Ringer<'a> {
         Ok(Round::Idle)
     }
 
-    /// Deletes a deleted object's alarms. A fallback is listed, since it stands for a post that failed.
+    /// Deletes a deleted object's alarms. Those that others were owed are listed: a fallback, and a post to another object.
     async fn cancel(&self) -> Result<Round> {
         let Worker { tenant, sender, keys, .. } = self.worker;
         let (alarms, mut batch) =
             (self.read(&mut Firsts(AlarmId::FIRSTS.map(Some)), u64::MAX).await?, Batch::new());
         for (id, alarm) in &alarms {
             alarm.delete(*keys, *id, &mut batch);
-            if !id.is_counted() {
+            if !id.is_counted() || alarm.to.is_some() {
                 failures::list(tenant, sender, &alarm.content.call, &deleted(), &mut batch);
             }
         }

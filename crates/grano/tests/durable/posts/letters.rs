@@ -377,3 +377,15 @@ async fn a_post_takes_no_write_but_its_two_turns() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_timed_post_that_its_senders_deletion_cancels_is_listed() -> Result<()> {
+    let (_network, carol, _dave, _) = linked().await?;
+    carol.bureau().await.tell_at(carol.time_in(DAY), "rent").await?;
+    carol.bureau().await.remind(carol.time_in(DAY), "its own", true).await?;
+    carol.peer.delete::<Bureau>("bureau").await?;
+    sleep(A_WHILE).await;
+    let [failed] = &carol.peer.failed_posts(None, 10).await?[..] else { panic!("one is listed") };
+    assert!(failed.error.did_not_run() && failed.arguments[0].to::<String>()? == "rent");
+    Ok(())
+}
