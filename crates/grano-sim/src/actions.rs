@@ -332,6 +332,12 @@ impl Run {
         Some(())
     }
 
+    pub fn stall_thread(&mut self) -> Option<()> {
+        let (node, span) = (self.node(), self.outage());
+        self.world.stall_thread(node, span);
+        Some(())
+    }
+
     fn kill(&mut self) -> Option<()> {
         let node = self.node();
         if self.world.machines[node].alive && self.rng.bool() {

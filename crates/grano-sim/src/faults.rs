@@ -168,6 +168,7 @@ impl World {
         let Shadow { messages, handles, .. } = &mut *shadow;
         messages.iter_mut().filter(|m| handles[m.handle.0].holder.0 == node).for_each(|m| m.abandoned = true);
         drop(shadow);
+        self.kill_threads(node);
         self.machines[node].vat.halt();
         self.empty_hands(|holder| holder.0 == node);
     }
@@ -193,5 +194,8 @@ impl World {
         self.machines[node] = Machine::start(node, config, &self.clock, &mut self.rng);
         self.tenures[node] = Tenure::new();
         self.add_peers(node);
+        if self.interleaves {
+            self.keep_errands(node, true);
+        }
     }
 }

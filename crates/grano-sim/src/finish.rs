@@ -80,6 +80,7 @@ impl World {
             machine.paused_until = Duration::ZERO;
             machine.peers.iter().flatten().for_each(|peer| peer.throttle(None));
         }
+        (0..self.machines.len()).for_each(|node| self.release_threads(node));
     }
 
     /// Heals everything, demands an end to every call and then the freeing of every object, and returns the

@@ -1,6 +1,6 @@
 //! A deterministic simulator for grano's protocol and vats.
 //!
-//! A [`World`] runs real [`grano_vat::Vat`]s on one thread, with virtual clocks and a faulty network. A
+//! A [`World`] runs real [`grano_vat::Vat`]s one step at a time, with virtual clocks and a faulty network. A
 //! shadow object graph judges every delivery, error and free. One seed replays a run exactly.
 
 mod actions;
@@ -20,12 +20,15 @@ mod shadow;
 mod sharing;
 mod summary;
 mod thing;
+mod threads;
 mod world;
 
 pub use certificates::{Fraud, Note};
 pub use network::{Carrier, Climate, Weather};
 pub use program::{Manner, Wants};
-pub use scenario::{Failure, run_heist_seed, run_large_seed, run_seed, run_sharing_seed, search};
+pub use scenario::{
+    Failure, run_heist_seed, run_large_seed, run_seed, run_sharing_seed, run_threads_seed, search,
+};
 pub use shadow::{GateId, HandleId, MessageId, Tenant};
 pub use sharing::{Ask, Gift, Grant, Sharing};
 pub use summary::Summary;

@@ -9,6 +9,8 @@ use grano_vat::wire::Process;
 use grano_vat::{Config, Contact, Env, Peer, SecretKey, Time, Vat};
 use parking_lot::Mutex;
 
+use crate::threads::{HeldUp, MOST_HELD};
+
 /// Any two clocks stay within the 1% that the protocol allows.
 const SLOWEST_CLOCK: f64 = 0.996;
 pub const FASTEST_CLOCK: f64 = 1.004;
@@ -58,6 +60,11 @@ impl Env for SimEnv {
     fn wake(&self) {
         self.woken.store(true, Relaxed);
     }
+
+    /// One more than run, since no peer gets them all.
+    fn max_threads(&self) -> usize {
+        MOST_HELD + 2
+    }
 }
 
 /// Keys depend only on position, as a restarted node keeps its own.
@@ -86,6 +93,7 @@ pub struct Machine {
     pub stage: Stage,
     pub paused_until: Duration,
     pub next_tick: Duration,
+    pub held_up: HeldUp,
 }
 
 impl Machine {
@@ -117,6 +125,7 @@ impl Machine {
             stage: Stage::Serving,
             paused_until: Duration::ZERO,
             next_tick,
+            held_up: HeldUp::default(),
         }
     }
 

@@ -80,6 +80,25 @@ pub fn run_sharing_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     })
 }
 
+/// Runs only a seed's world in which threads are held up at random. Every fourth has membranes.
+pub fn run_threads_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
+    judge(seed, || {
+        let mut run = Run::new(seed, trace);
+        run.world.interleave();
+        if seed.is_multiple_of(4) {
+            let mut sharing = Sharing::on(run);
+            sharing.play();
+            return (sharing.finish(), sharing.summary());
+        }
+        if seed % 8 == 7 {
+            run.play_holds()
+        } else {
+            run.play()
+        }
+        (run.world.finish(), run.world.summary())
+    })
+}
+
 /// Runs only a seed's heist, in which a hostile holder tries to outlast its revocation.
 pub fn run_heist_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     judge(seed, || heist::play(seed, trace))
@@ -229,6 +248,9 @@ impl Run {
         }
         if self.rng.u8(..4) > 0 {
             actions.extend(FAULTS.map(|fault| (self.rng.u32(..5).saturating_sub(2), fault)));
+            if self.world.interleaves {
+                actions.push((self.rng.u32(..4), Run::stall_thread));
+            }
         }
         for _ in 0..self.rng.usize(50..400) {
             self.act(&actions);

@@ -11,6 +11,7 @@ use grano_vat::{
 use parking_lot::Mutex;
 
 use crate::shadow::{HandleId, Meaning, MessageId, Shadow, Tenant};
+use crate::threads;
 
 const FETCHED_BYTES: usize = 1_100_000;
 
@@ -135,7 +136,11 @@ impl Thing {
     }
 
     async fn sleep(&self, mut call: Call) {
+        if let Err(error) = threads::last_check() {
+            return call.responder.reply(Err(error));
+        }
         self.arrive(&mut call.payload);
+        threads::pass_interlude();
         let mut slept = false;
         std::future::poll_fn(|cx| match std::mem::replace(&mut slept, true) {
             true => Poll::Ready(()),
@@ -159,7 +164,11 @@ impl Servant for Thing {
     }
 
     fn call(&self, Call { method, mut payload, responder }: Call) {
+        if let Err(error) = threads::last_check() {
+            return responder.reply(Err(error));
+        }
         let message = self.arrive(&mut payload);
+        threads::pass_interlude();
         let (meaning, cap) = match (Op::ALL[method as usize], message) {
             (Op::Create, _) => {
                 let peer = turn::peer().expect("in a turn");

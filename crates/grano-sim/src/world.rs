@@ -58,6 +58,8 @@ pub struct World {
     pub(crate) laziness: f64,
     /// The least that time moves. Every step visits every node, so a large world needs coarse ones.
     pub(crate) grain: Duration,
+    /// See [`World::interleave`].
+    pub(crate) interleaves: bool,
 }
 
 impl World {
@@ -84,6 +86,7 @@ impl World {
             tenures: (0..nodes).map(|_| Tenure::new()).collect(),
             laziness: 0.0,
             grain: Duration::ZERO,
+            interleaves: false,
             setup,
             clock,
             rng,
@@ -144,7 +147,8 @@ impl World {
                         || machine.vat.has_jobs()
                         || self.network.has_output(node);
                     let soon = self.now() + Duration::from_micros(200);
-                    machine.paused_until.max(if busy { soon } else { machine.next_tick })
+                    let held_up = machine.held_up.next_wake().map_or(Duration::MAX, |wake| wake.max(soon));
+                    machine.paused_until.max(if busy { soon } else { machine.next_tick.min(held_up) })
                 },
             );
             let next = wakes
@@ -164,9 +168,15 @@ impl World {
         if !self.machines[node].is_running(now) {
             return;
         }
+        if self.interleaves {
+            self.step_threads(node);
+        }
         // After a pause, what was already queued may run before anything notices the time.
         let mut active = run_until_idle(&self.machines[node].vat) > 0;
         active |= self.network.receive(node, &self.machines, now);
+        if self.interleaves && active {
+            self.step_threads(node);
+        }
         let machine = &mut self.machines[node];
         let is_tick = now >= machine.next_tick;
         if is_tick {
@@ -181,6 +191,9 @@ impl World {
                 false => run_until_idle(&machine.vat),
             };
             machine.env.woken.store(false, Relaxed);
+            if self.interleaves {
+                self.step_threads(node);
+            }
             self.network.flush(node, &self.machines, now);
             self.observe(node);
             self.go_on_leaving(node);

@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use crate::interlude;
+
 const MAX_DEPTH: u32 = 16;
 
 thread_local! {
@@ -25,11 +27,13 @@ impl Section {
     /// Postpones all work, for as long as a lock is held.
     #[inline]
     pub fn locked() -> Section {
+        interlude::pass_if(|| DEPTH.get() == 0);
         Section::enter(MAX_DEPTH)
     }
 
     #[inline(always)]
     fn leave(&self) {
+        interlude::pass_if(|| self.0 == 0 && DEPTH.get() == MAX_DEPTH);
         if self.0 == 0 && HAS_POSTPONED.get() {
             run_postponed();
         }
@@ -41,6 +45,7 @@ impl Section {
     pub fn outside<R>(&mut self, work: impl FnOnce() -> R) -> R {
         self.leave();
         let result = work();
+        interlude::pass_if(|| self.0 == 0);
         DEPTH.set(self.0 + MAX_DEPTH);
         result
     }

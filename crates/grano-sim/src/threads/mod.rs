@@ -1,0 +1,165 @@
+//! What several threads do to a node: each can be held up between any two of its steps, while the others go on.
+//!
+//! A thread is held up in one of two ways. An *errand*, which one link has left for the next, is kept and carried
+//! later, in any order. Or a real [`Thread`] runs some of the node's jobs, and stops wherever it holds no lock.
+
+mod thread;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use self::thread::Thread;
+pub use self::thread::{last_check, pass_interlude};
+use crate::world::World;
+
+/// How many of a node's threads are held up at once, at most.
+pub const MOST_HELD: usize = 2;
+
+/// What is held up on one node.
+#[derive(Default)]
+pub struct HeldUp {
+    /// Each with when it goes on.
+    threads: Vec<(Duration, Thread)>,
+    /// When its errands do, if it has any.
+    errands_until: Option<Duration>,
+    /// The next hold-up is a fault, and lasts this long.
+    next_span: Option<Duration>,
+}
+
+impl HeldUp {
+    pub fn next_wake(&self) -> Option<Duration> {
+        self.threads.iter().map(|(until, _)| *until).chain(self.errands_until).min()
+    }
+}
+
+/// At random.
+impl World {
+    /// From now on threads are held up at random, for up to 25 ms at a time. That must break nothing.
+    pub fn interleave(&mut self) {
+        self.interleaves = true;
+        (0..self.machines.len()).for_each(|node| self.keep_errands(node, true));
+    }
+
+    /// The next of a node's threads that is held up stays so for `span`.
+    pub fn stall_thread(&mut self, node: usize, span: Duration) {
+        self.disturb(&[node], format_args!("a thread stalls for {span:?}"));
+        self.machines[node].held_up.next_span = Some(span);
+    }
+
+    fn end_of_hold_up(&mut self, node: usize) -> Duration {
+        let span = self.machines[node].held_up.next_span.take();
+        self.now() + span.unwrap_or_else(|| Duration::from_micros(100 << self.rng.u32(..9)))
+    }
+
+    /// Takes a few steps of a node's threads, between those of its other work.
+    pub(crate) fn step_threads(&mut self, node: usize) {
+        self.resume_due(node, |rng| rng.usize(..8));
+        let machine = &self.machines[node];
+        if machine.held_up.threads.len() < MOST_HELD && machine.vat.has_jobs() && self.rng.u8(..6) == 0 {
+            let (jobs, interludes) = (self.rng.usize(1..4), self.rng.usize(..10));
+            if self.start_thread(node, jobs, interludes) {
+                let until = self.end_of_hold_up(node);
+                self.machines[node].held_up.threads.last_mut().expect("it has stopped").0 = until;
+            }
+        }
+        self.carry_some(node);
+    }
+
+    fn resume_due(&mut self, node: usize, interludes: fn(&mut fastrand::Rng) -> usize) {
+        let now = self.now();
+        let due: Vec<_> = self.machines[node].held_up.threads.extract_if(.., |it| it.0 <= now).collect();
+        for (_, thread) in due {
+            self.note_step(node, format_args!("a thread goes on"));
+            if let Some(thread) = thread.go_on(interludes(&mut self.rng)) {
+                self.note_step(node, format_args!("it is held up again"));
+                let until = self.end_of_hold_up(node);
+                self.machines[node].held_up.threads.push((until, thread));
+            }
+        }
+    }
+
+    fn carry_some(&mut self, node: usize) {
+        if self.machines[node].held_up.errands_until.is_some_and(|until| self.now() < until) {
+            return;
+        }
+        self.machines[node].held_up.errands_until = None;
+        while let count @ 1.. = self.errands(node).len() {
+            // Each errand stands for a thread, so they do not pile up.
+            match self.rng.usize(..4 + count) {
+                0 => {
+                    let until = if self.rng.u8(..4) == 0 { self.end_of_hold_up(node) } else { self.now() };
+                    return self.machines[node].held_up.errands_until = Some(until);
+                }
+                1 => _ = self.machines[node].vat.run(1),
+                _ => {
+                    let index = self.rng.usize(..count);
+                    self.carry_errand(node, index);
+                }
+            }
+        }
+    }
+
+    /// Ends a node's threads, which has been killed.
+    pub(crate) fn kill_threads(&mut self, node: usize) {
+        let HeldUp { threads, .. } = std::mem::take(&mut self.machines[node].held_up);
+        threads.into_iter().for_each(|(_, thread)| thread.kill());
+        self.keep_errands(node, false);
+    }
+
+    fn note_step(&self, node: usize, step: std::fmt::Arguments<'_>) {
+        self.shared.shadow.lock().log(format_args!("  node {node}: {step}"));
+        self.machines[node].env.woken.store(true, Relaxed);
+    }
+
+    /// Returns whether it has stopped before its end.
+    fn start_thread(&mut self, node: usize, jobs: usize, interludes: usize) -> bool {
+        self.note_step(node, format_args!("a thread starts"));
+        let vat = self.machines[node].vat.clone();
+        let thread = Thread::start(self.shared.clone(), interludes, move || _ = vat.run(jobs));
+        let has_stopped = thread.is_some();
+        self.note_step(node, format_args!("it is held up: {has_stopped}"));
+        self.machines[node].held_up.threads.extend(thread.map(|thread| (Duration::MAX, thread)));
+        has_stopped
+    }
+}
+
+/// Step by step.
+impl World {
+    /// Has a node keep its errands from now on, or else carry them all.
+    pub fn keep_errands(&mut self, node: usize, keeps: bool) {
+        self.machines[node].vat.links().hold_errands(keeps);
+        self.machines[node].env.woken.store(true, Relaxed);
+    }
+
+    /// The kinds of those that it keeps, oldest first.
+    pub fn errands(&self, node: usize) -> Vec<&'static str> {
+        self.machines[node].vat.links().held_errands()
+    }
+
+    /// Carries one of them.
+    pub fn carry_errand(&mut self, node: usize, index: usize) {
+        self.note_step(node, format_args!("errand {index} of {:?}", self.errands(node)));
+        self.machines[node].vat.links().carry_errand(index);
+    }
+
+    /// Lets `span` pass while a node stands still. It then reads what has come, and runs nothing.
+    pub fn only_read(&mut self, node: usize, span: Duration) {
+        self.machines[node].paused_until = self.now() + span;
+        self.advance(span);
+        self.network.receive(node, &self.machines, self.clock.now());
+        self.note_step(node, format_args!("has read"));
+    }
+
+    /// Has a thread run a node's jobs, and holds it up after that many interludes. Returns false if it ends first.
+    pub fn hold_thread(&mut self, node: usize, interludes: usize) -> bool {
+        self.start_thread(node, usize::MAX, interludes)
+    }
+
+    /// Lets a node's threads go on.
+    pub fn release_threads(&mut self, node: usize) {
+        let held_up = &mut self.machines[node].held_up;
+        held_up.threads.iter_mut().for_each(|(until, _)| *until = Duration::ZERO);
+        (held_up.errands_until, held_up.next_span) = (None, None);
+        self.resume_due(node, |_| usize::MAX);
+    }
+}
