@@ -31,7 +31,10 @@ impl<H: Host> Link<H> {
     /// Does the next. A vouch is returned instead, and [`Self::vouch_checked`] must follow.
     pub(crate) fn next_arrears(&mut self) -> Option<(PublicKey, Signature)> {
         let next = self.is_open().then(|| self.arrears.pop_front())??;
-        self.list_arrears();
+        // While a vouch is being checked, another thread would only put its batch off again and again.
+        if !matches!(next, Arrears::Vouch(..)) {
+            self.list_arrears();
+        }
         let outcome = match next {
             Arrears::Vouch(key, signature) => return Some((key, signature)),
             Arrears::Batch(number) => self.resume_batch(number).and_then(|()| self.catch_up()),
@@ -47,5 +50,6 @@ impl<H: Host> Link<H> {
         } else if let Some(party) = self.names.find(key) {
             *self.names.vouch_mut(party) = Vouch::Good;
         }
+        self.list_arrears();
     }
 }
