@@ -166,6 +166,34 @@ rules! {
     CheckCancelled,
     /// Promises that wait for each other break.
     BreakPromiseCycles,
+    /// A message waits behind an earlier one whose certificates are still being made.
+    KeepPlace,
+    /// When a promise's lane joins its import's, the next message follows the last batch of both.
+    MergeLanes,
+    /// A certificate's expiry is judged when it is spent, and not only before its signature is checked.
+    ExpiryAtSpending,
+    /// A gate that two givers name is held once.
+    OneHold,
+    /// An object that is sent twice in a session is exported once, whichever link has noted its slot.
+    OneExport,
+    /// A quota counts what every worker has taken.
+    SumEveryWorker,
+    /// A message is queued at the worker that has claimed its object.
+    ClaimObjects,
+    /// A worker takes in what others have left for it before it queues another message.
+    OpenMailFirst,
+    /// A message does not start at a free object ahead of that one's backlog.
+    QueueBehindBacklog,
+    /// No turn starts at a paused object.
+    PauseHoldsObject,
+    /// A message that has been cleared is checked again just before its method.
+    LastCheck,
+    /// A revocation waits for the turns that were cleared before it.
+    AwaitClearedTurns,
+    /// So does a peer's removal.
+    RemovalAwaitsTurns,
+    /// A method that blocks its thread holds up no other object of its peer.
+    NeighboursGoOn,
 }
 
 #[cfg(feature = "sabotage")]

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::Event;
+use grano_proto::rules::Rule;
 use grano_proto::{PeerId, absent};
 use grano_wire::{Contact, Error, ObjectId, PublicKey, Result, SecretKey, Signature, Time};
 use parking_lot::Mutex;
@@ -188,7 +189,7 @@ impl Peer {
     pub(crate) fn stop_turns(&self, then: impl FnOnce() + Send + 'static) {
         let ending = self.vat.lock_all().end_turns(self.id);
         let mut last = ending.lock();
-        if last.starting > 0 {
+        if last.starting > 0 && Rule::RemovalAwaitsTurns.holds() {
             last.then.push(Box::new(then));
         } else {
             drop(last);

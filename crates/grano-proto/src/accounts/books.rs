@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use super::resource::{KINDS, RESOURCES, Resource};
 use crate::ids::PeerId;
+use crate::rules::Rule;
 
 /// It has one writer at a time.
 #[derive(Default)]
@@ -139,7 +140,8 @@ impl Books {
 
     /// How many of each resource an owner has.
     pub fn used(&self, owner: PeerId) -> [usize; RESOURCES] {
-        sum(self.account(owner).parts.lock().iter().map(|part| &**part)).map(at_least_zero)
+        let most = if Rule::SumEveryWorker.holds() { usize::MAX } else { 1 };
+        sum(self.account(owner).parts.lock().iter().take(most).map(|part| &**part)).map(at_least_zero)
     }
 
     /// The bytes of each kind that everyone has.

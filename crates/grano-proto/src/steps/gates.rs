@@ -87,7 +87,7 @@ impl<H: Host> Link<H> {
         }
         // Finding and making are one step, or two givers could have it held twice, and restoring would fail.
         let directory = self.node.directory.lock();
-        let found = self.host.find_gate(name);
+        let found = self.host.find_gate(name).filter(|_| Rule::OneHold.holds());
         let (is_new, gate) = (found.is_none(), found.unwrap_or_else(|| self.host.expect_gate(name)));
         // While the maker has not been reached, this giver may know a better address than the first did.
         let is_dialling = directory.open_to(&name.maker).is_some_and(|it| !it.is_bound);

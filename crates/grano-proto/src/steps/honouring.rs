@@ -131,7 +131,8 @@ impl<H: Host> Link<H> {
     ) -> Result<()> {
         let Certificate { export, barrier, gift, expiry, ref crossing, .. } = *certificate;
         self.accounts.admit(self.account, Resource::LinkRows, 0)?;
-        request.redeem(self.host.now(), || self.spent.spend(gift, expiry)).map_err(keep_back)?;
+        let now = if Rule::ExpiryAtSpending.holds() { self.host.now() } else { self.last_tick };
+        request.redeem(now, || self.spent.spend(gift, expiry)).map_err(keep_back)?;
         self.totals.certificates_redeemed += 1;
         let (lane, cap) = self.exported_object(export).expect("just found");
         let arrival = self.read_crossing(lane.session, crossing.clone(), false)?;

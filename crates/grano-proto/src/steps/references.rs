@@ -12,6 +12,7 @@ use crate::host::{Described, Hand, Host};
 use crate::ids::{Import, Lane, PeerId, SessionSlot};
 use crate::link::references::{Certified, Reference};
 use crate::link::state::Link;
+use crate::rules::Rule;
 use crate::rules::mark;
 
 /// The most that one frame's descriptors and certificates take. Hints and gates are of others' choosing.
@@ -283,7 +284,7 @@ impl<H: Host> Link<H> {
         if let Some(export) = known {
             return (exports.resend(export), false);
         }
-        let remembers = H::remember_export_slot(&cap, exports.next_slot());
+        let remembers = H::remember_export_slot(&cap, exports.next_slot()) || !Rule::OneExport.holds();
         let export = exports.insert(s, (!remembers).then_some(path), H::pack(cap.clone()));
         self.plan_burial(&cap);
         self.add_row(s, Resource::Exports);

@@ -278,7 +278,7 @@ impl<H: Host> Link<H> {
         upload: Option<u8>,
     ) {
         if self.lacks_certificates(&references)
-            || self.queue(lane).is_some_and(|queue| !queue.started.is_empty())
+            || self.queue(lane).is_some_and(|queue| !queue.started.is_empty() && Rule::KeepPlace.holds())
         {
             self.keep_place(lane, message, target.clone(), references, upload);
         } else {
@@ -515,7 +515,8 @@ impl<H: Host> Link<H> {
                 {
                     mark("piped messages trailed their answer");
                     let lane = Lane { session: s, object };
-                    self.set_last(lane, After::Through(pipe.last.batch().max(self.last_in(lane).batch())));
+                    let own = if Rule::MergeLanes.holds() { self.last_in(lane).batch() } else { 0 };
+                    self.set_last(lane, After::Through(pipe.last.batch().max(own)));
                 }
             } else {
                 declined = Some(self.take_back(pipe.messages));

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 use std::sync::{Arc, Weak};
 
 use grano_proto::prefetch;
+use grano_proto::rules::Rule;
 use grano_wire::ObjectId;
 use parking_lot::RwLock;
 
@@ -188,7 +189,7 @@ impl Cap {
         let mailbox = &mut state.host.tenant(host.id).mailbox;
         *mailbox.pauses.entry(object.id()).or_default() += 1;
         mailbox.backlogs.objects.entry(object.id()).and_modify(|backlog| backlog.was_paused = true);
-        object.set(PAUSED, true);
+        object.set(PAUSED, Rule::PauseHoldsObject.holds());
         Some(Pause(object.clone()))
     }
 }

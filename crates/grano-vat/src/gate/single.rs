@@ -154,7 +154,8 @@ impl Gate {
     pub async fn drained(&self) {
         let rows: Vec<_> = self.draining.lock().clone();
         for row in rows.iter().filter_map(Weak::upgrade) {
-            until(&row.changed, || row.is_quiet() && row.lent.load(SeqCst) == 0).await;
+            let is_quiet = || row.is_quiet() || !Rule::AwaitClearedTurns.holds();
+            until(&row.changed, || is_quiet() && row.lent.load(SeqCst) == 0).await;
         }
     }
 

@@ -412,7 +412,11 @@ fn take_next_free(state: &mut State, peer: PeerId, is_urgent: bool, next: &mut O
     let keeps_up = |first: &Delivery| {
         (is_last || awake < first.arrived + MOMENT) && !first.object().has(BACKLOGGED) && first.can_start()
     };
-    if mailbox.is_putting_back || mailbox.backlogs.has_work() || !mailbox.queue.front().is_some_and(keeps_up)
+    let jumps = !Rule::QueueBehindBacklog.holds() && mailbox.queue.front().is_some_and(Delivery::can_start);
+    if !jumps
+        && (mailbox.is_putting_back
+            || mailbox.backlogs.has_work()
+            || !mailbox.queue.front().is_some_and(keeps_up))
     {
         *next = next_in_backlogs(state, peer, is_urgent);
         return;

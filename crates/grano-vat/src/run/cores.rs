@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use grano_proto::PeerId;
+use grano_proto::rules::Rule;
 use grano_wire::Time;
 
 use crate::run::Tenant;
@@ -75,7 +76,7 @@ impl Tables {
     fn is_within_share(&mut self, peer: PeerId) -> bool {
         let (spare, running) =
             (self.env.max_threads().saturating_sub(self.cores.running), self.tenant(peer).running);
-        running == 0 || running < spare
+        running == 0 || running < spare && Rule::NeighboursGoOn.holds()
     }
 
     fn has_spare_core(&self) -> bool {

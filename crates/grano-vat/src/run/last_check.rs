@@ -19,7 +19,7 @@ const SLACK: Duration = Duration::from_millis(20);
 /// Whether the running turn may call its method. It is pending while that depends on a ledger's lease.
 #[inline]
 pub fn last_check() -> Poll<Result<()>> {
-    turn::with_turn(|turn| Some(turn.last_check())).unwrap_or(Poll::Ready(Ok(())))
+    turn::with_turn(|turn| Rule::LastCheck.holds().then(|| turn.last_check())).unwrap_or(Poll::Ready(Ok(())))
 }
 
 impl Turn {

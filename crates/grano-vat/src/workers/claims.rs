@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 
 use grano_proto::WorkerId;
+use grano_proto::rules::Rule;
 use grano_wire::ObjectId;
 
 use super::MAX_WORKERS;
@@ -42,7 +43,7 @@ impl Claims {
     pub fn take(&self, object: ObjectId, preferred: WorkerId) -> WorkerId {
         let add = |row: u32| Some(if row < ONE { ONE + u32::from(preferred.0) } else { row.strict_add(ONE) });
         let (Ok(before) | Err(before)) = self.row(object).fetch_update(AcqRel, Acquire, add);
-        holder(before).unwrap_or(preferred)
+        holder(before).filter(|_| Rule::ClaimObjects.holds()).unwrap_or(preferred)
     }
 
     #[inline]
