@@ -17,6 +17,11 @@ impl World {
         nodes.iter().for_each(|node| shadow.faults[*node] += 1);
     }
 
+    /// Says that its quotas are so tight that any call may be refused.
+    pub fn expect_refusals(&mut self) {
+        self.shared.shadow.lock().tight = true;
+    }
+
     /// Sets the delay from one node to another.
     pub fn set_delay(&mut self, from: usize, to: usize, delay: Duration) {
         self.network.paths().change(from, to).delay = delay;
@@ -130,7 +135,7 @@ impl World {
     pub fn pause(&mut self, node: usize, span: Duration) {
         self.disturb(&[node], format_args!("pause for {span:?}"));
         if self.machines[node].is_running(self.now()) {
-            self.network.receive(node, &self.machines, self.clock.now());
+            self.receive(node);
             self.observe(node);
         }
         self.machines[node].paused_until = self.now() + span;
@@ -191,7 +196,7 @@ impl World {
         self.kill(node);
         let process = Some(Process { site, since: Time(self.process(node).since.0 + 1) });
         let config = Config { process, ..self.setup.configs[node].clone() };
-        self.machines[node] = Machine::start(node, config, &self.clock, &mut self.rng);
+        self.machines[node] = Machine::start(node, config, self.setup.workers, &self.clock, &mut self.rng);
         self.tenures[node] = Tenure::new();
         self.add_peers(node);
         if self.interleaves {

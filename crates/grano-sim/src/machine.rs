@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use grano_vat::wire::Process;
-use grano_vat::{Config, Contact, Env, Peer, SecretKey, Time, Vat};
+use grano_vat::{Config, Contact, Env, Peer, SecretKey, Time, Vat, WorkerId, as_worker};
 use parking_lot::Mutex;
 
 use crate::threads::{HeldUp, MOST_HELD};
@@ -33,6 +33,7 @@ pub struct SimEnv {
     clock: TrueClock,
     offset: u64,
     rate: f64,
+    workers: usize,
     /// Real clocks never give two events the same reading.
     readings: AtomicU64,
     rng: Mutex<fastrand::Rng>,
@@ -59,6 +60,10 @@ impl Env for SimEnv {
 
     fn wake(&self) {
         self.woken.store(true, Relaxed);
+    }
+
+    fn max_workers(&self) -> usize {
+        self.workers
     }
 
     /// One more than run, since no peer gets them all.
@@ -94,14 +99,23 @@ pub struct Machine {
     pub paused_until: Duration,
     pub next_tick: Duration,
     pub held_up: HeldUp,
+    /// The worker that reads its packets just now.
+    pub reader: WorkerId,
 }
 
 impl Machine {
-    pub fn start(node: usize, config: Config, clock: &TrueClock, rng: &mut fastrand::Rng) -> Machine {
+    pub fn start(
+        node: usize,
+        config: Config,
+        workers: usize,
+        clock: &TrueClock,
+        rng: &mut fastrand::Rng,
+    ) -> Machine {
         let env = Arc::new(SimEnv {
             clock: clock.clone(),
             offset: rng.u64(1..1 << 45),
             rate: SLOWEST_CLOCK + rng.f64() * (FASTEST_CLOCK - SLOWEST_CLOCK),
+            workers,
             readings: 0.into(),
             rng: Mutex::new(rng.fork()),
             woken: false.into(),
@@ -114,6 +128,7 @@ impl Machine {
             vec![format!("machine:{node}")],
             env.clone(),
         );
+        (1..workers).for_each(|_| _ = vat.add_worker(env.clone()).expect("there is room"));
         let next_tick = clock.now() + grano_vat::TICK.mul_f64(rng.f64());
         let contact = vat.contact();
         Machine {
@@ -126,6 +141,35 @@ impl Machine {
             paused_until: Duration::ZERO,
             next_tick,
             held_up: HeldUp::default(),
+            reader: WorkerId(0),
+        }
+    }
+
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
+        (0..self.env.workers as u8).map(WorkerId)
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        self.workers().any(|worker| as_worker(worker, || self.vat.has_jobs()))
+    }
+
+    /// Has each worker run about that many jobs, and returns how many they ran.
+    pub fn run(&self, jobs: usize) -> usize {
+        self.workers().map(|worker| as_worker(worker, || self.vat.run(jobs))).sum()
+    }
+
+    /// No time passes meanwhile, so a node that spins would hang the run.
+    pub fn run_until_idle(&self) -> usize {
+        const MOST_JOBS: usize = 5_000_000;
+        let mut jobs = 0;
+        loop {
+            let more = self.run(MOST_JOBS);
+            jobs += more;
+            assert!(jobs < MOST_JOBS, "a node never came to rest");
+            // One worker's jobs may have made some for another.
+            if more == 0 || self.env.workers == 1 {
+                return jobs;
+            }
         }
     }
 

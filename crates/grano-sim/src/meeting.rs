@@ -33,8 +33,15 @@ pub fn play(seed: u64, trace: bool) -> (Vec<String>, Summary) {
     let lease = configs[BOB.0].lease.min(configs[CAROL.0].lease);
     let [loss, duplicates] = [0.02, 0.1].map(|chance| if rng.bool() { chance } else { 0.0 });
     let carrier = Carrier::Datagrams(Climate { loss, duplicates, ..Climate::default() });
-    let mut world =
-        World::new(Setup { seed, configs: configs.into(), peers: 1, delay: DELAY, carrier, trace });
+    let mut world = World::new(Setup {
+        seed,
+        configs: configs.into(),
+        peers: 1,
+        workers: 1,
+        delay: DELAY,
+        carrier,
+        trace,
+    });
     world.laziness = [0.0, 0.6][rng.usize(..2)];
     let mut meeting = Meeting { world, has_faults: rng.bool(), rng, lease };
     if meeting.rng.u8(..8) == 0 {

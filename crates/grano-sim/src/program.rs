@@ -1,5 +1,7 @@
 //! What simulated programs can do with references. Each action tells the shadow, and then a vat.
 
+use std::pin::pin;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use grano_vat::turn::{self, Options};
@@ -79,6 +81,11 @@ impl World {
     /// Whether a message has been delivered.
     pub fn delivered(&self, message: MessageId) -> bool {
         self.shared.shadow.lock().messages[message.0].delivered
+    }
+
+    /// Whether an [`Op::Create`] has started, and has yet to make its object.
+    pub fn is_in_method(&self, message: MessageId) -> bool {
+        self.delivered(message) && self.shared.shadow.lock().messages[message.0].result.is_none()
     }
 
     /// How a call ended, if it has.
@@ -267,6 +274,11 @@ impl World {
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{gate:?} is revoked"));
         shadow.gates[gate.0].is_revoked = true;
+    }
+
+    /// Whether a gate's revocation may be acknowledged.
+    pub fn is_drained(&self, gate: GateId) -> bool {
+        pin!(self.gates[gate.0].drained()).poll(&mut Context::from_waker(Waker::noop())).is_ready()
     }
 
     /// Gives a node's ledger its lease for `span`.

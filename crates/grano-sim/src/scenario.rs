@@ -6,7 +6,7 @@ use std::panic::UnwindSafe;
 use std::time::Duration;
 
 use fastrand::Rng;
-use grano_vat::{Config, Quotas};
+use grano_vat::{Config, Quotas, as_worker};
 use rayon::prelude::*;
 
 use crate::actions::{Action, FAULTS, MTUS, PATH_CHANGES, Run, WORK};
@@ -83,7 +83,7 @@ pub fn run_sharing_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
 /// Runs only a seed's world in which threads are held up at random. Every fourth has membranes.
 pub fn run_threads_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     judge(seed, || {
-        let mut run = Run::new(seed, trace);
+        let mut run = Run::with_workers(seed, 1 + (seed / 8 % 3) as usize, trace);
         run.world.interleave();
         if seed.is_multiple_of(4) {
             let mut sharing = Sharing::on(run);
@@ -115,8 +115,15 @@ pub fn run_large_seed(seed: u64, nodes: usize, trace: bool) -> Result<Summary, F
             }
             _ => Carrier::Datagrams(Climate { loss: 0.01, jitter: delay / 4, ..Climate::default() }),
         };
-        let mut world =
-            World::new(Setup { seed, configs: vec![config; nodes], peers: 2, delay, carrier, trace });
+        let mut world = World::new(Setup {
+            seed,
+            configs: vec![config; nodes],
+            peers: 2,
+            workers: 1,
+            delay,
+            carrier,
+            trace,
+        });
         (world.grain, world.laziness) = (delay / 4, 0.2);
         let mut run = Run::on(world, Rng::with_seed(seed ^ 0x5eed));
         // Until the first fault, the shadow accepts no failure that the programs did not ask for.
@@ -163,6 +170,10 @@ fn draw_carrier(rng: &mut Rng) -> Carrier {
 
 impl Run {
     fn new(seed: u64, trace: bool) -> Run {
+        Run::with_workers(seed, 1, trace)
+    }
+
+    fn with_workers(seed: u64, workers: usize, trace: bool) -> Run {
         let mut rng = Rng::with_seed(seed ^ 0x5eed);
         let carrier = draw_carrier(&mut rng);
         let (defaults, tight) = (rng.u8(..40) == 0, rng.u8(..12) == 0);
@@ -198,8 +209,15 @@ impl Run {
             })
             .collect();
         let nodes = configs.len();
-        let mut world =
-            World::new(Setup { seed, configs, peers: rng.usize(1..=3), carrier, trace, ..Setup::default() });
+        let mut world = World::new(Setup {
+            seed,
+            configs,
+            peers: rng.usize(1..=3),
+            workers,
+            carrier,
+            trace,
+            ..Setup::default()
+        });
         for (from, to) in (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to))) {
             world.set_delay(from, to, Duration::from_micros(100 << rng.u32(..10)));
             if let Carrier::Datagrams(_) = carrier {
@@ -223,7 +241,8 @@ impl Run {
         let mut draw = self.rng.u32(..actions.iter().map(|(weight, _)| weight).sum::<u32>());
         let chosen =
             actions.iter().find(|(weight, _)| draw.checked_sub(*weight).map(|rest| draw = rest).is_none());
-        chosen.expect("the draw is below the total").1(self);
+        let worker = self.world.any_worker();
+        as_worker(worker, || chosen.expect("the draw is below the total").1(self));
     }
 
     /// Each node acts twice a second on average, in flurries, so that its actions race each other.

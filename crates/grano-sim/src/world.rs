@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use grano_vat::{Config, ErrorKind, Gate, Peer, Stats, TICK, Tenure};
+use grano_vat::{Config, ErrorKind, Gate, Peer, Stats, TICK, Tenure, WorkerId, as_worker};
 
 use crate::machine::{Machine, TrueClock, key};
 use crate::network::{Carrier, Network, Paths, Weather};
@@ -20,6 +20,8 @@ pub struct Setup {
     pub configs: Vec<Config>,
     /// Peers on each node.
     pub peers: usize,
+    /// Workers on each node.
+    pub workers: usize,
     /// One-way delay between any two nodes, until changed.
     pub delay: Duration,
     /// The kind of network.
@@ -35,6 +37,7 @@ impl Default for Setup {
             seed: 0,
             configs: vec![Config::default(); 4],
             peers: 2,
+            workers: 1,
             delay: Duration::from_millis(5),
             carrier: Carrier::Batches(Weather::default()),
             trace: false,
@@ -77,7 +80,7 @@ impl World {
         };
         let mut world = World {
             machines: (0..nodes)
-                .map(|n| Machine::start(n, setup.configs[n].clone(), &clock, &mut rng))
+                .map(|n| Machine::start(n, setup.configs[n].clone(), setup.workers, &clock, &mut rng))
                 .collect(),
             network: setup.carrier.build(nodes, Paths::new(setup.delay), rng.fork(), setup.trace),
             shared: Arc::new(Shared { shadow: shadow.into(), hands: Default::default() }),
@@ -140,11 +143,11 @@ impl World {
     pub fn advance(&mut self, span: Duration) {
         let end = self.now() + span;
         loop {
-            (0..self.machines.len()).for_each(|node| self.step(node));
+            (0..self.machines.len()).for_each(|node| as_worker(WorkerId(0), || self.step(node)));
             let wakes = self.machines.iter().enumerate().filter(|(_, machine)| machine.alive).map(
                 |(node, machine)| {
                     let busy = machine.env.woken.load(Relaxed)
-                        || machine.vat.has_jobs()
+                        || machine.has_jobs()
                         || self.network.has_output(node);
                     let soon = self.now() + Duration::from_micros(200);
                     let held_up = machine.held_up.next_wake().map_or(Duration::MAX, |wake| wake.max(soon));
@@ -172,8 +175,8 @@ impl World {
             self.step_threads(node);
         }
         // After a pause, what was already queued may run before anything notices the time.
-        let mut active = run_until_idle(&self.machines[node].vat) > 0;
-        active |= self.network.receive(node, &self.machines, now);
+        let mut active = self.machines[node].run_until_idle() > 0;
+        active |= self.receive(node);
         if self.interleaves && active {
             self.step_threads(node);
         }
@@ -187,8 +190,8 @@ impl World {
         let machine = &self.machines[node];
         if machine.env.woken.swap(false, Relaxed) || active || is_tick {
             match self.rng.f64() < self.laziness {
-                true => machine.vat.run(self.rng.usize(..3)),
-                false => run_until_idle(&machine.vat),
+                true => machine.run(self.rng.usize(..3)),
+                false => machine.run_until_idle(),
             };
             machine.env.woken.store(false, Relaxed);
             if self.interleaves {
@@ -200,6 +203,11 @@ impl World {
         } else if self.network.has_output(node) {
             self.network.flush(node, &self.machines, now);
         }
+    }
+
+    /// Returns whether the node now has anything to do.
+    pub(crate) fn receive(&mut self, node: usize) -> bool {
+        as_worker(self.machines[node].reader, || self.network.receive(node, &self.machines, self.clock.now()))
     }
 
     /// Looks at a node's references as their holders could.
@@ -247,12 +255,4 @@ impl Drop for World {
             self.machines.iter().for_each(|machine| machine.vat.halt());
         }
     }
-}
-
-/// No time passes meanwhile, so a node that spins would hang the run.
-fn run_until_idle(vat: &grano_vat::Vat) -> usize {
-    const MOST_JOBS: usize = 5_000_000;
-    let jobs = vat.run(MOST_JOBS);
-    assert!(jobs < MOST_JOBS, "a node never came to rest");
-    jobs
 }

@@ -1,11 +1,18 @@
 //! A fixed set of random runs.
 
-use grano_sim::{run_large_seed, run_seed, run_sharing_seed, search};
+use grano_sim::{run_large_seed, run_seed, run_sharing_seed, run_threads_seed, search};
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
     let summary = search(0..2000, |seed| run_seed(seed, false)).unwrap_or_else(|failure| panic!("{failure}"));
     assert!(summary.deliveries > 100_000 && summary.errors > 10_000 && summary.frees > 10_000, "{summary:?}");
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise_while_threads_are_held_up() {
+    let summary = search(0..500, |seed| run_threads_seed(seed, false))
+        .unwrap_or_else(|failure| panic!("{failure} --threads"));
+    assert!(summary.deliveries > 25_000 && summary.errors > 2500 && summary.frees > 2500, "{summary:?}");
 }
 
 /// In this world a piped message is declined, and gains its guard only when it is sent again.
@@ -20,6 +27,8 @@ fn a_seed_replays_exactly() {
     for seed in 0..50 {
         assert_eq!(fingerprint(seed), fingerprint(seed));
         assert_ne!(fingerprint(seed), fingerprint(seed + 1));
+        let [one, again] = [(); 2].map(|()| run_threads_seed(seed, false).unwrap().fingerprint);
+        assert_eq!(one, again);
     }
 }
 

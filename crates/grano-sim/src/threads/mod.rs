@@ -8,6 +8,8 @@ mod thread;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use grano_vat::{WorkerId, as_worker};
+
 use self::thread::Thread;
 pub use self::thread::{last_check, pass_interlude};
 use crate::world::World;
@@ -46,6 +48,11 @@ impl World {
         self.machines[node].held_up.next_span = Some(span);
     }
 
+    /// It draws nothing in a world of one worker.
+    pub(crate) fn any_worker(&mut self) -> WorkerId {
+        WorkerId(if self.setup.workers > 1 { self.rng.u8(..self.setup.workers as u8) } else { 0 })
+    }
+
     fn end_of_hold_up(&mut self, node: usize) -> Duration {
         let span = self.machines[node].held_up.next_span.take();
         self.now() + span.unwrap_or_else(|| Duration::from_micros(100 << self.rng.u32(..9)))
@@ -54,10 +61,13 @@ impl World {
     /// Takes a few steps of a node's threads, between those of its other work.
     pub(crate) fn step_threads(&mut self, node: usize) {
         self.resume_due(node, |rng| rng.usize(..8));
+        let (worker, reader) = (self.any_worker(), self.any_worker());
+        self.read_on(node, reader);
         let machine = &self.machines[node];
-        if machine.held_up.threads.len() < MOST_HELD && machine.vat.has_jobs() && self.rng.u8(..6) == 0 {
+        let has_jobs = || as_worker(worker, || machine.vat.has_jobs());
+        if machine.held_up.threads.len() < MOST_HELD && self.rng.u8(..4) == 0 && has_jobs() {
             let (jobs, interludes) = (self.rng.usize(1..4), self.rng.usize(..10));
-            if self.start_thread(node, jobs, interludes) {
+            if self.start_thread(node, worker, jobs, interludes) {
                 let until = self.end_of_hold_up(node);
                 self.machines[node].held_up.threads.last_mut().expect("it has stopped").0 = until;
             }
@@ -90,7 +100,7 @@ impl World {
                     let until = if self.rng.u8(..4) == 0 { self.end_of_hold_up(node) } else { self.now() };
                     return self.machines[node].held_up.errands_until = Some(until);
                 }
-                1 => _ = self.machines[node].vat.run(1),
+                1 => _ = as_worker(self.any_worker(), || self.machines[node].vat.run(1)),
                 _ => {
                     let index = self.rng.usize(..count);
                     self.carry_errand(node, index);
@@ -112,10 +122,11 @@ impl World {
     }
 
     /// Returns whether it has stopped before its end.
-    fn start_thread(&mut self, node: usize, jobs: usize, interludes: usize) -> bool {
+    fn start_thread(&mut self, node: usize, worker: WorkerId, jobs: usize, interludes: usize) -> bool {
         self.note_step(node, format_args!("a thread starts"));
         let vat = self.machines[node].vat.clone();
-        let thread = Thread::start(self.shared.clone(), interludes, move || _ = vat.run(jobs));
+        let thread =
+            Thread::start(self.shared.clone(), interludes, move || _ = as_worker(worker, || vat.run(jobs)));
         let has_stopped = thread.is_some();
         self.note_step(node, format_args!("it is held up: {has_stopped}"));
         self.machines[node].held_up.threads.extend(thread.map(|thread| (Duration::MAX, thread)));
@@ -127,35 +138,60 @@ impl World {
 impl World {
     /// Has a node keep its errands from now on, or else carry them all.
     pub fn keep_errands(&mut self, node: usize, keeps: bool) {
-        self.machines[node].vat.links().hold_errands(keeps);
-        self.machines[node].env.woken.store(true, Relaxed);
+        let machine = &self.machines[node];
+        machine.workers().for_each(|worker| as_worker(worker, || machine.vat.links().hold_errands(keeps)));
+        machine.env.woken.store(true, Relaxed);
     }
 
-    /// The kinds of those that it keeps, oldest first.
+    /// The kinds of those that it keeps.
     pub fn errands(&self, node: usize) -> Vec<&'static str> {
-        self.machines[node].vat.links().held_errands()
+        self.kept_errands(node).map(|(_, _, kind)| kind).collect()
+    }
+
+    fn kept_errands(&self, node: usize) -> impl Iterator<Item = (WorkerId, usize, &'static str)> {
+        self.machines[node].workers().flat_map(move |worker| {
+            let kinds = as_worker(worker, || self.machines[node].vat.links().held_errands());
+            kinds.into_iter().enumerate().map(move |(place, kind)| (worker, place, kind))
+        })
     }
 
     /// Carries one of them.
     pub fn carry_errand(&mut self, node: usize, index: usize) {
         self.note_step(node, format_args!("errand {index} of {:?}", self.errands(node)));
-        self.machines[node].vat.links().carry_errand(index);
+        let (worker, place, _) = self.kept_errands(node).nth(index).expect("that errand is kept");
+        as_worker(worker, || self.machines[node].vat.links().carry_errand(place));
+    }
+
+    /// Moves a node's links to a worker, unless the runtime would wait.
+    pub fn read_on(&mut self, node: usize, worker: WorkerId) {
+        let machine = &mut self.machines[node];
+        if worker != machine.reader && !as_worker(machine.reader, || machine.vat.has_results()) {
+            machine.reader = worker;
+        }
     }
 
     /// Lets `span` pass while a node stands still. It then reads what has come, and runs nothing.
     pub fn only_read(&mut self, node: usize, span: Duration) {
         self.machines[node].paused_until = self.now() + span;
         self.advance(span);
-        self.network.receive(node, &self.machines, self.clock.now());
+        self.receive(node);
         self.note_step(node, format_args!("has read"));
     }
 
     /// Has a thread run a node's jobs, and holds it up after that many interludes. Returns false if it ends first.
     pub fn hold_thread(&mut self, node: usize, interludes: usize) -> bool {
-        self.start_thread(node, usize::MAX, interludes)
+        self.start_thread(node, self.machines[node].reader, usize::MAX, interludes)
     }
 
-    /// Lets a node's threads go on.
+    /// Lets each of a node's threads go on to its next interlude. Returns whether any is left.
+    pub fn nudge_threads(&mut self, node: usize) -> bool {
+        self.note_step(node, format_args!("its threads take a step"));
+        let threads = &mut self.machines[node].held_up.threads;
+        *threads = threads.drain(..).filter_map(|(until, thread)| Some((until, thread.go_on(0)?))).collect();
+        !threads.is_empty()
+    }
+
+    /// Lets them go on to their ends.
     pub fn release_threads(&mut self, node: usize) {
         let held_up = &mut self.machines[node].held_up;
         held_up.threads.iter_mut().for_each(|(until, _)| *until = Duration::ZERO);
