@@ -2,19 +2,50 @@
 
 use std::process::ExitCode;
 
+use grano_sim::{Failure, Summary};
 use grano_vat::rules::{self, Rule};
 
 const SEEDS: u64 = 50_000;
 
+/// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
+const STAGED: [Rule; 8] = [
+    Rule::MergeLanes,
+    Rule::ExpiryAtSpending,
+    Rule::OneExport,
+    Rule::OpenMailFirst,
+    Rule::PauseHoldsObject,
+    Rule::AwaitClearedTurns,
+    Rule::RemovalAwaitsTurns,
+    Rule::NeighboursGoOn,
+];
+
+/// These are needed where threads are held up.
+const FOR_THREADS: [Rule; 6] = [
+    Rule::KeepPlace,
+    Rule::OneHold,
+    Rule::SumEveryWorker,
+    Rule::ClaimObjects,
+    Rule::QueueBehindBacklog,
+    Rule::LastCheck,
+];
+
+fn run(rule: Rule, seed: u64) -> Result<Summary, Failure> {
+    if FOR_THREADS.contains(&rule) {
+        grano_sim::run_threads_seed(seed, false)
+    } else {
+        grano_sim::run_seed(seed, false)
+    }
+}
+
 fn main() -> ExitCode {
     let mut missed = 0;
-    for &rule in Rule::ALL {
+    for &rule in Rule::ALL.iter().filter(|rule| !STAGED.contains(rule)) {
         let without_rule = |seed| {
             rules::remove(Some(rule));
-            grano_sim::run_seed(seed, false).or_else(|failure| {
+            run(rule, seed).or_else(|failure| {
                 rules::remove(None);
                 // Such a seed says nothing about the rule.
-                let Err(anyway) = grano_sim::run_seed(seed, false) else { return Err(failure) };
+                let Err(anyway) = run(rule, seed) else { return Err(failure) };
                 println!("with every rule in place, {anyway}");
                 Ok(Default::default())
             })

@@ -26,7 +26,7 @@ struct Options {
     /// Run only the worlds in which a hostile holder tries to outlast its revocation
     #[arg(long, conflicts_with_all = ["nodes", "membranes"])]
     heists: bool,
-    /// Run only the worlds in which threads are held up at random
+    /// Run only the worlds in which threads are held up at random. It needs `--features grano-sim/sabotage`
     #[arg(long, conflicts_with_all = ["nodes", "membranes", "heists"])]
     threads: bool,
     /// Run one world of this many nodes, in place of many small ones. Give it again to replay

@@ -124,7 +124,9 @@ impl World {
             Stage::Leaving { since } if machine.vat.has_left() => {
                 machine.stage = Stage::Closing;
                 self.shared.shadow.lock().on_left(node, since);
-                machine.vat.close();
+                // A real node awaits `stop_turns` first.
+                self.release_threads(node);
+                self.machines[node].vat.close();
             }
             Stage::Closing if machine.vat.is_fenced() => self.kill(node),
             _ => {}

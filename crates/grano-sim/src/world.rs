@@ -101,6 +101,8 @@ impl World {
 
     /// Adds whichever of a node's peers are missing.
     pub fn add_peers(&mut self, node: usize) {
+        // A removal ends only when the peer's last turns have started.
+        self.release_threads(node);
         let machine = &mut self.machines[node];
         machine.peers.resize(self.setup.peers, None);
         for (index, place) in machine.peers.iter_mut().enumerate().filter(|(_, peer)| peer.is_none()) {

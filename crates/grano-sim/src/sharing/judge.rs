@@ -154,8 +154,19 @@ impl Model {
             }),
             _ => false,
         };
+        if !is_excused {
+            self.log_paths(handle, shadow);
+        }
         shadow.require(is_excused, "P3", format_args!("{handle:?} failed for no reason: {error}"));
         self[handle].is_broken |= error.is_broken();
+    }
+
+    /// Those of a handle, and of each that it is a copy of.
+    fn log_paths(&mut self, handle: HandleId, shadow: &mut Shadow) {
+        self.paths(handle).iter().for_each(|path| shadow.log(format_args!("{handle:?} may be {path:?}")));
+        if let Some(given) = self.source(handle).0 {
+            self.log_paths(given.handle, shadow);
+        }
     }
 
     fn may_be_withheld(&mut self, id: MessageId) -> bool {
@@ -174,7 +185,11 @@ impl Model {
 
     /// The gates whose revocation may end a handle. Until its path is known, those of whatever it waits for.
     fn may_depend_on(&mut self, handle: HandleId) -> GateSet {
-        let known = self.makers(handle, |model, maker| !model.paths(maker).is_empty());
+        let known = self.makers(handle, |model, maker| {
+            // One that had broken has lost its note, so it is not restored.
+            let was_broken = model.source(maker).0.is_some_and(|given| given.was_broken);
+            !was_broken && !model.paths(maker).is_empty()
+        });
         let counts_shed = !self[handle].has_settled;
         let paths = known.into_iter().flat_map(|maker| match self[maker].origin {
             // One that cannot be passed on arrives broken, with its own error if it has one.

@@ -54,6 +54,7 @@ pub struct Given {
     pub handle: HandleId,
     pub is_outright: bool,
     pub was_pending: bool,
+    pub was_broken: bool,
     /// Once it has got a message through, none of these may arrive.
     pub follows: Vec<MessageId>,
 }
@@ -294,6 +295,6 @@ impl Model {
     pub fn give(&self, handle: HandleId, is_outright: bool, was_pending: bool) -> Given {
         let earlier = self.follows(handle).iter().chain(&self[handle].sent).copied();
         let follows = earlier.filter(|&it| !self[it].is_delivered).collect();
-        Given { handle, is_outright, was_pending, follows }
+        Given { handle, is_outright, was_pending, was_broken: self[handle].is_broken, follows }
     }
 }

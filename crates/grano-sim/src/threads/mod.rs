@@ -38,6 +38,10 @@ impl HeldUp {
 impl World {
     /// From now on threads are held up at random, for up to 25 ms at a time. That must break nothing.
     pub fn interleave(&mut self) {
+        assert!(
+            grano_vat::interlude::EXIST,
+            "a release build holds threads up only with `--features grano-sim/sabotage`"
+        );
         self.interleaves = true;
         (0..self.machines.len()).for_each(|node| self.keep_errands(node, true));
     }
