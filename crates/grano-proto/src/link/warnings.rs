@@ -14,11 +14,12 @@ const STANDS: Duration = Duration::from_millis(200);
 const KNOWN: Duration = Duration::from_secs(3);
 /// A host can make up any number of objects.
 const MOST_KNOWN: usize = 4096;
-/// A warning that stands for longer is not waiting out a fault. So many more messages from promises show a stream.
-const STRAGGLERS: (Duration, u32) = (Duration::from_secs(10), 8);
+/// More messages from promises than this show a stream.
+const STRAGGLERS: u32 = 8;
 
-struct Warning {
-    since: Time,
+pub struct Warning {
+    /// The host says that new messages keep it at work.
+    pub is_fed: bool,
     until: Time,
     /// Messages that have gone in spite of it, since they had been accepted on a promise.
     leaks: u32,
@@ -45,9 +46,10 @@ impl Warnings {
             || !self.gated.is_empty() && self.gated.get(&lane).is_some_and(|it| it.is_refused)
     }
 
-    pub fn warn(&mut self, session: SessionSlot, now: Time) {
-        self.sessions.entry(session).or_insert(Warning { since: now, until: now, leaks: 0 }).until =
-            now + STANDS;
+    pub fn warn(&mut self, session: SessionSlot, now: Time) -> &mut Warning {
+        let warning = self.sessions.entry(session).or_insert(Warning { is_fed: false, until: now, leaks: 0 });
+        warning.until = now + STANDS;
+        warning
     }
 
     pub fn note_gated(&mut self, lane: Lane, now: Time) {
@@ -66,15 +68,14 @@ impl Warnings {
 
     /// Counts a one-way message that can no longer be refused.
     pub fn note_accepted(&mut self, session: SessionSlot) {
-        if let Some(warning) = self.sessions.get_mut(&session).filter(|it| it.until - it.since > STRAGGLERS.0)
-        {
+        if let Some(warning) = self.sessions.get_mut(&session).filter(|it| it.is_fed) {
             warning.leaks = warning.leaks.saturating_add(1);
         }
     }
 
     /// If such messages keep coming despite a warning, when that ends.
     pub fn leaks_until(&self, session: SessionSlot) -> Option<Time> {
-        self.sessions.get(&session).filter(|it| it.leaks > STRAGGLERS.1).map(|it| it.until)
+        self.sessions.get(&session).filter(|it| it.leaks > STRAGGLERS).map(|it| it.until)
     }
 
     /// Call it every tick. Returns the sessions in which a warning has ended.

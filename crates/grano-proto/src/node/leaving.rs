@@ -66,9 +66,11 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Tells every sender to this peer to refuse new one-way messages. It must be repeated each tick.
-    pub fn warn_off_all(&mut self, peer: PeerId) {
+    ///
+    /// If it `is_fed`, those who go on sending from promises refuse new messages on their promises too.
+    pub fn warn_off_all(&mut self, peer: PeerId, is_fed: bool) {
         for link in self.node.peers.links(peer, usize::MAX) {
-            self.on(link, |link| link.warn_off_all(peer));
+            self.on(link, |link| link.warn_off_all(peer, is_fed));
         }
     }
 

@@ -46,7 +46,7 @@ impl<H: Host> Link<H> {
     pub(crate) fn tell_if_gated(&mut self, lane: Lane, target: &H::Cap) {
         let session = &self.sessions[lane.session];
         if session.asked_after > 0 && H::is_behind_gate_of(target, &session.shared) {
-            self.say_behind(lane.session, Some(lane.object));
+            self.say_behind(lane.session, Some(lane.object), false);
         }
     }
 
@@ -54,23 +54,31 @@ impl<H: Host> Link<H> {
         self.sessions.live(session).map(|s| self.sessions[s].peer)
     }
 
-    pub(crate) fn warn_off_all(&mut self, peer: PeerId) {
-        self.sessions.of_peer(peer).collect::<Vec<_>>().into_iter().for_each(|s| self.say_behind(s, None));
+    pub(crate) fn warn_off_all(&mut self, peer: PeerId, is_fed: bool) {
+        self.sessions
+            .of_peer(peer)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|s| self.say_behind(s, None, is_fed));
     }
 
-    fn say_behind(&mut self, s: SessionSlot, object: Option<ObjectId>) {
+    fn say_behind(&mut self, s: SessionSlot, object: Option<ObjectId>, is_fed: bool) {
         let parties = self.sessions[s].parties;
         if self.warnings.given.insert((s, object)) {
-            self.write_about(parties, Some(Urgency::Normal), |session| Frame::Behind { session, object });
+            self.write_about(parties, Some(Urgency::Normal), |session| Frame::Behind {
+                session,
+                object,
+                is_fed,
+            });
         }
     }
 
-    pub(crate) fn on_behind(&mut self, parties: Parties, object: Option<ObjectId>) {
+    pub(crate) fn on_behind(&mut self, parties: Parties, object: Option<ObjectId>, is_fed: bool) {
         let Some(s) = self.named_session(parties) else { return };
         let (now, warnings) = (self.host.now(), &mut self.warnings);
         match object {
             Some(object) => warnings.note_gated(Lane { session: s, object }, now),
-            None => warnings.warn(s, now),
+            None => warnings.warn(s, now).is_fed = is_fed,
         }
         if let Some(until) = warnings.leaks_until(s) {
             self.host.refuse_promised_sends(&self.sessions[s].shared, until);

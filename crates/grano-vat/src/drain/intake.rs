@@ -219,9 +219,9 @@ impl Pending {
         let state = vat.lock();
         let now = state.host.awake;
         let refuses = |scope: &&Scope| match (scope.step, scope.extent.has(tenant)) {
-            (Step::Cut, is_inside) => is_inside && !scope.extent.has_moved(),
-            (_, false) if scope.extent.is_one_tenant() => false,
-            (_, is_inside) => scope.refuses(tenant, true, is_inside && scope.has_held_long(now), now),
+            (_, false) => false,
+            (Step::Cut, true) => !scope.extent.has_moved(),
+            (_, true) => scope.refuses(tenant, true, scope.has_held_long(now), now),
         };
         state.host.drains.iter().find(refuses).map_or(Ok(()), |scope| Err(scope.extent.refusal()))
     }
@@ -258,5 +258,8 @@ pub fn host_leaving() -> impl Future<Output = ()> + Send + use<> {
 pub(crate) fn tick(state: &mut Whole<'_>) {
     state.end_drains(|scope| scope.step == Step::Cut && scope.extent.has_moved());
     let warned: BTreeSet<_> = state.host.drains.iter().flat_map(|scope| &scope.warned).copied().collect();
-    warned.into_iter().for_each(|peer| state.warn_off_all(peer));
+    for peer in warned {
+        let is_fed = state.host.drains.iter().any(|scope| scope.fed.contains(&peer));
+        state.warn_off_all(peer, is_fed);
+    }
 }

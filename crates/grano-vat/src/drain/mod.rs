@@ -9,8 +9,9 @@
 //! 4. **Commit** the last saves, and send their output.
 //!
 //! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
-//! `order` says which calls a hold lets in, and `leaving` is what a node does after its drain.
+//! `blame` says when that may meet a bystander, `order` says which calls a hold lets in, and `leaving` is what a node does after its drain.
 
+mod blame;
 mod counting;
 mod intake;
 mod leaving;

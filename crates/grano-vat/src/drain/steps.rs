@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use grano_proto::{GatedSends, PeerId, Resource, SessionId, TICK};
 
+use super::blame::Blame;
 use crate::gate::tenure::Tenure;
 use crate::mailbox::{Delivery, Source};
-use crate::owed::{Extent, PATIENCE, Reach, Scope, Step};
+use crate::owed::{Account, Count, Extent, PATIENCE, Reach, Scope, Step};
 use crate::peer::Peer;
 use crate::run::Tenant;
 use crate::vat::{State, Tables, Vat};
@@ -34,6 +35,7 @@ pub struct Drain {
     all_listed: Option<Duration>,
     /// The sessions that have stayed behind take no new one-way messages through this node's gates.
     slow_sessions: BTreeSet<SessionId>,
+    blame: Blame,
     /// The last two rounds that a long stop has begun to see who else stays behind, and when it began the later.
     probes: (u32, u32, Duration),
     /// After a hold has failed, the node serves until then.
@@ -109,6 +111,7 @@ impl Drain {
             feeders: BTreeSet::new(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
+            fed: BTreeSet::new(),
         });
         let mut drain = Drain {
             vat: vat.clone(),
@@ -119,6 +122,7 @@ impl Drain {
             sends: GatedSends::default(),
             all_listed: None,
             slow_sessions: BTreeSet::new(),
+            blame: Blame::new(now),
             probes: (id, id, now),
             next_hold: now,
             abandoned: None,
@@ -131,6 +135,7 @@ impl Drain {
     /// Says that this is another try at a move that has given up, so that loops have had their time already.
     pub fn follow(&mut self, earlier: &Drain) {
         self.first_began = earlier.first_began;
+        self.blame.follow(&earlier.blame);
         self.scope(&mut self.vat.lock_all()).first_began = earlier.first_began;
     }
 
@@ -139,6 +144,7 @@ impl Drain {
         let vat = self.vat.clone();
         let mut state = vat.lock_all();
         state.obey();
+        self.blame.observe(&state.host, self.sends.sessions());
         self.slow_sessions.retain(|&session| {
             let is_leaving = self.extent.has(state.owner_of(session));
             state.hold_back(session, is_leaving)
@@ -203,8 +209,8 @@ impl Drain {
             let is_inside = self.extent.has(account.peer);
             let messages = account.tokens.count(|count| match count.reach {
                 _ if is_inside => count.round < round,
-                // A stranger may never cease to send those.
-                Reach::Promise => count.round < self.round && self.extent.is_within(Reach::Promise),
+                // A neighbour is never refused, and so may never cease to send those.
+                Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
                 reach => count.round < round && self.extent.is_within(reach),
             });
             (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))
@@ -227,7 +233,10 @@ impl Drain {
         (self.scope(state).since, self.all_listed) = (now, None);
         self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
         match step {
-            Step::CatchUp => self.list_sends(state),
+            Step::CatchUp => {
+                self.blame.end_round(self.scope(state));
+                self.list_sends(state);
+            }
             Step::Hold => self.warn_senders(state),
             Step::Cut => {}
         }
@@ -241,7 +250,7 @@ impl Drain {
             if state.host.has_tenant(peer) && state.since_last_send(peer).is_some_and(|it| it < PATIENCE) {
                 state.host.tenant(peer).last_send = Some(now);
                 self.scope(state).warned.insert(peer);
-                state.warn_off_all(peer);
+                state.warn_off_all(peer, false);
             }
         }
     }
@@ -277,10 +286,12 @@ impl Drain {
                 tenants.extend(scope.suppliers.iter().filter(|it| Some(it.1) == tenant).map(|it| Some(it.0)));
             }
         }
-        // A third node's fault can hold a Flush up for a lease, and refusing a neighbour's messages would not help.
-        let (now, &mut Scope { first_began, grace, .. }) = (state.host.awake, self.scope(state));
-        let are_all_due = now - first_began >= grace / 3 && !self.extent.is_one_tenant();
-        let is_due = |it: &SessionId| are_all_due || self.extent.has(state.owner_of(*it));
+        // A third node's fault can hold a Flush up for a lease.
+        let longest = self.scope(state).grace / 3;
+        let is_due = |it: &SessionId| {
+            self.blame.wait_for(*it) >= longest && !self.extent.is_one_tenant()
+                || self.extent.has(state.owner_of(*it))
+        };
         self.slow_sessions.extend(self.sends.sessions().filter(is_due));
     }
 
@@ -364,7 +375,15 @@ impl Drain {
                     || waits_for_tasks && (tenant.running > 0 || !tenant.tasks.is_empty())
                     || tenant.mailbox.startable().any(is_ours))
         };
+        // A neighbour's later messages on promises may be for an object that moves too.
+        let is_promised = |count: Count| {
+            count.reach == Reach::Promise && self.extent.is_within(count.reach) && count.round < self.round
+        };
+        let has_promised =
+            |account: &Account| !self.extent.has(account.peer) && account.tokens.count(is_promised) > 0;
         self.has_errands()
+            || has_promised(&state.host.owed)
+            || state.host.peers().any(|peer| has_promised(&peer.owed))
             || waits_for_tasks && state.tables().any(|tables| !tables.effects.is_empty())
             || state.tenants().any(|it| it.peer.upgrade().is_some_and(|peer| is_busy(it, peer)))
     }
@@ -378,9 +397,7 @@ impl Drain {
             Some(tenure) => tenure.stop_work(),
             None => _ = self.vat.cut(),
         }
-        self.enter(state, Step::Cut);
-        self.all_listed = Some(state.host.awake);
-        true
+        self.enter(state, Step::Cut)
     }
 
     fn commit(&mut self, state: &mut Whole<'_>) -> bool {

@@ -537,7 +537,7 @@ impl Play<'_> {
                 Frame::Backlog { session: session.pair(), object: own.object(), change: change.into() }
             }
             Step::Behind(session, own) => {
-                Frame::Behind { session: session.pair(), object: own.map(Own::object) }
+                Frame::Behind { session: session.pair(), object: own.map(Own::object), is_fed: true }
             }
             Step::Pace(session, own, ration) => Frame::Pace {
                 session: session.pair(),

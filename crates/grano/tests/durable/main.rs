@@ -1,6 +1,7 @@
 //! Tickets, saved objects and keepers, on running nodes with real disks.
 
 mod bursts;
+mod bystanders;
 mod drains;
 mod endings;
 mod facets;

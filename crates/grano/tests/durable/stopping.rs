@@ -515,7 +515,7 @@ async fn a_move_does_not_wait_for_the_calls_that_keep_such_a_node_busy() -> Resu
 }
 
 /// A peer whose objects end with a tenure, and a function that lets them finish their work as a move does.
-fn guest_of(node: &Node) -> (Peer, impl AsyncFn()) {
+pub fn guest_of(node: &Node) -> (Peer, impl AsyncFn()) {
     let (peer, tenure) = (node.transient_peer(), Tenure::new());
     tenure.extend(Time(u64::MAX / 2));
     peer.raw().keep_for(tenure.clone());
@@ -781,25 +781,21 @@ async fn a_move_waits_for_a_send_on_a_slow_promise_whoever_sent_it() -> Result<(
 
 #[tokio::test(start_paused = true)]
 async fn a_program_that_goes_on_sending_on_promises_does_not_hold_up_a_move() -> Result<()> {
-    for is_guests in [false, true] {
-        let (network, wallet) = (Network::new(), Wallet::default());
-        let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
-        let (guest, finish_work) = guest_of(&node);
-        let sender = if is_guests { guest } else { node.transient_peer() };
-        let directory = give(&carol, &carol.host(Account::default()), &sender).await?;
-        let (own, mut sent) = (sender.host(wallet.clone()), 0);
-        let sending = async {
-            loop {
-                sent += u32::from(directory.find(&own).oneway().credit(Bytes::new()).is_ok());
-                tokio::time::sleep(Duration::from_millis(300)).await;
-            }
-        };
-        let began = tokio::time::Instant::now();
-        tokio::select! { biased; () = sending => {}, () = finish_work() => {} }
-        let (arrived, took) = (wallet.0.load(SeqCst), began.elapsed().as_secs());
-        // A neighbour's promise too may settle on an object that moves.
-        assert_eq!((arrived, sent > arrived, took), (4, false, 6), "the guest's: {is_guests}");
-    }
+    let (network, wallet) = (Network::new(), Wallet::default());
+    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let (sender, finish_work) = guest_of(&node);
+    let directory = give(&carol, &carol.host(Account::default()), &sender).await?;
+    let (own, mut sent) = (sender.host(wallet.clone()), 0);
+    let sending = async {
+        loop {
+            sent += u32::from(directory.find(&own).oneway().credit(Bytes::new()).is_ok());
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+    };
+    let began = tokio::time::Instant::now();
+    tokio::select! { biased; () = sending => {}, () = finish_work() => {} }
+    let (arrived, took) = (wallet.0.load(SeqCst), began.elapsed().as_secs());
+    assert_eq!((arrived, sent > arrived, took), (4, false, 6));
     Ok(())
 }
 
