@@ -31,3 +31,24 @@ So the sender counts those that leave more than 10 s into a warning. After eight
 The cost is that this meets its promises for other hosts too.
 
 **Tests.** `a_move_that_waits_for_a_neighbours_session_refuses_none_of_its_sends_that_are_behind_no_gate` and `a_move_ends_and_loses_nothing_though_another_node_keeps_sending_on_promises`.
+
+## The root: a drain's age is no evidence
+
+The audit still had 24 needless failures in one seed of four, and an outside check had 3,140. This time we printed what each drain was waiting for, once a second, through a storm.
+Nearly all of every long wait was for one-way messages on promises, which stood still for up to 12 s. Backlogs were gone within a second or two.
+Yet three rules took the time that had passed for a sign that somebody was outpacing the drain, and each patch above had only chosen another time.
+
+| Rule | What it met | Now |
+|---|---|---|
+| A neighbour whose promise had been awaited for 1 s could send on no promise. | All its pipelining, also between its own objects | It is never refused. The move waits for what it had sent when the move began. Later messages get the hold's 4 s, and cannot make that fail. |
+| After a third of the grace, any neighbour's session that took 1 s to flush was held back. | Sessions that had nothing to do with the first 15 s | Only a session that has itself been awaited for a third of the grace is. |
+| A sender that had been warned for 10 s refused its own sends on promises. | Anybody who pipelined to a tenant that was waiting for a third node | The host asks for that, and only for a tenant that has had a message queued or running throughout a round that began after its warning. |
+
+The first has a cost. A neighbour's message that is sent after a move began, on a promise that settles on a moving object after the cut, is lost with that reference, and its `flush` fails.
+That was already so for one that was sent during the hold, and for every sender on another node. The other ways are to refuse the neighbour, or to let it put the move off for ever.
+
+The cut also asks once more after what was sent behind the ledger's gates during the hold. By reading, a message that followed the hold's Flush could otherwise meet a closed gate.
+
+Half of the 24 were breaks and not refusals: a hand-back took 25 s, and so ended the keeper's gates after the audit had stopped excusing the fault. Not waiting for neighbours' later promises shortens such moves, but a leaving tenant's own promise can still hold one up.
+
+**Tests.** `tests/durable/bystanders.rs`.
