@@ -9,6 +9,7 @@ A review had listed sixteen races that this allows, and five faults of the proto
 |---|---|
 | Delay and reorder *errands*, the values that one link leaves for the next | Built. It covers the steps that touch two links, but nothing between clearing a message and its method. |
 | Real threads, of which one runs at a time, stopped wherever they hold no lock | Built. The vat already marks its locked sections, so this took three lines there, and none in a release build. |
+| The same, stopped also before each hold of a link, with their worker's lock | Built. A thread that needs that lock has its holder go on first. |
 | `loom` or `shuttle` | Not tried. Every lock and atomic in the vat and its libraries would need their types. |
 | Running the other thread's steps inside the hook, on one stack | Rejected on reading: the vat's thread-locals would mix, and threads could end only in reverse order. |
 | A named point in the code for each race | Rejected: they would move with every change. A staged race is instead run once for every place at which its thread can stop. |
@@ -44,5 +45,5 @@ A review had listed sixteen races that this allows, and five faults of the proto
 
 ## What it cannot show
 
-A thread never stops while it holds its worker's lock, except by an errand. So a race between two holds of a link within one job is not tried, nor is one between two atomic operations, or a weak memory order.
+A thread never stops while it holds a link's or a promise's lock. So a race between two atomic operations of one step is not tried, nor is a weak memory order.
 Programs' sends and the reading of packets are split only at errands. The tests with free-running threads and the audit are left to find those.

@@ -17,6 +17,7 @@ mod gatekeeper;
 mod host;
 mod ids;
 mod index;
+pub mod interlude;
 mod lent;
 mod link;
 mod list;

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use grano_vat::wire::Process;
-use grano_vat::{Config, Contact, Env, Peer, SecretKey, Time, Vat, WorkerId, as_worker};
+use grano_vat::{Config, Contact, Env, Peer, SecretKey, Time, Vat, WorkerId};
 use parking_lot::Mutex;
 
 use crate::threads::{HeldUp, MOST_HELD};
@@ -147,30 +147,6 @@ impl Machine {
 
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
         (0..self.env.workers as u8).map(WorkerId)
-    }
-
-    pub fn has_jobs(&self) -> bool {
-        self.workers().any(|worker| as_worker(worker, || self.vat.has_jobs()))
-    }
-
-    /// Has each worker run about that many jobs, and returns how many they ran.
-    pub fn run(&self, jobs: usize) -> usize {
-        self.workers().map(|worker| as_worker(worker, || self.vat.run(jobs))).sum()
-    }
-
-    /// No time passes meanwhile, so a node that spins would hang the run.
-    pub fn run_until_idle(&self) -> usize {
-        const MOST_JOBS: usize = 5_000_000;
-        let mut jobs = 0;
-        loop {
-            let more = self.run(MOST_JOBS);
-            jobs += more;
-            assert!(jobs < MOST_JOBS, "a node never came to rest");
-            // One worker's jobs may have made some for another.
-            if more == 0 || self.env.workers == 1 {
-                return jobs;
-            }
-        }
     }
 
     pub fn is_running(&self, now: Duration) -> bool {

@@ -84,6 +84,7 @@ pub struct Hands {
 pub struct Shared {
     pub shadow: Mutex<Shadow>,
     pub hands: Mutex<Hands>,
+    pub lock_holder: threads::LockHolder,
 }
 
 pub struct Thing {

@@ -83,7 +83,7 @@ impl World {
                 .map(|n| Machine::start(n, setup.configs[n].clone(), setup.workers, &clock, &mut rng))
                 .collect(),
             network: setup.carrier.build(nodes, Paths::new(setup.delay), rng.fork(), setup.trace),
-            shared: Arc::new(Shared { shadow: shadow.into(), hands: Default::default() }),
+            shared: Arc::new(Shared { shadow: shadow.into(), ..Shared::default() }),
             roots: vec![vec![0; setup.peers]; nodes],
             gates: Vec::new(),
             tenures: (0..nodes).map(|_| Tenure::new()).collect(),
@@ -149,7 +149,7 @@ impl World {
             let wakes = self.machines.iter().enumerate().filter(|(_, machine)| machine.alive).map(
                 |(node, machine)| {
                     let busy = machine.env.woken.load(Relaxed)
-                        || machine.has_jobs()
+                        || self.has_jobs(node)
                         || self.network.has_output(node);
                     let soon = self.now() + Duration::from_micros(200);
                     let held_up = machine.held_up.next_wake().map_or(Duration::MAX, |wake| wake.max(soon));
@@ -177,7 +177,7 @@ impl World {
             self.step_threads(node);
         }
         // After a pause, what was already queued may run before anything notices the time.
-        let mut active = self.machines[node].run_until_idle() > 0;
+        let mut active = self.run_until_idle(node) > 0;
         active |= self.receive(node);
         if self.interleaves && active {
             self.step_threads(node);
@@ -192,8 +192,11 @@ impl World {
         let machine = &self.machines[node];
         if machine.env.woken.swap(false, Relaxed) || active || is_tick {
             match self.rng.f64() < self.laziness {
-                true => machine.run(self.rng.usize(..3)),
-                false => machine.run_until_idle(),
+                true => {
+                    let jobs = self.rng.usize(..3);
+                    self.run(node, jobs)
+                }
+                false => self.run_until_idle(node),
             };
             machine.env.woken.store(false, Relaxed);
             if self.interleaves {

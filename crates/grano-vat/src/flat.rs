@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use crate::interlude;
+use grano_proto::interlude::Interlude;
 
 const MAX_DEPTH: u32 = 16;
 
@@ -27,13 +27,13 @@ impl Section {
     /// Postpones all work, for as long as a lock is held.
     #[inline]
     pub fn locked() -> Section {
-        interlude::pass_if(|| DEPTH.get() == 0);
+        Interlude::Unlocked.pass_if(|| DEPTH.get() == 0);
         Section::enter(MAX_DEPTH)
     }
 
     #[inline(always)]
     fn leave(&self) {
-        interlude::pass_if(|| self.0 == 0 && DEPTH.get() == MAX_DEPTH);
+        Interlude::Unlocked.pass_if(|| self.0 == 0 && DEPTH.get() == MAX_DEPTH);
         if self.0 == 0 && HAS_POSTPONED.get() {
             run_postponed();
         }
@@ -45,7 +45,7 @@ impl Section {
     pub fn outside<R>(&mut self, work: impl FnOnce() -> R) -> R {
         self.leave();
         let result = work();
-        interlude::pass_if(|| self.0 == 0);
+        Interlude::Unlocked.pass_if(|| self.0 == 0);
         DEPTH.set(self.0 + MAX_DEPTH);
         result
     }
@@ -56,6 +56,11 @@ impl Drop for Section {
     fn drop(&mut self) {
         self.leave();
     }
+}
+
+/// Whether this thread holds a worker's lock, and no promise's or control's.
+pub fn holds_one_lock() -> bool {
+    DEPTH.get() == MAX_DEPTH
 }
 
 #[cold]

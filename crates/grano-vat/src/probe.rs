@@ -8,6 +8,7 @@ use grano_proto::{Change, LinkId, Outward};
 use grano_wire::{Error, ErrorKind, ExportId, GateName, Note, ObjectId, PublicKey, Result};
 
 use crate::cap::{Cap, Kind, Remote};
+pub use crate::flat::holds_one_lock;
 use crate::gate::{Gate, GateSpec};
 use crate::peer::Peer;
 use crate::turn::{Context, Late};

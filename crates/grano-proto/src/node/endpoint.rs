@@ -10,6 +10,7 @@ use crate::accounts::Accounts;
 use crate::config::Config;
 use crate::host::Host;
 use crate::ids::{LinkId, LinkKey, PeerId, WorkerId};
+use crate::interlude::Interlude;
 use crate::lent::Lent;
 use crate::link::chores::Later;
 use crate::link::errands::Errands;
@@ -83,6 +84,7 @@ impl<H: Host> Endpoint<H> {
     /// Takes a step on a link, or on `None` if that has gone. Then it lets go, and carries the step's errands.
     #[inline(always)]
     pub(super) fn with<R>(&mut self, key: LinkKey, step: impl FnOnce(Option<&mut Link<H>>) -> R) -> R {
+        self.pass_interlude();
         let mut slot = self.links.lock(key);
         let mut loan = slot
             .as_deref_mut()
@@ -101,7 +103,13 @@ impl<H: Host> Endpoint<H> {
 
     /// Looks at a link's own tables, unless it has gone. The link is lent no host and no accounts.
     pub(super) fn peek<R>(&self, key: LinkKey, look: impl FnOnce(&Link<H>) -> R) -> Option<R> {
+        self.pass_interlude();
         self.links.lock(key).as_deref().filter(|link| link.id.key == key).map(look)
+    }
+
+    #[inline(always)]
+    fn pass_interlude(&self) {
+        Interlude::BeforeLink.pass_if(|| !self.links.meeting.is_locked());
     }
 
     /// For work that makes or binds links. One worker does that at a time.

@@ -1,17 +1,18 @@
 //! What several threads do to a node: each can be held up between any two of its steps, while the others go on.
 //!
 //! A thread is held up in one of two ways. An *errand*, which one link has left for the next, is kept and carried
-//! later, in any order. Or a real [`Thread`] runs some of the node's jobs, and stops wherever it holds no lock.
+//! later, in any order. Or a real [`Thread`] runs some of the node's jobs, and stops between two holds of a lock.
 
 mod thread;
+mod workers;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use grano_vat::{WorkerId, as_worker};
 
-use self::thread::Thread;
-pub use self::thread::{last_check, pass_interlude};
+pub use self::thread::{LockHolder, last_check, pass_interlude};
+use self::thread::{Stretch, Thread};
 use crate::world::World;
 
 /// How many of a node's threads are held up at once, at most.
@@ -43,6 +44,7 @@ impl World {
             "a release build holds threads up only with `--features grano-sim/sabotage`"
         );
         self.interleaves = true;
+        self.shared.adopt_thread();
         (0..self.machines.len()).for_each(|node| self.keep_errands(node, true));
     }
 
@@ -65,13 +67,15 @@ impl World {
     /// Takes a few steps of a node's threads, between those of its other work.
     pub(crate) fn step_threads(&mut self, node: usize) {
         self.resume_due(node, |rng| rng.usize(..8));
-        let (worker, reader) = (self.any_worker(), self.any_worker());
+        let (worker, reader) = (self.any_free_worker(node), self.any_free_worker(node));
         self.read_on(node, reader);
         let machine = &self.machines[node];
         let has_jobs = || as_worker(worker, || machine.vat.has_jobs());
         if machine.held_up.threads.len() < MOST_HELD && self.rng.u8(..4) == 0 && has_jobs() {
             let (jobs, interludes) = (self.rng.usize(1..4), self.rng.usize(..10));
-            if self.start_thread(node, worker, jobs, interludes) {
+            // The world itself needs the first worker's lock at every step, and the reader's.
+            let with_lock = (worker != WorkerId(0) && worker != machine.reader).then_some((node, worker));
+            if self.start_thread(node, worker, jobs, Stretch { interludes, with_lock }) {
                 let until = self.end_of_hold_up(node);
                 self.machines[node].held_up.threads.last_mut().expect("it has stopped").0 = until;
             }
@@ -84,7 +88,7 @@ impl World {
         let due: Vec<_> = self.machines[node].held_up.threads.extract_if(.., |it| it.0 <= now).collect();
         for (_, thread) in due {
             self.note_step(node, format_args!("a thread goes on"));
-            if let Some(thread) = thread.go_on(interludes(&mut self.rng)) {
+            if thread.go_on(&self.shared, Stretch::unlocked(interludes(&mut self.rng))) {
                 self.note_step(node, format_args!("it is held up again"));
                 let until = self.end_of_hold_up(node);
                 self.machines[node].held_up.threads.push((until, thread));
@@ -104,7 +108,7 @@ impl World {
                     let until = if self.rng.u8(..4) == 0 { self.end_of_hold_up(node) } else { self.now() };
                     return self.machines[node].held_up.errands_until = Some(until);
                 }
-                1 => _ = as_worker(self.any_worker(), || self.machines[node].vat.run(1)),
+                1 => _ = as_worker(self.any_free_worker(node), || self.machines[node].vat.run(1)),
                 _ => {
                     let index = self.rng.usize(..count);
                     self.carry_errand(node, index);
@@ -116,6 +120,7 @@ impl World {
     /// Ends a node's threads, which has been killed.
     pub(crate) fn kill_threads(&mut self, node: usize) {
         let HeldUp { threads, .. } = std::mem::take(&mut self.machines[node].held_up);
+        self.shared.free_lock();
         threads.into_iter().for_each(|(_, thread)| thread.kill());
         self.keep_errands(node, false);
     }
@@ -126,14 +131,16 @@ impl World {
     }
 
     /// Returns whether it has stopped before its end.
-    fn start_thread(&mut self, node: usize, worker: WorkerId, jobs: usize, interludes: usize) -> bool {
+    fn start_thread(&mut self, node: usize, worker: WorkerId, jobs: usize, stretch: Stretch) -> bool {
         self.note_step(node, format_args!("a thread starts"));
         let vat = self.machines[node].vat.clone();
-        let thread =
-            Thread::start(self.shared.clone(), interludes, move || _ = as_worker(worker, || vat.run(jobs)));
-        let has_stopped = thread.is_some();
-        self.note_step(node, format_args!("it is held up: {has_stopped}"));
-        self.machines[node].held_up.threads.extend(thread.map(|thread| (Duration::MAX, thread)));
+        let thread = Thread::new(self.shared.clone(), move || _ = as_worker(worker, || vat.run(jobs)));
+        let has_stopped = thread.go_on(&self.shared, stretch);
+        self.note_step(
+            node,
+            format_args!("it is held up: {has_stopped}, lock held: {:?}", self.shared.lock_holder.place()),
+        );
+        self.machines[node].held_up.threads.extend(has_stopped.then_some((Duration::MAX, thread)));
         has_stopped
     }
 }
@@ -153,7 +160,7 @@ impl World {
     }
 
     fn kept_errands(&self, node: usize) -> impl Iterator<Item = (WorkerId, usize, &'static str)> {
-        self.machines[node].workers().flat_map(move |worker| {
+        self.free_workers(node).flat_map(move |worker| {
             let kinds = as_worker(worker, || self.machines[node].vat.links().held_errands());
             kinds.into_iter().enumerate().map(move |(place, kind)| (worker, place, kind))
         })
@@ -184,14 +191,14 @@ impl World {
 
     /// Has a thread run a node's jobs, and holds it up after that many interludes. Returns false if it ends first.
     pub fn hold_thread(&mut self, node: usize, interludes: usize) -> bool {
-        self.start_thread(node, self.machines[node].reader, usize::MAX, interludes)
+        self.start_thread(node, self.machines[node].reader, usize::MAX, Stretch::unlocked(interludes))
     }
 
     /// Lets each of a node's threads go on to its next interlude. Returns whether any is left.
     pub fn nudge_threads(&mut self, node: usize) -> bool {
         self.note_step(node, format_args!("its threads take a step"));
         let threads = &mut self.machines[node].held_up.threads;
-        *threads = threads.drain(..).filter_map(|(until, thread)| Some((until, thread.go_on(0)?))).collect();
+        threads.retain(|(_, thread)| thread.go_on(&self.shared, Stretch::unlocked(0)));
         !threads.is_empty()
     }
 

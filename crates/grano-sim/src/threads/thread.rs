@@ -2,14 +2,16 @@
 //!
 //! Only one thread of a world runs at any moment, so a seed still replays exactly.
 
-use std::cell::{Cell, OnceCell};
-use std::sync::Arc;
+use std::cell::{Cell, OnceCell, RefCell};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use grano_vat::{Error, Result, Time, interlude, turn};
+use grano_vat::interlude::{self, Interlude};
+use grano_vat::{Error, Result, Time, WorkerId, probe, turn};
+use parking_lot::Mutex;
 
 use crate::thing::Shared;
 
@@ -18,84 +20,140 @@ const DEADLOCK: Duration = Duration::from_secs(120);
 /// By how much [`grano_vat::last_check`] lets a ledger's lease have lapsed.
 const LEASE_SLACK: Duration = Duration::from_millis(20);
 
-pub struct Thread {
-    /// How many interludes to pass before the next stop.
-    resume: Sender<usize>,
-    stopped: Receiver<()>,
+/// It is empty once the thread has ended.
+#[derive(Clone)]
+pub struct Thread(Arc<Mutex<Option<Reins>>>);
+
+struct Reins {
+    resume: Sender<Stretch>,
+    stopped: Receiver<Interlude>,
     handle: JoinHandle<()>,
 }
 
 /// The thread's own ends of those.
 struct Leash {
-    resume: Receiver<usize>,
-    stopped: Sender<()>,
-    shared: Arc<Shared>,
+    resume: Receiver<Stretch>,
+    stopped: Sender<Interlude>,
 }
 
+/// How far a thread goes before its next stop.
+#[derive(Clone, Copy)]
+pub struct Stretch {
+    pub interludes: usize,
+    /// Those count too in which it has the lock of this worker, of this node.
+    pub with_lock: Option<(usize, WorkerId)>,
+}
+
+/// The one thread of a world, if any, that has stopped with its worker's lock. It goes on when another needs that.
+#[derive(Default)]
+pub struct LockHolder(Mutex<Option<((usize, WorkerId), Thread)>>);
+
 thread_local! {
+    static WORLD: RefCell<Weak<Shared>> = const { RefCell::new(Weak::new()) };
     static LEASH: OnceCell<Leash> = const { OnceCell::new() };
-    /// Absent once its node has been killed.
-    static TO_PASS: Cell<Option<usize>> = const { Cell::new(None) };
+    /// Absent on the world's own thread, and once the node has been killed.
+    static TO_PASS: Cell<Option<Stretch>> = const { Cell::new(None) };
+}
+
+impl Stretch {
+    pub fn unlocked(interludes: usize) -> Stretch {
+        Stretch { interludes, with_lock: None }
+    }
+}
+
+impl LockHolder {
+    pub fn place(&self) -> Option<(usize, WorkerId)> {
+        self.0.lock().as_ref().map(|(place, _)| *place)
+    }
+}
+
+impl Shared {
+    /// Makes this thread one of the world's.
+    pub fn adopt_thread(self: &Arc<Self>) {
+        WORLD.set(Arc::downgrade(self));
+        interlude::set(pass);
+    }
+
+    /// Has the lock holder go on until it holds none.
+    pub fn free_lock(&self) {
+        let holder = self.lock_holder.0.lock().take();
+        holder.into_iter().for_each(|(_, thread)| _ = thread.go_on(self, Stretch::unlocked(0)));
+    }
 }
 
 impl Thread {
-    /// Runs `work` past that many interludes. Returns the thread unless it has ended by then.
-    pub fn start(
-        shared: Arc<Shared>,
-        interludes: usize,
-        work: impl FnOnce() + Send + 'static,
-    ) -> Option<Thread> {
+    /// It does nothing until it is told to go on.
+    pub fn new(shared: Arc<Shared>, work: impl FnOnce() + Send + 'static) -> Thread {
         let ((resume, resumed), (stop, stopped)) = (channel(), channel());
         #[cfg(feature = "sabotage")]
         let removed = grano_vat::rules::Rule::ALL.iter().copied().find(|rule| !rule.holds());
         let handle = std::thread::spawn(move || {
             #[cfg(feature = "sabotage")]
             grano_vat::rules::remove(removed);
-            LEASH.with(|leash| _ = leash.set(Leash { resume: resumed, stopped: stop, shared }));
-            TO_PASS.set(Some(interludes));
-            interlude::set(pass_interlude);
+            TO_PASS.set(resumed.recv().ok());
+            LEASH.with(|leash| _ = leash.set(Leash { resume: resumed, stopped: stop }));
+            shared.adopt_thread();
             work();
         });
-        Thread { resume, stopped, handle }.wait()
+        Thread(Arc::new(Mutex::new(Some(Reins { resume, stopped, handle }))))
     }
 
-    /// The same from where it has stopped.
-    pub fn go_on(self, interludes: usize) -> Option<Thread> {
-        self.resume.send(interludes).expect("it was held up with a lock that the world needed");
-        self.wait()
+    /// Returns whether it has stopped before its end.
+    pub fn go_on(&self, shared: &Shared, stretch: Stretch) -> bool {
+        shared.lock_holder.0.lock().take_if(|(_, holder)| Arc::ptr_eq(&holder.0, &self.0));
+        let with_lock = stretch.with_lock.filter(|_| shared.lock_holder.place().is_none());
+        let Some(reins) = self.0.lock().take() else { return false };
+        reins.resume.send(Stretch { with_lock, ..stretch }).expect("it has waited for the world");
+        let Ok(interlude) = reins.stopped.recv() else {
+            join(reins.handle);
+            return false;
+        };
+        *self.0.lock() = Some(reins);
+        if interlude == Interlude::BeforeLink {
+            *shared.lock_holder.0.lock() = with_lock.map(|place| (place, self.clone()));
+        }
+        true
     }
 
     /// Its node has been killed, so it starts no more methods.
-    pub fn kill(mut self) {
-        self.resume = channel().0;
-        self.wait();
-    }
-
-    fn wait(self) -> Option<Thread> {
-        if self.stopped.recv().is_ok() {
-            return Some(self);
-        }
-        self.handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        None
+    pub fn kill(&self) {
+        let handle = self.0.lock().take().map(|reins| reins.handle);
+        handle.into_iter().for_each(join);
     }
 }
 
-/// A moment at which this thread may be held up. The world's own never is.
+fn join(handle: JoinHandle<()>) {
+    handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+}
+
+/// A moment in a method at which its thread may be held up.
 pub fn pass_interlude() {
-    match TO_PASS.get() {
-        Some(0) => stop(),
-        Some(more) => TO_PASS.set(Some(more - 1)),
-        None => {}
+    pass(Interlude::Unlocked);
+}
+
+fn pass(interlude: Interlude) {
+    match (interlude, TO_PASS.get()) {
+        (Interlude::Blocked, _) => WORLD.with_borrow(Weak::upgrade).into_iter().for_each(|it| it.free_lock()),
+        (_, None) => {}
+        (Interlude::BeforeLink, Some(it)) if it.with_lock.is_none() || !probe::holds_one_lock() => {}
+        (_, Some(Stretch { interludes: 0, .. })) => stop(interlude),
+        (_, Some(it)) => TO_PASS.set(Some(Stretch { interludes: it.interludes - 1, ..it })),
     }
 }
 
-fn stop() {
+fn stop(interlude: Interlude) {
+    let shared = WORLD.with_borrow(Weak::upgrade).expect("a thread keeps its world");
     LEASH.with(|leash| {
-        let Leash { resume, stopped, shared } = leash.get().expect("the world does not stop itself");
-        if !shared.shadow.is_locked() && !shared.hands.is_locked() && stopped.send(()).is_ok() {
+        let Leash { resume, stopped } = leash.get().expect("the world does not stop itself");
+        if !shared.shadow.is_locked() && !shared.hands.is_locked() {
+            let _ = stopped.send(interlude);
             let resumed = resume.recv_timeout(DEADLOCK);
             TO_PASS.set(resumed.ok());
-            assert_ne!(resumed, Err(RecvTimeoutError::Timeout), "a lock was held through an interlude");
+            assert_ne!(
+                resumed.err(),
+                Some(RecvTimeoutError::Timeout),
+                "a lock was held through an interlude"
+            );
         }
     });
 }
@@ -113,7 +171,7 @@ pub fn last_check() -> Result<()> {
         TO_PASS.set(Some(to_pass));
         match verdict {
             Poll::Ready(verdict) if verdict.is_err() || !is_within_slack() => return verdict,
-            _ => stop(),
+            _ => stop(Interlude::Unlocked),
         }
     }
     Err(Error::not_delivered("the node was killed"))

@@ -13,6 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use grano_proto::interlude::Interlude;
 use grano_proto::{WorkerId, spin};
 use grano_wire::ObjectId;
 use parking_lot::{Mutex, MutexGuard};
@@ -75,6 +76,7 @@ impl Worker {
     /// A node with one worker may have one core, which the lock's holder then needs.
     #[cold]
     fn wait(&self) -> MutexGuard<'_, State> {
+        Interlude::Blocked.pass_if(|| true);
         if self.is_alone.load(Relaxed) { self.state.lock() } else { spin::wait(&self.state) }
     }
 }
