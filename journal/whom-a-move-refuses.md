@@ -51,4 +51,7 @@ The cut also asks once more after what was sent behind the ledger's gates during
 
 Half of the 24 were breaks and not refusals: a hand-back took 25 s, and so ended the keeper's gates after the audit had stopped excusing the fault. Not waiting for neighbours' later promises shortens such moves, but a leaving tenant's own promise can still hold one up.
 
+On a machine with three times as many busy threads as cores, a keeper was then overloaded, and its hand-back gave up once. By reading, it could not even have tried a hold, since it asked for a round of under a second first.
+A later round that is shorter than a hold now leads to one.
+
 **Tests.** `tests/durable/bystanders.rs`.

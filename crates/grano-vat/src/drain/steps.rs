@@ -301,7 +301,9 @@ impl Drain {
         let (behind, is_slow) = (self.owed(state, self.round), now - since >= PATIENCE);
         if state.have_started(&mut self.sends) && behind.is_empty() {
             let is_clear = self.owed(state, u32::MAX).is_empty();
-            if is_clear || !is_slow && now >= self.next_hold {
+            // In a later round the senders have been refused, so only a hold could shorten the next.
+            let fits_hold = !is_slow || self.round != self.id && now - since < LONGEST_HOLD;
+            if is_clear || fits_hold && now >= self.next_hold {
                 return self.enter(state, Step::Hold);
             } else if is_slow && now - began < grace {
                 // Much may have come in meanwhile.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use grano::testing::{Network, give};
 use grano::{Bytes, Node, Ref, Result};
 use grano_vat::untyped::AsCap;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::drains::Worker;
 use crate::stopping::{Bank, guest_of};
@@ -90,6 +90,27 @@ async fn a_long_move_refuses_no_neighbour_whose_session_is_slow_for_a_moment() -
     direct.find(0, &direct).await?;
     assert_eq!(jobs.done(), 60);
     Ok(())
+}
+
+/// Nothing but a hold stops those, so no round of catching up is ever quick.
+#[tokio::test(start_paused = true)]
+async fn a_move_ends_though_calls_that_pass_sends_on_keep_two_seconds_of_work_queued() -> Result<()> {
+    let network = Network::new();
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let ((guest, finish_work), relay) = (guest_of(&node), alice.host(Worker::default()));
+    let worker = give(&guest, &guest.host(Worker::default()), &alice).await?;
+    (0..100).try_for_each(|_| relay.oneway().pass_on(&worker))?;
+    let sending = async {
+        loop {
+            relay.oneway().pass_on(&worker)?;
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let moving = async {
+        sleep(GAP).await;
+        timeout(Duration::from_secs(15), finish_work()).await.expect("the move ends");
+    };
+    tokio::select! { biased; refused = sending => refused, () = moving => Ok(()) }
 }
 
 #[derive(grano::Trace)]
