@@ -55,3 +55,10 @@ On a machine with three times as many busy threads as cores, a keeper was then o
 A later round that is shorter than a hold now leads to one.
 
 **Tests.** `tests/durable/bystanders.rs`.
+
+## Two findings of the audit that are not refusals
+
+Both rest on one record each. The checker has been left as it is.
+
+- **"No word of its host's death".** A node was told to stop just as another was killed, and went on serving for over 25 s, as its grace allows. The checker counts from the signal, so it takes a node that is still serving for dead.
+- **A removal that took 14.9 s.** A home woke from a pause, and removed a tenant while a keeper served it. That returned 18.3 s after the takeover, which is when the keeper had waited out the home's gates. The checker allows that wait only if the new leader itself was asked.
