@@ -5,7 +5,10 @@
 use std::cell::Cell;
 
 /// Whether this build has interludes.
-pub const EXIST: bool = cfg!(any(debug_assertions, feature = "sabotage"));
+#[inline(always)]
+pub fn exist() -> bool {
+    cfg!(any(debug_assertions, feature = "sabotage"))
+}
 
 /// Where a thread is.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,7 +34,7 @@ impl Interlude {
     /// Calls the thread's hook, if it has one and `is_there`.
     #[inline(always)]
     pub fn pass_if(self, is_there: impl FnOnce() -> bool) {
-        if EXIST
+        if exist()
             && let Some(hook) = HOOK.get()
             && is_there()
         {

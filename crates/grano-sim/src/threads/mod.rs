@@ -40,7 +40,7 @@ impl World {
     /// From now on threads are held up at random, for up to 25 ms at a time. That must break nothing.
     pub fn interleave(&mut self) {
         assert!(
-            grano_vat::interlude::EXIST,
+            grano_vat::interlude::exist(),
             "a release build holds threads up only with `--features grano-sim/sabotage`"
         );
         self.interleaves = true;
