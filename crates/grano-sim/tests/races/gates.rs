@@ -96,3 +96,18 @@ fn one_way_sends_to_a_dead_export_begin_to_fail() {
         assert!(s.delivered(other));
     });
 }
+
+#[test]
+fn a_move_whose_ledger_is_deposed_while_it_commits_is_done() {
+    stage(|s, _| {
+        let (carol, tenure) = (s.peer(CAROL).unwrap(), grano_vat::Tenure::new());
+        let (_save, mut drain) = (tenure.errand(), carol.vat().begin_move(tenure.clone(), &[]));
+        while !drain.has_cut() {
+            assert_eq!(drain.poll(), grano_vat::Progress::Working);
+            s.wait(0.1);
+        }
+        tenure.end(grano_vat::Error::not_delivered("the ledger has moved"));
+        s.wait(0.2);
+        assert_eq!(drain.poll(), grano_vat::Progress::Done);
+    });
+}

@@ -149,6 +149,10 @@ impl Drain {
             let is_leaving = self.extent.has(state.owner_of(session));
             state.hold_back(session, is_leaving)
         });
+        // A ledger that loses its leadership after the cut has nothing left to commit.
+        if state.host.drains.iter().all(|it| it.id != self.id) {
+            self.outcome.get_or_insert(Progress::Done);
+        }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
             goes_on = match self.scope(&mut state).step {
