@@ -69,6 +69,7 @@ pub async fn serve(spec: Spec) -> Result<()> {
     let turn = fs::File::create(folder.0.join(format!("{}.turn", process.node)))?;
     turn.lock()?;
     record::begin(&folder.0, *process)?;
+    folder.forget_port(process.node);
     let work = async {
         let node = Node::builder().key(crate::node::key(process.node)).data_dir(folder.data(process.node));
         let node = node.advertise(spec.relays[0]).dial_policy(DIALS).restore(Desk::restore).threads(2);
