@@ -43,3 +43,9 @@ fn a_world_of_hundreds_of_nodes_keeps_every_promise() {
 fn a_revoked_reference_that_cannot_be_passed_on_arrives_revoked() {
     run_sharing_seed(33376, false).unwrap_or_else(|failure| panic!("{failure}"));
 }
+
+/// In this world a reference goes back after its held gate has lapsed. It fails, and later gives its guard's reason.
+#[test]
+fn a_reference_that_was_dead_when_it_went_back_may_end_as_revoked() {
+    run_sharing_seed(23552, false).unwrap_or_else(|failure| panic!("{failure}"));
+}

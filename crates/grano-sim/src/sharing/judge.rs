@@ -190,7 +190,7 @@ impl Model {
             let was_broken = model.source(maker).0.is_some_and(|given| given.was_broken);
             !was_broken && !model.paths(maker).is_empty()
         });
-        let counts_shed = !self[handle].has_settled;
+        let counts_shed = !self[handle].has_settled || self[handle].is_broken;
         let paths = known.into_iter().flat_map(|maker| match self[maker].origin {
             // One that cannot be passed on arrives broken, with its own error if it has one.
             Origin::Argument(message, place, _) if !self[maker].has_settled => {
