@@ -8,7 +8,9 @@ use grano_vat::rules::{self, Rule};
 const SEEDS: u64 = 50_000;
 
 /// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
-const STAGED: [Rule; 8] = [
+const STAGED: [Rule; 9] = [
+    // Random worlds do, but some then wait for an object that a held-up thread is in.
+    Rule::ClaimObjects,
     Rule::MergeLanes,
     Rule::ExpiryAtSpending,
     Rule::OneExport,
@@ -20,14 +22,8 @@ const STAGED: [Rule; 8] = [
 ];
 
 /// These are needed where threads are held up.
-const FOR_THREADS: [Rule; 6] = [
-    Rule::KeepPlace,
-    Rule::OneHold,
-    Rule::SumEveryWorker,
-    Rule::ClaimObjects,
-    Rule::QueueBehindBacklog,
-    Rule::LastCheck,
-];
+const FOR_THREADS: [Rule; 5] =
+    [Rule::KeepPlace, Rule::OneHold, Rule::SumEveryWorker, Rule::QueueBehindBacklog, Rule::LastCheck];
 
 fn run(rule: Rule, seed: u64) -> Result<Summary, Failure> {
     if FOR_THREADS.contains(&rule) {
