@@ -25,7 +25,7 @@ A review had listed sixteen races that this allows, and five faults of the proto
 | Barrier at Carol; one queue for all senders | `ClaimObjects` | |
 | Barrier at Alice; certifying before the wait for credit | `PassInTurn` | As before |
 | Single use; a clock that is read before the signature | `ExpiryAtSpending`, `CheckExpiry`, `SpendOnce` | Not the first |
-| Breaks | `LastCheck`, `CheckCancelled` | Seed 91 |
+| Breaks | `LastCheck`, `CheckCancelled` | Seldom |
 | Revocation; marking only gated starts | `AwaitClearedTurns`, `RemovalAwaitsTurns` | No |
 | Neighbours | `NeighboursGoOn` | No |
 | Held gates | `OneHold` | Seed 160 |

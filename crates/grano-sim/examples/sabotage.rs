@@ -8,9 +8,10 @@ use grano_vat::rules::{self, Rule};
 const SEEDS: u64 = 50_000;
 
 /// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
-const STAGED: [Rule; 9] = [
+const STAGED: [Rule; 10] = [
     // Random worlds do, but some then wait for an object that a held-up thread is in.
     Rule::ClaimObjects,
+    Rule::LastCheck,
     Rule::MergeLanes,
     Rule::ExpiryAtSpending,
     Rule::OneExport,
@@ -22,8 +23,8 @@ const STAGED: [Rule; 9] = [
 ];
 
 /// These are needed where threads are held up.
-const FOR_THREADS: [Rule; 5] =
-    [Rule::KeepPlace, Rule::OneHold, Rule::SumEveryWorker, Rule::QueueBehindBacklog, Rule::LastCheck];
+const FOR_THREADS: [Rule; 4] =
+    [Rule::KeepPlace, Rule::OneHold, Rule::SumEveryWorker, Rule::QueueBehindBacklog];
 
 fn run(rule: Rule, seed: u64) -> Result<Summary, Failure> {
     if FOR_THREADS.contains(&rule) {
