@@ -56,6 +56,9 @@ A later round that is shorter than a hold now leads to one.
 
 **Tests.** `tests/durable/bystanders.rs`.
 
+Seven full audits then ran, all on four cores that other work kept busy. Two were clean. One ended when a restarted node found its port taken, and one when a move that had been deposed after its cut panicked. Both are mended.
+That one and the other three had starved hosts that refused messages as overloaded. Two had slow hand-backs that still refused a few bystanders, and one a takeover after an outage of 4 s.
+
 ## Two findings of the audit that are not refusals
 
 Both rest on one record each. The checker has been left as it is.

@@ -8,6 +8,7 @@ mod certificates;
 mod faults;
 mod finish;
 mod heist;
+mod held_up;
 mod holds;
 mod machine;
 mod mallory;

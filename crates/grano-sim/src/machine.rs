@@ -9,7 +9,7 @@ use grano_vat::wire::Process;
 use grano_vat::{Config, Contact, Env, Peer, SecretKey, Time, Vat, WorkerId};
 use parking_lot::Mutex;
 
-use crate::threads::{HeldUp, MOST_HELD};
+use crate::held_up::{HeldUp, MOST_HELD};
 
 /// Any two clocks stay within the 1% that the protocol allows.
 const SLOWEST_CLOCK: f64 = 0.996;

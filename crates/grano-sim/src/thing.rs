@@ -10,8 +10,8 @@ use grano_vat::{
 };
 use parking_lot::Mutex;
 
+use crate::held_up;
 use crate::shadow::{HandleId, Meaning, MessageId, Shadow, Tenant};
-use crate::threads;
 
 const FETCHED_BYTES: usize = 1_100_000;
 
@@ -84,7 +84,17 @@ pub struct Hands {
 pub struct Shared {
     pub shadow: Mutex<Shadow>,
     pub hands: Mutex<Hands>,
-    pub lock_holder: threads::LockHolder,
+    pub lock_holder: held_up::LockHolder,
+}
+
+impl held_up::Surroundings for Shared {
+    fn lock_holder(&self) -> &held_up::LockHolder {
+        &self.lock_holder
+    }
+
+    fn is_locked(&self) -> bool {
+        self.shadow.is_locked() || self.hands.is_locked()
+    }
 }
 
 pub struct Thing {
@@ -137,11 +147,11 @@ impl Thing {
     }
 
     async fn sleep(&self, mut call: Call) {
-        if let Err(error) = threads::last_check() {
+        if let Err(error) = held_up::last_check() {
             return call.responder.reply(Err(error));
         }
         self.arrive(&mut call.payload);
-        threads::pass_interlude();
+        held_up::pass_interlude();
         let mut slept = false;
         std::future::poll_fn(|cx| match std::mem::replace(&mut slept, true) {
             true => Poll::Ready(()),
@@ -165,11 +175,11 @@ impl Servant for Thing {
     }
 
     fn call(&self, Call { method, mut payload, responder }: Call) {
-        if let Err(error) = threads::last_check() {
+        if let Err(error) = held_up::last_check() {
             return responder.reply(Err(error));
         }
         let message = self.arrive(&mut payload);
-        threads::pass_interlude();
+        held_up::pass_interlude();
         let (meaning, cap) = match (Op::ALL[method as usize], message) {
             (Op::Create, _) => {
                 let peer = turn::peer().expect("in a turn");

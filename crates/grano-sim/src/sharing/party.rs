@@ -10,9 +10,9 @@ use grano_vat::{Call, Cap, Error, Method, Payload, Peer, Responder, Servant, Tas
 use parking_lot::Mutex;
 
 use super::model::{Model, Origin};
+use crate::held_up;
 use crate::shadow::{GateId, HandleId, MessageId, Shadow, Tenant};
 use crate::thing::Shared;
-use crate::threads;
 
 /// What a message asks of its object. The object's peer keeps every reference in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,7 +138,7 @@ impl Servant for Party {
         let ask = Ask::ALL[*ask as usize];
         let id = MessageId(usize::from_le_bytes(*number.first_chunk().expect("a number")));
         let itself = turn::this().and_then(|this| this.identity()).map(|identity| identity.object);
-        if let Err(error) = threads::last_check() {
+        if let Err(error) = held_up::last_check() {
             return responder.reply(Err(error));
         }
         let is_kept = books.judge(|model, shadow| {

@@ -3,7 +3,6 @@
 //! A thread is held up in one of two ways. An *errand*, which one link has left for the next, is kept and carried
 //! later, in any order. Or a real [`Thread`] runs some of the node's jobs, and stops between two holds of a lock.
 
-mod thread;
 mod workers;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,29 +10,8 @@ use std::time::Duration;
 
 use grano_vat::{WorkerId, as_worker};
 
-pub use self::thread::{LockHolder, last_check, pass_interlude};
-use self::thread::{Stretch, Thread};
+use crate::held_up::{self, HeldUp, MOST_HELD, Stretch, Thread};
 use crate::world::World;
-
-/// How many of a node's threads are held up at once, at most.
-pub const MOST_HELD: usize = 2;
-
-/// What is held up on one node.
-#[derive(Default)]
-pub struct HeldUp {
-    /// Each with when it goes on.
-    threads: Vec<(Duration, Thread)>,
-    /// When its errands do, if it has any.
-    errands_until: Option<Duration>,
-    /// The next hold-up is a fault, and lasts this long.
-    next_span: Option<Duration>,
-}
-
-impl HeldUp {
-    pub fn next_wake(&self) -> Option<Duration> {
-        self.threads.iter().map(|(until, _)| *until).chain(self.errands_until).min()
-    }
-}
 
 /// At random.
 impl World {
@@ -44,7 +22,7 @@ impl World {
             "a release build holds threads up only with `--features grano-sim/sabotage`"
         );
         self.interleaves = true;
-        self.shared.adopt_thread();
+        held_up::adopt_thread(self.shared.clone());
         (0..self.machines.len()).for_each(|node| self.keep_errands(node, true));
     }
 
@@ -88,7 +66,7 @@ impl World {
         let due: Vec<_> = self.machines[node].held_up.threads.extract_if(.., |it| it.0 <= now).collect();
         for (_, thread) in due {
             self.note_step(node, format_args!("a thread goes on"));
-            if thread.go_on(&self.shared, Stretch::unlocked(interludes(&mut self.rng))) {
+            if thread.go_on(&self.shared.lock_holder, Stretch::unlocked(interludes(&mut self.rng))) {
                 self.note_step(node, format_args!("it is held up again"));
                 let until = self.end_of_hold_up(node);
                 self.machines[node].held_up.threads.push((until, thread));
@@ -120,7 +98,7 @@ impl World {
     /// Ends a node's threads, which has been killed.
     pub(crate) fn kill_threads(&mut self, node: usize) {
         let HeldUp { threads, .. } = std::mem::take(&mut self.machines[node].held_up);
-        self.shared.free_lock();
+        self.shared.lock_holder.free_lock();
         threads.into_iter().for_each(|(_, thread)| thread.kill());
         self.keep_errands(node, false);
     }
@@ -135,7 +113,7 @@ impl World {
         self.note_step(node, format_args!("a thread starts"));
         let vat = self.machines[node].vat.clone();
         let thread = Thread::new(self.shared.clone(), move || _ = as_worker(worker, || vat.run(jobs)));
-        let has_stopped = thread.go_on(&self.shared, stretch);
+        let has_stopped = thread.go_on(&self.shared.lock_holder, stretch);
         self.note_step(
             node,
             format_args!("it is held up: {has_stopped}, lock held: {:?}", self.shared.lock_holder.place()),
@@ -198,7 +176,7 @@ impl World {
     pub fn nudge_threads(&mut self, node: usize) -> bool {
         self.note_step(node, format_args!("its threads take a step"));
         let threads = &mut self.machines[node].held_up.threads;
-        threads.retain(|(_, thread)| thread.go_on(&self.shared, Stretch::unlocked(0)));
+        threads.retain(|(_, thread)| thread.go_on(&self.shared.lock_holder, Stretch::unlocked(0)));
         !threads.is_empty()
     }
 

@@ -13,7 +13,32 @@ use grano_vat::interlude::{self, Interlude};
 use grano_vat::{Error, Result, Time, WorkerId, probe, turn};
 use parking_lot::Mutex;
 
-use crate::thing::Shared;
+/// How many of a node's threads are held up at once, at most.
+pub const MOST_HELD: usize = 2;
+
+/// What is held up on one node.
+#[derive(Default)]
+pub struct HeldUp {
+    /// Each with when it goes on.
+    pub threads: Vec<(Duration, Thread)>,
+    /// When its errands do, if it has any.
+    pub errands_until: Option<Duration>,
+    /// The next hold-up is a fault, and lasts this long.
+    pub next_span: Option<Duration>,
+}
+
+impl HeldUp {
+    pub fn next_wake(&self) -> Option<Duration> {
+        self.threads.iter().map(|(until, _)| *until).chain(self.errands_until).min()
+    }
+}
+
+/// What a world's threads share.
+pub trait Surroundings: Send + Sync {
+    fn lock_holder(&self) -> &LockHolder;
+    /// Whether one of the simulator's own locks is held.
+    fn is_locked(&self) -> bool;
+}
 
 /// In real time. If the world does not come back within this, it waits for a lock that the thread holds.
 const DEADLOCK: Duration = Duration::from_secs(120);
@@ -49,7 +74,7 @@ pub struct Stretch {
 pub struct LockHolder(Mutex<Option<((usize, WorkerId), Thread)>>);
 
 thread_local! {
-    static WORLD: RefCell<Weak<Shared>> = const { RefCell::new(Weak::new()) };
+    static WORLD: RefCell<Option<Weak<dyn Surroundings>>> = const { RefCell::new(None) };
     static LEASH: OnceCell<Leash> = const { OnceCell::new() };
     /// Absent on the world's own thread, and once the node has been killed.
     static TO_PASS: Cell<Option<Stretch>> = const { Cell::new(None) };
@@ -65,25 +90,27 @@ impl LockHolder {
     pub fn place(&self) -> Option<(usize, WorkerId)> {
         self.0.lock().as_ref().map(|(place, _)| *place)
     }
-}
-
-impl Shared {
-    /// Makes this thread one of the world's.
-    pub fn adopt_thread(self: &Arc<Self>) {
-        WORLD.set(Arc::downgrade(self));
-        interlude::set(pass);
-    }
 
     /// Has the lock holder go on until it holds none.
     pub fn free_lock(&self) {
-        let holder = self.lock_holder.0.lock().take();
+        let holder = self.0.lock().take();
         holder.into_iter().for_each(|(_, thread)| _ = thread.go_on(self, Stretch::unlocked(0)));
     }
 }
 
+/// Makes this thread one of the world's.
+pub fn adopt_thread(world: Arc<dyn Surroundings>) {
+    WORLD.set(Some(Arc::downgrade(&world)));
+    interlude::set(pass);
+}
+
+fn world() -> Option<Arc<dyn Surroundings>> {
+    WORLD.with_borrow(|world| world.as_ref()?.upgrade())
+}
+
 impl Thread {
     /// It does nothing until it is told to go on.
-    pub fn new(shared: Arc<Shared>, work: impl FnOnce() + Send + 'static) -> Thread {
+    pub fn new(shared: Arc<dyn Surroundings>, work: impl FnOnce() + Send + 'static) -> Thread {
         let ((resume, resumed), (stop, stopped)) = (channel(), channel());
         #[cfg(feature = "sabotage")]
         let removed = grano_vat::rules::Rule::ALL.iter().copied().find(|rule| !rule.holds());
@@ -92,16 +119,16 @@ impl Thread {
             grano_vat::rules::remove(removed);
             TO_PASS.set(resumed.recv().ok());
             LEASH.with(|leash| _ = leash.set(Leash { resume: resumed, stopped: stop }));
-            shared.adopt_thread();
+            adopt_thread(shared.clone());
             work();
         });
         Thread(Arc::new(Mutex::new(Some(Reins { resume, stopped, handle }))))
     }
 
     /// Returns whether it has stopped before its end.
-    pub fn go_on(&self, shared: &Shared, stretch: Stretch) -> bool {
-        shared.lock_holder.0.lock().take_if(|(_, holder)| Arc::ptr_eq(&holder.0, &self.0));
-        let with_lock = stretch.with_lock.filter(|_| shared.lock_holder.place().is_none());
+    pub fn go_on(&self, lock_holder: &LockHolder, stretch: Stretch) -> bool {
+        lock_holder.0.lock().take_if(|(_, holder)| Arc::ptr_eq(&holder.0, &self.0));
+        let with_lock = stretch.with_lock.filter(|_| lock_holder.place().is_none());
         let Some(reins) = self.0.lock().take() else { return false };
         reins.resume.send(Stretch { with_lock, ..stretch }).expect("it has waited for the world");
         let Ok(interlude) = reins.stopped.recv() else {
@@ -110,7 +137,7 @@ impl Thread {
         };
         *self.0.lock() = Some(reins);
         if interlude == Interlude::BeforeLink {
-            *shared.lock_holder.0.lock() = with_lock.map(|place| (place, self.clone()));
+            *lock_holder.0.lock() = with_lock.map(|place| (place, self.clone()));
         }
         true
     }
@@ -133,7 +160,7 @@ pub fn pass_interlude() {
 
 fn pass(interlude: Interlude) {
     match (interlude, TO_PASS.get()) {
-        (Interlude::Blocked, _) => WORLD.with_borrow(Weak::upgrade).into_iter().for_each(|it| it.free_lock()),
+        (Interlude::Blocked, _) => world().into_iter().for_each(|it| it.lock_holder().free_lock()),
         (_, None) => {}
         (Interlude::BeforeLink, Some(it)) if it.with_lock.is_none() || !probe::holds_one_lock() => {}
         (_, Some(Stretch { interludes: 0, .. })) => stop(interlude),
@@ -142,10 +169,10 @@ fn pass(interlude: Interlude) {
 }
 
 fn stop(interlude: Interlude) {
-    let shared = WORLD.with_borrow(Weak::upgrade).expect("a thread keeps its world");
+    let shared = world().expect("a thread keeps its world");
     LEASH.with(|leash| {
         let Leash { resume, stopped } = leash.get().expect("the world does not stop itself");
-        if !shared.shadow.is_locked() && !shared.hands.is_locked() {
+        if !shared.is_locked() {
             let _ = stopped.send(interlude);
             let resumed = resume.recv_timeout(DEADLOCK);
             TO_PASS.set(resumed.ok());
