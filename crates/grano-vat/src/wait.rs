@@ -10,13 +10,13 @@ pub(crate) use futures_lite::future::or as either;
 use crate::flat::Section;
 
 /// Wakes every listener. The event is locked meanwhile, and a halted vat drops a task as soon as it is woken.
-pub(crate) fn notify_all(event: &Event) {
+pub fn notify_all(event: &Event) {
     let _section = Section::locked();
     event.notify(usize::MAX);
 }
 
 /// Waits until `holds`, which is asked again each time that `event` is notified.
-pub(crate) async fn until(event: &Event, mut holds: impl FnMut() -> bool) {
+pub async fn until(event: &Event, mut holds: impl FnMut() -> bool) {
     while !holds() {
         let change = event.listen();
         if holds() {

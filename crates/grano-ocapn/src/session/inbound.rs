@@ -1,18 +1,19 @@
 //! Carrying out the other side's operations, and answering them.
 
-use futures_util::{FutureExt, future::join_all};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use grano_vat::relay::Party as _;
 use grano_vat::{Cap, Error, Payload, Responder, Result};
 
-use super::{Command, Session, Violation, references::Exported, refusals::refusal};
-use crate::{
-    Value,
-    handle::{Asked, Reply},
-    op::{self, BOOTSTRAP, IMPORT_OBJECT, Op, Position, Selector, Target},
-    payload, portable,
-    proxy::after_earlier_messages,
-    syrup::Syrup,
-    value::{self, invalid},
-};
+use super::references::Exported;
+use super::refusals::refusal;
+use super::{Command, Session, Violation};
+use crate::handle::{Asked, Reply};
+use crate::op::{self, BOOTSTRAP, IMPORT_OBJECT, Op, Position, Selector, Target};
+use crate::proxy::after_earlier_messages;
+use crate::syrup::Syrup;
+use crate::value::{self, invalid};
+use crate::{Value, payload, portable};
 
 /// A reply of this size takes little more than its call did.
 const SMALL_REPLY: usize = 1024;

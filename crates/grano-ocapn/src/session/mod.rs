@@ -9,6 +9,7 @@ mod connect;
 mod inbound;
 mod marshal;
 mod outbound;
+mod party;
 mod piped_sends;
 mod pipeline;
 mod pressure;
@@ -19,47 +20,41 @@ mod serving;
 mod watches;
 mod writer;
 
-use std::{
-    collections::HashMap,
-    future::poll_fn,
-    pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::{FutureExt, StreamExt};
 use grano_proto::{Exports, Imports};
-use grano_vat::{Error, ErrorKind, Party, Result, WeakCap};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
-    time::sleep,
-};
+use grano_vat::{Error, ErrorKind, Result, WeakCap};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::time::sleep;
 
+use self::answers::Answers;
+use self::bootstrap::UsedCounts;
 pub(crate) use self::connect::Netlayer;
-use self::{
-    answers::Answers,
-    bootstrap::UsedCounts,
-    piped_sends::PipedSends,
-    pressure::Pressure,
-    references::Exported,
-    refusals::Refusals,
-    releases::Releases,
-    serving::{Calls, Waits},
-    watches::Watches,
-    writer::Writer,
-};
-use crate::{
-    Locator,
-    budget::{Budget, Charge},
-    directory::Directory,
-    endpoint::Endpoint,
-    handle::{self, Command, Handle},
-    keys::{KeyPair, session_id},
-    netlayer::{Connection, Heard, Incoming},
-    op::{Hello, Op, Position},
-    origin::Origin,
-    syrup::Syrup,
-    value::clip,
-};
+use self::party::Party;
+use self::piped_sends::PipedSends;
+use self::pressure::Pressure;
+use self::references::Exported;
+use self::refusals::Refusals;
+use self::releases::Releases;
+use self::serving::{Calls, Waits};
+use self::watches::Watches;
+use self::writer::Writer;
+use crate::Locator;
+use crate::budget::{Budget, Charge};
+use crate::directory::Directory;
+use crate::endpoint::Endpoint;
+use crate::handle::{self, Command, Handle};
+use crate::keys::{KeyPair, session_id};
+use crate::netlayer::{Connection, Heard, Incoming};
+use crate::op::{Hello, Op, Position};
+use crate::origin::Origin;
+use crate::syrup::Syrup;
+use crate::value::clip;
 
 const COMMAND_BATCH: usize = 256;
 const SHUTTING_DOWN: Violation = "the endpoint is shutting down";

@@ -1,21 +1,21 @@
 //! The other side's messages once they have been passed on, and their end with the session.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use futures_util::{
-    StreamExt,
-    future::{BoxFuture, join, join_all},
-    stream::FuturesUnordered,
-};
-use grano_vat::{Cap, Control, ErrorKind, Party, Payload, Responder, Result, turn};
-use tokio::{sync::mpsc::UnboundedReceiver, time::sleep};
+use futures_util::StreamExt;
+use futures_util::future::{BoxFuture, join, join_all};
+use futures_util::stream::FuturesUnordered;
+use grano_vat::{Cap, Control, ErrorKind, Payload, Responder, Result, turn};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::sleep;
 
 use super::Session;
-use crate::{
-    budget::Budget,
-    handle::{Asked, Command, Reply},
-    value::broken,
-};
+use super::party::Party;
+use crate::budget::Budget;
+use crate::handle::{Asked, Command, Reply};
+use crate::value::broken;
 
 /// How long the messages of a peer that has said goodbye may wait for the results that they were sent to or
 /// with, once the methods that owe those have started.

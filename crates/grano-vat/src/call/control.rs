@@ -31,7 +31,7 @@ pub(crate) struct Controlled {
     pub is_cancelled: bool,
     pub is_orphan: bool,
     /// The party whose call it is and its number there, once it has left for another node.
-    pub party: Option<(Arc<Party>, u64)>,
+    pub party: Option<(Arc<dyn Party>, u64)>,
 }
 
 pub(crate) enum Stage {

@@ -40,7 +40,7 @@ pub(crate) struct Passing {
 pub(crate) enum Upstream {
     Remote(Arc<Session>),
     /// With the message's number.
-    Party(Arc<Party>, u64),
+    Party(Arc<dyn Party>, u64),
     Neighbour(Weak<Gated>),
     /// A facet on this node has forwarded it. With its trail at the first of those.
     Facet(Arc<Trail>),
@@ -59,7 +59,7 @@ impl Message {
             (false, None) => Stake::Send,
             (false, Some(_)) => Stake::RelayedSend,
         };
-        self.party = slip.as_ref().and_then(|slip| slip.party_id());
+        self.party = slip.as_ref().and_then(|slip| slip.party.id());
         self.slip = slip;
         if self.duty.stake == Stake::PassedOn {
             self.take_place(target);
@@ -102,9 +102,7 @@ impl Upstream {
     #[inline]
     pub fn of_local(responder: &Responder, slip: Option<&Slip>) -> Option<Upstream> {
         let of_facet = responder.passing().and_then(|it| it.trail.clone()).map(Upstream::Facet);
-        of_facet.or_else(|| {
-            slip.map(Slip::party_and_number).map(|(party, number)| Upstream::Party(party, number))
-        })
+        of_facet.or_else(|| slip.map(|slip| Upstream::Party(slip.party.clone(), slip.number)))
     }
 
     /// A call that may have been passing its message on has been refused.
@@ -115,8 +113,7 @@ impl Upstream {
                 session.vat.lock().break_session(session.id, &why);
             }
             // It could not be told, and counts on its other messages.
-            Upstream::Party(party, _) if party.has_left() => {}
-            Upstream::Party(party, number) => party.leave_gap(*number, why),
+            Upstream::Party(party, number) => party.lose(*number, why),
             Upstream::Neighbour(reference) => reference.upgrade().into_iter().for_each(Gated::leave_gap),
             Upstream::Facet(trail) => trail.lose(why),
         }

@@ -239,7 +239,7 @@ impl Session {
             let _ = responder.refuse(cancelled());
             return Ok(());
         }
-        if let Some(Err(error)) = slip.as_ref().map(|slip| slip.admit_out()) {
+        if let Some(Err(error)) = slip.as_ref().map(|slip| slip.party.admit_out(slip.number)) {
             drop(controlled);
             let _ = responder.refuse(error);
             return Ok(());
@@ -260,7 +260,7 @@ impl Session {
                 if let Some(mut controlled) = controlled {
                     controlled.stage = Stage::Sent(self.clone(), number);
                     if let Some(slip) = slip.as_ref().filter(|_| party.is_some()) {
-                        controlled.party = Some(slip.party_and_number());
+                        controlled.party = Some((slip.party.clone(), slip.number));
                     }
                     if let Some(orphan) = control.clone().filter(|_| controlled.is_orphan) {
                         flat::run(move || orphan.orphan());

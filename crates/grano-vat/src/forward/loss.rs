@@ -99,7 +99,7 @@ impl Trail {
             && self.facet.0.strong_count() > 0
             && match &self.came_by {
                 Some(Upstream::Remote(session)) => session.failure.get().is_none(),
-                Some(Upstream::Party(party, _)) => !party.has_left() || party.has_waiting_sends(),
+                Some(Upstream::Party(party, _)) => party.may_have_sends(),
                 Some(Upstream::Neighbour(reference)) => reference.strong_count() > 0,
                 Some(Upstream::Facet(_)) | None => true,
             }

@@ -20,8 +20,7 @@ use crate::gate::Entered;
 use crate::mailbox::backlogs::SLICE;
 use crate::mailbox::{Backlogs, Delivery, Handed, HoldKey, Metered, Parked, Sender, Source};
 use crate::owed::{Token, count_down};
-use crate::relay::party::Slip;
-use crate::relay::screen::Screen;
+use crate::relay::Lineup;
 use crate::run::{Effect, Tenant};
 use crate::vat::{State, Tables};
 use crate::wait::notify_all;
@@ -114,10 +113,10 @@ impl Delivery {
         Arc::ptr_eq(self.object(), other.object())
     }
 
-    fn lane(&self) -> (Sender, ObjectId) {
+    pub(crate) fn lane(&self) -> (Sender, ObjectId) {
         let sender = match &self.source {
             Source::Remote(session, _) => Sender::Remote(session.id),
-            Source::Local { slip: Some(slip), .. } => Sender::Party(slip.party_address()),
+            Source::Local { slip: Some(slip), .. } => Sender::Party(slip.party.address()),
             Source::Local { sender, .. } => Sender::Local(*sender),
         };
         (sender, self.object().id())
@@ -265,27 +264,6 @@ impl Tables {
             queue.shrink_to(1024);
             self.spare_queues.push(queue);
         }
-    }
-
-    /// For a party's message that must wait until the party has heard of a refusal.
-    fn await_party(
-        &mut self,
-        peer: PeerId,
-        delivery: &Delivery,
-        slip: &Slip,
-        follows_aside: bool,
-        now: Time,
-    ) -> Result<()> {
-        self.sleepers.insert(peer);
-        let mailbox = &mut self.tenant(peer).mailbox;
-        mailbox.awaits_lease = true;
-        if slip.precedes_promise() {
-            slip.hold_others(now)?;
-            mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
-        } else if !follows_aside && mailbox.hold_followers(delivery.lane(), delivery.handed) {
-            slip.hold_others(now)?;
-        }
-        Ok(())
     }
 
     pub(crate) fn offer_room(&mut self, peer: PeerId) {
@@ -531,23 +509,18 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
         },
         Source::Local { slip, .. } => {
             delivery.target.as_held().and_then(|via| via.gap()).map_or(Ok(()), Err)?;
-            slip.as_ref().map_or(Ok(()), |slip| slip.admit())?;
-            // A relay's own messages to its proxies count on passing no party's.
-            let is_relayed = || delivery.target.keepsake::<Screen>().is_some();
-            match slip.as_ref().filter(|slip| slip.follows_refusal() && !is_relayed()) {
-                Some(slip) => {
-                    state.host.await_party(peer, delivery, slip, follows_aside, now).map(|()| false)?
-                }
-                None => {
-                    // Nobody else waits for a party to read its replies, nor does a stop or a move.
-                    let is_choked = slip.as_ref().is_some_and(|it| it.is_choked() && !it.precedes_promise())
-                        && intake == Intake::Open
-                        && !follows_aside
-                        && !is_relayed()
-                        && !state.host.tenant(peer).mailbox.has_followers(delivery.lane(), delivery.handed);
-                    !is_stopped && !is_choked
-                }
+            let (mailbox, is_draining) = (&mut state.host.tenant(peer).mailbox, intake != Intake::Open);
+            let waits = match slip {
+                Some(slip) => !slip
+                    .party
+                    .clear(slip.number, &mut Lineup { mailbox, delivery, now, follows_aside, is_draining })?,
+                None => false,
+            };
+            if waits {
+                mailbox.awaits_lease = true;
+                state.host.sleepers.insert(peer);
             }
+            !is_stopped && !waits
         }
     };
     let gates = delivery.target.gates();

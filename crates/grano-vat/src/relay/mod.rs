@@ -1,4 +1,7 @@
-//! Passing messages on for parties on another wire.
+//! Passing messages on for parties on another wire. That wire's own rules are behind [`Party`].
 
 pub(crate) mod party;
 pub(crate) mod screen;
+
+pub use self::party::{FarHost, Hearing, Lineup, Party};
+pub use crate::wait::{notify_all, until};

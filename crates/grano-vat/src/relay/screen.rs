@@ -6,15 +6,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use grano_proto::Resource;
 use grano_wire::{Error, ErrorKind, Result};
 
-use crate::call::{Awaits, Control, Message, Payload, Promise, Responder, Stage};
+use crate::call::{Control, Message, Payload, Responder, Stage};
 use crate::cap::{Cap, Kind};
 use crate::flat::Section;
 use crate::gate::{Gates, Lent};
-use crate::mailbox::{Delivery, Sender, Source};
+use crate::mailbox::{Delivery, Source};
 use crate::peer::Peer;
-use crate::relay::party::Party;
 use crate::turn::{self, Context};
-use crate::vat::{Links, Vat};
 
 impl Peer {
     /// Says that its objects stand for other parties' objects, so that it has no right to them of its own. What it
@@ -70,55 +68,6 @@ impl Passage {
     }
 }
 
-impl Vat {
-    /// Has the messages that wait for a party looked at again.
-    fn wake_sleepers(&self) {
-        self.workers.iter().for_each(|worker| Links::of(worker).host.wake_sleepers(true));
-    }
-}
-
-impl Party {
-    /// One whose wire can show what it has [heard](Party::heard). The default's cannot.
-    pub fn that_confirms(vat: &Vat) -> Arc<Party> {
-        vat.common.parties.lock().add()
-    }
-
-    /// Sends its next message. An error, which also goes to `responder`, means that it was not queued.
-    pub fn send(self: &Arc<Self>, target: &Cap, payload: Payload, responder: Responder) -> Result<()> {
-        let slip = self.slip(!responder.wants_reply());
-        target.post(payload, responder, Some(slip))
-    }
-
-    /// It is passing on a reference that it has from this node. Whoever gets that may not overtake its messages.
-    pub fn pass_on(&self, cap: &Cap, vat: &Vat) {
-        if cap.is_pending() {
-            if self.note_promise_passed() {
-                vat.wake_sleepers();
-            }
-        } else if let Some((object, host)) = cap.hosted().filter(|_| self.has_waiting()) {
-            let mut state = host.vat.lock_at(object.id());
-            state.host.open_mail();
-            state.host.note_handed(host.id, object.id(), [Sender::Party(self.address()), Sender::Here], true);
-        }
-    }
-
-    /// Counts a reply until the result is dropped. While those take more than `room`, its calls wait at their objects.
-    pub fn count_unsent(self: &Arc<Self>, bytes: usize, room: usize, vat: &Arc<Vat>) -> Box<dyn Send + Sync> {
-        self.add_unsent(bytes, room);
-        Box::new(scopeguard::guard((self.clone(), vat.clone()), move |(party, vat)| {
-            if party.remove_unsent(bytes, room) {
-                vat.clone().chore(move || vat.wake_sleepers());
-            }
-        }))
-    }
-
-    /// It has heard that these calls were [refused](Party::refuse).
-    pub fn heard(&self, numbers: &[u64], vat: &Vat) {
-        self.note_heard(numbers, vat.now());
-        vat.wake_sleepers();
-    }
-}
-
 impl Cap {
     /// Refuses a one-way message that its object's [`Screen`] would not let by, while that harms only its sender.
     #[inline]
@@ -127,7 +76,7 @@ impl Cap {
             return Ok(());
         }
         let verdict = self.screen_payload(&message.payload);
-        verdict.inspect_err(|why| message.slip.iter().for_each(|slip| slip.leave_gap(why)))
+        verdict.inspect_err(|why| message.slip.iter().for_each(|slip| slip.party.leave_gap(slip.number, why)))
     }
 
     #[inline]
@@ -212,20 +161,5 @@ impl Control {
     /// Whether the call has left for another node.
     pub fn is_sent(&self) -> bool {
         matches!(self.state.lock().stage, Stage::Sent(..))
-    }
-}
-
-impl Party {
-    /// `cap`, once the messages that wait at its object have started. It breaks if they never will.
-    ///
-    /// They may have been forwarded for whoever gets it, whose later messages would then hide their loss.
-    pub fn behind_messages(&self, cap: Cap) -> Cap {
-        let Some(object) = cap.object().map(|object| object.id()) else { return cap };
-        let queued = self.queue_gift(object, || {
-            // As a hand-off, which a caller does not wait for. It may be the very method that those are behind.
-            let ((promise, resolver), cap) = (Promise::open(Awaits::Gift(None)), cap.clone());
-            (promise, Box::new(|started| resolver.resolve(started.map_or_else(Cap::broken, |()| cap))))
-        });
-        queued.map_or_else(Cap::broken, |promise| promise.unwrap_or(cap))
     }
 }

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
+use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
     After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
     ExportId, Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Ration, Target, encode,
 };
 use grano_vat::{
-    Call, Cap, Config, ErrorKind, Method, Party, Payload, Quotas, Responder, Servant, Time, turn,
+    Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
 };
 
 use super::node::{METHODS, Node, key};
@@ -304,7 +305,7 @@ struct Play<'a> {
     sides: [Side; 2],
     nonce: u128,
     behalf: Behalf,
-    parties: Vec<Arc<Party>>,
+    parties: Vec<Arc<Deaf>>,
     reach: &'a mut Reach,
 }
 
@@ -320,6 +321,52 @@ pub fn play<'a>(limits: &Limits, steps: impl IntoIterator<Item = Step<'a>>, reac
 
 fn seed(node: u8) -> u8 {
     SEEDS[usize::from(node) % SEEDS.len()]
+}
+
+/// A party that never hears of a refusal.
+struct Deaf(PartyId, std::sync::Mutex<Vec<FarHost>>);
+
+impl Deaf {
+    fn cut_off(&self) {
+        let hosts = std::mem::take(&mut *self.1.lock().unwrap());
+        hosts.into_iter().for_each(|tell| tell(Hearing::Never(self.0)));
+    }
+}
+
+impl Party for Deaf {
+    fn id(&self) -> Option<PartyId> {
+        Some(self.0)
+    }
+
+    fn enter_queue(&self, _: u64, _: ObjectId) {}
+
+    fn clear(&self, _: u64, _: &mut Lineup<'_>) -> grano_vat::Result<bool> {
+        Ok(true)
+    }
+
+    fn admit_out(&self, _: u64) -> grano_vat::Result<()> {
+        Ok(())
+    }
+
+    fn end_wait(&self, _: u64, _: Option<ObjectId>) -> Vec<(Cap, Resolver)> {
+        Vec::new()
+    }
+
+    fn note_far_failure(&self, _: u64, tell: FarHost, error: &grano_vat::Error) {
+        if error.is_refusal() { self.1.lock().unwrap().push(tell) } else { tell(Hearing::Heard) }
+    }
+
+    fn leave_gap(&self, _: u64, _: &grano_vat::Error) {}
+
+    fn lose(&self, _: u64, _: &grano_vat::Error) {}
+
+    fn cut_off_as_deaf(&self) -> bool {
+        true
+    }
+
+    fn may_have_sends(&self) -> bool {
+        true
+    }
 }
 
 fn party(id: u8) -> PartyId {
@@ -610,8 +657,9 @@ impl Play<'_> {
                 let with = Some(Reference::Own(own, None, Noted::None));
                 self.take(Step::Use { export: Recent(0), method: method("keep"), with });
                 let Some(target) = node.kept().references.last().cloned() else { return };
-                let party = Party::that_confirms(&node.vat);
-                let call = || party.send(&target, Payload::call("echo"), Responder::callback(drop));
+                let party = node.vat.add_party(|id| Deaf(id, Default::default()));
+                let call =
+                    || target.relay(party.clone(), 0, Payload::call("echo"), Responder::callback(drop));
                 _ = turn::with_options(Default::default(), call);
                 [Step::Send, Step::Refuse(Recent(0)), Step::Send]
                     .into_iter()
