@@ -166,7 +166,11 @@ impl Nodes {
     fn drive(&self) -> bool {
         self.carry();
         let is_busy = self.host.run(8) + self.client.run(8) > 0;
-        for node in [&self.host, &self.client].into_iter().filter(|_| !is_busy) {
+        // Each tick puts back what has been set aside, so ticks with no time between them would starve a busy worker.
+        let is_idle = |node: &&Arc<Vat>| {
+            !is_busy && (0..DRIVERS as u8).all(|it| !as_worker(WorkerId(it), || node.has_jobs()))
+        };
+        for node in [&self.host, &self.client].into_iter().filter(is_idle) {
             node.tick();
             while node.links().next_ready_link().is_some() {}
         }
