@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 /// A worker that uses this part of a core is nearly full.
-const FULL: f32 = 0.88;
+pub(super) const FULL: f32 = 0.88;
 /// A smaller difference between two loads is not worth a move.
 const UNEVEN: f32 = 0.15;
 /// Two workers become one once their loads have added up to less than this for so many reviews. It is more than a core,

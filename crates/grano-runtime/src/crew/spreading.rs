@@ -9,7 +9,7 @@ use grano_transport::{Address, Transport};
 use grano_vat::{Env, LinkId, Time, WorkerId};
 use tracing::debug;
 
-use super::balance::{Balance, Move, Reading};
+use super::balance::{Balance, FULL, Move, Reading};
 use super::{Crew, FIRST};
 use crate::desk::{Letter, SPAN, Traffic};
 use crate::socket;
@@ -184,9 +184,10 @@ impl Spreading {
         let loads = self.crew.envs().map(|env| env.desk.load()).chain(std::iter::repeat(0.));
         let mut workers: Vec<_> =
             loads.take(self.given.len()).map(|load| Reading { load, links: Vec::new() }).collect();
+        let may_give = self.is_restless || workers[0].load >= FULL;
         self.places.retain(|&link, place| {
             place.lately = place.lately * 3 / 4 + place.traffic.take();
-            if place.worker != FIRST || is_steady(link) {
+            if place.worker != FIRST || may_give && is_steady(link) {
                 workers[usize::from(place.worker.0)].links.push((link, place.lately));
             }
             place.worker != FIRST || place.lately > 0

@@ -95,10 +95,11 @@ impl DedicatedSockets {
 }
 
 impl grano_transport::Socket for DedicatedSockets {
-    /// What is for another address is lost. A link whose other end has moved stalls, and goes back to the first worker.
-    fn send(&mut self, Address { remote, .. }: Address, bytes: &[u8], size: usize) {
-        if let Some(token) = self.by_remote.get(&remote)
-            && self.sockets[token].bound.send(remote, None, bytes, size).is_ok()
+    fn send(&mut self, Address { remote, local }: Address, bytes: &[u8], size: usize) {
+        // An end that has moved has no socket, until the first worker has had its link back.
+        let stand_in = || self.sockets.values().find(|it| it.address.local == local);
+        if let Some(socket) = self.by_remote.get(&remote).map(|token| &self.sockets[token]).or_else(stand_in)
+            && socket.bound.send(remote, None, bytes, size).is_ok()
         {
             self.counters.sent(bytes.len().div_ceil(size), bytes.len());
         }
