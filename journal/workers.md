@@ -68,4 +68,45 @@ Each further worker is a second copy of the runtime, with its own watchdog, so s
 - Two workers first became one only below 0.75 cores together. But one worker uses 0.66 of a core at 60,000 messages a second, and 0.77 at 150,000: most of a light load is wake-ups and packets.
   A node that had once spread would have stayed so. They now try at 1.3, and remember a failure.
 - The threads test hung when each of its four threads had one worker, and a method blocked. That was the rig: it had no stand-in, as the runtime has.
+- It hung once more, and that was the rig too. Idle workers' threads ticked thousands of times on a stopped clock, and each tick put a busy worker's yielded calls back. On a real clock their wait ends after one tick.
 - A second copy of the whole turn, for the usual case, saved no instruction: the compiler stopped inlining what both called. Only the clearing is separate now. With two smaller changes that saves 3% of a one-way message.
+
+## What was measured
+
+Instructions are for builds without LTO. The second column includes the links' own tables and locks, which were not counted apart.
+
+| | Before | Links and workers | With the plain turn |
+|---|---|---|---|
+| Call | 12,352 | 12,689 | 12,643 |
+| One-way message | 7,684 | 8,116 | 7,855 |
+| Share | 71,579 | 77,371 | 77,449 |
+| Local call | 5,366 | 5,607 | 5,569 |
+
+Times were taken on four cores of a machine whose load was over 100. They can only steer. **Four cores against one have not been measured.**
+
+| A host on two cores, and two neighbours on one each | One worker | Two |
+|---|---|---|
+| The ramp, thousands of messages a second. The neighbours were nearly full too. The control had one core. | 150 | 168 |
+| `micro cores`, millions of calls a second | 1.01; 0.96 | 1.23; 0.87 |
+| The same with 2,048 in flight | 0.58; 0.68 | 0.62; 0.77 |
+| `micro tenant` | 1.18; 1.14 | 1.05; 1.04 |
+
+The last three controls are the build from before both changes. So the second core is used, but there it gained little. At 60,000 to 80,000 messages a second, a node that might spread used 0.68 to 0.70 cores, and one that could not 0.61 to 0.77.
+
+## What is left
+
+With two workers, the cheapest call took 1.4 to 1.8 times the CPU. A profile of the third row shows these shared lines and waits. None of the cures has been tried.
+
+| Part of the host's time | What | A cure |
+|---|---|---|
+| About 6% | All objects behind one ticket share a gate row. Each turn writes its count of starting turns, and its count of holders, twice. | A thread keeps its place in a gate from one turn to the next, while they have the same gates. |
+| 5% | Sixteen claims share a cache line, so with thousands of busy objects most lines change hands. | Fetch the row ahead with the object, or find room in the object. |
+| 4% | Spinning for locks. | Take a link's lock fewer than five times for a message. |
+
+- Threads that are not the node's own, such as tokio's, all send through the first worker.
+- An idle object's method does not yet run straight from the datagram.
+
+## OCapN's senders
+
+The vat used to hold a party's whole state, and `judge` its rules for refusals and unsent replies. It now asks the trait `relay::Party`, whose one question at delivery mirrors the endpoint's `clear`.
+The rules are in `grano-ocapn`. A message still has a word for its party's slip, and `Screen` and `Passage` are still in the vat.
