@@ -84,7 +84,8 @@ fn obey_some(state: &mut State) -> bool {
             Command::ForgetPeer(number) => {
                 let peer = *number;
                 state.unlist_peer(peer);
-                state.host.tenant(peer).dropped = Some(number);
+                // A worker that joined as the peer was being freed has no row for it.
+                state.host.tenants[peer.0 as usize].get_or_insert_default().dropped = Some(number);
                 forget_if_done(state, peer);
             }
         }

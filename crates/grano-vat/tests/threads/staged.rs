@@ -254,3 +254,16 @@ fn a_freed_peers_number_is_not_reused_while_a_worker_has_its_remains() {
     assert_eq!(Arc::strong_count(&state), 1);
     assert!(newcomers.iter().all(|peer| stage.nodes.host.peer(&peer.key()).is_some()));
 }
+
+#[test]
+fn a_worker_joins_while_a_peer_is_being_freed() {
+    let stage = Stage::new();
+    let host = &stage.nodes.host;
+    // Its last reference has gone, and its thread has yet to drop it.
+    let peer = Arc::into_inner(host.add_peer(key(99))).unwrap();
+    let third = host.add_worker(stage.nodes.clock.clone()).unwrap();
+    drop(peer);
+    [third, SECOND, FIRST].into_iter().for_each(|worker| stage.run(worker, 100));
+    let newcomer = host.add_peer(key(100));
+    assert!(as_worker(third, || host.peer(&newcomer.key())).is_some());
+}
