@@ -49,6 +49,7 @@ pub(crate) struct Worker {
     pub state: Mutex<State>,
     pub inbox: Arc<Inbox>,
     pub tasks: Arc<Tasks>,
+    id: WorkerId,
     is_alone: AtomicBool,
 }
 
@@ -63,6 +64,7 @@ impl Worker {
         Worker {
             inbox: state.host.inbox.clone(),
             tasks: Arc::default(),
+            id: state.host.id,
             is_alone: (state.host.id.0 == 0).into(),
             state: Mutex::new(state),
         }
@@ -145,6 +147,7 @@ impl Vat {
     /// Claims an object, for this thread's worker if it is free, and takes the lock of the one that has it.
     #[inline]
     pub(crate) fn claim(&self, object: ObjectId) -> Links<'_> {
-        Links::of(self.workers.get(self.common.claims.take(object, CURRENT.get())))
+        // The thread may work for another node, under a number that this one lacks.
+        Links::of(self.workers.get(self.common.claims.take(object, self.workers.current().id)))
     }
 }

@@ -267,3 +267,14 @@ fn a_worker_joins_while_a_peer_is_being_freed() {
     let newcomer = host.add_peer(key(100));
     assert!(as_worker(third, || host.peer(&newcomer.key())).is_some());
 }
+
+#[test]
+fn a_worker_of_another_node_sends_to_a_local_object() {
+    let stage = Stage::new();
+    let (import, object, diary) = stage.counter();
+    let foreign = stage.nodes.client.add_worker(stage.nodes.clock.clone()).unwrap();
+    as_worker(foreign, || object.send(numbered("write", 0))).unwrap();
+    stage.bring(FIRST, &import, "write", 1);
+    stage.settle();
+    assert_counted_to(&diary, 2);
+}
