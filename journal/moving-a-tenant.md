@@ -62,6 +62,14 @@ The destination need not wait 18 s before a revocation if every holder of a gate
 It is what a move would send, read from one view of the store. A restore arrives as a move does, with its grants closed, and the whole fleet's word that the tenant has no home replaces the source's.
 Restoring over a live tenant was left out. Both sets of records have the same keys, so that could not be atomic.
 
+## What a model that tested it found
+
+It ran 970 moves on separate processes, through kills, pauses, drains, emptied disks and the retirement of every node, with keyed calls, posts, logs and revocations. That showed no fault. These came from reading, and from the manual's recipes.
+
+- **Gates outlasted their tenant's term.** Their table is the ledger's, and of its three readers only an open knew that a gate could be from an earlier stay. So a revocation closed only such a gate, and an open that came before the
+  commit made a new one, which nothing ever closed. And `reopen` took the gates that a removal had closed for revocations under way, so a restored tenant's busy tickets stayed closed. Now no reader is shown such a gate.
+  Emptying the table at the term's end would have cost a pass over every tenant's gates.
+
 ## In the audit
 
 Giving the audit's ordinary tenants new homes would have excused nearly every break. So in commit `b484dc9c` two more tenants, the nomads, move every few seconds through the storm, under the same load, and the others are held to the same promises as before.

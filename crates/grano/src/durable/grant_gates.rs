@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::grant_record::GrantKey;
 use super::records::ObjectName;
 use super::slots::shrink;
+use super::term::LeaderTerm;
 use crate::tickets::GrantId;
 
 /// It keeps no gate alive. A gate keeps its ancestors', so a grant with none here has no descendant in use.
@@ -85,13 +86,16 @@ impl GrantId {
     }
 }
 
-impl GrantGates {
-    /// The one gate that all live references from a grant share.
-    pub fn get(&self, id: GrantId) -> Option<Arc<Gate>> {
-        self.rows.lock().get(&id)?.gate.upgrade()
+impl LeaderTerm {
+    /// The one gate that all live references from a grant share. One from its host's earlier term is not that.
+    pub fn gate_in_use(&self, GrantKey { host, id }: GrantKey) -> Option<Arc<Gate>> {
+        let gate = self.gates.rows.lock().get(&id)?.gate.upgrade()?;
+        Arc::ptr_eq(gate.spec().tenure.as_ref()?, &self.tenure_of(host)?).then_some(gate)
     }
+}
 
-    /// That gate, and those that it has replaced. A revocation must wait for them all.
+impl GrantGates {
+    /// A grant's gate, and those that it has replaced. A revocation must wait for them all.
     pub fn all(&self, id: GrantId) -> Vec<Arc<Gate>> {
         self.rows.lock().get(&id).into_iter().flat_map(Row::gates).collect()
     }

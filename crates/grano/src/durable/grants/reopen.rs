@@ -88,7 +88,7 @@ impl Tenant {
                 let mut batch = Batch::new();
                 for &id in page {
                     let key = self.grant_key(id);
-                    let revoking = term.gates.get(id).is_some_and(|gate| gate.is_closed());
+                    let revoking = term.gate_in_use(key).is_some_and(|gate| gate.is_closed());
                     if let Some(record) = term.read::<GrantRecord>(&key.record())?
                         && record.generation != term.generation
                         && record.generation >= oldest

@@ -88,7 +88,7 @@ impl Tenant {
         let mut closed = Vec::new();
         for (key, object) in found {
             let new = || term.gates.insert(key, None, term.gate(key.id.gate_tag()));
-            let gate = term.gates.get(key.id).unwrap_or_else(new);
+            let gate = term.gate_in_use(key).unwrap_or_else(new);
             for gate in term.gates.all(key.id) {
                 turn::note_closing(&gate, &why);
                 gate.close(why.clone());
@@ -188,7 +188,7 @@ mod tests {
                 std::thread::sleep(Duration::from_millis(1));
             }
             std::thread::sleep(Duration::from_millis(200));
-            assert!(term.gates.get(id).is_some_and(|gate| gate.is_closed()));
+            assert!(term.gate_in_use(tenant.grant_key(id)).is_some_and(|gate| gate.is_closed()));
             return Ok(());
         }
     }

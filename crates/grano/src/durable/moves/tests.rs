@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
@@ -116,6 +116,10 @@ impl Scene {
         crate::restore_backup(folder.join("backup"), folder.join("data"))?;
         self.start(index).await;
         Ok(())
+    }
+
+    async fn send(&self, from: usize, to: usize) -> Result<()> {
+        self.node(from).move_peer(&self.node(from).peer("carol").await?, self.node(to).key()).await
     }
 
     /// Returns once the move has got to that step.
@@ -330,5 +334,38 @@ async fn a_copy_whose_source_has_lost_the_tenant_is_kept_and_can_be_forced_with_
     assert_eq!(it.lines().await.unwrap_err().kind(), ErrorKind::Refused);
     assert_eq!(destination.peer("carol").await?.reopen_all().await?, 1);
     assert_eq!(it.lines().await?, [7]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_open_does_not_pass_a_revocation_while_a_gate_of_an_earlier_stay_is_held() -> Result<()> {
+    let it = Scene::new().await?;
+    let tickets = try_join_all((0..20).map(|_| it.mint())).await?;
+    let holder = it.node(SOURCE).transient_peer();
+    let _held = try_join_all(tickets.iter().map(async |ticket| holder.open::<Diary>(ticket).await)).await?;
+    it.send(SOURCE, DESTINATION).await?;
+    it.send(DESTINATION, SOURCE).await?;
+    let carol = Tenant::of(&it.node(SOURCE).peer("carol").await?)?;
+    let term = carol.serving().await?;
+    for ticket in &tickets {
+        // The open comes while the deletion waits for the disk.
+        let (revoked, opened) = tokio::join!(biased; carol.revoke_one(&term, ticket.grant_id()), carol.open(&term, ticket.secret()));
+        assert!(revoked?);
+        assert_eq!(opened.err().map(|error| error.kind()), Some(ErrorKind::Refused));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_tenant_reopens_a_grant_that_was_in_use_when_it_was_removed() -> Result<()> {
+    let it = Scene::new().await?;
+    let home = it.node(SOURCE);
+    let held = home.transient_peer().open::<Diary>(it.ticket.as_ref().unwrap()).await?;
+    held.write(7).await?;
+    let backup = home.peer("carol").await?.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
+    assert!(home.remove_peer("carol").await?);
+    assert_eq!(home.restore_peer().append(&backup).await?.finish().await?.reopen_all().await?, 1);
+    assert_eq!(it.lines().await?, [7]);
+    held.write(8).await.unwrap_err();
     Ok(())
 }
