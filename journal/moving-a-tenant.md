@@ -69,6 +69,8 @@ It ran 970 moves on separate processes, through kills, pauses, drains, emptied d
 - **Gates outlasted their tenant's term.** Their table is the ledger's, and of its three readers only an open knew that a gate could be from an earlier stay. So a revocation closed only such a gate, and an open that came before the
   commit made a new one, which nothing ever closed. And `reopen` took the gates that a removal had closed for revocations under way, so a restored tenant's busy tickets stayed closed. Now no reader is shown such a gate.
   Emptying the table at the term's end would have cost a pass over every tenant's gates.
+- **A restored ledger deleted a tenant that had left it and come back.** A higher count of moves was taken to mean another home, though the notice named this very ledger. It now keeps the tenant, and takes the count.
+  It still gives up a tenant whose last home has lost it too. The answers are not of one instant, so a tenant that is moving on would look the same.
 
 ## In the audit
 

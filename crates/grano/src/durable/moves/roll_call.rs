@@ -1,5 +1,5 @@
 //! A restored ledger may hold tenants that have moved since. So it asks every ledger of the fleet how many moves each
-//! of them has made, and gives up those for which any has a higher count.
+//! of them has made, and gives up those whose last move was to another ledger.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
@@ -11,7 +11,7 @@ use grano_vat::{PublicKey, Result, SecretKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::rows::Away;
+use super::rows::{Arrival, Away, arrival_key};
 use crate::durable::fleet::requests::Request;
 use crate::durable::group::{Group, Groups};
 use crate::durable::records;
@@ -75,9 +75,17 @@ pub(in crate::durable) async fn call_the_roll(
     }
     for (name, secret) in &tenants {
         let key = secret.public();
-        if let Some(Notice { moves, address, .. }) = latest.remove(&key)
-            && moves > term.arrival(&key)?.moves
-        {
+        let arrival = term.arrival(&key)?;
+        let Some(Notice { moves, address, .. }) = latest.remove(&key).filter(|it| it.moves > arrival.moves)
+        else {
+            continue;
+        };
+        if address.nodes[0].key == group.home {
+            // It has come back since, so these records are all that is left of it.
+            let mut batch = Batch::new();
+            batch.put(&arrival_key(&key), &records::to_bytes(&Arrival { moves, ..arrival }));
+            term.write(batch)?.await?;
+        } else {
             tracing::warn!(peer = name, to = %address.nodes[0].key, "a restored peer has moved since, so it is dropped here");
             term.write(Away::at(address, secret, moves).leaving(name, &key))?.await?;
         }

@@ -369,3 +369,20 @@ async fn a_restored_tenant_reopens_a_grant_that_was_in_use_when_it_was_removed()
     held.write(8).await.unwrap_err();
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_ledger_keeps_a_tenant_that_has_left_it_and_come_back_since() -> Result<()> {
+    let it = Scene::new().await?;
+    it.write(7).await?;
+    it.back_up(SOURCE).await?;
+    it.send(SOURCE, DESTINATION).await?;
+    it.back_up(DESTINATION).await?;
+    it.send(DESTINATION, SOURCE).await?;
+    it.restore(SOURCE).await?;
+    assert_eq!(it.node(SOURCE).reopen_grants().await?, 1);
+    assert_eq!(it.lines().await?, [7]);
+    // Her count of moves has not gone back, or this copy would pass for the later one.
+    it.restore(DESTINATION).await?;
+    assert_eq!(it.settled_home().await, SOURCE);
+    Ok(())
+}
