@@ -71,6 +71,8 @@ It ran 970 moves on separate processes, through kills, pauses, drains, emptied d
   Emptying the table at the term's end would have cost a pass over every tenant's gates.
 - **A restored ledger deleted a tenant that had left it and come back.** A higher count of moves was taken to mean another home, though the notice named this very ledger. It now keeps the tenant, and takes the count.
   It still gives up a tenant whose last home has lost it too. The answers are not of one instant, so a tenant that is moving on would look the same.
+- **A force made a second home.** If an heir crashes during a retirement, its tenant goes to the next one, and the source is gone before the first can ask. The manual said to force that copy. A force now asks the fleet, as a restore
+  does, but goes on without the silent nodes, since its source is one.
 
 ## In the audit
 

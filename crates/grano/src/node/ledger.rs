@@ -69,6 +69,8 @@ impl Node {
     ///
     /// Use it only if that node's ledger is lost for good. The peer may have revoked grants there since, so they are
     /// all closed until they are [reopened](Peer::reopen_all).
+    ///
+    /// It fails if a node of the fleet says that it has the peer. If the peer has moved there, the copy here is dropped.
     pub async fn force_arrival(&self, name: &str) -> Result<bool> {
         self.durable().force_arrival(name).await
     }

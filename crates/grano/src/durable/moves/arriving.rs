@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select_ok};
 use grano_ledger::Batch;
-use grano_vat::{Error, PublicKey, Result, SecretKey};
+use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fitness::check_room;
 use super::rows::{self, Arrival, Gone, Ready, Tail};
-use super::{Attempt, Moves, Offer, Page, Step};
+use super::{Attempt, Moves, Offer, Page, Step, traces};
 use crate::Peer;
 use crate::durable::fleet::requests::Request;
 use crate::durable::group::{Group, Groups, Tenant};
@@ -273,9 +273,27 @@ pub(in crate::durable) async fn forget_old_loans(group: &Group, term: &LeaderTer
 impl Durable {
     pub async fn force_arrival(&self, name: &str) -> Result<bool> {
         let (own, term, key) = (self.own.clone(), self.own.serving().await?, rows::ready_key(name));
+        let Some(Ready { attempt, .. }) = term.read(&key)? else { return Ok(false) };
+        let groups = self.groups.clone();
+        let traces = self.spawn(async move { Ok(traces::gather(&groups, attempt.tenant).await) }).await?;
+        let heard = traces.into_iter().filter_map(|(home, trace)| Some((home, trace?)));
+        let claim = heard.filter(|(_, it)| it.is_home || it.is_removed).max_by_key(|(_, it)| it.moves);
         let forcing = async move {
             let _deciding = term.moves.deciding.lock().await;
-            let Some(Ready { attempt, mut tail }) = term.read(&key)? else { return Ok(false) };
+            let Some(copy) = term.read::<Ready>(&key)?.filter(|it| it.attempt == attempt) else {
+                return Ok(false);
+            };
+            if let Some((home, trace)) = claim {
+                let fate = if trace.moves < copy.tail.arrival.moves {
+                    "and will say how the move has ended"
+                } else {
+                    term.write_regardless(copy.dropping())?.await?;
+                    "so the copy here was out of date, and has been dropped"
+                };
+                let (has, name) = (if trace.is_home { "has" } else { "has removed" }, &copy.tail.offer.name);
+                return Err(Error::new(ErrorKind::Invalid, format!("node {home} {has} {name:?}, {fate}")));
+            }
+            let mut tail = copy.tail;
             tail.arrival = tail.arrival.closed(&term);
             settle_in(&own, &term, attempt, tail).await.map(|_| true)
         };

@@ -20,6 +20,7 @@ mod roll_call;
 mod rows;
 #[cfg(test)]
 mod tests;
+mod traces;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -35,9 +36,9 @@ pub(super) use self::copying::Page;
 pub(super) use self::departure::{move_tenant, outcome};
 pub(super) use self::fitness::Offer;
 pub use self::restoring::PeerRestore;
-pub(super) use self::restoring::traces;
 pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
 pub(super) use self::rows::{Arrival, Gone, Tail};
+pub(super) use self::traces::traces;
 
 /// One try at a move. Its destination names it, so no message of an earlier one can be taken for its own.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -1,20 +1,15 @@
 //! Restoring one tenant from its backup. It arrives as in a move, and the fleet's word that it has no home stands in
 //! for a source's.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures_util::future::join_all;
-use grano_vat::{Error, ErrorKind, PublicKey, Result};
-use serde::{Deserialize, Serialize};
+use grano_vat::{Error, ErrorKind, Result};
 
 use super::archive::{Piece, Reader, damaged};
 use super::arriving::{make_room, settle_in};
-use super::{Attempt, Offer, Tail, take_page};
+use super::{Attempt, Offer, Tail, take_page, traces};
 use crate::Peer;
-use crate::durable::fleet::requests::Request;
 use crate::durable::group::Groups;
-use crate::durable::records::Space;
 use crate::durable::term::LeaderTerm;
 use crate::durable::{Durable, migration};
 
@@ -100,44 +95,19 @@ impl PeerRestore {
     }
 }
 
-/// What one ledger knows of a tenant.
-#[derive(Serialize, Deserialize)]
-pub(in crate::durable) struct Trace {
-    moves: u64,
-    is_home: bool,
-    is_removed: bool,
-    is_coming: bool,
-}
-
-/// By the homes of the ledgers that this node serves.
-pub(in crate::durable) fn traces(groups: &Groups, tenant: PublicKey) -> Result<Vec<(PublicKey, Trace)>> {
-    let trace = |(home, term): (PublicKey, Arc<LeaderTerm>)| {
-        // In the order in which a tenant passes from one to the next.
-        let is_coming = term.moves.coming.lock().contains_key(&tenant) || term.is_ready(&tenant)?;
-        let (is_home, is_removed) = (term.of(Space::of(&tenant)).is_some(), term.has_removed(&tenant)?);
-        let arrived = term.arrival(&tenant)?.moves;
-        let moves = term.away(&tenant)?.map_or(Ok(arrived), |away| away.notice().map(|it| it.moves))?;
-        Ok((home, Trace { moves, is_home: is_home || arrived > 0 && !is_removed, is_removed, is_coming }))
-    };
-    groups.values().filter_map(|group| Some((group.home, group.leased()?))).map(trace).collect()
-}
-
 /// Fails unless every ledger of the fleet says that the tenant has no home. Returns its highest count of moves.
 async fn ask_fleet(groups: &Arc<Groups>, Offer { name, tenant, .. }: &Offer) -> Result<u64> {
     let services = &groups.own.services;
-    let mut nodes = Vec::from_iter(services.directory.fleet.borrow().everyone().cloned());
-    nodes.push(services.core.contact());
-    let asks = nodes.iter().map(|node| groups.ask::<Vec<(PublicKey, Trace)>>(node, Request::Trace(*tenant)));
-    let traces = BTreeMap::from_iter(join_all(asks).await.into_iter().flatten().flatten());
-    for home in nodes.iter().map(|node| node.key) {
-        let why = match traces.get(&home) {
+    let traces = traces::gather(groups, *tenant).await;
+    for (home, trace) in &traces {
+        let why = match trace {
             None => {
                 return Err(Error::not_delivered(format_args!(
                     "node {home} has not said whether it has {name:?}"
                 )));
             }
             Some(trace) if trace.is_home => "has its home there: remove it first, and restore it there",
-            Some(_) if home == services.key => continue,
+            Some(_) if *home == services.key => continue,
             Some(trace) if trace.is_coming => "is arriving there",
             // Its word that the tenant is gone would be the last on a ticket.
             Some(trace) if trace.is_removed => "was removed there, so restore it there",
@@ -145,5 +115,5 @@ async fn ask_fleet(groups: &Arc<Groups>, Offer { name, tenant, .. }: &Offer) -> 
         };
         return Err(Error::new(ErrorKind::Invalid, format!("node {home} says that {name:?} {why}")));
     }
-    Ok(traces.values().map(|trace| trace.moves).max().unwrap_or(0))
+    Ok(traces.iter().flat_map(|(_, trace)| trace).map(|trace| trace.moves).max().unwrap_or(0))
 }

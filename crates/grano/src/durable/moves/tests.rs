@@ -386,3 +386,32 @@ async fn a_restored_ledger_keeps_a_tenant_that_has_left_it_and_come_back_since()
     assert_eq!(it.settled_home().await, SOURCE);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_force_makes_no_second_home_and_drops_a_copy_whose_tenant_has_gone_elsewhere() -> Result<()> {
+    let it = Scene::new().await?;
+    let (halt, moving) = it.move_until(ReadySaved).await?;
+    it.network.cut(&it.node(SOURCE), &it.node(DESTINATION));
+    drop(halt);
+    moving.await.unwrap().unwrap_err();
+    it.send(SOURCE, 2).await?;
+    it.crash(SOURCE);
+
+    let destination = it.node(DESTINATION);
+    assert_eq!(destination.ledger_status()[0].arriving, ["carol"]);
+    assert_eq!(destination.force_arrival("carol").await.unwrap_err().kind(), ErrorKind::Invalid);
+    assert_eq!(it.homes(), [2]);
+    assert!(destination.ledger_status()[0].arriving.is_empty());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_force_leaves_a_move_alone_whose_source_has_yet_to_decide() -> Result<()> {
+    let it = Scene::new().await?;
+    let (halt, moving) = it.move_until(ReadyHeard).await?;
+    assert_eq!(it.node(DESTINATION).force_arrival("carol").await.unwrap_err().kind(), ErrorKind::Invalid);
+    drop(halt);
+    moving.await.unwrap()?;
+    assert_eq!(it.settled_home().await, DESTINATION);
+    it.write(7).await
+}
