@@ -415,3 +415,25 @@ async fn a_force_leaves_a_move_alone_whose_source_has_yet_to_decide() -> Result<
     assert_eq!(it.settled_home().await, DESTINATION);
     it.write(7).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_tenant_whose_move_is_called_off_after_its_cut_reads_no_record_that_is_about_to_change()
+-> Result<()> {
+    let it = Scene::new().await?;
+    let carol = Tenant::of(&it.node(SOURCE).peer("carol").await?)?;
+    let (halt, moving) = it.move_until(TailSent).await?;
+    it.node(DESTINATION).peer("carol").await?;
+    // Her last write is behind a long queue, as on a slow disk.
+    let (ledgers, key) = (carol.group.serving().await?, [carol.space.all(), b"last"].concat());
+    let batch = |key: &[u8], bytes| {
+        let mut batch = grano_ledger::Batch::new();
+        batch.put(key, &vec![0; bytes]);
+        batch
+    };
+    let batches = Vec::from_iter((0..16).map(|_| batch(b"~", 4 << 20)).chain([batch(&key, 0)]));
+    let _commits = Vec::from_iter(batches.into_iter().map(|batch| ledgers.write_regardless(batch).unwrap()));
+    drop(halt);
+    assert!(moving.await.unwrap().unwrap_err().message().contains("has a peer named"));
+    assert_eq!(carol.serving().await?.read(&key)?, Some(()));
+    it.write(7).await
+}
