@@ -7,9 +7,10 @@ use grano_wire::{
     Signature, Time,
 };
 
-use crate::duty::{Duty, Stake};
+use crate::duty::Duty;
 use crate::gatekeeper::{Arrival, Gatekeeper, Named, Outward};
 use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet, WorkerId};
+use crate::receipt::Receipt;
 use crate::tab::Tab;
 
 /// The owner of an [`Endpoint`](crate::Endpoint). It is called in the middle of the endpoint's work, so a
@@ -246,27 +247,4 @@ pub struct Incoming<C> {
     pub target: C,
     pub payload: Payload<C>,
     pub receipt: Receipt,
-}
-
-/// The endpoint's hold on a queued message. It goes back through [`Endpoint::consume`](crate::Endpoint).
-#[derive(Debug)]
-pub struct Receipt {
-    pub session: SessionId,
-    /// For [`Endpoint::answer`](crate::Endpoint).
-    pub number: u64,
-    /// It wants an answer.
-    pub is_call: bool,
-    pub stake: Stake,
-    /// It is a step of a hand-off.
-    pub is_urgent: bool,
-    /// The deadline is on this node's clock.
-    pub options: Option<Box<CallOptions>>,
-    pub peer: PeerId,
-    /// As its sender knows it.
-    pub object: ObjectId,
-    pub(crate) cost: u32,
-    /// Its session's count of Flushes when it arrived.
-    pub(crate) flush: u32,
-    /// It counts in its lane's backlog, and no longer in its session's window.
-    pub(crate) in_backlog: bool,
 }

@@ -1,11 +1,16 @@
-//! The CapTP protocol of one node, as plain tables behind `&mut self`.
+//! The CapTP protocol of one node. `docs/protocol.md` specifies what it does.
 //!
-//! An [`Endpoint`] has no locks, clock, randomness or threads. Packets and its [`Host`]'s messages go in.
-//! Packets come out when the transport asks for them, and everything else is a call on the host.
-//! `docs/protocol.md` specifies what it does.
+//! It has no clock, randomness or threads. Packets and a [`Host`]'s messages go in through an [`Endpoint`]. Packets
+//! come out when the transport asks for them, and everything else is a call on the host.
 //!
-//! `session` and `link` hold the tables, and `endpoint` owns them. Each module in `steps` is one part of the
-//! protocol, written as methods of the endpoint.
+//! Each link owns its tables, and has its own lock. No code sees two links at once.
+//!
+//! | Folder | Has |
+//! |---|---|
+//! | `link`, `session` | The parts of one link |
+//! | `steps` | The protocol, as methods of one link |
+//! | `node` | The endpoint, which finds the link for a step, and carries the *errands* that one link leaves for another |
+//! | `shared`, `accounts` | The little that all links share |
 
 mod accounts;
 mod allowance;
@@ -22,6 +27,7 @@ mod lent;
 mod link;
 mod list;
 mod node;
+mod receipt;
 mod redeeming;
 pub mod rules;
 mod session;
@@ -41,22 +47,22 @@ pub use duty::{Duty, Reason, Stake};
 pub use errors::{absent, cancelled, moving, shutting_down, timed_out, too_late, withdrawn};
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Named, Outward};
 pub use grano_wire::prefetch;
-pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised, Receipt};
+pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised};
 pub use ids::{HoldId, Import, LinkId, PeerId, SessionId, WatchId, WatchedSet, WorkerId};
+pub use link::departure::LONGEST_LEAVE;
 pub use link::log::{Cursor, Purpose, Transmit, Urgency};
 pub use node::checks::Check;
 pub use node::endpoint::Endpoint;
 pub use node::leaving::GatedSends;
 pub use node::meeting::Accepted;
+pub use receipt::{Receipt, Start, Verdict};
 pub use redeeming::{GiftRefusal, GiftRequest};
 pub use session::exports::{Export, Exports};
 pub use session::imports::Imports;
 pub use session::running::Activity;
 pub use slab::Hasher;
 pub use stats::{LinkStats, Stats, Waits};
-pub use steps::delivery::Verdict;
 pub use steps::flush::LONGEST_FLUSH;
 pub use steps::inspect::{Holding, LinkStatus};
-pub use steps::leave::{LONGEST_LEAVE, Start};
 pub use steps::relayed::OTHERS_PATIENCE;
 pub use tab::{Charge, Tab};

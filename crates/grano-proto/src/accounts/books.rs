@@ -138,6 +138,11 @@ impl Books {
         self.parts[owner.0 as usize].insert(part)
     }
 
+    pub fn count(&self, owner: PeerId, resource: Resource) -> usize {
+        let parts = self.account(owner).parts.lock();
+        at_least_zero(parts.iter().fold(0, |sum, part| sum.wrapping_add(part[resource as usize].get())))
+    }
+
     /// How many of each resource an owner has.
     pub fn used(&self, owner: PeerId) -> [usize; RESOURCES] {
         let most = if Rule::SumEveryWorker.holds() { usize::MAX } else { 1 };

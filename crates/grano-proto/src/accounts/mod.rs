@@ -74,7 +74,7 @@ impl Accounts {
     }
 
     pub fn used(&self, owner: PeerId, resource: Resource) -> usize {
-        self.books.used(owner)[resource as usize]
+        self.books.count(owner, resource)
     }
 
     /// The bytes that everyone uses.

@@ -1,10 +1,11 @@
-//! What a host remembers of one giver's certificates.
+//! What is remembered of certificates: the other side's for our objects, and ours for its objects.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use grano_wire::{Digest, Time};
+use grano_wire::{Digest, Malformed, Redemption, Roots, Time};
 use hashbrown::HashSet;
 
+use crate::effort::Deque;
 use crate::slab::Hasher;
 
 /// Spent certificates are forgotten in buckets of about a quarter of a second.
@@ -49,15 +50,42 @@ impl Spent {
 
 /// Recent roots whose signature was good, so that the certificates of one batch need one check.
 #[derive(Default)]
-pub struct Verified(VecDeque<Digest>);
+pub struct Verified {
+    good: VecDeque<Digest>,
+    roots: Roots,
+}
 
 impl Verified {
-    pub fn contains(&self, root: &Digest) -> bool {
-        self.0.contains(root)
+    /// What the giver must have signed, unless that is known to be so.
+    pub fn unchecked_root(&mut self, redemption: &Redemption<'_>) -> Result<Option<Digest>, Malformed> {
+        Ok(Some(self.roots.of(redemption)?)
+            .filter(|root| redemption.path.is_empty() || !self.good.contains(root)))
     }
 
     pub fn insert(&mut self, root: Digest) {
-        self.0.truncate(VERIFIED_ROOTS - 1);
-        self.0.push_front(root);
+        self.good.truncate(VERIFIED_ROOTS - 1);
+        self.good.push_front(root);
+    }
+}
+
+/// Import rows that we keep until our certificates for them have expired.
+#[derive(Default)]
+pub struct Pins(Deque<(Time, u32)>);
+
+impl Pins {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|&(_, row)| row)
+    }
+
+    pub fn add(&mut self, row: u32, until: Time) {
+        self.0.push_back((until, row));
+    }
+
+    pub fn take_expired(&mut self, now: Time) -> Option<u32> {
+        self.0.pop_front_if(|(until, _)| *until <= now).map(|(_, row)| row)
     }
 }

@@ -4,12 +4,32 @@ use std::collections::VecDeque;
 
 use grano_wire::{CallOptions, ExportId, Payload};
 
-use crate::config::TURN;
+use crate::config::WINDOW;
 use crate::effort::Deque;
 use crate::gatekeeper::Change;
 use crate::host::Host;
-use crate::ids::{Import, LinkKey, SessionId, SessionSlot};
+use crate::ids::{Import, LinkKey, SessionId};
 use crate::link::references::Reference;
+
+/// A longer body travels in chunks.
+pub const INLINE_BYTES: usize = 32 << 10;
+
+/// Credit goes back in lumps of this size, so a quiet session sends none.
+pub const LUMP: usize = WINDOW / 8;
+
+pub fn is_large<C>(payload: &Payload<C>) -> bool {
+    payload.bytes.len() > INLINE_BYTES
+}
+
+pub fn can_start<H: Host>(queue: &Queue<H>, upload_window: usize) -> bool {
+    queue.uploading.is_none()
+        && queue.waiters.front().is_some_and(|(_, waiter)| match waiter {
+            Waiter::Message { message, .. } if is_large(&message.payload) => queue.backlog < upload_window,
+            Waiter::Message { .. } => queue.backlog < WINDOW,
+            // A barrier cannot name messages that have no batch yet.
+            Waiter::Pass { .. } | Waiter::HandOver(_) | Waiter::Withdrawn => queue.started.is_empty(),
+        })
+}
 
 /// One of our messages that has its number. It is encoded only when it goes.
 pub struct Outgoing<H: Host> {
@@ -120,49 +140,5 @@ impl<H: Host> Queue<H> {
         let is_withdrawn = |(_, waiter): &mut (u64, Waiter<H>)| matches!(waiter, Waiter::Withdrawn);
         let waiters = &mut *self.waiters;
         while waiters.pop_front_if(is_withdrawn).or_else(|| waiters.pop_back_if(is_withdrawn)).is_some() {}
-    }
-}
-
-/// A lane on the receiving side, while any of its messages wait at their object.
-#[derive(Default)]
-pub struct Backlog {
-    pub waiting: usize,
-    /// What the sender believes that to be.
-    pub reported: usize,
-}
-
-/// One round of a link's sessions, by slot. It begins where the last one stopped, so that none is always last.
-#[derive(Default)]
-pub struct Lap {
-    pub next: SessionSlot,
-    /// How many slots it has yet to pass. Zero once it is over.
-    pub left: u64,
-    /// The session whose turn a full link cut short, and the bytes that are left of that.
-    interrupted: Option<(SessionSlot, usize)>,
-}
-
-impl Lap {
-    /// Every slot, and one more, so that `left` is zero only when [`Self::go_to`] has said so.
-    pub const WHOLE: u64 = (1 << u32::BITS) + 1;
-
-    /// The bytes that a session may send now.
-    pub fn turn_of(&mut self, slot: SessionSlot) -> usize {
-        self.interrupted.take().filter(|it| it.0 == slot).map_or(TURN, |it| it.1)
-    }
-
-    /// A session goes on when the link has room, or the `rest` of its turn would wait for another whole round.
-    pub fn interrupt(&mut self, slot: SessionSlot, rest: usize) {
-        if rest > 0 {
-            (self.next, self.interrupted) = (slot, Some((slot, rest)));
-        }
-    }
-
-    /// Moves past a slot, unless that would complete the round. `None` ends it too.
-    pub fn go_to(&mut self, slot: Option<SessionSlot>) -> Option<SessionSlot> {
-        let left = slot.and_then(|slot| self.left.checked_sub(slot.0.wrapping_sub(self.next.0).into()));
-        let slot = slot.filter(|_| left > Some(1));
-        self.left = slot.and(left).map_or(0, |left| left - 1);
-        self.next = slot.map_or(self.next, SessionSlot::next);
-        slot
     }
 }

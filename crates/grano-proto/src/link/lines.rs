@@ -6,9 +6,10 @@ use grano_wire::{After, ObjectId, Payload, Time};
 
 use crate::effort::{Sorted, SortedSet};
 use crate::gatekeeper::Arrival;
-use crate::host::{Hand, Host, Receipt};
+use crate::host::{Hand, Host};
 use crate::ids::{Lane, SessionId, SessionSlot};
 use crate::link::arrivals::Arrivals;
+use crate::receipt::Receipt;
 use crate::slab::{Hasher, Map};
 
 /// What arriving messages line up for.

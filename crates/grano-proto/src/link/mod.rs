@@ -2,12 +2,18 @@
 //! not a lapse of its lease.
 
 pub mod arrivals;
-pub mod burials;
+pub mod backlogs;
+pub mod breaks;
+pub mod cadence;
+pub mod charges;
 pub mod chores;
+pub mod departure;
 pub mod errands;
 pub mod flight;
 pub mod gates;
 pub mod gifts;
+pub mod idleness;
+pub mod incoming;
 pub mod lanes;
 pub mod lease;
 pub mod lineage;
@@ -19,9 +25,13 @@ pub mod pace;
 pub mod references;
 pub mod refusals;
 pub mod relayed;
+pub mod replies;
 pub mod ring;
 pub mod rounds;
 pub mod rows;
 pub mod state;
+pub mod sweeps;
+pub mod turns;
 pub mod uploads;
 pub mod warnings;
+pub mod watched;

@@ -8,7 +8,7 @@ use crate::errors::link_ended;
 use crate::host::{Host, Message};
 use crate::ids::{Import, LinkId, PeerId, SessionId};
 use crate::node::endpoint::Endpoint;
-use crate::steps::send::Unpiped;
+use crate::steps::piping::Unpiped;
 
 impl<H: Host> Endpoint<H> {
     /// A handle to the root object of peer `host` on `node`, which is dialled if need be.

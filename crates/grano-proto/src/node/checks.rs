@@ -100,7 +100,7 @@ impl<H: Host> Endpoint<H> {
     fn next_redemption(&mut self) -> Option<Check> {
         let (link, question, body) = self.agenda.redemptions.pop_front()?;
         let claim = self.on(link, |link| {
-            link.accounts.sub(link.account, Resource::LinkBytes, body.len());
+            link.accounts.sub(link.charges.account(), Resource::LinkBytes, body.len());
             link.claim(question)
         })?;
         let check = claim.and_then(|claim| self.examine(claim, body));

@@ -142,7 +142,7 @@ impl<H: Host> Endpoint<H> {
     fn forget(&mut self, link: &Link<H>) {
         self.node.directory.lock().forget(link.id.key);
         self.node.totals.lock().add_totals(&link.totals);
-        self.accounts.close(link.account);
+        self.accounts.close(link.charges.account());
         self.links.free(link.id.key);
     }
 }

@@ -8,7 +8,7 @@ use crate::config::check_timing;
 use crate::host::Host;
 use crate::ids::{LinkId, LinkKey};
 use crate::link::log::Cursor;
-use crate::link::state::{Leaving, Link};
+use crate::link::state::Link;
 use crate::node::endpoint::Endpoint;
 use crate::rules::{Rule, mark};
 use crate::shared::directory::MAX_LINKS;
@@ -89,14 +89,16 @@ impl<H: Host> Endpoint<H> {
         Ok(self.add_link(node, nonce, |link| {
             link.learn_hints(hints);
             link.sponsor = sponsor;
-            link.leaving = is_leaving.then_some(Leaving { since: link.last_tick, announced: None });
+            if is_leaving {
+                link.leaving.begin(link.last_tick);
+            }
         }))
     }
 
     /// Drops the link that has been empty for longest. It has no rows, so nobody waits for its fence.
     fn evict_idle_link(&mut self) -> bool {
         let idle = self.on_each(|link| {
-            (link.is_idle() && link.sponsor.is_none()).then_some((link.empty_since, link.id.key))
+            (link.is_idle() && link.sponsor.is_none()).then_some((link.idleness.since(), link.id.key))
         });
         let Some((_, key)) = idle.into_iter().flatten().min() else { return false };
         let evict = |link: &mut Link<H>| {

@@ -89,7 +89,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Says that making this link again would take several round trips, as over TCP.
     pub fn keep_longer(&mut self, link: LinkId) {
-        self.on_served(link, |link| link.keep_longer());
+        self.on_served(link, |link| link.idleness.keep_longer());
     }
 
     /// Ends a link, as when the transport has given up on it.

@@ -3,13 +3,12 @@
 use grano_wire::{CallOptions, Error, ObjectId, Payload, Ration, Result, Time};
 
 use crate::accounts::Resource;
-use crate::host::{Host, Receipt};
+use crate::host::Host;
 use crate::ids::SessionId;
 use crate::node::endpoint::Endpoint;
+use crate::receipt::{Receipt, Start, Verdict};
 use crate::session::running::Activity;
-use crate::steps::answer::caller_cut_off;
-use crate::steps::delivery::Verdict;
-use crate::steps::leave::Start;
+use crate::steps::cancelling::caller_cut_off;
 
 impl<H: Host> Endpoint<H> {
     /// Judges a queued message just before it would start. `now` must be a fresh reading of the clock.
@@ -38,13 +37,7 @@ impl<H: Host> Endpoint<H> {
     /// [`Self::end_start`], so as not to report a break before the method's first line.
     #[inline]
     pub fn start(&mut self, receipt: Receipt) -> (Start, Option<Box<CallOptions>>) {
-        if self
-            .on(receipt.session.link, |link| {
-                link.begin_start(&receipt);
-                link.consume(&receipt);
-            })
-            .is_none()
-        {
+        if self.on(receipt.session.link, |link| link.begin_start(&receipt)).is_none() {
             self.refund(&receipt);
         }
         (Start::of(&receipt), receipt.options)

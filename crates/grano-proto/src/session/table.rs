@@ -10,7 +10,7 @@ use crate::table::Table;
 
 pub struct Sessions<S> {
     link: LinkKey,
-    rows: Slab<Session<S>, 4>,
+    rows: Slab<Session<S>, 1>,
     /// Those that a frame can name.
     named: Table<Parties, SessionSlot>,
     /// Those that end with their local peer.
@@ -47,7 +47,7 @@ impl<S> Sessions<S> {
     /// The session, unless it has been dropped.
     #[inline(always)]
     pub fn find(&self, id: SessionId) -> Option<SessionSlot> {
-        assert!(id.link == self.link, "a link is asked only about its own sessions");
+        debug_assert!(id.link == self.link, "a link is asked only about its own sessions");
         self.rows.find(id.row).map(SessionSlot)
     }
 

@@ -112,7 +112,7 @@ impl<H: Host> Link<H> {
             );
         }
         self.review(lane);
-        if self.rotations.contains_key(&lane.session) {
+        if self.lanes.in_rotation(lane.session) > 0 {
             self.pump(lane.session);
         }
     }

@@ -11,22 +11,20 @@ use grano_wire::{Error, Frame, MAX_MESSAGE, ObjectId, Payload, Result};
 use crate::accounts::Resource;
 use crate::allowance::not_keeping_up;
 use crate::config::{JAM_DEPTH, TICK, TURN, WINDOW};
-use crate::host::{Described, Host, Receipt};
+use crate::host::{Described, Host};
 use crate::ids::{Import, Lane, SessionSlot};
 use crate::link::chores::Chore;
-use crate::link::lanes::{Lap, Outgoing, Queue, Waiter};
+use crate::link::lanes::{LUMP, Outgoing, Queue, Waiter, is_large};
 use crate::link::log::Urgency;
 use crate::link::rounds::lane_turn;
 use crate::link::state::Link;
+use crate::link::turns::{Lap, Review};
 use crate::link::uploads::{Large, Upload};
+use crate::receipt::Receipt;
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::slice::{Slice, Unfinished};
 
-/// A longer body travels in chunks.
-pub(crate) const INLINE_BYTES: usize = 32 << 10;
-/// Credit goes back in lumps of this size, so a quiet session sends none.
-const LUMP: usize = WINDOW / 8;
 /// A session may start a message while less than this waits at all its objects. The host moves half as much.
 const SESSION_BACKLOG: usize = 128 << 20;
 /// A waiting message keeps objects from being freed. So with this many on a link, a lane that has waited this long
@@ -35,20 +33,6 @@ const PATH_JAM: usize = 1024;
 const PATH_DELAY: Duration = Duration::from_secs(8);
 /// So does a session that would take this long over a round of its lanes. If it dies, they stay for 42.5 s more.
 const LONGEST_ROUND: Duration = Duration::from_secs(4);
-
-fn is_large<C>(payload: &Payload<C>) -> bool {
-    payload.bytes.len() > INLINE_BYTES
-}
-
-fn can_start<H: Host>(queue: &Queue<H>, upload_window: usize) -> bool {
-    queue.uploading.is_none()
-        && queue.waiters.front().is_some_and(|(_, waiter)| match waiter {
-            Waiter::Message { message, .. } if is_large(&message.payload) => queue.backlog < upload_window,
-            Waiter::Message { .. } => queue.backlog < WINDOW,
-            // A barrier cannot name messages that have no batch yet.
-            Waiter::Pass { .. } | Waiter::HandOver(_) | Waiter::Withdrawn => queue.started.is_empty(),
-        })
-}
 
 /// The sender's side.
 impl<H: Host> Link<H> {
@@ -82,18 +66,12 @@ impl<H: Host> Link<H> {
     }
 
     #[inline]
-    pub(crate) fn queue(&self, lane: Lane) -> Option<&Queue<H>> {
-        let queues = &self.queues;
-        if queues.is_empty() { None } else { queues.get(&lane) }
-    }
-
-    #[inline]
     pub(crate) fn must_wait(&self, lane: Lane, payload: &Payload<H::Cap>) -> bool {
         let is_held =
             |queue: &Queue<H>| queue.is_waiting() && Rule::WaitInOrder.holds() || queue.backlog >= WINDOW;
         self.needs_chunks(lane.session, payload)
             || !self.may_write(lane.session)
-            || self.queue(lane).is_some_and(is_held)
+            || self.lanes.get(lane).is_some_and(is_held)
     }
 
     /// Piped messages may wait at the host for a long time, so they leave room for the call that frees them.
@@ -112,11 +90,10 @@ impl<H: Host> Link<H> {
             _ => false,
         };
         // The wait may be for this object, or for a turn at the session's credit.
-        let in_rotation = self.rotations.get(&lane.session).and_then(|rotation| rotation.get(JAM_DEPTH));
         let in_rotation =
-            in_rotation.and_then(|&object| self.queue(Lane { object, ..lane })?.waiters.front());
-        let first = self.queue(lane).and_then(|queue| queue.waiters.front());
-        let is_jammed = self.waiters > PATH_JAM && !self.accounts.is_the_nodes(session.peer);
+            self.lanes.nth_in_rotation(lane.session, JAM_DEPTH).and_then(|queue| queue.waiters.front());
+        let first = self.lanes.get(lane).and_then(|queue| queue.waiters.front());
+        let is_jammed = self.lanes.waiters() > PATH_JAM && !self.accounts.is_the_nodes(session.peer);
         if is_jammed
             && (is_stuck(first)
                 || is_stuck(in_rotation)
@@ -136,10 +113,10 @@ impl<H: Host> Link<H> {
         }
         let s = lane.session;
         let session = &self.sessions[s];
-        let lanes = self.rotations.get(&s).map_or(0, |rotation| rotation.len());
+        let lanes = self.lanes.in_rotation(s);
         let mut bytes = session.waiting.min(lanes * lane_turn(lanes));
         // A message in a short lane waits for one round. In a long one it also waits while the others fill up.
-        if self.queue(lane).is_none_or(|queue| queue.bytes <= TURN) {
+        if self.lanes.get(lane).is_none_or(|queue| queue.bytes <= TURN) {
             bytes = bytes.min(session.next_turns.most(lane_turn(lanes)));
         }
         self.log.pace.rounds.is_long(s, bytes, limit.max(self.node.config.quotas.queue_delay), ahead)
@@ -174,18 +151,17 @@ impl<H: Host> Link<H> {
     pub(crate) fn has_room(&self, import: Import) -> bool {
         let Some(s) = self.sessions.find(import.session) else { return true };
         let (session, lane) = (&self.sessions[s], Lane { session: s, object: import.object });
-        let flows = !self.queue(lane).is_some_and(Queue::is_waiting) && !self.warnings.refuses(lane);
+        let flows = !self.lanes.get(lane).is_some_and(Queue::is_waiting) && !self.warnings.refuses(lane);
         // Each of many lanes may have just one message waiting. The last quarter is for senders that wake together.
-        let rotation = self.rotations.get(&s);
         let has_spare = session.waiting <= self.node.config.quotas.waiting_bytes_per_session / 4 * 3
-            && rotation.is_none_or(|rotation| rotation.len() < JAM_DEPTH);
+            && self.lanes.in_rotation(s) < JAM_DEPTH;
         session.reported().is_some() || session.is_live() && flows && has_spare
     }
 
     pub(crate) fn has_shared_room(&self, import: Import) -> bool {
         let Some(s) = self.sessions.live(import.session) else { return true };
         let session = &self.sessions[s];
-        let is_crowded = self.waiters > PATH_JAM / 4 * 3;
+        let is_crowded = self.lanes.waiters() > PATH_JAM / 4 * 3;
         if is_crowded
             && !self.accounts.is_the_nodes(session.peer)
             && self.is_round_long(Lane { session: s, object: import.object }, LONGEST_ROUND / 2, 3 * TICK)
@@ -209,9 +185,10 @@ impl<H: Host> Link<H> {
         let number = message.number;
         let since = self.log.pace.full_ticks;
         session.waiters += 1;
-        self.waiters += 1;
         self.count_in_lane(lane, message.payload.cost() as isize);
-        self.queue_mut(lane).waiters.push_back((number, Waiter::Message { message, _target: target, since }));
+        self.lanes.push(lane, number, Waiter::Message { message, _target: target, since }, || {
+            self.sessions.hold(lane.session)
+        });
         self.review(lane);
         self.pump(lane.session);
     }
@@ -219,8 +196,7 @@ impl<H: Host> Link<H> {
     /// Puts a reference that is being passed on behind the messages that wait in its lane.
     pub(crate) fn pass_in_turn(&mut self, lane: Lane, pass: Waiter<H>) {
         let number = self.take_number();
-        self.waiters += 1;
-        self.queue_mut(lane).waiters.push_back((number, pass));
+        self.lanes.push(lane, number, pass, || self.sessions.hold(lane.session));
     }
 
     pub(crate) fn end_wait(&mut self, s: SessionSlot, payload: &Payload<H::Cap>) {
@@ -232,9 +208,8 @@ impl<H: Host> Link<H> {
 
     /// Takes a message out of its queue, unless it has begun to leave.
     pub(crate) fn withdraw(&mut self, lane: Lane, number: u64) -> bool {
-        let found = self.queue_mut(lane).withdraw(number);
+        let found = self.lanes.withdraw(lane, number);
         if let Some(Waiter::Message { message, .. }) = &found {
-            self.waiters -= 1;
             self.count_in_lane(lane, -(message.payload.cost() as isize));
             self.end_wait(lane.session, &message.payload);
         }
@@ -245,31 +220,17 @@ impl<H: Host> Link<H> {
 
     /// [`Self::review`] must follow.
     pub(crate) fn queue_mut(&mut self, lane: Lane) -> &mut Queue<H> {
-        let session = &mut self.sessions[lane.session];
-        self.queues.entry(lane).or_insert_with(|| {
-            session.rows += 1;
-            Queue::default()
-        })
+        self.lanes.get_or_make(lane, || self.sessions.hold(lane.session))
     }
 
-    /// A lane may start a large message while less than this waits at its object.
-    fn upload_window(&self) -> usize {
-        self.terms.as_ref().map_or(WINDOW, |terms| WINDOW.max(usize::from(terms.upload_window) << 20))
-    }
-
-    /// Gives a lane a turn if it could use one, or drops its queue if that is empty.
+    /// Call it after any change to a lane's queue.
     pub(crate) fn review(&mut self, lane: Lane) {
-        let (session, upload_window) = (&self.sessions[lane.session], self.upload_window());
-        let Some(queue) = self.queues.get_mut(&lane).filter(|queue| !queue.has_turn) else { return };
-        if can_start(queue, upload_window) {
-            queue.has_turn = true;
-            self.rotations.entry(lane.session).or_default().push_back(lane.object);
-        } else if !queue.is_waiting() {
-            self.host.has_room(&session.shared);
-            if queue.backlog == 0 && queue.started.is_empty() {
-                self.queues.remove(&lane);
-                self.sessions.let_go(lane.session);
-            }
+        let review = self.lanes.review(lane);
+        if review != Review::Waiting {
+            self.host.has_room(&self.sessions[lane.session].shared);
+        }
+        if review == Review::Dropped {
+            self.sessions.let_go(lane.session);
         }
     }
 
@@ -281,46 +242,22 @@ impl<H: Host> Link<H> {
     /// Returns whether it stopped only because it had sent `most`.
     fn pump_some(&mut self, s: SessionSlot, most: usize) -> bool {
         let least_left = self.sessions[s].waiting.saturating_sub(most);
-        while self.may_write(s)
-            && self.sessions[s].is_live()
-            && let Some(rotation) = self.rotations.get_mut(&s)
-        {
+        while self.may_write(s) && self.sessions[s].is_live() && self.lanes.in_rotation(s) > 0 {
             if self.sessions[s].waiting < least_left {
                 return true;
             }
-            let lane = Lane { session: s, object: rotation.pop_front().expect("no rotation is empty") };
-            if rotation.is_empty() {
-                self.rotations.remove(&s);
-            }
-            let (upload_window, queue) = (self.upload_window(), self.queue_mut(lane));
-            queue.has_turn = false;
-            if can_start(queue, upload_window) {
-                let waiter = queue.pop().expect("it can start");
-                self.waiters -= 1;
+            let (lane, waiter) = self.lanes.take_turn(s).expect("just counted");
+            if let Some(waiter) = waiter {
                 let bytes =
                     if let Waiter::Message { message, .. } = &waiter { message.payload.cost() } else { 0 };
                 self.count_in_lane(lane, -(bytes as isize));
                 self.start(lane, waiter);
-                self.go_on_with_turn(lane, bytes);
+                self.lanes.go_on_with_turn(lane, bytes, &mut self.log.pace.rounds);
             }
             self.review(lane);
         }
-        self.log.pace.rounds.set_waiting(s, self.rotations.contains_key(&s));
+        self.log.pace.rounds.set_waiting(s, self.lanes.in_rotation(s) > 0);
         false
-    }
-
-    /// A message of this many `bytes` has left its lane.
-    fn go_on_with_turn(&mut self, lane: Lane, bytes: usize) {
-        let upload_window = self.upload_window();
-        let queue =
-            self.queues.get_mut(&lane).filter(|queue| !queue.has_turn && can_start(queue, upload_window));
-        let lanes = self.rotations.get(&lane.session).map_or(0, |rotation| rotation.len());
-        let turn = if queue.is_some() { lane_turn(lanes) } else { 0 };
-        let keeps_turn = self.log.pace.rounds.count(lane.session, bytes, turn);
-        if let Some(queue) = queue.filter(|_| keeps_turn) {
-            queue.has_turn = true;
-            self.rotations.entry(lane.session).or_default().push_front(lane.object);
-        }
     }
 
     /// Gives turns to the sessions that waited for the link.
@@ -333,9 +270,9 @@ impl<H: Host> Link<H> {
 
     pub(crate) fn pump_link(&mut self, slice: &mut Slice) -> Result<(), Unfinished> {
         loop {
-            let (is_full, waiters) = (self.is_congested() || self.log.pace.is_full_of_messages, self.waiters);
-            let next = self.rotations.range(self.lap.next..).chain(self.rotations.iter()).next();
-            let Some(s) = self.lap.go_to(next.map(|(&s, _)| s).filter(|_| !is_full)) else {
+            let (is_full, waiters) =
+                (self.is_congested() || self.log.pace.is_full_of_messages, self.lanes.waiters());
+            let Some(s) = self.lap.go_to(self.lanes.next_session(self.lap.next).filter(|_| !is_full)) else {
                 return Ok(());
             };
             let (turn, waiting) = (self.lap.turn_of(s), self.sessions[s].waiting);
@@ -345,7 +282,7 @@ impl<H: Host> Link<H> {
                 let sent = waiting.saturating_sub(self.sessions[s].waiting);
                 self.lap.interrupt(s, turn.saturating_sub(sent));
             }
-            slice.take(1 + waiters.saturating_sub(self.waiters))?;
+            slice.take(1 + waiters.saturating_sub(self.lanes.waiters()))?;
         }
     }
 
@@ -373,7 +310,7 @@ impl<H: Host> Link<H> {
 
     /// The live session that one of their frames is about.
     pub(crate) fn named_session(&self, parties: Parties) -> Option<SessionSlot> {
-        self.sessions.between(parties).filter(|_| !self.is_stale(parties))
+        self.sessions.between(parties).filter(|_| !self.breaks.is_stale(parties))
     }
 
     pub(crate) fn on_credit(&mut self, parties: Parties, amount: u32) {
@@ -416,18 +353,9 @@ impl<H: Host> Link<H> {
 
     /// `assumed` is the part of the change that the sender has counted by itself.
     pub(crate) fn change_backlog(&mut self, lane: Lane, change: isize, assumed: usize) {
-        let parties = self.sessions[lane.session].parties;
-        let backlog = self.backlogs.entry(lane).or_default();
-        backlog.waiting = backlog.waiting.strict_add_signed(change);
-        backlog.reported += assumed;
-        let (waiting, change) = (backlog.waiting, backlog.waiting as i64 - backlog.reported as i64);
-        if change.unsigned_abs() as usize >= LUMP || waiting == 0 && change != 0 {
-            backlog.reported = waiting;
+        if let Some(change) = self.backlogs.change(lane, change, assumed) {
             let frame = |session| Frame::Backlog { session, object: lane.object, change };
-            self.write_about(parties, Some(Urgency::Normal), frame);
-        }
-        if waiting == 0 {
-            self.backlogs.remove(&lane);
+            self.write_about(self.sessions[lane.session].parties, Some(Urgency::Normal), frame);
         }
     }
 

@@ -28,7 +28,7 @@ impl<H: Host> Link<H> {
         }
         self.exports.replace(export, H::pack(tombstone.clone()));
         if let Some(set) = H::gate_set(cap) {
-            self.end_watch((self.sessions[s].peer, set), export);
+            self.watched.remove((self.sessions[s].peer, set), export, &mut self.accounts);
         }
         self.on_watch(export);
     }

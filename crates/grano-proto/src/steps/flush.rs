@@ -95,21 +95,13 @@ impl<H: Host> Link<H> {
                 (session.asked_after, session.flush) = (session.unstarted, session.flush.wrapping_add(1));
             }
             // The answer could be taken for that of the next session.
-            None if self.is_stale(parties) => {}
+            None if self.breaks.is_stale(parties) => {}
             _ => self.say_flushed(parties),
         }
     }
 
-    /// Counts a message that arrived after this many of the session's Flushes.
-    #[inline]
-    pub(crate) fn count_unstarted(&mut self, s: SessionSlot, flush: u32) {
-        let session = &mut self.sessions[s];
-        session.unstarted += 1;
-        session.asked_after += u32::from(flush != session.flush);
-    }
-
-    /// It has started, or never will.
-    #[inline]
+    /// A message has started, or never will. It arrived after this many of the session's Flushes.
+    #[inline(always)]
     pub(crate) fn count_started(&mut self, s: SessionSlot, flush: u32) {
         let session = &mut self.sessions[s];
         session.unstarted -= 1;

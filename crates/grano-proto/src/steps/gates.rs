@@ -35,7 +35,7 @@ impl<H: Host> Link<H> {
     /// The tab for one more of `sharer`'s gates on a link. Whoever has many there is refused before its neighbours.
     pub(crate) fn admit_gate(&mut self, sharer: PublicKey) -> Result<Tab> {
         let tab = self.gates.tabs.of(sharer);
-        self.accounts.admit(self.account, Resource::LinkGates, tab.bytes()).map(|()| tab)
+        self.accounts.admit(self.charges.account(), Resource::LinkGates, tab.bytes()).map(|()| tab)
     }
 
     /// Ends the loans and keepings that have run out.

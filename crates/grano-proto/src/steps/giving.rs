@@ -32,7 +32,7 @@ impl<H: Host> Link<H> {
 
     /// Whether a reference must wait for messages with lower numbers. A barrier cannot name those that have no batch yet.
     pub(crate) fn must_pass_in_turn(&self, lane: Lane, number: u64) -> bool {
-        self.queue(lane).is_some_and(|queue| queue.has_before(number)) && Rule::PassInTurn.holds()
+        self.lanes.get(lane).is_some_and(|queue| queue.has_before(number)) && Rule::PassInTurn.holds()
     }
 
     /// One of this link's imports, as another link gives it to `recipient`. One that `has_waited` for its turn waits no more.
@@ -78,7 +78,7 @@ impl<H: Host> Link<H> {
         let expiry = latest.plus((now - latest.at).min(heartbeat(terms.lease))) + terms.cert_ttl;
         if Rule::HoldUntilExpiry.holds() {
             self.imports.add_handle(row);
-            self.holds.push_back((now + terms.cert_ttl + drift(terms.cert_ttl), row));
+            self.pins.add(row, now + terms.cert_ttl + drift(terms.cert_ttl));
             self.accounts.add(self.sessions[lane.session].peer, Resource::Certificates, 1);
         }
         if self.log.mark_hand_off(barrier.after.batch()) {
@@ -99,12 +99,11 @@ impl<H: Host> Link<H> {
     }
 
     /// Lets go of the imports whose certificates have expired by `now`.
-    pub(crate) fn end_holds(&mut self, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
-        while let Some(&(_, row)) = self.holds.front().filter(|(until, _)| *until <= now) {
-            slice.row()?;
-            self.holds.pop_front();
+    pub(crate) fn end_pins(&mut self, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
+        while let Some(row) = self.pins.take_expired(now) {
             self.accounts.sub(self.sessions[self.imports.session(row)].peer, Resource::Certificates, 1);
             self.imports.drop_handle(row);
+            slice.row()?;
         }
         Ok(())
     }
@@ -168,7 +167,7 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn sign_certificate(&mut self, import: Import, recipient: PublicKey) -> Result<Vec<u8>> {
-        if self.queue(self.lane_of(import)?).is_some_and(|queue| queue.has_before(u64::MAX)) {
+        if self.lanes.get(self.lane_of(import)?).is_some_and(|queue| queue.has_before(u64::MAX)) {
             return Err(Error::overloaded("a barrier cannot cover messages that are still waiting"));
         }
         let certificate = encode(&self.certify(import, recipient, Crossing::None)?);

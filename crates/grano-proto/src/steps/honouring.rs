@@ -74,12 +74,13 @@ impl<H: Host> Link<H> {
         redemption: &Redemption<'_>,
         certificate: &Certificate<'_>,
     ) -> Result<Option<(PublicKey, Digest)>> {
-        let (request, root) = (self.request(claim, certificate)?, self.roots.of(redemption)?);
-        let is_known = !redemption.path.is_empty() && self.verified.contains(&root);
-        if claim.session.link == self.id.key || is_known || !Rule::CheckSignature.holds() {
-            return self.honour(claim, certificate, request).map(|()| None);
+        let request = self.request(claim, certificate)?;
+        match self.verified.unchecked_root(redemption)? {
+            Some(root) if claim.session.link != self.id.key && Rule::CheckSignature.holds() => {
+                Ok(Some((self.remote, root)))
+            }
+            _ => self.honour(claim, certificate, request).map(|()| None),
         }
-        Ok(Some((self.remote, root)))
     }
 
     /// Goes on with a claim whose signature is good. `root` is present if that covers others too.
@@ -130,7 +131,7 @@ impl<H: Host> Link<H> {
         request: GiftRequest,
     ) -> Result<()> {
         let Certificate { export, barrier, gift, expiry, ref crossing, .. } = *certificate;
-        self.accounts.admit(self.account, Resource::LinkRows, 0)?;
+        self.accounts.admit(self.charges.account(), Resource::LinkRows, 0)?;
         let now = if Rule::ExpiryAtSpending.holds() { self.host.now() } else { self.last_tick };
         request.redeem(now, || self.spent.spend(gift, expiry)).map_err(keep_back)?;
         self.totals.certificates_redeemed += 1;

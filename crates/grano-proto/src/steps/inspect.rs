@@ -65,7 +65,7 @@ impl<H: Host> Link<H> {
             sponsor: self.sponsor,
             is_closed: !self.is_open(),
             is_fenced: self.is_fenced(),
-            urgency: self.urgency,
+            urgency: self.cadence.urgency(),
             silence,
             until_overdue: self.patience(self.node.config.lease).saturating_sub(silence),
             heartbeat: self.heartbeat(self.node.config.lease),
@@ -94,15 +94,15 @@ impl<H: Host> Link<H> {
             imports: self.imports.len() + self.promises.len(),
             questions: self.questions.len(),
             other_entries: self.answers.len()
-                + self.holds.len()
+                + self.pins.len()
                 + self.spent.len()
                 + self.gates.len()
                 + self.parked.len()
-                + self.queues.len()
+                + self.lanes.len()
                 + self.backlogs.len()
                 + self.watching.len()
                 + self.followers.len()
-                + self.watched.exports.len(),
+                + self.watched.len(),
             names: self.names.len(),
             unacknowledged_bytes: self.log.backlog,
         }

@@ -1,43 +1,54 @@
-//! The protocol, one part to a module. In the order in which a share meets them:
+//! The protocol, as methods of one link.
 //!
-//! `send` numbers a message and `references` describes what it carries; `credit` holds it back if it must wait;
-//! `transmit` seals it into a batch. On the other side `receive` reads the batch, `delivery` puts the message
-//! in order, and `answer` replies. `handoff` is all three roles of a hand-off, `crossing` changes a
-//! reference's gates on the way, and `gates` is both sides of a gate that another node holds.
-//! `checks` has signatures checked outside the endpoint, and `chores` does long work in slices.
+//! | Subject | Modules |
+//! |---|---|
+//! | A plain call | `send` on the caller's side, and `serve` on the host's |
+//! | Other calls | `piping`, `cancelling`, `lines`, `refusing`, `relayed` |
+//! | References | `references`, `promises`, `watch`, `cut_export` |
+//! | Hand-offs | `giving` and `certified`, then `redeeming`, then `honouring` |
+//! | Other nodes' gates | `crossing`, `gates` |
+//! | Flow control | `credit`, `rations`, `choking`, `stuck` |
+//! | Batches | `writing` and `transmit` out; `receive`, `look_ahead` and `arrears` in; `pulse` |
+//! | Beginnings | `handshake`, `first_flight`, `rows` |
+//! | Endings | `severance`, `parting`, `leave`, `flush`, `rejoin`, `gated_sends` |
+//! | Time | `upkeep`, `chores` |
 
-pub mod answer;
 mod arrears;
+pub mod cancelling;
 mod certified;
-pub mod chores;
-pub mod credit;
+mod choking;
+mod chores;
+mod credit;
 pub mod crossing;
-pub mod cut_export;
-pub mod delivery;
+mod cut_export;
 mod first_flight;
 pub mod flush;
-pub mod gated_sends;
+mod gated_sends;
 mod gates;
 pub mod giving;
 pub mod handshake;
 pub mod honouring;
 pub mod inspect;
-pub mod leave;
+mod leave;
+mod lines;
 mod look_ahead;
-pub mod parting;
+mod parting;
+pub mod piping;
 mod promises;
 mod pulse;
 mod rations;
-pub mod receive;
+mod receive;
 mod redeeming;
-pub mod references;
+mod references;
+mod refusing;
 mod rejoin;
 pub mod relayed;
 mod rows;
-pub mod send;
+mod send;
+mod serve;
 pub mod severance;
-pub mod stuck;
+mod stuck;
 pub mod transmit;
-pub mod upkeep;
-pub mod watch;
+mod upkeep;
+mod watch;
 mod writing;

@@ -8,13 +8,14 @@ use crate::accounts::Resource;
 use crate::host::{Described, Host, Promised};
 use crate::ids::{Import, LinkKey, SessionSlot};
 use crate::link::errands::{Awaiting, Errand};
+use crate::link::incoming::Context;
 use crate::link::lanes::Waiter;
 use crate::link::log::Urgency;
 use crate::link::references::Reference;
 use crate::link::state::Link;
 use crate::session::questions::ImportedPromise;
 use crate::slice::{Slice, Unfinished};
-use crate::steps::references::{Behind, Context};
+use crate::steps::references::Behind;
 
 /// The exporter's side.
 impl<H: Host> Link<H> {

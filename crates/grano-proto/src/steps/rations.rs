@@ -70,7 +70,8 @@ impl<H: Host> Link<H> {
             self.allowances.insert(key, (Allowance::new(ration), until));
         }
 
-        let in_lane = |object| self.queue(Lane { session: s, object }).map_or(0, |queue| queue.waiters.len());
+        let in_lane =
+            |object| self.lanes.get(Lane { session: s, object }).map_or(0, |queue| queue.waiters.len());
         let in_session = || {
             let own = (key.0, Some(ObjectId(0)))..=(key.0, Some(ObjectId(u64::MAX)));
             let own = self.allowances.range(own).filter_map(|(key, _)| key.1);

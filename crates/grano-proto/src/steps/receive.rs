@@ -11,16 +11,15 @@ use smallvec::SmallVec;
 use crate::accounts::Resource;
 use crate::host::{Hand, Host};
 use crate::link::arrivals::{Early, Resume};
+use crate::link::incoming::{Call, Context};
+use crate::link::lanes::INLINE_BYTES;
 use crate::link::lease::Heard;
 use crate::link::log::{SHORTEST_FULL_BATCH, Urgency, hash};
 use crate::link::names::Vouch;
 use crate::link::state::{Arrears, Link};
 use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
-use crate::steps::credit::INLINE_BYTES;
-use crate::steps::delivery::Call;
 use crate::steps::look_ahead::LOOK_AHEAD;
-use crate::steps::references::Context;
 
 /// How many bytes of the batches that were waiting for a lost one are taken in at once.
 const CATCH_UP_BYTES: usize = 256 << 10;
@@ -93,7 +92,7 @@ impl<H: Host> Link<H> {
         let is_early = batch.number - 1 > self.arrivals.through;
         if is_early {
             mark("a batch came early");
-            let has_room = self.accounts.admit(self.account, Resource::LinkBytes, 0).is_ok();
+            let has_room = self.accounts.admit(self.charges.account(), Resource::LinkBytes, 0).is_ok();
             // It will be sent again, as if it had been lost.
             if !has_room || !self.arrivals.has_room_for(batch.number) {
                 return Ok(());
@@ -104,11 +103,11 @@ impl<H: Host> Link<H> {
 
         check_weight(batch)?;
         let (was_congested, had_chunk) = (self.is_congested(), self.has_chunk());
-        if self.is_parting && batch.frames.len() + batch.ordered.len() > 0 {
+        if self.idleness.is_parting() && batch.frames.len() + batch.ordered.len() > 0 {
             self.stay();
         }
         self.log.acknowledge(&batch.acknowledgement)?;
-        self.output_room = self.accounts.output_room();
+        self.charges.renew_output_room(&self.accounts);
         self.lease.hear(batch.stamp, now);
         if packet.len() >= SHORTEST_FULL_BATCH {
             self.lease.last_bulk = now;
@@ -126,7 +125,7 @@ impl<H: Host> Link<H> {
         self.renew_holds_by(batch.renews_after, batch.echo);
 
         if batch.prompt {
-            self.prompted = self.prompted.max(Some(batch.number));
+            self.cadence.note_prompted(batch.number);
             self.want_flush(Urgency::Normal);
         }
         self.answer_prompt();
@@ -148,7 +147,7 @@ impl<H: Host> Link<H> {
     /// Sends a batch if the other side waits for an echo, or for word of a batch that has only now been taken in.
     #[inline]
     fn answer_prompt(&mut self) {
-        let is_answered = self.prompted.take_if(|batch| *batch <= self.arrivals.through).is_some();
+        let is_answered = self.cadence.take_prompted(self.arrivals.through);
         if is_answered || self.lease.is_echo_overdue(self.heartbeat(self.node.config.lease)) {
             self.want_flush(Urgency::Normal);
         }
@@ -171,7 +170,7 @@ impl<H: Host> Link<H> {
             packet: if defers { packet.to_vec() } else { Vec::new() },
             resume,
         });
-        self.accounts.add(self.account, Resource::LinkBytes, early.as_ref().map_or(0, Early::cost));
+        self.accounts.add(self.charges.account(), Resource::LinkBytes, early.as_ref().map_or(0, Early::cost));
         self.arrivals.insert(batch.number, hash, early);
         if !is_kept || !Rule::StampsInOrder.holds() {
             self.lease.count(heard);
@@ -205,7 +204,7 @@ impl<H: Host> Link<H> {
                 continue;
             }
             let early = self.arrivals.take(number).expect("just found");
-            self.accounts.sub(self.account, Resource::LinkBytes, early.cost());
+            self.accounts.sub(self.charges.account(), Resource::LinkBytes, early.cost());
             self.lease.count(early.stamp);
             let kept = if let Ok(Packet::Batch(batch)) = decode(&early.packet) { Some(batch) } else { None };
             if let Some(batch) = &kept {
@@ -401,14 +400,15 @@ impl<H: Host> Link<H> {
         download.len += bytes.len();
         if download.len > MAX_MESSAGE {
             return Err(Malformed("a message beyond the size limit"));
-        } else if is_whole && self.accounts.admit(self.account, Resource::LinkBytes, 2 * download.len).is_ok()
+        } else if is_whole
+            && self.accounts.admit(self.charges.account(), Resource::LinkBytes, 2 * download.len).is_ok()
         {
             download.bytes.extend_from_slice(bytes);
         } else {
             mark("an upload was dropped for want of room");
             download.bytes = Vec::new();
         }
-        self.accounts.add(self.account, Resource::LinkBytes, download.bytes.len());
+        self.accounts.add(self.charges.account(), Resource::LinkBytes, download.bytes.len());
         self.uploads.receiving[usize::from(upload)] = download;
         Ok(())
     }
@@ -427,7 +427,7 @@ impl<H: Host> Link<H> {
             Body::Uploaded(upload) => {
                 let download = self.uploads.receiving.get_mut(usize::from(upload)).map(std::mem::take);
                 let download = download.ok_or(Malformed("no such upload"))?;
-                self.accounts.sub(self.account, Resource::LinkBytes, download.bytes.len());
+                self.accounts.sub(self.charges.account(), Resource::LinkBytes, download.bytes.len());
                 Ok(download)
             }
         }

@@ -8,11 +8,11 @@ use crate::gatekeeper::Named;
 use crate::host::{Host, Promised};
 use crate::ids::{SessionId, SessionSlot};
 use crate::link::errands::{Errand, Giver, Redeem};
+use crate::link::incoming::Context;
 use crate::link::state::Link;
 use crate::session::questions::{Gift, Pipe};
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
 use crate::steps::giving::Place;
-use crate::steps::references::Context;
 use crate::steps::send::{Aim, plain};
 
 /// On the giver's link.

@@ -1,8 +1,8 @@
 //! References as they cross a link, in each direction. This is where exports and imports are counted.
 
 use grano_wire::{
-    Barrier, Content, Descriptor, Error, ExportId, Frame, KeptNote, MAX_BATCH, MAX_NOTED_BYTES,
-    MAX_REFERENCES, Malformed, Marks, Note, ObjectId, Payload, Record, Result, Time, Tree, buffer, put,
+    Barrier, Content, Crossing, Descriptor, Error, ExportId, Frame, KeptNote, MAX_BATCH, MAX_NOTED_BYTES,
+    MAX_REFERENCES, Malformed, Marks, Note, ObjectId, Payload, Record, Result, buffer, put,
 };
 
 use crate::accounts::Resource;
@@ -10,6 +10,7 @@ use crate::errors::link_ended;
 use crate::gatekeeper::Change;
 use crate::host::{Described, Hand, Host};
 use crate::ids::{Import, Lane, PeerId, SessionSlot};
+use crate::link::incoming::Context;
 use crate::link::references::{Certified, Reference};
 use crate::link::state::Link;
 use crate::rules::Rule;
@@ -44,16 +45,16 @@ pub(crate) enum Behind {
     Nothing,
 }
 
-/// The batch that a frame came in.
-#[derive(Clone, Copy)]
-pub(crate) struct Context<'a> {
-    pub batch: u64,
-    pub stamp: Time,
-    pub echo: Time,
-    pub certificates: &'a Tree<'a>,
-    pub signature: &'a Option<[u8; 64]>,
-    /// Who gets the objects of this node's that the frame passes back.
-    pub recipient: Hand,
+/// Whether reading these references could make this node dial another, now or when a promise resolves.
+pub(crate) fn may_lead_elsewhere(references: &[u8]) -> bool {
+    Descriptor::each(references).any(|it| {
+        !matches!(
+            it,
+            Ok(Descriptor::SenderHosted { .. }
+                | Descriptor::Broken(_)
+                | Descriptor::ReceiverHosted { crossing: Crossing::None, .. })
+        )
+    })
 }
 
 /// Sending.
@@ -94,11 +95,10 @@ impl<H: Host> Link<H> {
                 if !guards.is_empty() {
                     self.admit_crossings(s, guards.len() * count)?;
                 }
+                let Some(outward) = outward else { return Ok(()) };
                 // They are named in the import's own session, which may be on another link. So all of them count as its.
                 let named = Resource::Crossings.bytes(self.accounts.used(holder, Resource::Crossings));
-                outward.as_ref().map_or(Ok(()), |it| {
-                    self.accounts.admit_many(holder, Resource::Crossings, it.gates.len() * count, named)
-                })
+                self.accounts.admit_many(holder, Resource::Crossings, outward.gates.len() * count, named)
             }
             Described::Broken(_) => Ok(()),
         }
@@ -367,7 +367,7 @@ impl<H: Host> Link<H> {
                 }
                 let holder = if parties == own {
                     Ok(s)
-                } else if self.is_stale(parties) {
+                } else if self.breaks.is_stale(parties) {
                     Err(Error::not_delivered("the session with the object's host has broken"))
                 } else {
                     self.session_of(parties)

@@ -8,23 +8,16 @@ use std::time::Duration;
 
 use grano_wire::{Behalf, Error, Frame, PartyId};
 
-use crate::host::{Host, Receipt};
+use crate::host::Host;
 use crate::ids::Lane;
 use crate::link::log::Urgency;
 use crate::link::relayed::Obstacle;
 use crate::link::state::Link;
+use crate::receipt::{Receipt, Verdict};
 use crate::rules::mark;
-use crate::steps::delivery::Verdict;
 
 /// How long others may wait, in all, for a party to hear of its refusals. Nothing else would make it read them.
 pub const OTHERS_PATIENCE: Duration = Duration::from_secs(1);
-
-impl Receipt {
-    #[inline]
-    pub(crate) fn party(&self) -> Option<PartyId> {
-        self.options.as_ref()?.behalf.party()
-    }
-}
 
 /// The host's side.
 impl<H: Host> Link<H> {
@@ -38,11 +31,11 @@ impl<H: Host> Link<H> {
     /// What becomes of a message that is about to start, if any party stands in its way.
     #[cold]
     pub(crate) fn clear_with_parties(&mut self, lane: Lane, receipt: &Receipt) -> Option<Verdict> {
-        let is_followed = self.is_exempt(lane, receipt.number);
+        let is_followed = self.replies.is_exempt(lane, receipt.number);
         match self.relayed.obstacle(lane, receipt.party(), receipt.number, is_followed)? {
             Obstacle::UnheardRefusal => {
                 mark("a message waited for its party to hear of a refusal");
-                self.choked.insert(receipt.peer);
+                self.replies.choke(receipt.peer);
                 Some(if is_followed { Verdict::Hold } else { Verdict::Wait })
             }
             Obstacle::Cut => {
@@ -98,7 +91,7 @@ impl<H: Host> Link<H> {
                 self.write(&Frame::Deaf { party }, false, Some(Urgency::Urgent));
             }
         }
-        if self.waiters == 0 && self.uncertified == 0 && self.uploads.is_empty() && self.is_open() {
+        if self.lanes.waiters() == 0 && self.uncertified == 0 && self.uploads.is_empty() && self.is_open() {
             let gone: Vec<_> =
                 self.relayed.cut.extract_if(.., |&party| !self.host.has_party(party)).collect();
             gone.into_iter().for_each(|party| self.tell(&Frame::Cut { party, is_last: true }));

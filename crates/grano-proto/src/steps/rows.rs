@@ -89,10 +89,10 @@ impl<H: Host> Link<H> {
         if !self.followers.is_empty() {
             self.followers.remove(&id);
         }
-        if !self.watched.exports.is_empty()
+        if self.watched.len() > 0
             && let Some(set) = H::gate_set(&H::unpack(&target))
         {
-            self.end_watch((self.sessions[s].peer, set), id);
+            self.watched.remove((self.sessions[s].peer, set), id, &mut self.accounts);
         }
         self.remove_row(s, Resource::Exports);
     }

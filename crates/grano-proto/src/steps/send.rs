@@ -1,6 +1,6 @@
-//! The caller's side of a message: sending, piping, cancelling, and taking the answer.
-
-use std::collections::VecDeque;
+//! The caller's side of a call, from its sending to its answer. A one-way message takes the same way.
+//!
+//! All that a plain one meets is here. The rest branches off to `credit`, `piping`, `certified` and `references`.
 
 use grano_wire::{
     After, Asked, Behalf, Body, Content, Descriptor, Error, ErrorKind, ExportId, Frame, Malformed, ObjectId,
@@ -9,17 +9,17 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::duty::{Duty, Reason, Stake};
-use crate::errors::{cancelled, catching_up, link_ended, moving, shutting_down, timed_out};
-use crate::host::{Declined, Described, Host, Message};
-use crate::ids::{Import, Lane, PeerId, SessionId, SessionSlot};
+use crate::errors::{catching_up, link_ended, moving, shutting_down};
+use crate::host::{Described, Host, Message};
+use crate::ids::{Import, Lane, PeerId, SessionSlot};
+use crate::link::incoming::Context;
 use crate::link::lanes::Outgoing;
 use crate::link::log::Urgency;
 use crate::link::references::Reference;
 use crate::link::state::Link;
 use crate::rules::{Rule, mark};
-use crate::session::questions::{Pipe, Piped, Question};
-use crate::steps::delivery::may_lead_elsewhere;
-use crate::steps::references::{Behind, Context};
+use crate::session::questions::{Pipe, Question};
+use crate::steps::references::{Behind, may_lead_elsewhere};
 
 /// Where a message goes, and what it follows.
 pub(crate) struct Aim {
@@ -27,14 +27,6 @@ pub(crate) struct Aim {
     pub last: After,
     /// It is a step of a hand-off.
     pub is_urgent: bool,
-}
-
-/// Why a message has not been piped.
-pub(crate) enum Unpiped<H: Host> {
-    /// It must wait for the answer instead.
-    Refused,
-    /// It may be, once these have been certified for that recipient.
-    Uncertified(Box<(Vec<Reference<H>>, PublicKey)>),
 }
 
 impl<H: Host> Link<H> {
@@ -130,60 +122,8 @@ impl<H: Host> Link<H> {
         Ok(())
     }
 
-    /// Sends a message to the answer of a question. `certified` is present if it was [`Unpiped::Uncertified`].
-    pub(crate) fn pipe(
-        &mut self,
-        session: SessionId,
-        question: u64,
-        message: Message<H>,
-        certified: Option<Vec<Reference<H>>>,
-    ) -> Result<u64, (Message<H>, Unpiped<H>)> {
-        let Message { payload, caller, duty, .. } = &message;
-        let asked = self.questions.get(question).filter(|asked| asked.batch > 0);
-        let (Some(s), Some(&Pipe { last, is_urgent, .. })) =
-            (self.sessions.live(session), asked.and_then(|asked| asked.pipe.as_deref()))
-        else {
-            return Err((message, Unpiped::Refused));
-        };
-        let was_admitted = certified.is_some();
-        let references = certified.unwrap_or_else(|| self.describe(s, &payload.caps));
-        let is_admitted = self.may_pipe(s, payload)
-            && (was_admitted
-                || self.admit(s, &references, caller.is_some(), *duty).is_ok()
-                    && self
-                        .take_ration(Lane { session: s, object: ObjectId::ROOT }, payload, is_urgent)
-                        .is_ok());
-        if !is_admitted || !self.sessions[s].is_live() {
-            return Err((message, Unpiped::Refused));
-        } else if self.lacks_certificates(&references) {
-            let recipient = *self.names.key(self.sessions[s].parties.remote);
-            return Err((message, Unpiped::Uncertified(Box::new((references, recipient)))));
-        }
-        if duty.stake.is_unheard() {
-            self.warnings.note_accepted(s);
-        }
-        let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
-        let (from, stake, message) = (message.from, message.duty.stake, self.number(s, unknown, message));
-        let last = self.write_call(
-            s,
-            &message,
-            references,
-            Aim { target: Target::Answer(question), last, is_urgent },
-            None,
-        );
-        let Outgoing { number, payload, options, is_call, .. } = message;
-        if is_call && let Some(call) = self.questions.get_mut(number) {
-            call.parent = Some(question);
-        }
-        let asked = self.questions.get_mut(question);
-        let pipe = asked.and_then(|asked| asked.pipe.as_mut()).expect("just found");
-        pipe.last = last;
-        pipe.messages.push(Piped { payload, options, stake, from, question: is_call.then_some(number) });
-        Ok(number)
-    }
-
     #[inline(always)]
-    fn admit(
+    pub(crate) fn admit(
         &mut self,
         s: SessionSlot,
         references: &[Reference<H>],
@@ -220,13 +160,13 @@ impl<H: Host> Link<H> {
     }
 
     #[inline(always)]
-    fn number(&mut self, s: SessionSlot, to: Import, message: Message<H>) -> Outgoing<H> {
+    pub(crate) fn number(&mut self, s: SessionSlot, to: Import, message: Message<H>) -> Outgoing<H> {
         let Message { payload, caller, pipelined, duty: Duty { stake, .. }, mut options, .. } = message;
         let (number, is_call) = (self.take_number(), caller.is_some());
         if stake.is_unheard() || self.sessions[s].is_flushing {
             self.sessions[s].has_sent_one_way = true;
             self.sessions[s].unconfirmed.0 += 1;
-            self.has_sent_one_way = true;
+            self.leaving.note_one_way();
         }
         if let Some(caller) = caller {
             options.behalf = options.behalf.party().map_or(stake.behalf(), Behalf::Party);
@@ -278,7 +218,7 @@ impl<H: Host> Link<H> {
         upload: Option<u8>,
     ) {
         if self.lacks_certificates(&references)
-            || self.queue(lane).is_some_and(|queue| !queue.started.is_empty() && Rule::KeepPlace.holds())
+            || self.lanes.get(lane).is_some_and(|queue| !queue.started.is_empty() && Rule::KeepPlace.holds())
         {
             self.keep_place(lane, message, target.clone(), references, upload);
         } else {
@@ -321,7 +261,7 @@ impl<H: Host> Link<H> {
         // The host could not tell how long the call took to arrive, and so would let it start late.
         if let Some(deadline) = &mut options.deadline
             // The call may go on a new link, to a process with another clock.
-            && !self.is_parting
+            && !self.idleness.is_parting()
             && let Some(at) = self.lease.their_time(deadline.at, self.host.now())
         {
             (deadline.at, deadline.is_on_hosts_clock) = (at, true);
@@ -341,7 +281,7 @@ impl<H: Host> Link<H> {
         let (after, follows_ordered) = self.log.follow(last, batch);
         let after = if Rule::AwaitPredecessor.holds() { after } else { After::Nothing };
         let is_ordered = follows_break || follows_ordered || described.is_ordered || upload.is_some();
-        self.last_message = self.log.open_number();
+        self.leaving.note_message(self.log.open_number());
 
         let (mut asked, mut is_cancelled, mut is_orphan) = (None, false, false);
         if is_call && let Some(question) = self.questions.get_mut(number) {
@@ -362,62 +302,6 @@ impl<H: Host> Link<H> {
             self.tell(&Frame::Orphan { question: number });
         }
         place
-    }
-
-    pub(crate) fn orphan(&mut self, session: SessionId, number: u64) {
-        let Some(question) = self.sessions.live(session).and(self.questions.get_mut(number)) else { return };
-        if !std::mem::replace(&mut question.is_orphan, true) && question.batch > 0 {
-            self.tell(&Frame::Orphan { question: number });
-        }
-    }
-
-    pub(crate) fn cancel(&mut self, session: SessionId, number: u64) {
-        let Some(s) = self.sessions.live(session) else { return };
-        let Some(question) = self.questions.get_mut(number) else { return };
-        let (lane, is_written) = (Lane { session: s, object: question.object }, question.batch > 0);
-        if std::mem::replace(&mut question.is_cancelled, true) {
-            return;
-        }
-        if is_written {
-            self.tell(&Frame::Cancel { question: number });
-        } else if self.withdraw(lane, number) {
-            mark("a call was cancelled before it left");
-            let caller = self.remove_question(number).expect("just found").caller;
-            self.host.complete(caller, Err(cancelled()), Some(Vec::new()));
-        }
-    }
-
-    pub(crate) fn give_up(&mut self, session: SessionId, number: u64) {
-        if self.sessions.live(session).is_none() {
-            return;
-        }
-        let Some(question) = self.questions.get_mut(number) else { return };
-        if let Some(pipe) = question.pipe.as_mut().filter(|pipe| !pipe.messages.is_empty()) {
-            pipe.is_given_up = true;
-            self.tell(&Frame::Finish { question: number });
-        }
-        let mut next = Some(number);
-        while let Some(number) = next.filter(|&number| !self.has_piped_calls(number)) {
-            let Some(Question { caller, parent, .. }) = self.answered(number) else { return };
-            self.host.complete(caller, Err(timed_out()), None);
-            let questions = &self.questions;
-            let is_given_up = |&it: &u64| {
-                questions.get(it).and_then(|it| it.pipe.as_ref()).is_some_and(|it| it.is_given_up)
-            };
-            next = parent.filter(is_given_up);
-        }
-    }
-
-    /// Whether a call that was piped on this one, which has been given up, has yet to be answered.
-    fn has_piped_calls(&mut self, number: u64) -> bool {
-        let questions = &mut self.questions;
-        while let Some(last) = questions.get(number).and_then(|it| it.pipe.as_ref()?.messages.last()) {
-            if last.question.is_some_and(|call| questions.get(call).is_some()) {
-                return true;
-            }
-            questions.get_mut(number).and_then(|it| it.pipe.as_mut()).expect("just found").messages.pop();
-        }
-        false
     }
 
     /// The question that an answer is for, unless its session has broken or it was taken back.
@@ -523,33 +407,6 @@ impl<H: Host> Link<H> {
             }
         }
         self.host.complete(caller, result, declined);
-    }
-
-    /// Messages that were piped on a call whose result was no export of its session, and all piped behind them.
-    pub(crate) fn take_back(&mut self, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
-        let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));
-        while let Some((parent, messages)) = pipes.pop_front() {
-            for Piped { payload, options, stake, from, question } in messages {
-                mark("a piped message was declined");
-                let (caller, pipe) = match question.map(|number| self.remove_question(number)) {
-                    None => (None, None),
-                    Some(Some(question)) => (Some(question.caller), question.pipe),
-                    // The host refused it on arrival.
-                    Some(None) => continue,
-                };
-                let message = Message {
-                    payload,
-                    caller,
-                    pipelined: pipe.is_some(),
-                    duty: Duty::accepted(stake),
-                    options,
-                    from,
-                };
-                pipes.extend(pipe.map(|pipe| (Some(declined.len()), pipe.messages)));
-                declined.push(Declined { message, parent });
-            }
-        }
-        declined
     }
 }
 

@@ -7,7 +7,7 @@ use grano_wire::{Error, ErrorKind, Frame, Malformed, Time, clip};
 
 use crate::accounts::Resource;
 use crate::host::Host;
-use crate::ids::{Lane, PeerId, SessionId, SessionSlot};
+use crate::ids::{PeerId, SessionId, SessionSlot};
 use crate::link::chores::Chore;
 use crate::link::lanes::Waiter;
 use crate::link::log::Urgency;
@@ -16,8 +16,6 @@ use crate::rules::{Rule, mark};
 use crate::session::{Parties, State};
 use crate::slice::{Slice, Unfinished};
 
-/// A sweep looks at all of a link's exports, so sessions that end within this many nanoseconds share one.
-const SWEEP_STEP: u64 = 250_000_000;
 pub(crate) const REMOVED: &str = "the peer was removed";
 
 /// Sessions.
@@ -66,7 +64,7 @@ impl<H: Host> Link<H> {
         let parties = self.sessions[s].parties;
         self.end_session(s, Error::not_delivered(why));
         self.totals.sessions_broken += 1;
-        self.unconfirmed.entry(parties).or_default().push_back(s);
+        self.breaks.await_confirmation(parties, s);
         self.write_break(parties, |session| Frame::Break { session, reason: clip(why) });
         if !Rule::ConfirmSessionBreak.holds() {
             self.report(s);
@@ -101,12 +99,8 @@ impl<H: Host> Link<H> {
 
     fn write_break<'a>(&mut self, parties: Parties, frame: impl FnOnce(grano_wire::Pair) -> Frame<'a>) {
         let batch = self.write_about(parties, Some(Urgency::Normal), frame).batch();
-        self.wants_prompt = true;
-        let before = self.recent_breaks.insert(parties, batch);
-        if before != Some(batch) {
-            self.break_order.push_back((batch, parties));
-        }
-        if before.is_none() {
+        self.cadence.prompt();
+        if self.breaks.note_written(parties, batch) {
             self.names.hold(parties);
         }
     }
@@ -121,13 +115,7 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn on_broken(&mut self, parties: Parties) -> Result<(), Malformed> {
-        let unconfirmed = &mut self.unconfirmed;
-        let sessions =
-            unconfirmed.get_mut(&parties).ok_or(Malformed("confirmed a break that was not made"))?;
-        let s = sessions.pop_front().expect("no list is empty");
-        if sessions.is_empty() {
-            unconfirmed.remove(&parties);
-        }
+        let s = self.breaks.confirm(parties).ok_or(Malformed("confirmed a break that was not made"))?;
         self.report(s);
         Ok(())
     }
@@ -145,7 +133,7 @@ impl<H: Host> Link<H> {
         earlier.iter().chain([&session.shared]).for_each(|shared| self.host.session_broke(shared, &error));
         session.state = State::Broken { error, linger_until };
         if session.exports > 0 {
-            self.lingering.insert(Time(linger_until.0.next_multiple_of(SWEEP_STEP)));
+            self.sweeps.note_lingering(linger_until);
         }
         self.sessions.list_if_idle(s);
         self.begin_winding_down(s);
@@ -159,7 +147,7 @@ impl<H: Host> Link<H> {
         if let Some(error) = self.sessions[s].reported().cloned() {
             self.fail_waiters(s, &error, slice)?;
         }
-        if self.choked.remove(&self.sessions[s].peer) {
+        if self.replies.unchoke(self.sessions[s].peer) {
             self.host.resume(self.sessions[s].peer);
         }
         self.sessions[s].is_winding_down = false;
@@ -179,9 +167,8 @@ impl<H: Host> Link<H> {
             slice.row()?;
             self.abandon_parked(spot);
         }
-        while let Some((&lane, _)) = self.backlogs.range_mut(Lane::of(s)).next() {
+        while self.backlogs.drop_one_of(s) {
             slice.row()?;
-            self.backlogs.remove(&lane);
         }
         Ok(())
     }
@@ -191,20 +178,19 @@ impl<H: Host> Link<H> {
             slice.waiter()?;
             self.drop_upload(s);
         }
-        self.rotations.remove(&s);
+        self.lanes.end_turns(s);
         self.log.pace.rounds.set_waiting(s, false);
-        while let Some((&lane, queue)) = self.queues.range_mut(Lane::of(s)).next() {
+        while let Some(lane) = self.lanes.first_of(s) {
             slice.row()?;
-            if let Some(started) = queue.started.pop_front() {
+            if let Some(started) = self.queue_mut(lane).started.pop_front() {
                 self.drop_started(s, started);
                 continue;
             }
-            let Some(waiter) = queue.pop() else {
-                self.queues.remove(&lane);
+            let Some(waiter) = self.lanes.pop(lane) else {
+                self.lanes.remove(lane);
                 self.sessions.let_go(s);
                 continue;
             };
-            self.waiters -= 1;
             match waiter {
                 Waiter::Message { message, .. } => self.end_wait(s, &message.payload),
                 Waiter::Pass { link, promise } => self.end_pass(link, promise),
@@ -281,7 +267,7 @@ impl<H: Host> Link<H> {
         self.totals.links_broken += 1;
         self.sever_gates();
         self.tidy();
-        self.urgency = Some(Urgency::Urgent);
+        self.cadence.raise(Urgency::Urgent);
         self.announce();
         if fence <= self.host.now() {
             self.report_link();
@@ -291,7 +277,7 @@ impl<H: Host> Link<H> {
     pub(crate) fn on_goodbye(&mut self, reason: &str) {
         if self.carry_over() {
             return;
-        } else if reason.is_empty() && self.is_parting {
+        } else if reason.is_empty() && self.idleness.is_parting() {
             return self.part(Farewell::Nothing);
         }
         mark("a goodbye ended a link");

@@ -4,15 +4,12 @@ use grano_wire::{ExportId, Frame, Time};
 
 use crate::accounts::Resource;
 use crate::host::Host;
-use crate::link::burials::Burials;
 use crate::link::chores::Chore;
 use crate::link::log::Urgency;
 use crate::link::state::Link;
 use crate::rules::mark;
 use crate::slice::{Slice, Unfinished};
 
-/// Ticks that a release and its like wait for a batch that is going anyway.
-const LAZY_TICKS: u8 = 3;
 /// With more links than this they wait for a heartbeat, unless they would fill a packet.
 const FEW_LINKS: usize = 16;
 const MANY_RELEASES: usize = 256;
@@ -47,14 +44,7 @@ impl<H: Host> Link<H> {
     fn expire(&mut self, now: Time) {
         self.check_term(now);
         self.spent.expire(now);
-        let mut may_bury = self.burials.due.is_some_and(|due| due <= now);
-        if may_bury && self.burials.are_needless(|set| H::is_dead(set, now)) {
-            (may_bury, self.burials.due) = (false, Some(now + self.node.config.burial_pause()));
-        }
-        if self.sweep.is_none() && (may_bury || self.lingering.first().is_some_and(|&until| until <= now)) {
-            self.burials = Burials::new();
-            self.lingering.extract_if(..=now, |_| true).for_each(drop);
-            self.sweep = Some(0);
+        if self.sweeps.begin_if_due(now, self.node.config.burial_pause(), |set| H::is_dead(set, now)) {
             self.add_chore(Chore::Sweep);
         }
         self.charge_link();
@@ -65,8 +55,10 @@ impl<H: Host> Link<H> {
         let sessions = &self.sessions;
         self.imports.ripen();
         self.log.tick();
-        self.wants_prompt |= self.log.pace.rounds.tick(self.log.acknowledged);
-        self.exempt.retain(|lane, _| sessions.get(lane.session).is_some_and(|it| it.undelivered > 0));
+        if self.log.pace.rounds.tick(self.log.acknowledged) {
+            self.cadence.prompt();
+        }
+        self.replies.keep_exemptions(|s| sessions.get(s).is_some_and(|it| it.undelivered > 0));
         for s in self.warnings.expire(now) {
             sessions.get(s).into_iter().for_each(|session| self.host.has_room(&session.shared));
         }
@@ -100,11 +92,11 @@ impl<H: Host> Link<H> {
         self.expire_gates(self.last_tick, slice)?;
         let now = self.last_tick;
         if !self.is_open() {
-            let holds_end = if self.is_fenced() { Time::NEVER } else { now };
+            let pins_end = if self.is_fenced() { Time::NEVER } else { now };
             self.end_sessions(slice)?;
-            return self.end_holds(holds_end, slice);
+            return self.end_pins(pins_end, slice);
         }
-        self.end_holds(now, slice)?;
+        self.end_pins(now, slice)?;
         // What a barrier waits for may be anywhere in the giver's backlog, and a slow path only delays.
         if now >= self.barrier_expiry(self.lease.last_bulk) {
             self.expire_barriers(now, slice)?;
@@ -121,13 +113,9 @@ impl<H: Host> Link<H> {
     }
 
     fn forget_breaks(&mut self, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
-        while let Some(&(batch, parties)) =
-            self.break_order.front().filter(|it| it.0 <= self.log.acknowledged)
-        {
+        while self.breaks.has_any_through(self.log.acknowledged) {
             slice.row()?;
-            self.break_order.pop_front();
-            if self.recent_breaks.get(&parties) == Some(&batch) {
-                self.recent_breaks.remove(&parties);
+            if let Some(parties) = self.breaks.forget_oldest() {
                 self.names.let_go(parties, now);
             }
         }
@@ -163,11 +151,10 @@ impl<H: Host> Link<H> {
     fn keep_alive(&mut self, now: Time, links: usize) {
         self.part_if_idle(now, links);
         let has_few_links = links <= FEW_LINKS;
-        self.lazy_ticks =
-            self.lazy_ticks.saturating_add((self.log.has_unsealed() || self.imports.ripe() > 0).into());
+        let has_waited = self.cadence.tick(self.log.has_unsealed() || self.imports.ripe() > 0);
         let heartbeat = self.lease.next_heartbeat(self.heartbeat(self.node.config.lease));
         let is_worth_a_packet = has_few_links || self.imports.ripe() >= MANY_RELEASES;
-        if self.lazy_ticks >= LAZY_TICKS && is_worth_a_packet || now >= heartbeat {
+        if has_waited && is_worth_a_packet || now >= heartbeat {
             self.want_flush(Urgency::Upkeep);
         }
         self.tick_leaving(now);
@@ -176,7 +163,7 @@ impl<H: Host> Link<H> {
     /// Frees some of the exports that have finished lingering, and the objects of those that are dead.
     pub(crate) fn sweep(&mut self) -> Result<(), Unfinished> {
         let now = self.host.now();
-        let (exports, next) = self.exports.scan(self.sweep.unwrap_or(0), SLOTS_PER_SWEEP);
+        let (exports, next) = self.exports.scan(self.sweeps.place(), SLOTS_PER_SWEEP);
         let due = exports.filter_map(|(id, export)| {
             let is_over = self.sessions[export.session()].has_lingered(now);
             (is_over || H::may_die(export.target())).then_some((id, is_over))
@@ -189,7 +176,7 @@ impl<H: Host> Link<H> {
                 self.bury_if_dead(export, now);
             }
         }
-        self.sweep = next;
+        self.sweeps.go_to(next);
         next.map_or(Ok(()), |_| Err(Unfinished))
     }
 
@@ -212,23 +199,18 @@ impl<H: Host> Link<H> {
     #[inline]
     pub(crate) fn plan_burial(&mut self, target: &H::Cap) {
         if let Some(set) = H::gate_set(target) {
-            let burials = &mut self.burials;
-            burials.due.get_or_insert_with(|| self.last_tick + self.node.config.burial_pause());
-            burials.note(set, || H::weak_gates(target));
+            self.sweeps.note_gated(
+                set,
+                || H::weak_gates(target),
+                || self.last_tick + self.node.config.burial_pause(),
+            );
         }
     }
 
     /// Brings a link's own account up to date.
     pub(crate) fn count_link(&mut self) {
         let now = [self.imposed_bytes() + self.spent.bytes(), self.gates.tabs.bytes(), self.log.backlog];
-        let before = std::mem::replace(&mut self.charged, now);
-        for (index, resource) in
-            [Resource::LinkRows, Resource::LinkGates, Resource::LinkOutput].into_iter().enumerate()
-        {
-            self.accounts.add(self.account, resource, now[index]);
-            self.accounts.sub(self.account, resource, before[index]);
-        }
-        self.output_room = self.output_room.min(self.accounts.output_room());
+        self.charges.count(&mut self.accounts, now);
     }
 
     /// Does that, and ends the link if what cannot be refused has outgrown its share.

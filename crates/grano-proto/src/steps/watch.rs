@@ -2,10 +2,9 @@
 
 use grano_wire::{Error, ExportId, Frame, ObjectId, Result};
 
-use crate::accounts::Resource;
 use crate::errors::link_ended;
 use crate::host::Host;
-use crate::ids::{Import, Lane, PeerId, WatchId, WatchedSet};
+use crate::ids::{Import, Lane, WatchId, WatchedSet};
 use crate::link::chores::Chore;
 use crate::link::log::Urgency;
 use crate::link::state::Link;
@@ -138,19 +137,13 @@ impl<H: Host> Link<H> {
 /// The host. All exports behind one set of gates share a watcher.
 impl<H: Host> Link<H> {
     pub(crate) fn on_watch(&mut self, export: ExportId) {
-        let id = self.id;
         let Some((lane, target)) = self.exported_object(export) else { return };
         let peer = self.sessions[lane.session].peer;
         let Some(set) = H::gate_set(&target).map(|set| (peer, set)) else {
             return self.tell_if_left(export);
         };
-        if self.watched.exports.insert((set, export)) {
-            self.accounts.add(peer, Resource::Watches, 1);
-            self.watched.sets.entry(set).or_insert_with(|| {
-                self.accounts.add(peer, Resource::WatchedSets, 1);
-                self.host.watch(&target, WatchedSet(id, set))
-            });
-        }
+        self.watched
+            .add(set, export, &mut self.accounts, || self.host.watch(&target, WatchedSet(self.id, set)));
     }
 
     /// A one-way message has come. If its export is dead, the sender is told as a watcher would be.
@@ -158,21 +151,6 @@ impl<H: Host> Link<H> {
     pub(crate) fn tell_if_dead(&mut self, export: ExportId, target: &H::Cap) {
         if H::gate_set(target).is_some() && H::is_dead(&H::weak_gates(target), self.host.now()) {
             self.on_watch(export);
-        }
-    }
-
-    fn first_watched(&self, set: (PeerId, u64)) -> Option<ExportId> {
-        let mut exports = self.watched.exports.range((set, ExportId(0))..=(set, ExportId(u64::MAX)));
-        exports.next().map(|&(_, export)| export)
-    }
-
-    pub(crate) fn end_watch(&mut self, set: (PeerId, u64), export: ExportId) {
-        if self.watched.exports.remove(&(set, export)) {
-            self.accounts.sub(set.0, Resource::Watches, 1);
-            if self.first_watched(set).is_none() {
-                self.watched.sets.remove(&set);
-                self.accounts.sub(set.0, Resource::WatchedSets, 1);
-            }
         }
     }
 
@@ -186,9 +164,9 @@ impl<H: Host> Link<H> {
         error: &Error,
         slice: &mut Slice,
     ) -> Result<(), Unfinished> {
-        while let Some(export) = self.first_watched(set) {
+        while let Some(export) = self.watched.first(set) {
             slice.row()?;
-            self.end_watch(set, export);
+            self.watched.remove(set, export, &mut self.accounts);
             let lane = self.exported_object(export).map(|(lane, _)| lane);
             let Some(Lane { session: s, object }) = lane.filter(|it| self.sessions[it.session].is_live())
             else {

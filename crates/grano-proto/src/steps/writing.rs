@@ -6,7 +6,6 @@ use crate::host::Host;
 use crate::ids::SessionSlot;
 use crate::link::log::{Purpose, Urgency};
 use crate::link::state::Link;
-use crate::rules::Rule;
 use crate::session::Parties;
 
 /// Output beyond this is worth a packet of its own.
@@ -28,13 +27,9 @@ impl<H: Host> Link<H> {
         pair
     }
 
-    /// Whether a session's frames must be ordered, so as not to overtake the end of the last one.
     #[inline(always)]
     pub(crate) fn follows_break(&self, s: SessionSlot) -> bool {
-        let session = &self.sessions[s];
-        !self.recent_breaks.is_empty()
-            && self.recent_breaks.get(&session.parties).is_some_and(|&batch| batch > self.log.acknowledged)
-            && Rule::FollowBreak.holds()
+        self.breaks.must_follow(self.sessions[s].parties, self.log.acknowledged)
     }
 
     /// Writes a frame. With no `urgency` it waits a few ticks for a batch that is going anyway.
@@ -97,8 +92,7 @@ impl<H: Host> Link<H> {
 
     #[inline(always)]
     pub(crate) fn want_flush(&mut self, urgency: Urgency) {
-        if self.urgency < Some(urgency) {
-            self.urgency = Some(urgency);
+        if self.cadence.raise(urgency) {
             self.announce();
         }
     }

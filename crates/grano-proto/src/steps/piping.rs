@@ -1,0 +1,104 @@
+//! Messages on an answer that has yet to come.
+
+use std::collections::VecDeque;
+
+use grano_wire::{ExportId, ObjectId, PublicKey, Result, Target};
+
+use crate::duty::Duty;
+use crate::host::{Declined, Host, Message};
+use crate::ids::{Import, Lane, SessionId};
+use crate::link::lanes::Outgoing;
+use crate::link::references::Reference;
+use crate::link::state::Link;
+use crate::rules::mark;
+use crate::session::questions::{Pipe, Piped};
+use crate::steps::send::Aim;
+
+/// Why a message has not been piped.
+pub(crate) enum Unpiped<H: Host> {
+    /// It must wait for the answer instead.
+    Refused,
+    /// It may be, once these have been certified for that recipient.
+    Uncertified(Box<(Vec<Reference<H>>, PublicKey)>),
+}
+
+impl<H: Host> Link<H> {
+    /// Sends a message to the answer of a question. `certified` is present if it was [`Unpiped::Uncertified`].
+    pub(crate) fn pipe(
+        &mut self,
+        session: SessionId,
+        question: u64,
+        message: Message<H>,
+        certified: Option<Vec<Reference<H>>>,
+    ) -> Result<u64, (Message<H>, Unpiped<H>)> {
+        let Message { payload, caller, duty, .. } = &message;
+        let asked = self.questions.get(question).filter(|asked| asked.batch > 0);
+        let (Some(s), Some(&Pipe { last, is_urgent, .. })) =
+            (self.sessions.live(session), asked.and_then(|asked| asked.pipe.as_deref()))
+        else {
+            return Err((message, Unpiped::Refused));
+        };
+        let was_admitted = certified.is_some();
+        let references = certified.unwrap_or_else(|| self.describe(s, &payload.caps));
+        let is_admitted = self.may_pipe(s, payload)
+            && (was_admitted
+                || self.admit(s, &references, caller.is_some(), *duty).is_ok()
+                    && self
+                        .take_ration(Lane { session: s, object: ObjectId::ROOT }, payload, is_urgent)
+                        .is_ok());
+        if !is_admitted || !self.sessions[s].is_live() {
+            return Err((message, Unpiped::Refused));
+        } else if self.lacks_certificates(&references) {
+            let recipient = *self.names.key(self.sessions[s].parties.remote);
+            return Err((message, Unpiped::Uncertified(Box::new((references, recipient)))));
+        }
+        if duty.stake.is_unheard() {
+            self.warnings.note_accepted(s);
+        }
+        let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
+        let (from, stake, message) = (message.from, message.duty.stake, self.number(s, unknown, message));
+        let last = self.write_call(
+            s,
+            &message,
+            references,
+            Aim { target: Target::Answer(question), last, is_urgent },
+            None,
+        );
+        let Outgoing { number, payload, options, is_call, .. } = message;
+        if is_call && let Some(call) = self.questions.get_mut(number) {
+            call.parent = Some(question);
+        }
+        let asked = self.questions.get_mut(question);
+        let pipe = asked.and_then(|asked| asked.pipe.as_mut()).expect("just found");
+        pipe.last = last;
+        pipe.messages.push(Piped { payload, options, stake, from, question: is_call.then_some(number) });
+        Ok(number)
+    }
+
+    /// Messages that were piped on a call whose result was no export of its session, and all piped behind them.
+    pub(crate) fn take_back(&mut self, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
+        let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));
+        while let Some((parent, messages)) = pipes.pop_front() {
+            for Piped { payload, options, stake, from, question } in messages {
+                mark("a piped message was declined");
+                let (caller, pipe) = match question.map(|number| self.remove_question(number)) {
+                    None => (None, None),
+                    Some(Some(question)) => (Some(question.caller), question.pipe),
+                    // The host refused it on arrival.
+                    Some(None) => continue,
+                };
+                let message = Message {
+                    payload,
+                    caller,
+                    pipelined: pipe.is_some(),
+                    duty: Duty::accepted(stake),
+                    options,
+                    from,
+                };
+                pipes.extend(pipe.map(|pipe| (Some(declined.len()), pipe.messages)));
+                declined.push(Declined { message, parent });
+            }
+        }
+        declined
+    }
+}

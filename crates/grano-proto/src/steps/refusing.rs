@@ -1,0 +1,95 @@
+//! Messages that are turned away as they arrive, and calls that fail.
+
+use std::ops::ControlFlow;
+
+use grano_wire::{
+    After, Body, Content, Descriptor, Error, ErrorKind, Frame, Malformed, ObjectId, Record, Result, Target,
+    cost,
+};
+
+use crate::host::Host;
+use crate::ids::SessionSlot;
+use crate::link::incoming::Call;
+use crate::link::log::Urgency;
+use crate::link::state::Link;
+use crate::rules::mark;
+use crate::session::Parties;
+use crate::session::answers::{Answer, Progress};
+
+impl<H: Host> Link<H> {
+    /// Anyone may pipe on a call to a root, so a peer that holds nothing here must first get its answer. It
+    /// then sends the message again. `None` if it has that answer already.
+    #[cold]
+    pub(crate) fn decline_unread(
+        &mut self,
+        s: SessionSlot,
+        question: u64,
+        batch: u64,
+        content: &Content<'_>,
+        bytes: usize,
+    ) -> Result<Option<ControlFlow<()>>, Malformed> {
+        match self.answers.get_mut(question).filter(|answer| answer.session == s) {
+            Some(Answer { progress: Progress::Adopted(..), .. }) => return Ok(None),
+            Some(answer) => answer.declines = true,
+            None if self.arrivals.has_passed(After::Through(batch - 1)) => {}
+            // The question may be in any batch that is missing.
+            None => return Ok(Some(ControlFlow::Break(()))),
+        }
+        mark("a stranger's piped references went unread");
+        self.discard(content.references)?;
+        self.owe(s, cost(bytes, Descriptor::each(content.references).count()) as u32);
+        self.sessions.list_if_idle(s);
+        Ok(Some(ControlFlow::Continue(())))
+    }
+
+    /// Fails a message on arrival, and gives its credit back.
+    #[cold]
+    pub(crate) fn turn_away(
+        &mut self,
+        parties: Parties,
+        call: &Call,
+        content: &Content<'_>,
+        bytes: usize,
+        error: &Error,
+    ) -> Result<(), Malformed> {
+        self.discard(content.references)?;
+        let session = self.sessions.between(parties);
+        match (call.asked, session) {
+            // What is piped on a call to an absent peer is declined with that call.
+            (Some(_), None) if matches!(call.target, Target::Answer(_)) => {}
+            (Some(_), _) => {
+                self.write_failure(parties, call.number, error, Urgency::Normal);
+                self.note_failure(call.options.behalf, call.number, error);
+            }
+            // Nobody would hear of the gap.
+            (None, Some(s)) if error.kind() == ErrorKind::Overloaded => {
+                self.break_one(s, &format!("a one-way message was turned away: {}", error.message()));
+                return Ok(());
+            }
+            (None, _) => {}
+        }
+        let (cost, urgency) =
+            (cost(bytes, Descriptor::each(content.references).count()), Some(Urgency::Normal));
+        match (call.target, content.body) {
+            (Target::Export(id), Body::Uploaded(_)) => {
+                let object = self.exported_object(id).map(|(lane, _)| lane.object);
+                let (object, change) = (object.unwrap_or(ObjectId::ROOT), -(cost as i64));
+                self.write_about(parties, urgency, |session| Frame::Backlog { session, object, change });
+            }
+            (Target::Redeem, _) => {}
+            _ => {
+                _ = self
+                    .write_about(parties, urgency, |session| Frame::Credit { session, amount: cost as u32 })
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn write_failure(&mut self, parties: Parties, question: u64, error: &Error, urgency: Urgency) {
+        let place = self.write(&Frame::Fail { question, fault: error.into() }, false, Some(urgency));
+        // A caller knows of its own cancellations and deadlines. Any other error ends the reference, or leaves no gap.
+        if error.is_refusal() {
+            self.refusals.add(place.batch(), parties, question);
+        }
+    }
+}
