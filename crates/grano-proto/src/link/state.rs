@@ -99,7 +99,7 @@ pub(crate) struct Link<H: Host> {
 
     // What the present step has left: for other links, for its worker, and for its own end.
     pub errands: VecDeque<Errand<H>>,
-    pub later: Vec<Later>,
+    pub later: VecDeque<Later>,
     /// Lines whose first message may be able to go on.
     pub lines: VecDeque<Line>,
     /// Nothing is left of the link, so it is to be freed.
@@ -206,7 +206,7 @@ impl<H: Host> Link<H> {
             totals: Stats::default(),
             last_tick: now,
             errands: VecDeque::default(),
-            later: Vec::default(),
+            later: VecDeque::default(),
             lines: VecDeque::default(),
             is_dismantled: false,
             remote,

@@ -8,7 +8,6 @@ use crate::errors::link_ended;
 use crate::host::{Host, Message};
 use crate::ids::{Import, LinkId, PeerId, SessionId};
 use crate::node::endpoint::Endpoint;
-use crate::steps::piping::Unpiped;
 
 impl<H: Host> Endpoint<H> {
     /// A handle to the root object of peer `host` on `node`, which is dialled if need be.
@@ -38,22 +37,17 @@ impl<H: Host> Endpoint<H> {
         &mut self,
         session: SessionId,
         question: u64,
-        mut message: Message<H>,
+        message: Message<H>,
     ) -> Result<u64, Message<H>> {
-        let mut certified = None;
+        let (mut message, mut certified) = (Some(message), None);
         loop {
-            let piped = self.with(session.link, |link| match link {
-                Some(link) => link.pipe(session, question, message, certified),
-                None => Err((message, Unpiped::Refused)),
-            });
-            match piped {
-                Ok(number) => return Ok(number),
-                Err((message, Unpiped::Refused)) => return Err(message),
-                Err((unsent, Unpiped::Uncertified(uncertified))) => {
-                    let (mut references, recipient) = *uncertified;
+            match self.on(session.link, |link| link.pipe(session, question, &mut message, certified)) {
+                Some(Ok(number)) => return Ok(number),
+                Some(Err(Some((mut references, recipient)))) => {
                     self.certify(session.link, recipient, &mut references, false);
-                    (message, certified) = (unsent, Some(references));
+                    certified = Some(references);
                 }
+                Some(Err(None)) | None => return Err(message.expect("it has not been taken")),
             }
         }
     }

@@ -185,11 +185,13 @@ fn take_leavings<H: Host>(
     wake: impl FnOnce(),
 ) -> Option<Box<Link<H>>> {
     let link = slot.as_deref_mut()?;
-    errands.extend(std::iter::from_fn(|| link.errands.pop_front()));
+    while let Some(errand) = link.errands.pop_front() {
+        errands.push_back(errand);
+    }
     if !link.later.is_empty() {
         wake();
     }
-    for later in link.later.drain(..) {
+    while let Some(later) = link.later.pop_front() {
         match later {
             Later::Chore => agenda.tasks.push_back(Task::Chore(link.id.key)),
             Later::Redemption(question, body) => agenda.redemptions.push_back((link.id.key, question, body)),

@@ -42,7 +42,7 @@ impl<H: Host> Endpoint<H> {
             Errand::Resolve { link, promise } => _ = self.on(link, |link| link.write_resolve(promise)),
             Errand::Redeem(gift) => {
                 self.accounts.sub(gift.holder, Resource::Questions, 1);
-                if self.present(*gift).is_err() {
+                if self.present(gift).is_err() {
                     self.node.totals.lock().shares_failed += 1;
                 }
             }
@@ -64,25 +64,20 @@ impl<H: Host> Endpoint<H> {
     ) {
         for reference in references {
             let Some(certifier) = reference.certifier(link) else { continue };
-            let Reference::Described(Described::Import { import, outward, guards, .. }) = reference else {
-                continue;
-            };
-            let certified = self.on(certifier, |link| {
-                link.certify_for(recipient, *import, outward.take(), take(guards), has_waited)
-            });
-            *reference = certified
-                .unwrap_or_else(|| Err(link_ended()))
-                .unwrap_or_else(|error| Reference::Described(Described::Broken(error)));
+            let certified = self.on(certifier, |link| link.certify_for(recipient, reference, has_waited));
+            if let Err(error) = certified.unwrap_or_else(|| Err(link_ended())) {
+                *reference = Reference::Described(Described::Broken(error));
+            }
         }
     }
 
     /// After an error, its promise has been broken.
-    pub(super) fn present(&mut self, mut gift: Redeem<H>) -> Result<()> {
+    pub(super) fn present(&mut self, mut gift: Box<Redeem<H>>) -> Result<()> {
         let (hints, sponsor) = (take(&mut gift.hints), gift.giver.as_ref().map(|giver| giver.link));
         let failed = self.with_node(gift.node, &hints, sponsor, |link| {
             match link.and_then(|link| Ok((link.session_with(gift.holder, gift.host)?, link))) {
                 Ok((s, link)) => {
-                    link.present(s, gift);
+                    link.present(s, *gift);
                     None
                 }
                 Err(error) => Some((gift.giver, gift.resolver, error)),

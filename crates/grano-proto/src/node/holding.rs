@@ -152,6 +152,6 @@ impl<H: Host> Endpoint<H> {
             resolver,
             promise: Some(cap.clone()),
         };
-        self.present(gift).map(|()| cap)
+        self.present(Box::new(gift)).map(|()| cap)
     }
 }

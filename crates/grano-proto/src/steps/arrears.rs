@@ -24,7 +24,7 @@ impl<H: Host> Link<H> {
         let arrears = &self.arrears;
         if !arrears.is_empty() {
             let is_slow = arrears.len() > FEW || matches!(arrears[0], Arrears::CatchUp);
-            self.later.push(Later::Arrears { is_slow });
+            self.later.push_back(Later::Arrears { is_slow });
         }
     }
 

@@ -15,7 +15,7 @@ impl<H: Host> Link<H> {
 
     pub(crate) fn add_chore(&mut self, chore: Chore) {
         self.chores.push_back(chore);
-        self.later.push(Later::Chore);
+        self.later.push_back(Later::Chore);
     }
 
     /// Goes on with the oldest. One that is unfinished goes to the back, and needs another turn.

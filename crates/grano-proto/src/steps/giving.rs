@@ -7,8 +7,8 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::config::{drift, heartbeat};
-use crate::gatekeeper::{Change, Named, Outward};
-use crate::host::{Host, Promised};
+use crate::gatekeeper::{Change, Named};
+use crate::host::{Described, Host, Promised};
 use crate::ids::{Import, Lane, PeerId};
 use crate::link::lanes::{HandOver, Waiter};
 use crate::link::log::Urgency;
@@ -35,30 +35,35 @@ impl<H: Host> Link<H> {
         self.lanes.get(lane).is_some_and(|queue| queue.has_before(number)) && Rule::PassInTurn.holds()
     }
 
-    /// One of this link's imports, as another link gives it to `recipient`. One that `has_waited` for its turn waits no more.
+    /// Certifies an import that another link gives to `recipient`. One that `has_waited` for its turn waits no more.
     pub(crate) fn certify_for(
         &mut self,
         recipient: PublicKey,
-        import: Import,
-        outward: Option<Outward<H::Gate>>,
-        guards: Named<H::Gate>,
+        reference: &mut Reference<H>,
         has_waited: bool,
-    ) -> Result<Reference<H>> {
-        let (lane, change) = (self.lane_of(import)?, outward.map(Change::Out));
+    ) -> Result<()> {
+        let Reference::Described(Described::Import { import, ref mut outward, ref mut guards, .. }) =
+            *reference
+        else {
+            return Ok(());
+        };
+        let (lane, change) = (self.lane_of(import)?, outward.take().map(Change::Out));
         if !has_waited && self.must_pass_in_turn(lane, u64::MAX) {
-            return Ok(Reference::Behind(import));
+            *reference = Reference::Behind(import);
+            return Ok(());
         }
         let (mut gates, note) = (Vec::new(), self.note_after(import, change.as_ref()));
         let crossing = self.write_crossing(lane.session, change.as_ref(), &mut gates);
-        Ok(Reference::Certified(Certified {
+        *reference = Reference::Certified(Certified {
             certificate: self.certify(import, recipient, crossing)?.encode(),
             node: self.remote,
             hints: self.hints.clone(),
             host: *self.names.key(self.sessions[lane.session].parties.remote),
             beacon: self.beacon_of(),
             note,
-            guards,
-        }))
+            guards: std::mem::take(guards),
+        });
+        Ok(())
     }
 
     /// Makes a certificate, and keeps the import until that has expired.

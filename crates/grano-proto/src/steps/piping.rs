@@ -14,29 +14,26 @@ use crate::rules::mark;
 use crate::session::questions::{Pipe, Piped};
 use crate::steps::send::Aim;
 
-/// Why a message has not been piped.
-pub(crate) enum Unpiped<H: Host> {
-    /// It must wait for the answer instead.
-    Refused,
-    /// It may be, once these have been certified for that recipient.
-    Uncertified(Box<(Vec<Reference<H>>, PublicKey)>),
-}
+/// References that other links must certify for this recipient, before their message can be piped.
+pub(crate) type Uncertified<H> = (Vec<Reference<H>>, PublicKey);
 
 impl<H: Host> Link<H> {
-    /// Sends a message to the answer of a question. `certified` is present if it was [`Unpiped::Uncertified`].
+    /// Takes a message, and sends it to the answer of a question. One that it leaves must wait for that answer instead,
+    /// unless it is to come again with its references `certified`.
+    #[inline(always)]
     pub(crate) fn pipe(
         &mut self,
         session: SessionId,
         question: u64,
-        message: Message<H>,
+        message: &mut Option<Message<H>>,
         certified: Option<Vec<Reference<H>>>,
-    ) -> Result<u64, (Message<H>, Unpiped<H>)> {
-        let Message { payload, caller, duty, .. } = &message;
+    ) -> Result<u64, Option<Uncertified<H>>> {
+        let Message { payload, caller, duty, .. } = message.as_ref().ok_or(None)?;
         let asked = self.questions.get(question).filter(|asked| asked.batch > 0);
         let (Some(s), Some(&Pipe { last, is_urgent, .. })) =
             (self.sessions.live(session), asked.and_then(|asked| asked.pipe.as_deref()))
         else {
-            return Err((message, Unpiped::Refused));
+            return Err(None);
         };
         let was_admitted = certified.is_some();
         let references = certified.unwrap_or_else(|| self.describe(s, &payload.caps));
@@ -47,15 +44,16 @@ impl<H: Host> Link<H> {
                         .take_ration(Lane { session: s, object: ObjectId::ROOT }, payload, is_urgent)
                         .is_ok());
         if !is_admitted || !self.sessions[s].is_live() {
-            return Err((message, Unpiped::Refused));
+            return Err(None);
         } else if self.lacks_certificates(&references) {
             let recipient = *self.names.key(self.sessions[s].parties.remote);
-            return Err((message, Unpiped::Uncertified(Box::new((references, recipient)))));
+            return Err(Some((references, recipient)));
         }
         if duty.stake.is_unheard() {
             self.warnings.note_accepted(s);
         }
         let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
+        let message = message.take().ok_or(None)?;
         let (from, stake, message) = (message.from, message.duty.stake, self.number(s, unknown, message));
         let last = self.write_call(
             s,

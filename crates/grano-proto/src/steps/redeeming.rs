@@ -102,11 +102,9 @@ impl<H: Host> Link<H> {
 
 /// On the host's link.
 impl<H: Host> Link<H> {
-    pub(crate) fn present(
-        &mut self,
-        s: SessionSlot,
-        Redeem { beacon, redemption, giver, resolver, promise, .. }: Redeem<H>,
-    ) {
+    #[inline(always)]
+    pub(crate) fn present(&mut self, s: SessionSlot, gift: Redeem<H>) {
+        let Redeem { beacon, redemption, giver, resolver, promise, .. } = gift;
         self.prepare_flight(beacon);
         if giver.is_none() {
             self.add_row(s, Resource::Promises);

@@ -72,7 +72,7 @@ impl<H: Host> Link<H> {
             let asked = call.asked.filter(|_| is_plain).ok_or(Malformed("a redemption of the wrong form"))?;
             self.open_answer(s, &call, asked, true, None)?;
             self.accounts.add(self.charges.account(), Resource::LinkBytes, body.len);
-            self.later.push(Later::Redemption(call.number, body.bytes));
+            self.later.push_back(Later::Redemption(call.number, body.bytes));
             return Ok(ControlFlow::Continue(()));
         }
 
