@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use grano_vat::wire::{
-    After, Asked, Barrier, Body, Content, Crossing, Descriptor, ExportId, Frame, ObjectId, Target,
+    After, Asked, Barrier, Behalf, Body, CallOptions, Content, Crossing, Descriptor, ExportId, Frame,
+    ObjectId, Target, decode,
 };
 use grano_vat::{Config, ErrorKind, Payload};
 
@@ -152,4 +153,26 @@ fn the_slow_start_sets_nothing_aside_at_a_peer_that_has_no_other_work() {
     stranger.send(&node);
     assert!(!stranger.heard.kinds.contains(&"Backlog"));
     assert_eq!(node.peers[0].stats().delivered, 1001);
+}
+
+#[test]
+fn a_party_whose_messages_have_started_keeps_no_row() {
+    let node = default_node();
+    let (mut relay, held) = meet(&node, 0);
+    let (before, body) = (node.vat.stats().budget_bytes, Payload::call("keep").bytes);
+    for party in 0..2000_u32 {
+        let content = Content { references: Default::default(), body: Body::Inline(body[..].into()) };
+        let behalf = Behalf::Party(decode(&party.to_le_bytes()).unwrap());
+        let (number, options) = (relay.number, CallOptions { behalf, ..CallOptions::default() });
+        let (after, target) = (After::Nothing, Target::Export(held.export));
+        relay.number += 1;
+        relay.write(
+            &Frame::Call { session: FIRST, number, after, target, asked: None, options, content },
+            false,
+        );
+    }
+    // A link's own rows are counted as its next batch arrives.
+    assert!(relay.send(&node) && relay.send(&node));
+    let kept = node.vat.stats().budget_bytes.saturating_sub(before);
+    assert!(kept < 2000, "{kept} bytes are kept");
 }
