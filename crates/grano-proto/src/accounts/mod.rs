@@ -95,8 +95,9 @@ impl Accounts {
         }
     }
 
+    /// Call it every tick too, or a worker that takes nothing would never learn what the others have.
     #[cold]
-    fn look(&mut self) {
+    pub(crate) fn look(&mut self) {
         self.estimate = self.total();
         self.next_look = self.estimate + LUMP;
     }

@@ -12,6 +12,7 @@ impl<H: Host> Endpoint<H> {
             self.node.directory.lock().expire_offers(now);
             self.node.beacons.lock().forget_older(now, self.node.config.lease / 2);
         }
+        self.accounts.look();
         self.expire_flushes(now);
         let links = self.node.directory.lock().len();
         self.on_each(|link| link.tick(links));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use grano_vat::wire::{
     After, Asked, Barrier, Behalf, Body, CallOptions, Content, Crossing, Descriptor, ExportId, Frame,
-    ObjectId, Target, decode,
+    ObjectId, Target,
 };
 use grano_vat::{Config, ErrorKind, Payload};
 
@@ -162,7 +162,7 @@ fn a_party_whose_messages_have_started_keeps_no_row() {
     let (before, body) = (node.vat.stats().budget_bytes, Payload::call("keep").bytes);
     for party in 0..2000_u32 {
         let content = Content { references: Default::default(), body: Body::Inline(body[..].into()) };
-        let behalf = Behalf::Party(decode(&party.to_le_bytes()).unwrap());
+        let behalf = Behalf::Party(party.into());
         let (number, options) = (relay.number, CallOptions { behalf, ..CallOptions::default() });
         let (after, target) = (After::Nothing, Target::Export(held.export));
         relay.number += 1;
