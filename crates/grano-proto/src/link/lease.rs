@@ -12,7 +12,6 @@ pub struct Terms {
     pub nonce: u128,
     pub lease: Duration,
     pub cert_ttl: Duration,
-    pub upload_window: u8,
     pub process: Option<Process>,
 }
 

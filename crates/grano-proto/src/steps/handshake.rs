@@ -115,7 +115,7 @@ impl<H: Host> Link<H> {
         if self.terms.is_none() && self.is_open() {
             // The first echo gets a whole lease, however long the dialling took.
             self.lease.deliver_until = now + self.node.config.lease;
-            self.terms = Some(Terms { nonce, lease, cert_ttl, upload_window, process });
+            self.terms = Some(Terms { nonce, lease, cert_ttl, process });
             self.lanes.set_upload_window(upload_window.into());
             // Later stamps count only in batches, behind all that was sent before them.
             self.lease.count(Heard { stamp, at: now });
