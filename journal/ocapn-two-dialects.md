@@ -17,6 +17,10 @@ A certificate in one dialect means nothing to a peer of the other, so such an ob
 
 **Listen modes.** grano never shortens a promise to another peer's, so modes 2 and 3 are the same, and a resolver in mode 1 has nothing to hear. It is released at once.
 
+**A wrong answer.** The draft makes every caller listen for shortening. So a peer must answer with a promise when the result has moved to ours or to a third party's, which Endo never does.
+grano gave the caller that promise in place of the value. The suite does not try this, and a model found it by reading the draft. In that dialect a call now waits until such a promise has settled.
+A certificate does not say whether it names an object or a promise, so a result that is a hand-off waits for its withdrawal too. Pipelined calls do not wait.
+
 **Result.** 23 of 24 at the first run. The last was the suite's car factory, which now takes two arguments in place of a list. With the example changed, 24 of 24 in 20 runs of 20.
 Endo's scripts for hand-offs, values and pipelining pass at `1fa6c22`.
 

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use grano_vat::{Responder, Result};
+use grano_vat::{Error, Payload, Responder, Result};
 
 use super::{Command, Session, Violation, references::Exported};
 use crate::{
+    Dialect,
     certificate::Receive,
     dynamic::ResolverObject,
     handle::{Room, not_sent},
@@ -92,11 +93,31 @@ impl Session {
         let resolver = if responder.can_pipeline() {
             Some(self.pipeline(responder, to == Target::Export(BOOTSTRAP)))
         } else {
-            responder.wants_reply().then(|| self.export_resolver(responder, true))
+            responder.wants_reply().then(|| self.export_resolver(self.once_settled(responder), true))
         };
         let call = Op::Deliver { to, args, answer: resolver, resolver };
         let is_bounded = room.is_some() || self.handle.flushing.is_cancelled();
         if is_bounded { self.writer.write_call(self.encode(call), room) } else { self.send(call) }
+    }
+
+    /// In the draft, a result that has moved to another peer's promise is answered with that promise.
+    fn once_settled(&self, responder: Responder) -> Responder {
+        if self.handle.their_key.dialect() != Dialect::Draft {
+            return responder;
+        }
+        let (endpoint, budget) = (self.endpoint.clone(), self.handle.budget.clone());
+        Responder::callback(move |outcome| {
+            let result = outcome.as_ref().ok().and_then(Payload::as_cap);
+            let Some(promise) = result.filter(|cap| endpoint.objects.as_object(cap).is_none()) else {
+                return responder.reply(outcome);
+            };
+            let (settled, charge) = (endpoint.objects.clone().settle(promise.clone()), budget.charge(0));
+            endpoint.spawn(async move {
+                // Any other kind would say that the method did not run, or that its reference is broken.
+                responder.reply(settled.await.map_err(|error| Error::failed(error.message())));
+                drop(charge);
+            });
+        })
     }
 
     pub(super) fn export_resolver(&mut self, responder: Responder, has_answer: bool) -> Position {

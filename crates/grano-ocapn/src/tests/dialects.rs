@@ -65,3 +65,51 @@ async fn an_object_is_handed_off_within_a_dialect_and_relayed_between_two() {
     assert!(certificate.signed.is_signed_by(&carol.their_key));
     assert!(op::position(&give(&daves, daves.session(&host).await).await, IMPORT_OBJECT).is_some());
 }
+
+/// Fulfils the next call with what `result` makes of its arguments.
+async fn fulfil(wire: &mut Wire, result: impl FnOnce(Vec<Syrup>) -> Syrup) {
+    let Op::Deliver { args, resolver: Some(resolver), .. } = wire.next_call().await else {
+        panic!("no call")
+    };
+    wire.tell(resolver, vec![Syrup::symbol("fulfill"), result(args)]).await;
+}
+
+#[tokio::test]
+async fn a_call_whose_result_moves_to_our_own_promise_ends_as_that_does() {
+    let (host, site) = (Host::start().await, Site::new("a").await);
+    let mut wire = draft_session(&site, &host).await;
+    let object = host.import_from(&site, &mut wire).await;
+    for verb in ["fulfill", "break"] {
+        let (promise, resolver) = host.ocapn.promise();
+        let reply = crate::call(&object, vec![promise.into()]);
+        let back = |args: Vec<_>| Target::Export(op::position(&args[0], op::IMPORT_PROMISE).unwrap());
+        fulfil(&mut wire, |args| back(args).to_syrup()).await;
+        wire.fetch("echo").await;
+        crate::send(&resolver, vec![Value::symbol(verb), "late".into()]).unwrap();
+        match (verb, reply.await) {
+            ("fulfill", Ok(Value::Text(text))) => assert_eq!(text, "late"),
+            ("break", Err(error)) => assert_eq!(error.kind(), grano::ErrorKind::Failed),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_whose_result_moves_to_a_third_party_gets_the_value_from_there() {
+    let (host, alices, carols) = (Host::start().await, Site::new("alice").await, Site::new("carol").await);
+    let (mut alice, mut carol) = (draft_session(&alices, &host).await, draft_session(&carols, &host).await);
+    let reply = crate::call(&host.import_from(&alices, &mut alice).await, vec![]);
+    let give = Give::sign(&alice.key, [7; 32], carols.tcp.locator.to_syrup(), alice.their_key, text("gift"));
+    fulfil(&mut alice, |_| give).await;
+    fulfil(&mut carol, |_| text("late")).await;
+    let result = reply.await.unwrap();
+    assert!(matches!(&result, Value::Text(text) if text == "late"), "{result:?}");
+}
+
+#[test]
+fn releases_are_also_read_under_their_singular_labels() {
+    let one = |number: u64| Syrup::List(vec![Syrup::int(number)]);
+    let export = Op::from_syrup(Syrup::record("op:gc-export", [one(7), one(2)]));
+    assert_eq!(export, Some(Op::GcExports(vec![(7, 2)])));
+    assert_eq!(Op::from_syrup(Syrup::record("op:gc-answer", [one(7)])), Some(Op::GcAnswers(vec![7])));
+}
