@@ -267,7 +267,7 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
     for address in &config.advertise {
         builder = builder.advertise(address.to_string());
     }
-    if config.advertise.is_empty() && config.listen.port != 0 {
+    if config.advertises_listen() && config.listen.port != 0 {
         builder = builder.advertise(&config.listen);
     }
     if let Some(takeover) = config.takeover {

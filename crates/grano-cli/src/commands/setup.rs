@@ -73,7 +73,9 @@ pub(super) fn init(folder: &Path, addresses: Vec<Address>, output: Output) -> Ou
 pub(super) fn id(config: &NodeConfig, output: Output) -> Outcome {
     let key = secrets::read_key(&config.key_file)?.public();
     config.check_against(key)?;
-    let id = format_contact(&Contact { key, hints: config.hints() });
+    let mut hints = config.hints();
+    grano::internals::Relays::advertise(&config.relay_tickets()?, &mut hints)?;
+    let id = format_contact(&Contact { key, hints });
     output.show(&json!({ "id": id }), |_| id.clone())
 }
 

@@ -36,3 +36,23 @@ fn a_node_is_reached_through_its_relay_and_then_through_that_ones_keeper_until_t
     servers.run(&format!("-c node{keeper} ticket revoke ops {ticket}")).text();
     assert_ne!(home.run("call plan.ticket read").code, 0);
 }
+
+#[test]
+fn a_guest_needs_no_address_of_its_own_and_its_id_names_its_relay() {
+    let (server, mut home) = (Site::running(1), Site::running(1));
+    server.run("tenant add ops").text();
+    std::fs::write(home.path("node0/relay.ticket"), server.run("ticket mint ops relay default").text())
+        .unwrap();
+    home.stop(0, Signal::TERM);
+    home.set(0, "advertise", "[]");
+    home.set(0, "relays", r#"["relay.ticket"]"#);
+    home.start(0);
+    home.await_ready(0);
+
+    let id = home.run("id").text();
+    assert!(id.trim().ends_with(&format!("@via:{}", server.address(0))), "{id}");
+    assert!(home.run("status --json").text().contains(&format!("{:?}", id.trim())));
+    home.furnish("node0", "carol", "document", "plan");
+    eventually("it has attached", || guests(&server, 0));
+    home.run("call plan.ticket append Relayed.").text();
+}
