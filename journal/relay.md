@@ -63,6 +63,23 @@ These are the longest calls while the relay in use was cut off, in six losses ea
 - The first test of expiry passed with the check taken out, because the idle link ended anyway. It now dials as soon as the guest has heard of the expiry.
 - A relay can meet its guest through another relay. The guest then attaches over that link, and the relay never learns where it is. So a guest treats such a connection as worn out, and dials directly.
 
+## Under faults
+
+A model that had not written the relay ran Python, Node, Chromium and Rust, each behind its own NAT, beside one public node. They handed each other's objects on at random through two relays whose links kept moving among four workers.
+Every call, delivery, revocation and free was logged, and checked against the promises.
+
+| Faults | Calls | Result |
+|---|---|---|
+| One relay killed, paused or restarted; new NAT ports; an outage of 3.9 s; 5% loss | 57,624 | No break, and no violation |
+| Both relays killed or paused; parties killed, paused or cut off | 89,380 | Breaks, and no violation |
+
+Nothing was delivered after a relay's ticket had been revoked or had expired, or its tenant had been removed. These did go wrong:
+
+- A guest whose UDP was blocked attached over TCP, and was told that it could be reached. Attaching now waits for a proved address.
+  The transport looks that up only when asked, since a table of all direct links would cost every node something, and the tick would have added up to 100 ms to each client's start.
+- A `grano` node had to advertise an address of its own, so its tickets led to `127.0.0.1` first. When it was not attached, callers heard only that this address had refused.
+- Small quotas are underused on a path of under a millisecond, and still are. On a loaded machine 4 MB took 24 s at 200,000 bytes a second, 500 kB took 37 s at 20,000, and 100 kB took 91 s at 5,000.
+
 ## Not built
 
 Hole punching, a relay for nodes whose UDP is blocked, and forwarding a train of datagrams in one write. A relay's own throughput has not been measured.

@@ -493,6 +493,7 @@ impl Transport {
             }
         }
         self.handshakes.beacons.review(&self.vat, now);
+        self.switchboard.lock().locate(|link| self.address_of(link));
         self.tidy_if_due(socket, now);
     }
 

@@ -38,6 +38,8 @@ pub struct Guest {
     pub link: LinkId,
     /// Where that link's connection last proved it to be.
     pub address: Option<Address>,
+    /// The last link on which it was found by [`super::Switchboard::is_located`].
+    pub located_on: Option<LinkId>,
     /// Each with when it runs out. A pass is renewed while its link and its host last.
     pub passes: Vec<(Pass, Time)>,
     bytes: [Bucket; 2],
@@ -51,7 +53,7 @@ pub struct Guest {
 impl Guest {
     pub fn new(link: LinkId) -> Self {
         let (address, passes, bytes, dials, paths, paths_by_host, newcomers) = Default::default();
-        Self { link, address, passes, bytes, dials, paths, paths_by_host, newcomers }
+        Self { link, address, located_on: None, passes, bytes, dials, paths, paths_by_host, newcomers }
     }
 
     /// There are none once its tickets have been revoked.

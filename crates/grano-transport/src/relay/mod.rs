@@ -49,6 +49,8 @@ pub struct Switchboard {
     /// The path that each of the relay's own handshakes is for.
     probes: HashMap<ConnectionId, Label>,
     guests_by_ticket: HashMap<String, u32>,
+    /// Guests whose addresses the transport is to look up in its next turn.
+    sought: Vec<Label>,
     totals: Totals,
 }
 
@@ -64,7 +66,7 @@ impl Switchboard {
     pub(crate) fn new(random: [u8; 32]) -> Self {
         let secret = Secret::new(blake3::derive_key("grano relay", &random));
         let (guests, paths, probes, guests_by_ticket, totals) = Default::default();
-        Self { secret, guests, paths, probes, guests_by_ticket, totals }
+        Self { secret, guests, paths, probes, guests_by_ticket, sought: Vec::new(), totals }
     }
 
     pub fn totals(&self) -> Totals {
@@ -89,6 +91,26 @@ impl Switchboard {
         guest.passes.retain(|other| !is_same(other));
         guest.passes.push((pass, now + LINGER));
         Ok(())
+    }
+
+    /// Whether a guest's link is known to have proved an address. One that only TCP or another relay carries has not.
+    ///
+    /// If not, the transport looks in its next turn.
+    pub fn is_located(&mut self, node: PublicKey) -> bool {
+        let label = Label::of_guest(node);
+        let is_located = self.guests.get(&label).is_some_and(|guest| guest.located_on == Some(guest.link));
+        self.sought.extend((!is_located).then_some(label));
+        is_located
+    }
+
+    pub(crate) fn locate(&mut self, address_of: impl Fn(LinkId) -> Option<Address>) {
+        while let Some(label) = self.sought.pop() {
+            if let Some(guest) = self.guests.get_mut(&label)
+                && let Some(address) = address_of(guest.link)
+            {
+                (guest.address, guest.located_on) = (Some(address), Some(guest.link));
+            }
+        }
     }
 
     /// Gives `guest` a path to `node`, which opens once that node has proved to be at `remote`.

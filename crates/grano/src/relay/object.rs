@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use grano_runtime::Driver;
@@ -16,6 +17,9 @@ use crate::{Peer, Result, Trace};
 const MAX_ADDRESSES: usize = 4;
 /// Each takes one of tokio's threads.
 const LOOKUPS: usize = 32;
+/// A new guest's address is awaited for 1 ms and then ever twice as long, 4 s in all. A link that began over TCP
+/// has tried datagrams twice more by then.
+const WAITS: u32 = 12;
 
 /// Makes the nodes that hold its ticket reachable, by forwarding their encrypted datagrams. They are its *guests*.
 ///
@@ -72,7 +76,9 @@ impl Premises {
 #[crate::object]
 impl Relay {
     /// Makes a guest of the caller's node while its link lasts, and returns the key of the relay's own.
-    pub fn attach_guest(&self) -> Result<[u8; 32]> {
+    ///
+    /// It fails while the relay cannot send datagrams to that node.
+    pub async fn attach_guest(&self) -> Result<[u8; 32]> {
         let (guest, vat) = (calling_node()?, self.peer.raw().vat());
         let link =
             vat.links().open_link(&guest).ok_or_else(|| Error::failed("the caller has no link here"))?;
@@ -80,6 +86,11 @@ impl Relay {
         let host = Arc::downgrade(self.peer.raw());
         let pass = Pass { ticket: grant.to_string(), limits: self.limits, gates: turn::gates(), host };
         self.network.switchboard.lock().attach(vat.now(), guest, link, pass)?;
+        let mut waits = (0..WAITS).map(|step| Duration::from_millis(1 << step));
+        while !self.network.switchboard.lock().is_located(guest) {
+            let why = "no datagram has come straight from this node, so its UDP may be blocked";
+            tokio::time::sleep(waits.next().ok_or_else(|| Error::failed(why))?).await;
+        }
         Ok(vat.key().0)
     }
 

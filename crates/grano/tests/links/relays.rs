@@ -8,7 +8,7 @@ use grano::{Bytes, Contact, ErrorKind, Grant, Node, NodeBuilder, Peer, Ref, Rela
 
 use crate::machine::{firewall, on_own_machine, run};
 use crate::nat::{build_internet, map_ports, start_at_home};
-use crate::support::{Mirror, Site, case, secs};
+use crate::support::{Mirror, Site, case, nobody_at, secs};
 
 struct Server {
     site: Site,
@@ -233,6 +233,36 @@ fn a_relay_dials_only_for_its_guests_and_only_where_its_policy_allows() {
         }
         let error = dial(&Site::at("203.0.113.2:0", host()).await?, "203.0.113.3:7000").await.unwrap_err();
         assert!(error.message().contains("only a relay's guests"), "{error}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_guest_whose_udp_is_blocked_is_told_so_until_it_can_be_reached() {
+    on_own_machine(async {
+        build_internet();
+        let relay = Server::at("203.0.113.1:7000", "default").await?;
+        firewall("ip saddr 192.0.2.1 meta l4proto udp drop");
+        let carol = start_at_home(1, relay.guest()).await?;
+        let error = carol.node.relayed().await.unwrap_err();
+        assert!(error.message().contains("UDP"), "{error}");
+
+        run("nft flush ruleset");
+        while carol.node.relayed().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        start_at_home(2, host()).await?.dial(&carol.node.contact()).await
+    });
+}
+
+#[test]
+fn the_error_for_an_absent_guest_names_its_relays_beside_its_own_address() {
+    on_own_machine(async {
+        let _relay = Server::at("127.0.0.1:7000", "default").await?;
+        let absent = nobody_at(["127.0.0.2".into(), "via:127.0.0.1".into()]);
+        let error = Site::start().await?.dial(&absent).await.unwrap_err();
+        let says = |words| error.message().contains(words);
+        assert!(says("attached to none of its relays") && says("127.0.0.2:7000"), "{error}");
         Ok(())
     });
 }
