@@ -44,7 +44,17 @@ A machine that is resumed from a snapshot of its memory (13.4) keeps its run too
 So each post also has a *stamp*, its time of writing, which rises within a stream, and names the stamp before it. A repeat is a post whose stamp is not above the receiver's latest, which no clock can make run twice.
 The answer names that latest stamp, and a sender that never wrote it knows that it has gone back, and lists the post. With a right clock new posts run. With one that is behind they are listed.
 A hash for each post in the window would tell those apart too, at up to 2 KiB in each receipt. A flag for a first copy fails once that copy is lost, as it would be on a resumed machine's dead link.
-One case is left: the clock is behind, and the node restarts again before it reaches the receiver. Its posts then look like a backup's, and are taken to have run.
+
+At first only the term that wrote a post made that check, so that a backup's posts would not be listed. That left one silent loss: the clock is behind, and the node restarts again before it reaches the receiver.
+Staged, it lost two posts of three in silence, and then blamed a restore of the receiver. Such a post and a backup's look the same to both sides: each follows a post that ran, and the receiver's latest is one that the sender lacks.
+
+| Option | Verdict |
+|---|---|
+| Trust the numbers only after a restore that the node knows of | A backup or a copy of the resumed machine would still lose them. Not built. |
+| Check in every term, against the round's posts | Delivered posts are deleted late, so after a plain crash the latest can lie a round ahead, and hundreds that ran would be listed. Not built. |
+| The answer names the latest post's number too, and the sender looks it up in its queue | Chosen. A few bytes in each answer, and one read in a round of repeats. |
+
+The price: after a restore, a stream's posts in the backup are listed as unknown if the same term delivered later ones. Those are its backlog, and up to 5 s of delivered posts.
 
 ## A refund that never came
 

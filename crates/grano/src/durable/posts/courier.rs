@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use super::failures::{self, Tries, is_final};
 use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
-use super::receipts::{Envelope, Fate, Verdict, verdict_in};
+use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
 use super::rows::{self, Letter, Run};
 use crate::durable::records;
 use crate::durable::saved_refs::Handle;
@@ -145,16 +145,16 @@ impl<'a> Courier<'a> {
             let call = || receiver.call(sealed(LETTER, &envelope));
             if letter.is_for_share { peer.raw().enter_for_share(call) } else { peer.raw().enter(call) }
         };
-        let mut outcomes = Vec::new();
+        let (mut outcomes, mut checked, mut has_gone_back) = (Vec::new(), None, false);
         for reply in Vec::from_iter(letters.iter().map(send)) {
             let early = || Error::overloaded("an earlier post has yet to arrive");
             let (Verdict { fate, missing }, latest) = match reply.await.and_then(verdict_in) {
                 Ok(Some(verdict)) => verdict,
                 other => return Ok((outcomes, Some(other.err().unwrap_or_else(early)))),
             };
-            // After a restart, a letter that is behind the receiver is one of a backup's, and its number holds.
-            let has_gone_back = letters[0].1.run.mark == self.worker.term.mark
-                && letters.binary_search_by_key(&latest, |(_, letter)| letter.stamp).is_err();
+            if checked.replace(latest) != Some(latest) {
+                has_gone_back = !self.holds(letters, latest).await?;
+            }
             let outcome = match fate {
                 _ if has_gone_back => Err(forgotten()),
                 Fate::Ran => Ok(()),
@@ -166,6 +166,20 @@ impl<'a> Courier<'a> {
             outcomes.push((outcome, missing));
         }
         Ok((outcomes, None))
+    }
+
+    /// Whether `id` is one of these letters, or waits behind them. Letters are deleted in order, so only a sender
+    /// that has gone back lacks one that is later than those.
+    async fn holds(&self, letters: &Letters, id: LetterId) -> Result<bool> {
+        let (start, first) = &letters[0];
+        let Some(ahead) = id.number.checked_sub(first.number) else { return Ok(false) };
+        if letters.binary_search_by_key(&id.stamp, |(_, letter)| letter.stamp).is_ok() {
+            return Ok(true);
+        }
+        let (term, key) =
+            (self.worker.term.clone(), self.worker.keys.letter(&self.to, start.saturating_add(ahead)));
+        let letter = self.worker.tenant.services().blocking(move || term.read::<Letter>(&key)).await?;
+        Ok(letter.is_some_and(|it| (it.run, it.stamp) == (first.run, id.stamp)))
     }
 
     /// Anything but a plain success is saved before the next round, which lets the receiver forget it.

@@ -90,9 +90,10 @@ fn take_letter(
         Arrival::Early => return answer(None),
     };
     desk.borrow_mut().access = Some(access);
-    let verdict = receipt.give(envelope.call.map_or(Ok(Fate::Withdrawn), |call| Fate::of(run(&call)))?);
+    let verdict =
+        receipt.give(envelope.call.as_ref().map_or(Ok(Fate::Withdrawn), |call| Fate::of(run(call)))?);
     desk.borrow_mut().cause = Some(Box::new(Cause::Letter(*receipt)));
-    answer(Some((verdict, envelope.stamp)))
+    answer(Some((verdict, envelope.id())))
 }
 
 fn take_alarm(

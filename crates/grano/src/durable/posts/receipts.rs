@@ -93,8 +93,15 @@ impl Fate {
     }
 }
 
-/// With the stamp of the run's latest letter. If its sender never wrote that one, the verdict may be another letter's.
-pub(super) type Answer = (Verdict, Stamp);
+/// Names a letter within its run.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct LetterId {
+    pub number: u64,
+    pub stamp: Stamp,
+}
+
+/// With the run's latest letter. If its sender does not hold that one, the verdict may be another letter's.
+pub(super) type Answer = (Verdict, LetterId);
 
 /// It is `None` for an envelope that has come before its turn.
 pub(super) fn answer(verdict: Option<Answer>) -> Result<Payload> {
@@ -137,25 +144,27 @@ impl Progress {
 }
 
 impl Receipts {
-    fn answer_to(&self, &Envelope { run, number, stamp, .. }: &Envelope) -> Option<Answer> {
+    fn answer_to(&self, envelope: &Envelope) -> Option<Answer> {
+        let Envelope { run, number, stamp, .. } = *envelope;
         let Some(Progress { next, latest, unusual, known_from }) = self.0.get(&run) else {
             let is_too_old = self.0.range(run..).count() == MAX_RUNS;
-            return is_too_old.then_some((Verdict { fate: Fate::Forgotten, missing: 0 }, stamp));
+            return is_too_old.then_some((Verdict { fate: Fate::Forgotten, missing: 0 }, envelope.id()));
         };
         let fate = if (*known_from..*next).contains(&number) { Fate::Ran } else { Fate::Forgotten };
         let verdict = || unusual.get(&number).cloned().unwrap_or(Verdict { fate, missing: 0 });
-        (stamp <= *latest).then(|| (verdict(), *latest))
+        (stamp <= *latest).then(|| (verdict(), LetterId { number: next - 1, stamp: *latest }))
     }
 
     /// Takes a run's progress out. A new run goes on from the one before it, or from `first` if its sender has gone back.
     fn take(&mut self, run: Run, first: u64) -> Progress {
         self.0.remove(&run).unwrap_or_else(|| {
-            let next = self.0.range(..run).next_back().map_or(0, |(_, before)| before.next.min(first));
+            let before = self.0.range(..run).next_back();
+            let (next, latest) = before.map(|(_, it)| (it.next.min(first), it.latest)).unwrap_or_default();
             self.0.values_mut().for_each(|other| other.forget_before(u64::MAX));
             if self.0.len() == MAX_RUNS {
                 self.0.pop_first();
             }
-            Progress { next, ..Progress::default() }
+            Progress { next, latest, known_from: next, ..Progress::default() }
         })
     }
 }
@@ -178,6 +187,10 @@ pub(super) enum Arrival {
 }
 
 impl Envelope {
+    pub fn id(&self) -> LetterId {
+        LetterId { number: self.number, stamp: self.stamp }
+    }
+
     pub fn arrive(&self, Outbox { term, tenant, name, .. }: &Outbox, pages: &Pages) -> Result<Arrival> {
         let secret = Secret(self.secret);
         let all = tenant.space.receipts(secret.digest().0);
@@ -277,7 +290,7 @@ impl Tenant {
             tenant.check_hidden(&term, &Secret(secret))?;
             let withdrawn = Verdict { fate: Fate::Withdrawn, missing: 0 };
             let verdict =
-                receipts.and_then(|it| it.answer_to(&envelope)).unwrap_or((withdrawn, envelope.stamp));
+                receipts.and_then(|it| it.answer_to(&envelope)).unwrap_or((withdrawn, envelope.id()));
             if tenant.group.is_leased(&term) { answer(Some(verdict)) } else { Err(moved()) }
         };
         let withdraw = move |call: Payload| {

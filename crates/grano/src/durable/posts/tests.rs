@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use grano_ledger::Batch;
+use tempfile::{TempDir, tempdir};
 use tokio::time::sleep;
 
+use super::receipts::WINDOW;
 use crate::durable::group::Tenant;
 use crate::testing::Network;
-use crate::{ErrorKind, Node, Ref, Result, SavedRef};
+use crate::{ErrorKind, Node, Peer, Ref, Result, SavedRef};
 
 #[derive(Default, crate::Data)]
 struct Till {
@@ -30,54 +32,121 @@ impl Till {
     }
 }
 
-/// Pays 1 before the snapshot, 2 and 3 after it, 4 to 6 once resumed, and 7 much later.
-/// Returns those that were taken, and those that are listed as unknown.
-async fn resume(is_clock_put_back: bool) -> Result<(Vec<u8>, Vec<u8>)> {
-    let network = Network::new();
-    let start = || network.node(Node::builder().temporary().saved::<Till>().allow_saved_refs::<Till>());
-    let nodes = [start().await?, start().await?];
-    let (carol, dave) = (nodes[0].peer("carol").await?, nodes[1].peer("dave").await?);
+async fn start(network: &Network, folder: &TempDir) -> Result<(Node, Peer)> {
+    let node = network
+        .node(Node::builder().data_dir(folder.path()).saved::<Till>().allow_saved_refs::<Till>())
+        .await?;
+    let peer = node.peer("owner").await?;
+    Ok((node, peer))
+}
+
+/// Returns Dave's till, which Carol's pays.
+async fn link(carol: &Peer, dave: &Peer) -> Result<Ref<Till>> {
     let receiver = dave.create("till", Till::default()).await?;
     let next = Ref::save(&carol.open(dave.mint::<Till>("till").outright().await?.ticket())).await?;
     carol.create("till", Till { taken: Vec::new(), next: Some(next) }).await?;
-    let pay = async |amounts: &[u8]| {
-        carol.load::<Till>("till").await?.pay(amounts.to_vec()).await?;
-        // The sender leaves memory meanwhile, so that its records are all there is of it.
-        sleep(Duration::from_secs(60)).await;
-        Result::<()>::Ok(())
-    };
-    pay(&[1]).await?;
+    Ok(receiver)
+}
 
-    let (tenant, mut snapshot, date) = (Tenant::of(&carol)?, Batch::new(), network.date(&nodes[0]));
-    let term = tenant.serving().await?;
-    for row in term.scan(tenant.space.all().to_vec()) {
+async fn pay(carol: &Peer, amounts: &[u8]) -> Result<()> {
+    carol.load::<Till>("till").await?.pay(amounts.to_vec()).await?;
+    // The sender leaves memory meanwhile, so that its records are all there is of it.
+    sleep(Duration::from_secs(60)).await;
+    Ok(())
+}
+
+/// A write that puts her records back.
+async fn snapshot(carol: &Peer) -> Result<Batch> {
+    let (tenant, mut snapshot) = (Tenant::of(carol)?, Batch::new());
+    for row in tenant.serving().await?.scan(tenant.space.all().to_vec()) {
         let (key, value) = row?;
         snapshot.put(&[tenant.space.all(), &key].concat(), &value);
     }
+    Ok(snapshot)
+}
+
+#[derive(PartialEq)]
+enum Resumed {
+    OnTime,
+    Behind,
+    /// Before it reaches the receiver.
+    BehindAndRestarted,
+}
+
+/// Pays 1 before the snapshot, 2 and 3 after it, 4 to 6 once resumed, and 7 much later.
+/// Returns those that were taken, and those that are listed as unknown.
+async fn resume(how: Resumed) -> Result<(Vec<u8>, Vec<u8>)> {
+    let (network, folders) = (Network::new(), [tempdir().unwrap(), tempdir().unwrap()]);
+    let (mut sender, mut carol) = start(&network, &folders[0]).await?;
+    let (receivers_node, dave) = start(&network, &folders[1]).await?;
+    let receiver = link(&carol, &dave).await?;
+    pay(&carol, &[1]).await?;
+
+    let (snapshot, date) = (snapshot(&carol).await?, network.date(&sender));
     sleep(Duration::from_secs(10)).await;
-    pay(&[2, 3]).await?;
-    term.write(snapshot)?.await?;
-    if is_clock_put_back {
-        network.set_date(&nodes[0], date);
+    pay(&carol, &[2, 3]).await?;
+    Tenant::of(&carol)?.serving().await?.write(snapshot)?.await?;
+    if how != Resumed::OnTime {
+        network.set_date(&sender, date);
     }
-    pay(&[4, 5, 6]).await?;
-    pay(&[7]).await?;
+    if how == Resumed::BehindAndRestarted {
+        network.cut(&sender, &receivers_node);
+        pay(&carol, &[4, 5, 6]).await?;
+        sender.close().await;
+        network.heal();
+        (sender, carol) = start(&network, &folders[0]).await?;
+    } else {
+        pay(&carol, &[4, 5, 6]).await?;
+    }
+    pay(&carol, &[7]).await?;
 
     let failed = carol.failed_posts(None, 10).await?;
     assert!(failed.iter().all(|it| it.error.kind() == ErrorKind::OutcomeUnknown));
     let mut listed = Vec::from_iter(failed.iter().map(|it| it.arguments[0].to::<u8>().unwrap()));
     listed.sort_unstable();
+    sender.close().await;
     Ok((receiver.taken().await?, listed))
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_resumed_senders_new_posts_run() -> Result<()> {
-    assert_eq!(resume(false).await?, (vec![1, 2, 3, 4, 5, 6, 7], vec![]));
+    assert_eq!(resume(Resumed::OnTime).await?, (vec![1, 2, 3, 4, 5, 6, 7], vec![]));
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
 async fn they_are_listed_while_its_clock_is_behind_its_originals_last_post() -> Result<()> {
-    assert_eq!(resume(true).await?, (vec![1, 2, 3, 7], vec![4, 5, 6]));
+    assert_eq!(resume(Resumed::Behind).await?, (vec![1, 2, 3, 7], vec![4, 5, 6]));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn they_are_listed_though_it_restarts_before_it_has_sent_them() -> Result<()> {
+    assert_eq!(resume(Resumed::BehindAndRestarted).await?, (vec![1, 2, 3, 7], vec![4, 5, 6]));
+    Ok(())
+}
+
+/// Delivered letters are deleted late, so the receiver's latest may lie beyond a restarted sender's first round.
+#[tokio::test(start_paused = true)]
+async fn a_sender_that_only_restarts_lists_none_however_far_its_receiver_is_ahead() -> Result<()> {
+    let (network, folders) = (Network::new(), [tempdir().unwrap(), tempdir().unwrap()]);
+    let (sender, carol) = start(&network, &folders[0]).await?;
+    let (receivers_node, dave) = start(&network, &folders[1]).await?;
+    let receiver = link(&carol, &dave).await?;
+    network.cut(&sender, &receivers_node);
+    for _ in 0..3 {
+        pay(&carol, &[1; WINDOW]).await?;
+    }
+    let undeleted = snapshot(&carol).await?;
+    network.heal();
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(receiver.taken().await?.len(), 3 * WINDOW);
+    Tenant::of(&carol)?.serving().await?.write(undeleted)?.await?;
+    sender.close().await;
+
+    let (_sender, carol) = start(&network, &folders[0]).await?;
+    pay(&carol, &[2]).await?;
+    assert_eq!(receiver.taken().await?[3 * WINDOW..], [2]);
+    assert!(carol.failed_posts(None, 1).await?.is_empty());
     Ok(())
 }
