@@ -21,3 +21,7 @@ A list is named after its table's checksum, since ids can be used again after a 
 **Cost.** Each new table is read once more, from the page cache. The list takes about 5 bytes a key, and whatever that key does not share with the one before.
 
 **Limit.** If a list is lost together with a block, or the block was damaged before the list was written, the salvage still goes by the range.
+
+**Posts.** A salvage did nothing about a sender's records, so it also lost posts that were in sound blocks, and its log named no tenant for them. Each was staged by losing one row.
+Without its row in the timetable, an alarm never rang. Without its stream's row, an object numbered new posts from 0 and wrote them over those that waited. Without its counts, it had rung more alarms than it had set, and could set no more.
+All three follow from the posts and alarms themselves, so the salvage rebuilds them for each tenant that has lost anything. Setting the sender aside, as for a lost row of its state, would have been shorter, but gives up sound data.

@@ -16,11 +16,11 @@ use super::{ledger_error, state};
 
 const BATCH_BYTES: usize = 1 << 20;
 
-struct Loss<'a> {
-    term: &'a LeaderTerm,
+pub(super) struct Loss<'a> {
+    pub term: &'a LeaderTerm,
     /// In the order of their starts, and of their ends.
     ranges: Vec<Range<Vec<u8>>>,
-    batch: Batch,
+    pub batch: Batch,
 }
 
 pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
@@ -29,7 +29,13 @@ pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
         return Ok(());
     }
     let ranges = marks.iter().map(|(_, value)| lost_range(value).map_err(ledger_error));
-    let mut ranges: Vec<_> = ranges.collect::<Result<_>>()?;
+    let mut batch = settle_ranges(term, ranges.collect::<Result<_>>()?).await?;
+    marks.iter().for_each(|(number, _)| batch.delete(&[LOST, number].concat()));
+    term.write(batch)?.await
+}
+
+/// Returns what is left to write.
+pub(super) async fn settle_ranges(term: &LeaderTerm, mut ranges: Vec<Range<Vec<u8>>>) -> Result<Batch> {
     ranges.sort_by(|a, b| a.start.cmp(&b.start));
     ranges.dedup_by(|inner, outer| inner.end <= outer.end);
     let mut loss = Loss { term, ranges, batch: Batch::new() };
@@ -54,7 +60,11 @@ pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
                 loss.erase(index).await?;
             }
         }
+        if loss.touches_posts(space) {
+            tracing::warn!(?tenant, "the salvage may have lost posts, alarms or calls' keys of a tenant");
+        }
         loss.settle_objects(space).await?;
+        loss.settle_posts(space).await?;
         tenants.push(host);
     }
     // Only now, since one tenant's index has the children that are another's.
@@ -63,12 +73,11 @@ pub(super) async fn settle(term: &LeaderTerm) -> Result<()> {
             generation.max(loss.settle_grants(host).await? + term.arrival(&host)?.ledgers_generation);
     }
     loss.batch.put(records::GENERATION, &records::to_bytes(&generation));
-    marks.iter().for_each(|(number, _)| loss.batch.delete(&[LOST, number].concat()));
-    term.write(loss.batch)?.await
+    Ok(loss.batch)
 }
 
 impl Loss<'_> {
-    fn touches(&self, prefix: &[u8]) -> bool {
+    pub fn touches(&self, prefix: &[u8]) -> bool {
         let next = self.ranges.get(self.ranges.partition_point(|lost| *lost.end <= *prefix));
         next.is_some_and(|lost| *lost.start < *prefix || lost.start.starts_with(prefix))
     }
@@ -132,7 +141,7 @@ impl Loss<'_> {
         Ok(())
     }
 
-    async fn erase(&mut self, prefix: Vec<u8>) -> Result<()> {
+    pub async fn erase(&mut self, prefix: Vec<u8>) -> Result<()> {
         for record in self.term.scan(prefix.clone()) {
             self.batch.delete(&[&prefix[..], &record?.0].concat());
             self.make_room().await?;
@@ -140,7 +149,7 @@ impl Loss<'_> {
         Ok(())
     }
 
-    async fn make_room(&mut self) -> Result<()> {
+    pub async fn make_room(&mut self) -> Result<()> {
         if self.batch.size() >= BATCH_BYTES {
             self.term.write(std::mem::replace(&mut self.batch, Batch::new()))?.await?;
         }

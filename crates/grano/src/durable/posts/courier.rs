@@ -39,7 +39,7 @@ pub(super) struct Courier<'a> {
     tries: Tries,
 }
 
-/// Letters of one run, in order, with their positions.
+/// Letters of one run, in order and with no gap, and their positions.
 type Letters = [(u64, Letter)];
 
 /// What became of a letter, and how many before it are missing.
@@ -72,7 +72,9 @@ impl<'a> Courier<'a> {
             |(key, row): (Vec<u8>, Vec<u8>)| Ok((rows::leading_number(&key)?, records::from_bytes(&row)?));
         let reading = move || page(rows).map(|row| row.and_then(read)).collect();
         let mut letters: Vec<(u64, Letter)> = self.worker.tenant.services().blocking(reading).await?;
-        letters.truncate(letters.partition_point(|(_, letter)| letter.run == letters[0].1.run));
+        // A salvage can leave gaps among the positions.
+        let round = letters.chunk_by(|one, next| one.1.run == next.1.run && one.0 + 1 == next.0).next();
+        letters.truncate(round.map_or(0, Letters::len));
         Ok(letters)
     }
 

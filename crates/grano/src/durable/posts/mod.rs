@@ -18,6 +18,7 @@ mod office;
 mod opening;
 mod receipts;
 mod rows;
+mod salvage;
 #[cfg(test)]
 mod tests;
 mod waiting;

@@ -178,7 +178,7 @@ impl Keys {
     }
 
     pub fn alarms(&self) -> Vec<u8> {
-        [self.space.all(), b"a", &self.sender].concat()
+        [&alarms(self.space)[..], &self.sender].concat()
     }
 
     pub fn alarm(&self, id: AlarmId) -> Vec<u8> {
@@ -210,6 +210,10 @@ impl Keys {
 
 pub(super) fn letters(space: Space) -> Vec<u8> {
     [space.all(), b"w"].concat()
+}
+
+pub(super) fn alarms(space: Space) -> Vec<u8> {
+    [space.all(), b"a"].concat()
 }
 
 pub(super) fn timetable(space: Space) -> Vec<u8> {

@@ -1,4 +1,5 @@
-//! A sender that is resumed from a snapshot of its memory: its records go back, and its term goes on.
+//! Senders whose records change under them. When one is resumed from a snapshot of its memory, they go back while its
+//! term goes on. After a salvage, some are missing.
 
 use std::time::Duration;
 
@@ -8,8 +9,11 @@ use tokio::time::sleep;
 
 use super::receipts::WINDOW;
 use crate::durable::group::Tenant;
+use crate::durable::salvage::settle_ranges;
 use crate::testing::Network;
 use crate::{ErrorKind, Node, Peer, Ref, Result, SavedRef};
+
+const LATER: Duration = Duration::from_secs(200);
 
 #[derive(Default, crate::Data)]
 struct Till {
@@ -21,6 +25,10 @@ struct Till {
 impl Till {
     pub fn pay(&mut self, amounts: Vec<u8>) -> Result<()> {
         amounts.into_iter().try_for_each(|it| self.next.as_ref().unwrap().post().take(it).send())
+    }
+
+    pub fn pay_later(&mut self, amount: u8) -> Result<()> {
+        self.next.as_ref().unwrap().post().take(amount).after(LATER).send()
     }
 
     pub fn take(&mut self, amount: u8) {
@@ -148,5 +156,59 @@ async fn a_sender_that_only_restarts_lists_none_however_far_its_receiver_is_ahea
     pay(&carol, &[2]).await?;
     assert_eq!(receiver.taken().await?[3 * WINDOW..], [2]);
     assert!(carol.failed_posts(None, 1).await?.is_empty());
+    Ok(())
+}
+
+/// Payments 1 to 3 wait as letters and 5 as an alarm, when the middle row of this kind is lost. Then it pays 4, and 6 by an alarm.
+async fn taken_after_losing(kind: &[u8]) -> Result<Vec<u8>> {
+    let (network, folders) = (Network::new(), [tempdir().unwrap(), tempdir().unwrap()]);
+    let (sender, carol) = start(&network, &folders[0]).await?;
+    let (receivers_node, dave) = start(&network, &folders[1]).await?;
+    link(&carol, &dave).await?;
+    receivers_node.close().await;
+    carol.load::<Till>("till").await?.pay_later(5).await?;
+    pay(&carol, &[1, 2, 3]).await?;
+
+    let tenant = Tenant::of(&carol)?;
+    let (term, prefix) = (tenant.serving().await?, [tenant.space.all(), kind].concat());
+    let rows: Vec<_> = term.scan(prefix.clone()).collect::<Result<_>>()?;
+    let (key, mut loss) = ([&prefix[..], &rows[rows.len() / 2].0].concat(), Batch::new());
+    loss.delete(&key);
+    term.write(loss)?.await?;
+    let lost = key.clone()..[key, vec![0]].concat();
+    term.write(settle_ranges(&term, vec![lost]).await?)?.await?;
+    sender.close().await;
+
+    let (_sender, carol) = start(&network, &folders[0]).await?;
+    pay(&carol, &[4]).await?;
+    let (_receivers_node, dave) = start(&network, &folders[1]).await?;
+    sleep(LATER).await;
+    carol.load::<Till>("till").await?.pay_later(6).await?;
+    sleep(2 * LATER).await;
+    assert!(carol.waiting_posts(None, 1).await?.is_empty());
+    dave.load::<Till>("till").await?.taken().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_letters_outlive_a_salvage_that_loses_their_stream() -> Result<()> {
+    assert_eq!(taken_after_losing(b"n").await?, [1, 2, 3, 4, 5, 6]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn they_outlive_one_that_loses_a_letter_between_them() -> Result<()> {
+    assert_eq!(taken_after_losing(b"w").await?, [1, 3, 4, 5, 6]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alarm_rings_though_a_salvage_has_lost_the_timetable() -> Result<()> {
+    assert_eq!(taken_after_losing(b"t").await?, [1, 2, 3, 4, 5, 6]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn alarms_can_be_set_though_a_salvage_has_lost_their_counts() -> Result<()> {
+    assert_eq!(taken_after_losing(b"b").await?, [1, 2, 3, 4, 5, 6]);
     Ok(())
 }
