@@ -53,8 +53,9 @@ The vat was sorted into folders in the same hours, which moved its inlining. A l
 | A lock for each link, and each worker's own accounts | 12,123 | 7,645 | 74,333 | 36,219 | 5,052 |
 | A start keeps its message's counts, and a session is one pointer away | 11,747 | 7,428 | 73,211 | 35,387 | 5,057 |
 | Errands and piped messages are moved less | 11,795 | 7,412 | 72,749 | 35,301 | 5,033 |
+| With the vat's workers, which came beside this | 11,991 | 7,535 | 73,813 | 35,842 | 5,031 |
 
-A share is still 4.6% dearer. It has five errands, and by the profile about 1,400 instructions go to queueing and carrying them, 800 to its message's place in the lane, and 1,000 to allocating and copying.
+The links alone make a share 4.6% dearer. It has five errands, and by the profile about 1,400 instructions go to queueing and carrying them, 800 to its message's place in the lane, and 1,000 to allocating and copying.
 A send with credit could be certified before it is numbered, as a piped one is. That might save half, but would be a second way to do one thing, and was not built.
 What several workers gain is in `workers.md`.
 
@@ -70,3 +71,5 @@ What several workers gain is in `workers.md`.
 - "Fewer look-ups cannot fail a test of step lengths." They did: the look-ups had been hiding that a large index grows a 64th at a time. It now has 256 parts.
 - "Removing the look-ups will pay for the locks." It does for a call, and not for a share.
 - Nesting the links a few types deeper took programs past the compiler's recursion limit when it proves that a reference is `Send`. That proof now ends at `Cap`.
+- "The simulator's removal of `BoundPatience` is caught." It was, by one seed in 27,000, and after this round's changes by none of 50,000. A node that sticks to its worst lag did not help, and nor did an outage amid a transfer: a heartbeat or a new dial saved the link each time.
+  The rule's real effect is on time, so `strain.rs` now loses one call and requires its repair before a heartbeat. The second seed catches the removal.

@@ -19,6 +19,7 @@ mod program;
 mod scenario;
 mod shadow;
 mod sharing;
+mod strain;
 mod summary;
 mod thing;
 mod threads;

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::actions::{Action, FAULTS, MTUS, PATH_CHANGES, Run, WORK};
 use crate::summary::Summary;
-use crate::{Carrier, Climate, Setup, Sharing, Weather, World, heist, meeting, polls};
+use crate::{Carrier, Climate, Setup, Sharing, Weather, World, heist, meeting, polls, strain};
 
 /// A seed that broke a promise.
 #[derive(Debug)]
@@ -57,7 +57,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     })?;
     Ok(match seed % 4 {
         0 => summary + run_sharing_seed(seed, trace)?,
-        1 => summary + judge(seed, || polls::play(seed, trace))?,
+        1 => summary + judge(seed, || polls::play(seed, trace))? + judge(seed, || strain::play(seed, trace))?,
         2 => summary + run_heist_seed(seed, trace)?,
         _ => summary + run_holds_seed(seed, trace)? + judge(seed, || meeting::play(seed, trace))?,
     })
