@@ -21,6 +21,10 @@ The plan was to scope a key to the whole path of grants. But another node's gate
 Using the grants that happen to be known here is worse than using fewer: a takeover or a move changes which those are, and the repeat would then run.
 So the scope is the host's own grant. Guests behind one folder share it. One who guesses another's key can get that call refused, or with its exact arguments make it early and see its result. She cannot make it vanish unnoticed.
 
+At first that grant was `grano::grant()`, which a forward keeps and a method's own call does not. So behind a facet that awaited a check before it paid, all tickets had one set of keys:
+Bob's `pay("rent", 5)` paid nothing, and returned Alice's balance. Such a call already inherited its method's membranes, for `access()`. Going by those was the first try, but they lack a first-contact ticket, and are absent if the caller works for some other peer's share, so her repeat could run. A call now inherits the grant itself.
+Refusing a keyed call whose caller is unknown was rejected, since a one-way message would then be lost in silence.
+
 A receipt holds no reference. One that did would lack the gates of whoever repeated the call.
 
 ## Retrying

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use grano::testing::Network;
-use grano::{Data, ErrorKind, Fleet, Forward, Node, Peer, Ref, Result, Ticket, Trace};
+use grano::{Data, ErrorKind, Fleet, Forward, Node, Peer, Ref, Reply, Result, Ticket, Trace};
 use tokio::time::sleep;
 
 use crate::sites::Site;
@@ -41,6 +41,25 @@ struct Card(Ref<Purse>);
 impl Card {
     pub fn spend(&self, key: String, amount: u64) -> Forward<u64> {
         self.0.forward().spend(key, amount)
+    }
+
+    pub async fn look_and_spend(&self, key: String, amount: u64) -> Result<u64> {
+        self.0.runs().await?;
+        self.0.spend(key, amount).await
+    }
+
+    pub fn spend_by_another(&self, key: String, amount: u64) -> Reply<u64> {
+        Reply::later(Ref::new(Card(self.0.clone())).look_and_spend(key, amount))
+    }
+}
+
+#[derive(Trace)]
+struct Agent(Ref<Card>);
+
+#[grano::object]
+impl Agent {
+    pub async fn pay_rent(&self) -> Result<u64> {
+        self.0.look_and_spend("rent", 1).await
     }
 }
 
@@ -110,6 +129,24 @@ async fn a_key_is_one_grants_for_one_message_and_for_thirty_days() -> Result<()>
         bank.network.set_date(&bank.node, bank.network.date(&bank.node) + Duration::from_secs(days * 86_400));
         sleep(Duration::from_secs(130)).await;
         assert_eq!(bank.spend(&hers, "rent", 5).await?, total);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_is_its_callers_however_a_facet_passes_it_on() -> Result<()> {
+    let bank = Bank::new().await?;
+    let carol = bank.node.peer("carol").await?;
+    let mint = || carol.mint::<Card>("purse");
+    for (mint, total) in [mint(), mint(), mint().first_contact(), mint().first_contact()].into_iter().zip(1..)
+    {
+        let card = bank.alice.open::<Card>(mint.outright().await?.ticket());
+        assert_eq!(card.look_and_spend("rent", 1).await?, total);
+        assert_eq!(card.spend_by_another("rent", 1).await?, total);
+        assert_eq!(card.spend("rent", 1).await?, total);
+        // Now she works for a share of her own, which the bank does not know.
+        let (lent, _revoker) = bank.alice.host(Agent(card.await?)).revocable()?;
+        assert_eq!(lent.pay_rent().await?, total);
     }
     Ok(())
 }

@@ -11,7 +11,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use grano_ledger::Batch;
-use grano_vat::{Error, Payload, Result};
+use grano_vat::{Error, Payload, Result, turn};
 use serde::{Deserialize, Serialize};
 
 use super::drafts::Desk;
@@ -71,7 +71,8 @@ impl FirstCall {
         let look = |desk: &mut Desk| {
             let Outbox { term, tenant, name, .. } = &*desk.outbox;
             // Only this tenant's grant has a name that no restart or move changes, and that is known here.
-            let call = hash(&records::to_bytes(&(name, crate::grant().map(|id| id.0), key)));
+            let grant = turn::callers_grant().and_then(crate::GrantId::of_gate_tag);
+            let call = hash(&records::to_bytes(&(name, grant.map(|id| id.0), key)));
             let recent = desk.books.pages().keyed.0.get(&call).cloned();
             Ok((
                 call,
