@@ -15,6 +15,7 @@ One call is under way at a time, so a stream carries 1 MiB for each round trip: 
 The first item takes two round trips, because a result that is a stream cannot be piped on.
 
 The object is made only when the stream is sent, and takes the gates of the call that sends it. A first-contact ticket adds none by itself, and a saved object's own gate comes along, so its streams break when it moves.
+That missed a facet which awaits its target's stream and returns it: the object existed by then, and its reader went on hearing after her first-contact ticket was revoked. It now gains the gate too, or is relayed if another node hosts it.
 
 A call that is revoked while it waits gets `Failed`. So the reader asks once more after any failure: a gate then says `Revoked`, and a source repeats its own error.
 

@@ -142,7 +142,7 @@ impl<T: Data + 'static> Data for Stream<T> {
             true => {
                 Err(Fault::new("this stream has been read from: pass the rest on as `Stream::new(stream)`"))
             }
-            false => to.reference(remote.source.as_cap()),
+            false => to.reference(&source::pass_on(remote.source.as_cap())),
         };
         *state = State::Remote(remote);
         written

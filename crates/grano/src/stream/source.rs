@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures_util::stream::{self, BoxStream};
@@ -9,9 +10,10 @@ use futures_util::{FutureExt, StreamExt};
 use grano_vat::{BoxFuture, Call, Cap, Method, Payload, Servant, turn};
 use parking_lot::Mutex;
 
-use super::NEXT;
+use super::remote::Remote;
+use super::{NEXT, State, Stream};
 use crate::data::{self, Head, Writer};
-use crate::{Data, Description, Error, MethodDescription, Result, describe};
+use crate::{Data, Description, Error, MethodDescription, Result, Value, describe};
 
 /// A batch ends with the item that reaches any of these.
 const BATCH_BYTES: usize = 1 << 20;
@@ -26,6 +28,19 @@ struct Source<T>(Mutex<Result<Items<T>>>);
 /// It takes the running call's gates, since a first-contact ticket would not add its own.
 pub(super) fn host<T: Data + 'static>(items: Items<T>) -> Cap {
     Cap::new(Box::new(Source(Ok(items).into()))).through_all(&turn::gates()).unwrap_or_else(Cap::broken)
+}
+
+/// The same for a source that exists. Only its host can put a gate on it, so another node's is relayed.
+pub(super) fn pass_on(source: &Cap) -> Cap {
+    let gates = turn::gates();
+    let lacks = |gate| !source.gates().iter().any(|its| Arc::ptr_eq(its, gate));
+    if !gates.tags().any(|gate| !gate.spec().is_membrane && lacks(gate)) {
+        source.clone()
+    } else if source.local_peer().is_some() {
+        source.through_all(&gates).unwrap_or_else(Cap::broken)
+    } else {
+        host(Stream::<Value>(State::Remote(Remote::new(source.clone())).into()).boxed())
+    }
 }
 
 impl<T: Data + 'static> Source<T> {

@@ -46,6 +46,10 @@ impl Gallery {
     pub fn follow(&self, after: u64) -> Forward<Lines> {
         self.0.forward().follow(after)
     }
+
+    pub async fn fetch(&self, after: u64) -> Result<Lines> {
+        self.0.follow(after).await
+    }
 }
 
 pub fn register(builder: NodeBuilder) -> NodeBuilder {
@@ -60,6 +64,17 @@ async fn start(network: &Network, site: &Site) -> Result<(Node, Peer, Ref<Chat>)
         Ok(chat) => chat,
     };
     Ok((node, carol, chat))
+}
+
+/// A tenant of another node, whose galleries show Carol's chat.
+async fn far_host(network: &Network, carol: &Peer) -> Result<(Node, Peer)> {
+    let ticket = carol.mint::<Chat>("chat").outright().await?.into_ticket();
+    let gallery = move |host: Peer, _: String| {
+        let chat = host.open(&ticket);
+        async { chat.await.map(Gallery) }
+    };
+    let node = network.node(Node::builder().temporary().restore_with(gallery)).await?;
+    node.peer("dave").await.map(|dave| (node, dave))
 }
 
 fn resuming(reader: &Peer, ticket: &Ticket) -> Lines {
@@ -240,4 +255,21 @@ async fn a_reader_follows_its_tenant_to_another_node() -> Result<()> {
         other.peer("carol").await?.load::<Chat>("chat").await?.say("two").await
     };
     tokio::try_join!(moving, assert_hears(lines, 2, "two").map(Ok)).map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_a_facet_has_fetched_ends_with_a_first_contact_ticket() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let ((_node, carol, chat), alice) = (start(&network, &site).await?, network.peer().await);
+    let (_other, dave) = far_host(&network, &carol).await?;
+    for (host, said) in [(carol, 0), (dave, 2)] {
+        let grant = host.mint::<Gallery>("chat").first_contact().outright().await?;
+        let lines = &mut alice.open::<Gallery>(grant.ticket()).fetch(said).await?;
+        assert_hears(lines, chat.say("news").await?, "news").await;
+        assert_waits(lines).await;
+        host.revoke(grant.id()).await?;
+        chat.say("secret").await?;
+        assert_eq!(Stream::next(lines).await.unwrap_err().kind(), ErrorKind::Revoked);
+    }
+    Ok(())
 }
