@@ -30,6 +30,7 @@ A receipt holds no reference. One that did would lack the gates of whoever repea
 ## Retrying
 
 `Failed` does not always come from the method: a facet says so for a forward that was lost, and a host for a save that it undid. So `retry` believes only the second in a row, which the receipt makes harmless.
+An open said `Failed` too, if a facet's restore function could not reach another node. So a retry and a resuming reader gave up 30 s into an outage, with a kind that means that the method ran. Such an open now says `NotDelivered`.
 
 ## The trial
 

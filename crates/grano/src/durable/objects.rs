@@ -24,6 +24,7 @@ use super::versions::SavedType;
 use super::visitors::Visitors;
 use super::warmth::Warmth;
 use super::{serving, task_error, within};
+use crate::tickets::requests::NOT_RESTORED;
 use crate::{Any, Peer, Ref, Task};
 
 /// The one object in memory that goes by a name.
@@ -473,8 +474,12 @@ fn gone(name: &ObjectName) -> Error {
 
 /// Any other kind would tell the opener something untrue about its own call.
 fn not_restored(name: &ObjectName, error: &Error) -> Error {
-    let kind = if error.kind() == ErrorKind::Refused { ErrorKind::Refused } else { ErrorKind::Failed };
-    Error::new(kind, format!("cannot restore {name}: {}", error.message()))
+    let kind = match error.kind() {
+        ErrorKind::Refused => ErrorKind::Refused,
+        ErrorKind::NotDelivered | ErrorKind::OutcomeUnknown => ErrorKind::NotDelivered,
+        _ => ErrorKind::Failed,
+    };
+    Error::new(kind, format!("{NOT_RESTORED} {name}: {}", error.message()))
 }
 
 impl Peer {

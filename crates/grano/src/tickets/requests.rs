@@ -36,10 +36,12 @@ pub const CLOSED: &str =
 
 /// How the error starts with which a node that serves a ticket's host says that it cannot open the ticket now.
 pub const NO_PARENT: &str = "this was shared under a grant in another ledger, which cannot be reached";
+/// The same, if a restore function has failed.
+pub const NOT_RESTORED: &str = "cannot restore";
 
 /// Whether an open that failed so may succeed at another of the ticket's nodes.
 pub fn is_unserved(error: &Error) -> bool {
-    error.is_broken() && !error.message().starts_with(NO_PARENT)
+    error.is_broken() && ![NO_PARENT, NOT_RESTORED].iter().any(|it| error.message().starts_with(it))
 }
 
 /// The call that opens a ticket, for a caller on that node who can ask no other, and so waits while the ledger's lease has lapsed.

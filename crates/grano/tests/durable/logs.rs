@@ -273,3 +273,21 @@ async fn a_stream_that_a_facet_has_fetched_ends_with_a_first_contact_ticket() ->
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_and_a_retry_outlast_a_long_outage_behind_a_facet() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let ((node, carol, _), alice) = (start(&network, &site).await?, network.peer().await);
+    let (_other, dave) = far_host(&network, &carol).await?;
+    let ticket = dave.mint::<Gallery>("chat").outright().await?.into_ticket();
+    let lines = &mut resuming(&alice, &ticket);
+    assert_waits(lines).await;
+    node.close().await;
+    let coming_back = async {
+        sleep(Duration::from_secs(200)).await;
+        let (node, _, chat) = start(&network, &site).await?;
+        chat.say("back").await.map(|_| node)
+    };
+    let retrying = grano::retry(|| alice.open::<Gallery>(&ticket).follow(0));
+    tokio::try_join!(coming_back, retrying, assert_hears(lines, 1, "back").map(Ok)).map(drop)
+}
