@@ -19,6 +19,9 @@ That missed a facet which awaits its target's stream and returns it: the object 
 
 A call that is revoked while it waits gets `Failed`. So the reader asks once more after any failure: a gate then says `Revoked`, and a source repeats its own error.
 
+`next` at first took no argument. An upload that failed and was sent again gave its second reader 83,616 of 100,000 items, and then a clean end.
+Refusing to send a stream twice would have stopped the retry of a call that never left, and missed copies on other nodes. So a reader says how many items she has had, and the source compares.
+
 ## How a reader gets at a log
 
 | Option | Verdict |

@@ -1,10 +1,10 @@
 // Reads a stream, which is a reference whose `next` gives a list of items, or null at the end.
-import { Failed, GranoError, Overloaded } from './errors.js';
+import { Failed, GranoError, Invalid, Overloaded } from './errors.js';
 import { release, withOptions } from './operations.js';
 import type { CallOptions, Ref, Reference } from './types.js';
 
 interface Source<T> {
-  next(): T[] | null;
+  next(seen?: number): T[] | null;
 }
 
 /** What a method returns for a Rust `Stream`. Read it with `items`. */
@@ -18,7 +18,8 @@ export async function* items<T = unknown>(
   options: Pick<CallOptions, 'signal'> = {},
 ): AsyncGenerator<T, void> {
   const source = await stream;
-  const next = () => withOptions(source, options).next() as Promise<T[] | null>;
+  let seen = 0;
+  const next = () => withOptions(source, options).next(seen) as Promise<T[] | null>;
   try {
     for (;;) {
       const batch = await next().catch(async (error: unknown) => {
@@ -26,9 +27,11 @@ export async function* items<T = unknown>(
           return new Promise<T[]>((resolve) => setTimeout(resolve, PAUSE_MS, []));
         // A call that is revoked while it waits has only `Failed`. One more call tells whether that is why.
         const again = error instanceof Failed && (await next().catch((why: unknown) => why));
-        throw again instanceof GranoError && !(again instanceof Overloaded) ? again : error;
+        const saysNoMore = again instanceof Overloaded || again instanceof Invalid;
+        throw again instanceof GranoError && !saysNoMore ? again : error;
       });
       if (!batch) return;
+      seen += batch.length;
       yield* batch;
     }
   } finally {

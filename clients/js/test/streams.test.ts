@@ -22,6 +22,12 @@ test('streams', async (all) => {
     await fails(stream.next(), Invalid, 'released');
   });
 
+  await all.test('a second reader fails', async () => {
+    const stream = await me.open<{ count(to: number): Stream<number> }>(site.carol).count(40_000);
+    await stream.next();
+    await fails(items(stream).next(), Invalid, 'another reader');
+  });
+
   await all.test('a signal ends a wait', async () => {
     await fails(items(plan.follow(0), { signal: AbortSignal.timeout(300) }).next(), Cancelled);
   });

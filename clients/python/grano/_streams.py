@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncGenerator
 from typing import TYPE_CHECKING, Generic, TypeVar
 
-from ._errors import Failed, Overloaded
+from ._errors import Failed, Invalid, Overloaded
 from ._references import Ref, Reply
 
 T = TypeVar("T")
@@ -18,25 +18,27 @@ class Stream(Ref, Generic[T]):
 
     if TYPE_CHECKING:
 
-        def next(self) -> Reply[list[T] | None]: ...
+        def next(self, seen: int | None = None, /) -> Reply[list[T] | None]: ...
 
 
 async def items(stream: Stream[T]) -> AsyncGenerator[T, None]:
     """As in `async for line in items(doc.follow())`. It releases the stream when the loop ends."""
+    seen = 0
     with await stream as source:
-        while (batch := await _next_batch(source)) is not None:
+        while (batch := await _next_batch(source, seen)) is not None:
+            seen += len(batch)
             for item in batch:
                 yield item
 
 
-async def _next_batch(source: Stream[T]) -> list[T] | None:
+async def _next_batch(source: Stream[T], seen: int) -> list[T] | None:
     try:
-        return await source.next()
+        return await source.next(seen)
     except Overloaded:
         await asyncio.sleep(_PAUSE_SECONDS)
         return []
     except Failed:
         # A call that is revoked while it waits has only `Failed`. One more call tells whether that is why.
-        with contextlib.suppress(Failed, Overloaded):
-            await source.next()
+        with contextlib.suppress(Failed, Invalid, Overloaded):
+            await source.next(seen)
         raise

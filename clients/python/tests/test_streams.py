@@ -15,6 +15,13 @@ async def test_a_loop_gets_every_item_and_releases_the_stream(me: grano.Client, 
         await stream.next()
 
 
+async def test_a_second_reader_fails(me: grano.Client, site: Site) -> None:
+    stream = await me.open(site["carol"]).count(40_000)
+    await stream.next()
+    with pytest.raises(grano.Invalid, match="another reader"):
+        await anext(grano.items(stream))
+
+
 async def test_a_reader_hears_lines_until_she_is_revoked(me: grano.Client, own_site: Site) -> None:
     plan = me.open(own_site["plan"])
     lines = grano.items(plan.follow())

@@ -18,7 +18,7 @@ use crate::data::shape::Shape;
 use crate::data::{self, Fault, Read, Reader, Writer};
 use crate::{Any, Data, Error, OwnedData, Ref, Result, Trace, Tracer};
 
-/// Gives a list of items, which may be empty, or nil at the end.
+/// Takes the count of items so far. Gives a list of items, which may be empty, or nil at the end.
 const NEXT: &str = "next";
 
 /// Items that come one after another, as fast as their reader takes them. A method can take one or return one.

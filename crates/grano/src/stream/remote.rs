@@ -12,6 +12,8 @@ use crate::{Any, CallOptions, Canceller, Error, ErrorKind, OwnedData, Ref, Reply
 pub(super) struct Remote<T> {
     pub source: Ref<Any>,
     pub is_begun: bool,
+    /// How many items have come.
+    seen: u64,
     items: std::vec::IntoIter<T>,
     asking: Option<(Reply<Option<Vec<T>>>, Canceller)>,
     /// The wait after a refusal.
@@ -23,12 +25,12 @@ pub(super) struct Remote<T> {
 impl<T> Remote<T> {
     pub fn new(source: grano_vat::Cap) -> Self {
         let (items, asking, room, failure) = Default::default();
-        Self { source: Ref::from_cap(source), is_begun: false, items, asking, room, failure }
+        Self { source: Ref::from_cap(source), is_begun: false, seen: 0, items, asking, room, failure }
     }
 
     fn ask(&mut self) -> &mut Reply<Option<Vec<T>>> {
         self.is_begun = true;
-        let call = || Outgoing::new(NEXT, 0).call(Target::of(self.source.as_cap()));
+        let call = || Outgoing::new(NEXT, 1).arg::<u64>(&self.seen).call(Target::of(self.source.as_cap()));
         &mut self.asking.get_or_insert_with(|| CallOptions::new().cancellable(call)).0
     }
 }
@@ -51,6 +53,7 @@ impl<T: OwnedData> Remote<T> {
                 (_, Some(failure)) => return Poll::Ready(Err(failure)),
                 (Ok(None), None) => return Poll::Ready(Ok(None)),
                 (Ok(Some(items)), None) => {
+                    self.seen += items.len() as u64;
                     self.items = items.into_iter();
                     self.ask();
                 }

@@ -13,7 +13,10 @@ use parking_lot::Mutex;
 use super::remote::Remote;
 use super::{NEXT, State, Stream};
 use crate::data::{self, Head, Writer};
-use crate::{Data, Description, Error, MethodDescription, Result, Value, describe};
+use crate::glue::{Incoming, Request};
+use crate::{
+    Data, Description, Error, ErrorKind, MethodDescription, ParamDescription, Result, Value, describe,
+};
 
 /// A batch ends with the item that reaches any of these.
 const BATCH_BYTES: usize = 1 << 20;
@@ -23,11 +26,18 @@ const BATCH_REFERENCES: usize = 256;
 type Items<T> = BoxStream<'static, Result<T>>;
 
 /// It is no `#[object]`, so that an error keeps its kind: a reader resumes after a break, and not after a failure.
-struct Source<T>(Mutex<Result<Items<T>>>);
+struct Source<T>(Mutex<Rest<T>>);
+
+struct Rest<T> {
+    items: Result<Items<T>>,
+    /// How many have been handed out.
+    given: u64,
+}
 
 /// It takes the running call's gates, since a first-contact ticket would not add its own.
 pub(super) fn host<T: Data + 'static>(items: Items<T>) -> Cap {
-    Cap::new(Box::new(Source(Ok(items).into()))).through_all(&turn::gates()).unwrap_or_else(Cap::broken)
+    let source = Source(Rest { items: Ok(items), given: 0 }.into());
+    Cap::new(Box::new(source)).through_all(&turn::gates()).unwrap_or_else(Cap::broken)
 }
 
 /// The same for a source that exists. Only its host can put a gate on it, so another node's is relayed.
@@ -44,12 +54,17 @@ pub(super) fn pass_on(source: &Cap) -> Cap {
 }
 
 impl<T: Data + 'static> Source<T> {
-    async fn next(&self) -> Result<Payload> {
+    /// A reference can be copied, so only its count tells a reader that she has missed items.
+    async fn next(&self, seen: Option<u64>) -> Result<Payload> {
         let busy = Error::failed("this stream has another reader, or its code has panicked");
         let mut rest = {
-            let mut state = self.0.lock();
-            state.as_ref().map_err(Error::clone)?;
-            std::mem::replace(&mut *state, Err(busy))
+            let Rest { ref mut items, given } = *self.0.lock();
+            if seen.is_some_and(|seen| seen != given) {
+                let why = "items of this stream went to another reader, or to a call that was given up";
+                return Err(Error::new(ErrorKind::Invalid, why));
+            }
+            items.as_ref().map_err(Error::clone)?;
+            Rest { items: std::mem::replace(items, Err(busy)), given }
         };
         let batch = tokio::select! {
             biased;
@@ -74,7 +89,8 @@ async fn interruption() -> Result<Payload> {
 }
 
 /// Takes the items that are ready. An end or an error that follows some is left for the next call.
-fn take<T: Data + 'static>(rest: &mut Result<Items<T>>, context: &mut Context<'_>) -> Poll<Result<Payload>> {
+fn take<T: Data + 'static>(rest: &mut Rest<T>, context: &mut Context<'_>) -> Poll<Result<Payload>> {
+    let Rest { items: rest, given } = rest;
     let (mut batch, mut count) = (Payload::default(), 0);
     while batch.bytes.len() < BATCH_BYTES && count < BATCH_ITEMS && batch.caps.len() < BATCH_REFERENCES {
         let before = (batch.bytes.len(), batch.caps.len());
@@ -87,7 +103,7 @@ fn take<T: Data + 'static>(rest: &mut Result<Items<T>>, context: &mut Context<'_
                         batch.bytes.truncate(before.0);
                         batch.caps.truncate(before.1);
                         // A reader would take that kind for a refusal of its call, and ask for ever.
-                        *rest = Err(if error.kind() == crate::ErrorKind::Overloaded {
+                        *rest = Err(if error.kind() == ErrorKind::Overloaded {
                             error.for_started()
                         } else {
                             error
@@ -107,6 +123,7 @@ fn take<T: Data + 'static>(rest: &mut Result<Items<T>>, context: &mut Context<'_
             Err(error) => return Poll::Ready(Err(error.clone())),
         }
     }
+    *given += count as u64;
     let mut head = Vec::new();
     Head::List(count).write(&mut head);
     // It may wait for a slow reader, so it keeps no spare room.
@@ -123,7 +140,7 @@ impl<T: Data + 'static> Servant for Source<T> {
         let next = MethodDescription {
             name: NEXT.into(),
             doc: "Waits for items. The list may be empty, and there is none at the end.".into(),
-            params: Vec::new(),
+            params: vec![ParamDescription { name: "seen".into(), ty: "Option<u64>".into() }],
             returns: "Option<Vec<Value>>".into(),
         };
         let (name, doc) = (self.type_name().into(), "Items that their one reader pulls.".into());
@@ -131,7 +148,9 @@ impl<T: Data + 'static> Servant for Source<T> {
     }
 
     fn call_async(&self, call: Call) -> BoxFuture<'_> {
-        Box::pin(async move { call.responder.reply(self.next().await) })
+        let (mut request, answer) = Request::open(Incoming(call), "Stream.next");
+        let seen = request.read(|arguments| arguments.next("seen"));
+        Box::pin(async move { answer.responder.reply(async { self.next(seen?).await }.await) })
     }
 
     fn may_hide_references(&self) -> bool {

@@ -210,3 +210,21 @@ async fn readers_that_a_full_host_refuses_ask_again() -> Result<()> {
     assert_eq!(heard, [Some(7); 10]);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_second_reader_fails_and_takes_nothing_from_the_first() -> Result<()> {
+    let network = Network::new();
+    let (spring, ..) = &shared(&network, &network.peer().await).await?;
+    let mut upload = Stream::iter(0..100_000);
+    spring.keep(&upload).await?;
+    assert_eq!(spring.next_kept().await?, Some(0));
+    assert!(spring.sum(&upload).await.unwrap_err().message().contains("another reader"));
+    assert!(upload.next().await.unwrap_err().message().contains("another reader"));
+
+    let mut download = spring.count(100_000).await?;
+    let mut copy: Stream<u64> = Value::of(&download)?.to()?;
+    assert_eq!(download.next().await?, Some(0));
+    assert_eq!(copy.next().await.unwrap_err().kind(), ErrorKind::Invalid);
+    assert!(download.try_collect::<Vec<_>>().await?.into_iter().eq(1..100_000));
+    Ok(())
+}
