@@ -1,5 +1,6 @@
 //! A program with all the standard commands.
 
+use std::collections::HashSet;
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ pub struct App {
     /// Or the first mistake in setting them up.
     kinds: Result<Kinds, String>,
     hooks: Hooks,
+    metric_names: HashSet<String>,
 }
 
 impl Default for App {
@@ -35,8 +37,12 @@ impl App {
     /// Starts with the [stock](crate::stock) objects.
     pub fn new() -> Self {
         let relay = Kind::stateless::<grano::Relay>(grano::NodeBuilder::serve_relays);
-        crate::stock::register(Self { kinds: Ok(Kinds::default()), hooks: Hooks::default() })
-            .change(|kinds| kinds.insert("relay", relay))
+        crate::stock::register(Self {
+            kinds: Ok(Kinds::default()),
+            hooks: Hooks::default(),
+            metric_names: HashSet::new(),
+        })
+        .change(|kinds| kinds.insert("relay", relay))
     }
 
     /// Adds a kind of object that keeps its state in the ledger. `object create` starts one from its default.
@@ -97,7 +103,19 @@ impl App {
     }
 
     /// Adds a metric to each node's `/metrics` page. Keep a clone of it, to count with. A counter gains the suffix `_total`.
+    ///
+    /// Prometheus drops a whole page for one bad name, so a program that has one refuses to run.
     pub fn metric(mut self, name: &str, help: &str, metric: impl Metric) -> Self {
+        let is_word = name.starts_with(|it: char| !it.is_ascii_digit())
+            && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
+        if !is_word
+            || name.starts_with("grano_")
+            || name.ends_with("_total")
+            || !self.metric_names.insert(name.into())
+        {
+            let rule = "use letters, digits and `_`, with no digit or `grano_` first and no `_total` last, and each name once";
+            return self.change(|_| Err(format!("a metric cannot be named {name:?}: {rule}")));
+        }
         Arc::get_mut(&mut self.hooks.metrics).expect("no node runs yet").register(name, help, metric);
         self
     }
@@ -160,6 +178,16 @@ mod tests {
 
     #[grano::object]
     impl Folder {}
+
+    #[test]
+    fn a_metric_whose_name_would_spoil_the_page_is_refused() {
+        let counter = <prometheus_client::metrics::counter::Counter>::default;
+        let with = |name| App::new().metric("hits", "", counter()).metric(name, "", counter()).kinds;
+        assert!(with("http2_hits").is_ok());
+        for name in ["my-hits", "", "2nd", "hits", "grano_links", "hits_total"] {
+            assert!(with(name).is_err_and(|it| it.contains(name)), "{name}");
+        }
+    }
 
     #[test]
     fn a_stock_kind_gives_up_its_names_only_when_asked() {
