@@ -137,6 +137,19 @@ async fn a_wait_can_be_cancelled_and_a_drop_ends_the_maker() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_who_is_lost_while_she_waits_ends_the_maker() -> Result<()> {
+    let network = Network::new();
+    let alice = network.peer().await;
+    let (spring, _, own, carol) = &shared(&network, &alice).await?;
+    let mut waiting = spring.tap().await?;
+    timeout(A_WHILE, waiting.next()).await.unwrap_err();
+    network.cut(&alice, carol);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(own.pour(7).await?, 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_failure_is_never_taken_for_the_end() -> Result<()> {
     let network = Network::new();
     let alice = network.peer().await;
