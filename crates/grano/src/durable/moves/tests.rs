@@ -359,6 +359,10 @@ async fn an_open_does_not_pass_a_revocation_while_a_gate_of_an_earlier_stay_is_h
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restored_tenant_reopens_a_grant_that_was_in_use_when_it_was_removed() -> Result<()> {
     let it = Scene::new().await?;
+    // A restore is refused until every ledger of the fleet is served.
+    for node in 0..3 {
+        it.node(node).peers().await?;
+    }
     let home = it.node(SOURCE);
     let held = home.transient_peer().open::<Diary>(it.ticket.as_ref().unwrap()).await?;
     held.write(7).await?;
