@@ -73,6 +73,7 @@ It ran 970 moves on separate processes, through kills, pauses, drains, emptied d
   It still gives up a tenant whose last home has lost it too. The answers are not of one instant, so a tenant that is moving on would look the same.
 - **A force made a second home.** If an heir crashes during a retirement, its tenant goes to the next one, and the source is gone before the first can ask. The manual said to force that copy. A force now asks the fleet, as a restore
   does, but goes on without the silent nodes, since its source is one.
+- A wrong guess: that a keeper which loses the ledger during a retirement would find no tenant to move, and report success. Its next read fails, and a test now says so.
 
 ## In the audit
 

@@ -322,6 +322,38 @@ async fn a_move_waits_for_a_send_through_its_share_and_refuses_that_neighbour_no
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_keeper_retires_no_node_whose_ledger_it_has_handed_back_meanwhile() -> Result<()> {
+    let (network, sites, mut nodes) = (Network::new(), [(); 4].map(|()| Site::new()), Vec::new());
+    let fleet = Fleet { seeds: sites.iter().map(Site::contact).collect(), nodes: Vec::new() };
+    for (index, site) in sites.iter().enumerate() {
+        let builder = site.builder().fleet(fleet.clone()).on_fleet_change(|_| Ok(()));
+        let builder = match index {
+            0 => builder.keepers(sites[1..3].iter().map(Site::contact)),
+            3 => builder,
+            _ => builder.keeps_for([sites[0].contact()]),
+        };
+        nodes.push(network.node(builder).await?);
+    }
+    let home = &nodes[0];
+    home.peer("carol").await?;
+    eventually("a keeper serves", async || home.drain().await.is_ok()).await;
+    let keeper = || nodes[1..].iter().find(|node| !node.hosted_peers().is_empty());
+    eventually("a keeper hosts her", async || keeper().is_some()).await;
+    let keeper = keeper().unwrap();
+    keeper.hosted_peers()[0].grants().await?;
+
+    // The retirement's first step waits for this node.
+    network.pause(&nodes[3]);
+    let coming_back = async {
+        home.undrain();
+        eventually("the keeper has handed back", async || keeper.hosted_peers().is_empty()).await;
+        network.heal();
+    };
+    tokio::join!(keeper.retire_node(home.key(), &[]), coming_back).0.unwrap_err();
+    shelf_of(&home.peer("carol").await?).await.map(drop)
+}
+
 mod earlier {
     #[derive(Default, grano::Data)]
     pub struct Jar(pub grano::Table<u32, String>);

@@ -199,8 +199,10 @@ impl Durable {
             return Err(invalid(format!("{stranger} is no other node of this node's fleet")));
         }
         let group = self.groups.get(&node).filter(|group| group.is_own() || group.leased().is_some());
-        let elsewhere =
-            || invalid(format!("only node {node} can retire it, or the keeper that serves its ledger"));
+        let cure = "If it has never run, or its ledger is lost, take it out of each node's fleet yourself";
+        let elsewhere = || {
+            invalid(format!("only node {node} can retire it, or the keeper that serves its ledger. {cure}"))
+        };
         self.spawn(retire(self.groups.clone(), group.ok_or_else(elsewhere)?, others, heirs.to_vec())).await
     }
 }
