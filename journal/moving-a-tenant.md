@@ -74,6 +74,9 @@ It ran 970 moves on separate processes, through kills, pauses, drains, emptied d
 - **A force made a second home.** If an heir crashes during a retirement, its tenant goes to the next one, and the source is gone before the first can ask. The manual said to force that copy. A force now asks the fleet, as a restore
   does, but goes on without the silent nodes, since its source is one.
 - A wrong guess: that a keeper which loses the ledger during a retirement would find no tenant to move, and report success. Its next read fails, and a test now says so.
+- **A removal at the new home did not wait for gates that were lent from the old one,** as a revocation does. It asked the ledger's term, which knows nothing of those.
+- **6.39, left open.** The old home goes on delivering what a tenant had sent, for up to ten minutes, and hears of no removal. A keeper does that under a lease from its own ledger. An old home's lease would have to follow the tenant through
+  later moves. To end the delivery early would lose accepted messages, and to wait for it would let any slow receiver keep a node from retiring.
 
 ## In the audit
 

@@ -88,7 +88,9 @@ pub(super) async fn remove(
     choice: IfPostsWait,
 ) -> Result<Removed> {
     let services = group.services.clone();
-    let patience = term.patience_for_revoking(&services.core);
+    // A tenant's own term also knows of the gates that it has lent from its last home.
+    let own = group.peer(&name).and_then(|peer| term.of(Space::of(&peer.key())));
+    let patience = own.as_ref().unwrap_or(&term).patience_for_revoking(&services.core);
     let patience = patience.max(term.stays_end(|_| true).duration_since(Instant::now()) + PATIENCE / 3);
     let removing = async move {
         let _name = group.names.lock(name.clone()).await;
@@ -102,6 +104,7 @@ pub(super) async fn remove(
         };
         let public = SecretKey::from_seed(seed).public();
         let space = Space::of(&public);
+        let own = term.of(space).unwrap_or_else(|| term.clone());
         let (waiting, no_writes) = await_posts(&group, &term, space).await?;
         if waiting > 0 && choice == IfPostsWait::Refuse {
             return Ok(Err(Error::refused(format_args!(
@@ -129,7 +132,7 @@ pub(super) async fn remove(
             peer.raw().drained().await;
         }
         term.close_grants_of(public).await;
-        tokio::join!(stays::end_all(&group, &term, public), term.outlast_old_peers());
+        tokio::join!(stays::end_all(&group, &term, public), own.outlast_old_peers());
         Ok(Ok(Some(waiting)))
     };
     services.finish_within(patience + FOR_POSTS, removing).await?

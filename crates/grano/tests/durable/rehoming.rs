@@ -163,6 +163,22 @@ async fn a_revocation_at_the_new_home_outlasts_a_gate_that_a_silent_node_holds_a
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_removal_at_the_new_home_outlasts_a_gate_that_a_silent_node_holds() -> Result<()> {
+    let it = Estate::new(3).await?;
+    let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[2].peer("dave").await?);
+    let carols = dave.mint::<Sheet>("sheet").outright().await?;
+    let alices = carol.mint::<Clip>(&carols.ticket().to_string()).outright().await?;
+    let sheet = it.alice.open::<Clip>(alices.ticket()).sheet().await?;
+    sheet.write().await?;
+    it.network.cut(&carol, &dave);
+    it.network.cut(&carol, &it.alice);
+    it.send(&carol, 1).await?;
+    assert!(it.nodes[1].remove_peer("carol").await?);
+    sheet.write().await.unwrap_err();
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn closed_grants_stay_closed_and_open_ones_open_between_ledgers_that_were_restored() -> Result<()> {
     let mut it = Estate::new(2).await?;
