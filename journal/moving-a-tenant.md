@@ -80,12 +80,24 @@ It ran 970 moves on separate processes, through kills, pauses, drains, emptied d
 
 ## In the audit
 
-Giving the audit's ordinary tenants new homes would have excused nearly every break. So in commit `b484dc9c` two more tenants, the nomads, move every few seconds through the storm, under the same load, and the others are held to the same promises as before.
+Giving the audit's ordinary tenants new homes would have excused nearly every break. So two more tenants, the nomads, move every few seconds through the storm, under the same load, and the others are held to the same promises as before.
 An optimised run with 70 s of storm had 13 moves done, 9 called off, and no violation. An unoptimised one on starved cores failed, as it did there without nomads, and showed a fault of ours all the same:
 a move that waited long had its neighbours' sends refused, on promises and behind other gates, as a ledger's drain does. It now gives up instead. It still waits for the gated sends of every tenant on the links over which it has lent.
 
-That commit is not merged, since the short audit has not passed with it. Optimised and after that fix, still on starved cores, two references broke at a hand-back 27 s after its fault, where 25 s are allowed.
-A nomad was leaving that ledger for 9 s of the hand-back, and whether that delayed it is not known. Under that load, moves took 4 to 14 s.
+The short audit then failed: two references broke at a hand-back 27 s after its fault, where 25 s are allowed. A nomad had been leaving that ledger, and was the suspect. Those records were not kept.
+Another model ran the same optimised program on four cores of a loaded machine, with and without nomads:
+
+| | Runs | Failed | From the emptied disk's return to its hand-back |
+|---|---|---|---|
+| Nomads, one audit at a time | 4 | 0 | not kept |
+| Nomads, two at once | 6 | 1 | 13, 13, 13, 15, 19 and **36** s |
+| No nomads, two at once | 8 | 3 | 14, 14, 15, 19, 24, **28**, **35** and **over 60** s | |
+
+The runs in bold failed. In the one with nomads, none was in that ledger. So a move is not needed for it: on starved cores a hand-back can use its 45 s of grace, and the checker allows it only the 25 s of a broken link. That limit was left as it is.
+Whether a move can add to a hand-back's time was not isolated.
+
+The checker at first excused a nomad's gates for ever once it had been asked to move, and gave each of its revocations a new leader's time. Both now count from its last move.
+Nomads' own objects are not held to "no needless failure" nor to the delivery of accepted sends, as guests' are not.
 
 ## Adding and retiring a node
 

@@ -136,6 +136,13 @@ pub struct Revocation {
     pub ended: Option<Time>,
 }
 
+/// One try at moving a tenant.
+pub struct Move {
+    by: Process,
+    began: Time,
+    pub ended: Option<(Time, Result<(), Failure>)>,
+}
+
 pub struct Certificate {
     pub after: Stamp,
     /// It was signed between these.
@@ -169,9 +176,8 @@ pub struct History {
     pub gates: HashMap<Id, Fate>,
     /// The node of each tenant.
     pub homes: HashMap<Id, usize>,
-    /// When each tenant that has been asked to move was first asked.
-    pub nomads: HashMap<Id, Time>,
-    pub moves: Vec<Result<(), Failure>>,
+    /// By tenant.
+    pub moves: HashMap<Id, Vec<Move>>,
     pub certificates: HashMap<Id, Certificate>,
     pub revocations: HashMap<Id, Vec<Revocation>>,
     /// When a process began to serve a home's ledger.
@@ -286,8 +292,14 @@ impl History {
                 self.revocations.entry(gate).or_default().push(Revocation { by, began: at, ended: None });
             }
             Event::Unclosed { gate } => self.end_revocation(gate, by, at),
-            Event::Moving { tenant } => _ = self.nomads.entry(tenant).or_insert(at),
-            Event::Moved { outcome, .. } => self.moves.push(outcome),
+            Event::Moving { tenant } => {
+                self.moves.entry(tenant).or_default().push(Move { by, began: at, ended: None })
+            }
+            Event::Moved { tenant, outcome } => {
+                let mut all = self.moves.get_mut(&tenant).into_iter().flatten();
+                all.find(|it| it.by == by && it.ended.is_none()).expect("it began").ended =
+                    Some((at, outcome));
+            }
             Event::Serving { home } => self.servings.push((at, by, home)),
             Event::Closed { gate } => {
                 self.end_revocation(gate, by, at);
@@ -372,11 +384,18 @@ impl History {
     /// Whether a fault or a move can have ended one of its gates or guards at `at`.
     pub fn may_have_lost_a_gate(&self, authority: &Authority, at: Time) -> bool {
         let mut makers = authority.gates.iter().chain(&authority.guards).map(|gate| gate.maker);
-        makers.any(|maker| self.is_nomad(maker, at)) || self.was_disturbed(&self.gatekeepers(authority), at)
+        // The ledger of a tenant that has moved may be any.
+        let is_unsettled =
+            |end| at < end + self.time_to_break() || self.disturbances(at, at).next().is_some();
+        makers.any(|maker| self.last_move(maker, at).is_some_and(is_unsettled))
+            || self.was_disturbed(&self.gatekeepers(authority), at)
     }
 
-    pub fn is_nomad(&self, tenant: Id, at: Time) -> bool {
-        self.nomads.get(&tenant).is_some_and(|&since| since <= at)
+    /// The latest time, up to `at`, at which that tenant was being moved.
+    pub fn last_move(&self, tenant: Id, at: Time) -> Option<Time> {
+        let end =
+            |it: &Move| it.ended.as_ref().map(|(end, _)| *end).or_else(|| self.death(it.by)).unwrap_or(at);
+        self.moves.get(&tenant)?.iter().filter(|it| it.began <= at).map(|it| end(it).min(at)).max()
     }
 
     /// The nodes that keep its gates and guards open: a grant's ledger, and a revocable reference's maker.
@@ -416,8 +435,12 @@ impl History {
         ends.find(|outage| outage.process == process).map(|outage| outage.until)
     }
 
-    /// Whether a fault of the storm can have ended a link between these nodes at `at`. A break is
-    /// reported within two leases and a heartbeat of the silence that caused it.
+    /// A break is reported within two leases and a heartbeat of the silence that caused it.
+    fn time_to_break(&self) -> Time {
+        self.lease * 5 / 2
+    }
+
+    /// Whether a fault of the storm can have ended a link between these nodes at `at`.
     pub fn was_disturbed(&self, nodes: &[usize], at: Time) -> bool {
         self.was_disturbed_between(nodes, at, at)
     }
@@ -430,7 +453,7 @@ impl History {
         self.outages.iter().filter(move |outage| {
             self.storm.is_some_and(|storm| outage.from >= storm)
                 && outage.from <= until
-                && from < outage.until + self.lease * 5 / 2
+                && from < outage.until + self.time_to_break()
         })
     }
 }

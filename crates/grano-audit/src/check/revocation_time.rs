@@ -18,13 +18,9 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             let Some(until) = ended.into_iter().chain(died).chain(history.ended).min() else { continue };
             let took = until.saturating_sub(began);
             let is_calm = history.storm.is_none_or(|storm| until < storm);
-            let due = match history.gates[&gate].tenant.filter(|&tenant| history.is_nomad(tenant, until)) {
-                // Its ledger may be any, and may have only just begun to serve it.
-                Some(_) => began + old_gates_last(history) + history.time_out(began, until, |_| true),
-                None => due(history, revocation, home, until),
-            };
+            let moved = history.gates[&gate].tenant.and_then(|tenant| history.last_move(tenant, began));
             // Short outages silence no holder for a lease, so nobody has to be waited out.
-            if until > due || is_calm && took > history.lease {
+            if until > due(history, revocation, home, moved, until) || is_calm && took > history.lease {
                 let what = format!("gate {gate}: {by:?} took {} s from {began}", seconds(took));
                 verdict.breach(Rule::SlowRevocation, what);
             }
@@ -48,24 +44,24 @@ fn home_of(history: &History, gate: Id) -> Option<usize> {
     history.homes.get(&history.gates[&gate].tenant.unwrap_or(gate)).copied()
 }
 
-fn old_gates_last(history: &History) -> Time {
-    (history.lease + LONGEST_LAPSE) * 102 / 100 + SLACK
-}
-
-/// A silent holder is waited for for a lease. A ledger's new leader also waits out the gates of the last.
+/// A silent holder is waited for for a lease. A new leader or a new home also waits out the gates of the last.
 fn due(
     history: &History,
     &Revocation { by, began, .. }: &Revocation,
     home: Option<usize>,
+    moved: Option<Time>,
     until: Time,
 ) -> Time {
     let holders_end = began + history.lease * 101 / 100 + SLACK;
     let Some(home) = home else { return holders_end + history.time_paused(by, began, until) };
+    // The ledger of a tenant that has moved may be any.
+    let is_its = |ledger| ledger == home || moved.is_some();
     let serving =
-        history.servings.iter().rfind(|&&(at, process, of)| at < until && (process, of) == (by, home));
-    let old_gates_end = serving.map_or(0, |(at, ..)| at + old_gates_last(history));
+        history.servings.iter().rfind(|&&(at, process, of)| at < until && process == by && is_its(of));
+    let served_since = serving.map(|&(at, ..)| at).max(moved);
+    let old_gates_end = served_since.map_or(0, |at| at + (history.lease + LONGEST_LAPSE) * 102 / 100 + SLACK);
     // The record has to be written, which takes two of three members.
     let members = history.members(home);
-    let is_member = |outage: &Outage| members.contains(&outage.process.node);
+    let is_member = |outage: &Outage| members.contains(&outage.process.node) || moved.is_some();
     old_gates_end.max(holders_end) + history.time_out(began, until, is_member)
 }

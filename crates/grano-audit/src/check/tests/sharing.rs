@@ -269,3 +269,27 @@ fn only_a_new_leader_may_wait_longer() {
     live(Rule::SlowRevocation, in_time, |s| revoke_in(take_over(s), 20));
     live(Rule::SlowRevocation, in_time, |s| revoke_in(take_over(s).wait(10), 12));
 }
+
+fn move_tenant(story: &mut Story, tenant: Id) -> &mut Story {
+    story.add(Event::Storm).add(Event::Moving { tenant }).add(Event::Moved { tenant, outcome: Ok(()) })
+}
+
+#[test]
+fn a_new_home_may_wait_as_long_as_a_new_leader() {
+    let in_time: Telling = |s| revoke_in(move_tenant(s.mint(), TENANT), 19);
+    live(Rule::SlowRevocation, in_time, |s| revoke_in(move_tenant(s.mint(), TENANT), 20));
+    live(Rule::SlowRevocation, in_time, |s| revoke_in(move_tenant(s.mint(), TENANT).wait(10), 12));
+    live(Rule::SlowRevocation, in_time, |s| revoke_in(move_tenant(s.mint(), TENANT + 5), 12));
+}
+
+#[test]
+fn a_move_explains_only_a_break_of_that_tenants_gate_that_comes_soon() {
+    let broken_after = |tenant, seconds| {
+        let mut story = fetched();
+        move_tenant(&mut story, tenant).wait(seconds);
+        story.add(Event::Broke { handle: OTHER, failure: failure(ErrorKind::NotDelivered) }).breaches()
+    };
+    assert_eq!(broken_after(TENANT, 24), []);
+    assert_eq!(broken_after(TENANT, 26), [Rule::NeedlessFailure]);
+    assert_eq!(broken_after(TENANT + 5, 0), [Rule::NeedlessFailure]);
+}
