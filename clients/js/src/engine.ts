@@ -9,6 +9,8 @@ export interface Network {
   /** Where a node's hint leads. It rejects if this network cannot use the hint. */
   resolve(hint: string): Promise<Place[]>;
   send(to: Place, datagram: Uint8Array<ArrayBuffer>): void;
+  /** What is sent there has gone unanswered. It is told so again while that lasts. */
+  unheard?(to: Place): void;
   close(): void;
 }
 
@@ -138,6 +140,7 @@ export class Engine {
       this.#waits.get(wait)?.(outcome);
       this.#waits.delete(wait);
     } else if ('Transmit' in event) this.#network.send(...event.Transmit);
+    else if ('Unheard' in event) this.#network.unheard?.(...event.Unheard);
     else if ('Freed' in event) this.#hosting.free(...event.Freed);
     else if ('CallerGone' in event) {
       const [call, why] = event.CallerGone;

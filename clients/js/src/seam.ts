@@ -63,6 +63,7 @@ export type Event =
   | { Freed: [object: Id] }
   | { CallerGone: [call: Id, why: Failure] }
   | { Resolve: [hint: string] }
+  | { Unheard: [to: Place] }
   | { Transmit: [to: Place, datagram: Uint8Array<ArrayBuffer>] };
 
 export type Turned = [events: Event[], afterMs: number];

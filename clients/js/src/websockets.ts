@@ -17,7 +17,10 @@ const SILENT_MS = 8000;
 interface Path {
   socket: WebSocket;
   early: Uint8Array<ArrayBuffer>[];
+  openedAt: number;
   heardAt: number;
+  /** Until then it counts as stalled whatever it brings, since only its output may be stuck. */
+  doubtedUntil: number;
 }
 
 export class WebSockets implements Network {
@@ -45,7 +48,9 @@ export class WebSockets implements Network {
       if (open.socket.bufferedAmount < MAX_QUEUED_BYTES) open.socket.send(datagram);
       const now = performance.now();
       const works = (path: Path) =>
-        path.socket.readyState === WebSocket.OPEN && now - path.heardAt < STALLED_MS;
+        path.socket.readyState === WebSocket.OPEN &&
+        now - path.heardAt < STALLED_MS &&
+        now > path.doubtedUntil;
       if (paths.some(works)) return;
       if (opening && now - opening.heardAt > REDIAL_MS) {
         opening.socket.close();
@@ -56,6 +61,13 @@ export class WebSockets implements Network {
     if (opening) opening.early = [...opening.early, datagram].slice(-MAX_EARLY);
   }
 
+  unheard([url]: Place): void {
+    const now = performance.now();
+    for (const path of this.#paths.get(url) ?? []) {
+      if (now - path.openedAt > STALLED_MS) path.doubtedUntil = now + REDIAL_MS;
+    }
+  }
+
   #open(to: Place): Path | undefined {
     let socket: WebSocket;
     try {
@@ -64,10 +76,10 @@ export class WebSockets implements Network {
       // The browser forbids it, which to the core is a node that does not answer.
       return undefined;
     }
-    const path: Path = { socket, early: [], heardAt: performance.now() };
+    const path: Path = { socket, early: [], heardAt: performance.now(), openedAt: Infinity, doubtedUntil: 0 };
     socket.binaryType = 'arraybuffer';
     socket.onopen = () => {
-      path.heardAt = performance.now();
+      path.heardAt = path.openedAt = performance.now();
       for (const datagram of path.early.splice(0)) socket.send(datagram);
     };
     socket.onmessage = ({ data }) => {

@@ -110,5 +110,16 @@ test('in Chromium', { concurrency: true }, async (all) => {
       });
       await page.evaluate((site) => scenario.outlastStall(site, stall), site as Site);
     }),
+
+    all.test('so is one that goes on bringing data', async () => {
+      await using site = await startCluster();
+      const [proxy, sockets] = [reverseProxy(site), new Set<Duplex>()];
+      proxy.on('upgrade', (_, socket) => sockets.add(socket));
+      const page = await visit(browser, 'https', proxy);
+      await page.exposeFunction('stall', () => {
+        for (const socket of sockets) socket.unpipe();
+      });
+      await page.evaluate((site) => scenario.outlastStall(site, stall), site as Site);
+    }),
   ]);
 });

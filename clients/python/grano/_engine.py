@@ -132,7 +132,7 @@ class Engine:
             self._hosting.free(*fields)
         elif event == "CallerGone":
             self._hosting.caller_gone(fields[0], to_error(*fields[1]))
-        else:
+        elif event == "Resolve":
             lookup = self.loop.create_task(self._resolve(*fields))
             self._lookups.add(lookup)
             lookup.add_done_callback(self._lookups.remove)

@@ -97,6 +97,13 @@ impl Places {
         }
     }
 
+    pub fn place_of(&self, address: SocketAddr) -> Place {
+        match (address.ip(), address.port()) {
+            (IpAddr::V4(number), 0) => (self.texts[number.to_bits() as usize].clone(), 0),
+            (ip, port) => (ip.to_string(), port),
+        }
+    }
+
     pub fn address_of(&self, (host, port): &Place) -> Option<SocketAddr> {
         let made_up =
             || Some(Ipv4Addr::from_bits(self.texts.iter().position(|it| it == host)? as u32).into());
@@ -110,10 +117,7 @@ pub fn is_made_up(address: SocketAddr) -> bool {
 
 impl Socket for Places {
     fn send(&mut self, Address { remote, .. }: Address, bytes: &[u8], size: usize) {
-        let to = match (remote.ip(), remote.port()) {
-            (IpAddr::V4(number), 0) => (self.texts[number.to_bits() as usize].clone(), 0),
-            (ip, port) => (ip.to_string(), port),
-        };
+        let to = self.place_of(remote);
         let transmit = |bytes: &[u8]| Event::Transmit { to: to.clone(), datagram: bytes.to_vec().into() };
         let most = match remote {
             _ if is_made_up(remote) || remote.ip().is_loopback() => usize::MAX,
