@@ -34,3 +34,19 @@ It now dials a second socket after 3 s, and again every 1.5 s until one opens. T
 
 We guessed that refused connections would break references too, through Chromium's delay after failed sockets, and so would a hidden tab's timers.
 Neither did: the first for 3.9 s at a time, and the second imitated by letting `setTimeout` fire once a minute.
+
+An outage in the page's direction alone still broke references, since the socket went on bringing data while its output waited for TCP's next try. The core now tells the binding when a link's datagrams have stalled.
+A first try went by whether the link was overdue, and did nothing: that counts silence too.
+
+| Only the page's packets dropped for 3.9 s | Clients times outages | Breaks |
+|---|---|---|
+| Before | 120 | 3 |
+| After | 360 | 0 |
+
+## A slow line broke them too
+
+TCP passes every probe, so datagrams grew to 59 kB, and each took over 2 s at 200 kbit/s. Neither end now sends one of over 9,000 bytes on a WebSocket.
+Chromium echoed 600 kB twice, with one direction slowed by a token bucket that queued for 0.5 s. Before, the link broke in all five runs at 150 to 203 kbit/s, whichever direction was slow.
+With the limit it broke in none of four at 100 to 201 kbit/s upstream.
+
+On loopback and a loaded machine, an upload of 20 MB takes about 1.0 s with the limit and 0.8 s without. A size that follows the path's rate would get that back, and was not tried.

@@ -120,7 +120,8 @@ impl Socket for Places {
         let to = self.place_of(remote);
         let transmit = |bytes: &[u8]| Event::Transmit { to: to.clone(), datagram: bytes.to_vec().into() };
         let most = match remote {
-            _ if is_made_up(remote) || remote.ip().is_loopback() => usize::MAX,
+            _ if is_made_up(remote) => grano_transport::WEBSOCKET_SIZE,
+            _ if remote.ip().is_loopback() => usize::MAX,
             SocketAddr::V4(_) => MAX_PACKET - 28,
             SocketAddr::V6(_) => MAX_PACKET - 48,
         };
@@ -131,6 +132,16 @@ impl Socket for Places {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_websocket_gets_no_datagram_that_would_hold_a_slow_line_up() {
+        let mut places = Places { texts: vec!["ws://node.test/".into()], ..Places::default() };
+        let remote = places.address_of(&("ws://node.test/".into(), 0)).unwrap();
+        for size in [9000, 9001] {
+            places.send(Address { remote, local: None }, &vec![0; size], size);
+        }
+        assert_eq!(places.events.len(), 1);
+    }
 
     #[test]
     fn a_datagram_that_ethernet_would_split_goes_only_to_loopback() {

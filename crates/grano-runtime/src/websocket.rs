@@ -140,7 +140,7 @@ impl WebSockets {
             return;
         };
         // Reading finds out why a write has failed, if it was for more than a lack of room.
-        for datagram in bytes.chunks(size) {
+        for datagram in bytes.chunks(size).filter(|it| it.len() <= grano_transport::WEBSOCKET_SIZE) {
             if !matches!(socket.write(Message::binary(datagram.to_vec())), Err(Error::WriteBufferFull(_))) {
                 self.counters.sent(1, datagram.len());
             }

@@ -30,7 +30,10 @@ async fn behind_websocket() -> (Node, mpsc::Sender<()>) {
                     caller = Some(from);
                     let _ = web.send(Message::binary(buffer[..length].to_vec())).await;
                 }
-                Some(Ok(message)) = web.next() => drop(udp.send_to(&message.into_data(), caller.unwrap()).await),
+                Some(Ok(message)) = web.next() => {
+                    assert!(message.len() <= 9000, "it would hold a slow line up");
+                    let _ = udp.send_to(&message.into_data(), caller.unwrap()).await;
+                }
                 Some(()) = cuts.recv() => web = connect(address).await,
             }
         }
