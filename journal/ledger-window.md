@@ -67,3 +67,9 @@ Another model reviewed the window and the heartbeats' turns, and ran 600 seeds o
 
 A third showed only once it had landed: the test of a small write beside 25 MB/s failed 16 runs of 40. Two followers' tasks drew their transfers' numbers from one generator, in an order that no seed decides, so each path now counts its own.
 And the test gave a single write 80 ms, where one with no load takes 60 to 90. It now bounds the mean of twenty, by that and by their mean with no load, and demands an exact replay.
+
+## A second try lost its place
+
+With real processes 40 ms apart, a node that was killed under saving load took 23 to 48 s to be ready. That looked like a lack of CPU. But in the simulation, a keeper that was down for 0.1 s beside 5 MB/s had applied nothing new 20 s later.
+A large message that fails is sent again in small parts, but its request had already given up its turn. Later appends took the window, which a failure cuts to 8 KiB, and the follower held each for the first until it timed out.
+Room now goes to the earliest request that has anything to send. Failing the request instead would be shorter, but a member with a small memory budget could then have its snapshot begun again for ever.

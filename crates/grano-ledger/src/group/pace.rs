@@ -2,7 +2,7 @@
 //!
 //! A heartbeat then waits little, and a request that is given up soon stops using the path.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -24,11 +24,47 @@ const FRESH: Duration = ms(1000);
 
 #[derive(Default)]
 pub(super) struct Path {
-    /// Held by the request whose parts are leaving. It counts the requests.
-    pub turn: tokio::sync::Mutex<u64>,
+    line: Mutex<Line>,
+    /// Also when a request has left the line.
     pub landed: Notify,
     in_flight: Mutex<usize>,
     pace: Mutex<Pace>,
+}
+
+#[derive(Default)]
+struct Line {
+    latest: u64,
+    /// The requests that have something to send.
+    waiting: BTreeSet<u64>,
+}
+
+/// A request's rank on its path. It keeps that for a second try, since later requests may fill the window while
+/// their receiver holds them for this one.
+pub(super) struct Turn {
+    path: Arc<Path>,
+    pub number: u64,
+}
+
+impl Turn {
+    pub(super) fn has_come(&self) -> bool {
+        self.path.line.lock().waiting.first() == Some(&self.number)
+    }
+
+    pub(super) fn queue(&self) {
+        self.path.line.lock().waiting.insert(self.number);
+    }
+
+    pub(super) fn pass_on(&self) {
+        if self.path.line.lock().waiting.remove(&self.number) {
+            self.path.landed.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.pass_on();
+    }
 }
 
 /// A message's place in the window.
@@ -41,6 +77,14 @@ pub(super) struct Flight {
 }
 
 impl Path {
+    pub(super) fn queue(self: &Arc<Self>) -> Turn {
+        let mut line = self.line.lock();
+        line.latest += 1;
+        let number = line.latest;
+        line.waiting.insert(number);
+        Turn { path: self.clone(), number }
+    }
+
     /// Room for up to `wanted` bytes, unless something must land first.
     pub(super) fn room(self: &Arc<Self>, wanted: usize, now: Time) -> Option<Flight> {
         let window = self.pace.lock().window(now);

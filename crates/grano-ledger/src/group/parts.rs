@@ -68,14 +68,14 @@ impl Group {
         if !in_turn {
             return self.exchange(to, request, path.pass(self.host.now()), timeout).await?;
         }
-        let mut turn = path.turn.lock().await;
-        *turn += 1;
-        let transfer = self.parts.first_transfer.wrapping_add(*turn);
-        let (total, whole, mut turn) = (request.len(), Bytes::from(request), Some(turn));
+        let turn = path.queue();
+        let transfer = self.parts.first_transfer.wrapping_add(turn.number);
+        let (total, whole) = (request.len(), Bytes::from(request));
         let (mut unsent, mut answers) = (VecDeque::from_iter(Some(0..total)), FuturesUnordered::new());
         while !unsent.is_empty() || !answers.is_empty() {
             let landed = path.landed.notified();
             while let Some(rest) = unsent.front_mut()
+                && turn.has_come()
                 && let Some(flight) = path.room(rest.len(), self.host.now())
             {
                 let range = rest.start..rest.start + flight.size;
@@ -90,13 +90,15 @@ impl Group {
                 };
                 answers.push(async move { (range, self.exchange(to, message, flight, timeout).await) });
             }
-            turn.take_if(|_| unsent.is_empty());
+            if unsent.is_empty() {
+                turn.pass_on();
+            }
             tokio::select! {
                 biased;
                 Some((range, answer)) = answers.next() => match answer {
                     Ok(Ok(Response::Part)) => {}
                     // Tenants may have left no room for so much. The next try is small.
-                    Err(_) if range.len() > FIRST_WINDOW => unsent.push_front(range),
+                    Err(_) if range.len() > FIRST_WINDOW => { unsent.push_front(range); turn.queue(); }
                     reply => return reply?,
                 },
                 () = landed, if !unsent.is_empty() => {}

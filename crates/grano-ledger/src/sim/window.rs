@@ -145,3 +145,49 @@ fn steady_writes_turn_to_the_other_keeper_when_one_falls_silent() {
         assert_eq!(sim.finish(), Ok(()));
     }
 }
+
+/// Writes 5 MB a second for as long as the home leads.
+fn run_loaded(sim: &mut Sim, millis: u64) {
+    for key in 0..millis / 20 {
+        if sim.node(HOME).unwrap().own_leadership().is_some() {
+            drop(write(sim, key as u16 % 50, 100_000));
+        }
+        sim.run(20);
+    }
+}
+
+#[test]
+fn a_home_with_a_full_window_outlasts_four_seconds_of_outage() {
+    let outages: [fn(&mut Sim); 4] = [
+        |sim| sim.pause(HOME),
+        |sim| sim.net.isolate(HOME),
+        |sim| sim.net.block(|from, _, _| from == HOME),
+        |sim| sim.net.block(|_, to, _| to == HOME),
+    ];
+    for (seed, outage) in (0..48).zip(outages.iter().cycle()) {
+        let mut sim = with_far_keepers(seed);
+        run_loaded(&mut sim, 1000 + 60 * seed);
+        outage(&mut sim);
+        run_loaded(&mut sim, 4000);
+        sim.net.heal();
+        sim.resume(HOME, false);
+        run_loaded(&mut sim, 3000);
+        sim.settle();
+        sim.expect(sim.checker.leaderships == 1, "the first leadership goes on");
+        assert_eq!(sim.finish(), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_far_keeper_that_restarts_catches_up_with_steady_writes() {
+    for seed in 0..4 {
+        let mut sim = with_far_keepers(seed);
+        run_loaded(&mut sim, 1000);
+        sim.kill(2);
+        run_loaded(&mut sim, 100 + 1500 * seed);
+        sim.start(2);
+        run_loaded(&mut sim, 5000);
+        sim.expect(sim.is_in_step(2), "it is in step");
+        assert_eq!(sim.finish(), Ok(()), "seed {seed}");
+    }
+}
