@@ -110,3 +110,23 @@ With two workers, the cheapest call took 1.4 to 1.8 times the CPU. A profile of 
 
 The vat used to hold a party's whole state, and `judge` its rules for refusals and unsent replies. It now asks the trait `relay::Party`, whose one question at delivery mirrors the endpoint's `clear`.
 The rules are in `grano-ocapn`. A message still has a word for its party's slip, and `Screen` and `Passage` are still in the vat.
+
+## What a second look found
+
+Two aborts, both found by reading, and then staged and seen on real nodes.
+
+| Abort | Cure |
+|---|---|
+| A thread's worker number is not tied to a node. A further worker of one node sent to a local object of another in the same process, and claimed it for a worker that was not there. | A claim takes the number of the worker whose lock the thread would take. |
+| A worker joined after a peer's last reference had gone, and before its `Drop` listed the workers. It had no row for the peer, and was told to forget it. | It makes the row then. |
+
+Load with restless workers broke no rule of order, authority, lifetimes, revocation or saves. That includes a build with debug assertions, which slept at random before
+each lock, errand and piece of mail, and over 300 stops under floods. On real nodes the second abort was provoked with those sleeps.
+
+The short audit with restless workers, on four cores of a loaded machine:
+
+| Build | Runs | Seconds short of cores | Outcome |
+|---|---|---|---|
+| Optimised | 2 | 79; 128 | Clean. Further workers ran 46% and 41% of the turns. |
+| Unoptimised | 2 | 337; 377 | A hand-back was put off, so a node was not ready in 60 s. |
+| Unoptimised and not restless, two at once | 2 | 356; unknown | One failed in the same way, and the other did not end in 140 s. Alone, it passed twice. |
