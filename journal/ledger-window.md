@@ -73,3 +73,10 @@ And the test gave a single write 80 ms, where one with no load takes 60 to 90. I
 With real processes 40 ms apart, a node that was killed under saving load took 23 to 48 s to be ready. That looked like a lack of CPU. But in the simulation, a keeper that was down for 0.1 s beside 5 MB/s had applied nothing new 20 s later.
 A large message that fails is sent again in small parts, but its request had already given up its turn. Later appends took the window, which a failure cuts to 8 KiB, and the follower held each for the first until it timed out.
 Room now goes to the earliest request that has anything to send. Failing the request instead would be shorter, but a member with a small memory budget could then have its snapshot begun again for ever.
+
+## What the window costs (8.20)
+
+With keepers 140 ms away, a home was cut off for 4 s during a save of 4 MiB. It then renewed no lease for 6 s more, gave its leadership up, and began another. That happened in five cuts of eight, and in none of five before the window. No keeper served.
+
+The first guess was that the write, proposed again after the election, delayed the winner's first entry. Holding it back changed nothing, in four cuts of four. The simulation does not show the fault either, and it has no transport.
+So the likely cause is that heartbeats wait behind megabytes that were sealed before the cut, while the transport starts slowly again. That is not confirmed.
