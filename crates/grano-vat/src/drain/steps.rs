@@ -246,7 +246,10 @@ impl Drain {
     }
 
     fn is_neighbours_send(&self, peer: Option<PeerId>, count: Count, round: u32) -> bool {
-        count.reach == Reach::PromisedSend && count.round < round && !self.extent.has(peer)
+        count.reach == Reach::PromisedSend
+            && self.extent.is_within(count.reach)
+            && count.round < round
+            && !self.extent.has(peer)
     }
 
     fn list_sends(&mut self, state: &mut Whole<'_>) {

@@ -35,7 +35,7 @@ impl Extent {
         self.tenure().is_none()
     }
 
-    /// Such a move gives up rather than hold back a neighbour's session.
+    /// Such a move gives up rather than refuse a neighbour's messages that pass none of its gates.
     pub fn is_one_tenant(&self) -> bool {
         self.tenure().is_some_and(|tenure| tenure.tenant().is_some())
     }
@@ -57,9 +57,9 @@ impl Extent {
         self.tenure().is_some_and(|tenure| match reach {
             Reach::Nobody => false,
             Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
-            Reach::Tenures | Reach::PromisedSend => true,
-            // One tenant's move must not wait for all its neighbours' calls.
-            Reach::Promise => !self.is_one_tenant(),
+            Reach::Tenures => true,
+            // One tenant's move must not wait for every promise of its neighbours.
+            Reach::PromisedSend | Reach::Promise => !self.is_one_tenant(),
         })
     }
 
