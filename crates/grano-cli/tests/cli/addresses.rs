@@ -103,6 +103,10 @@ fn a_node_that_advertises_nine_addresses_is_followed_to_the_first() {
     site.start(0);
     site.await_ready(0);
     site.run("call plan.ticket read").text();
+    // That may have followed the tenant's own signed address.
+    eventually("its neighbour knows", || {
+        site.run("-c node1 fleet list").text().contains(&site.address(10).to_string())
+    });
 }
 
 #[test]
