@@ -6,11 +6,13 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
+    pub mod keys_shared_by_callers;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
     pub mod move_loses_promised_send;
     pub mod old_home_delivers;
+    pub mod replaced_log_skips;
     pub mod revoked_looks_broken;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
@@ -25,11 +27,13 @@ fn main() -> Fallible<()> {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
+        "keys_shared_by_callers" => finish(virtual_time()?, keys_shared_by_callers::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "move_loses_promised_send" => finish(virtual_time()?, move_loses_promised_send::run()),
         "old_home_delivers" => finish(virtual_time()?, old_home_delivers::run()),
+        "replaced_log_skips" => finish(virtual_time()?, replaced_log_skips::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
