@@ -80,3 +80,5 @@ With keepers 140 ms away, a home was cut off for 4 s during a save of 4 MiB. It 
 
 The first guess was that the write, proposed again after the election, delayed the winner's first entry. Holding it back changed nothing, in four cuts of four. The simulation does not show the fault either, and it has no transport.
 So the likely cause is that heartbeats wait behind megabytes that were sealed before the cut, while the transport starts slowly again. That is not confirmed.
+
+`fb88a22d` has an attempt that failed.

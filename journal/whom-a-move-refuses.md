@@ -70,7 +70,7 @@ Both rest on one record each. The checker has been left as it is.
 
 That first cost broke a guarantee: a move drops no one-way message that its node has accepted. Nor was it so before, since the hold used to count every such message.
 We staged it with a real ledger. A neighbour sent one message 1.5 s into a drain, on a promise that took 8 s. The drain reported success, and the message never ran.
-One tenant's move loses even a message that was sent before it began. The rule below cures that too, but such a move also promises its neighbours no error, so it is still open.
+One tenant's move loses even a message that was sent before it began. The rule below cures that too, but such a move also promises its neighbours no error, so it is still open as 4.54. `6e27ba3e` has that form.
 
 Nobody knows where a promise will settle. So beside a neighbour whose promises always overlap, a move must lose a message, refuse one, or never end.
 
