@@ -200,7 +200,7 @@ Examples:
 /// Commands that need a running node's admin file.
 #[derive(Subcommand)]
 pub(crate) enum AdminCommand {
-    /// Add, list, move and remove tenants
+    /// Add, list, move, back up and remove tenants
     #[command(subcommand)]
     Tenant(TenantCommand),
     /// Create, list and delete saved objects
@@ -258,6 +258,18 @@ pub(crate) enum AdminCommand {
 pub(crate) enum TenantCommand {
     /// Add a tenant with a new identity; one that exists stays as it is
     Add { name: String },
+    /// Add every tenant in a list, create the objects that it names, and mint a ticket for each
+    Import {
+        /// A file whose lines are TENANT or TENANT/KIND/NAME. What exists stays as it is
+        list: PathBuf,
+        /// A new file for each object's line, a tab and its ticket. Only you can read it
+        #[arg(short, long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+    /// Copy one tenant's key and data to a new file that only you can read
+    Backup { name: String, file: PathBuf },
+    /// Bring back a tenant that was removed or lost, from a file of `grano tenant backup`
+    Restore { file: PathBuf },
     /// List the tenants
     List,
     /// Make another node of the fleet a tenant's home. Its tickets go on working

@@ -1,20 +1,24 @@
-//! A backup on its way to the operator, who may be on another machine.
+//! A backup on its way to or from the operator, who may be on another machine.
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use grano::{Bytes, Error, Reply};
 
+use super::{Answer, TenantRow};
+
 /// Read from the ledger as it is asked for, so it takes no room on the node's disk.
 #[derive(grano::Trace)]
-pub(crate) struct Backup(#[trace(skip)] Arc<Mutex<grano::Backup>>);
+pub(crate) struct Backup(#[trace(skip)] Arc<Mutex<dyn Iterator<Item = grano::Result<Vec<u8>>> + Send>>);
+
+impl Backup {
+    pub(super) fn new(parts: impl Iterator<Item = grano::Result<Vec<u8>>> + Send + 'static) -> Self {
+        Self(Arc::new(Mutex::new(parts)))
+    }
+}
 
 #[grano::object]
 impl Backup {
-    pub(super) fn new(parts: grano::Backup) -> Self {
-        Self(Arc::new(Mutex::new(parts)))
-    }
-
     /// The next part, which is empty at the end.
     pub fn next(&self) -> Reply<Bytes> {
         let parts = self.0.clone();
@@ -23,6 +27,25 @@ impl Backup {
             Ok(part.transpose()?.unwrap_or_default().into())
         });
         Reply::later(async move { reading.await.map_err(|error| Error::failed(error.to_string()))? })
+    }
+}
+
+/// Takes one tenant's backup.
+#[derive(grano::Trace)]
+pub(crate) struct Restore(#[trace(skip)] pub(super) Option<grano::PeerRestore>);
+
+#[grano::object]
+impl Restore {
+    fn unfinished(&mut self) -> grano::Result<grano::PeerRestore> {
+        self.0.take().ok_or_else(|| Error::failed("the restore has ended"))
+    }
+
+    pub async fn append(&mut self, part: Bytes) -> grano::Result<Answer<()>> {
+        Ok(self.unfinished()?.append(&part).await.map(|rest| self.0 = Some(rest)).map_err(Into::into))
+    }
+
+    pub async fn finish(&mut self) -> grano::Result<Answer<TenantRow>> {
+        Ok(self.unfinished()?.finish().await.map(|peer| TenantRow::of(&peer)).map_err(Into::into))
     }
 }
 

@@ -85,8 +85,16 @@ impl Host {
         peer.home().filter(|home| *home != self.node.key())
     }
 
+    pub(super) async fn add_tenant(&self, name: &str) -> Outcome<Peer> {
+        self.check_not_away()?;
+        self.check_not_taken_over(super::checked_name(name)?).await?;
+        let peer = self.node.peer(name).await?;
+        tracing::info!(tenant = ?name, "tenant added");
+        Ok(peer)
+    }
+
     /// A new tenant with the name of one that was taken over would be taken for it.
-    pub(super) async fn check_not_taken_over(&self, name: &str) -> Outcome {
+    async fn check_not_taken_over(&self, name: &str) -> Outcome {
         if self.node.find_peer(name).await?.is_some() {
             return Ok(());
         }

@@ -3,11 +3,11 @@
 use std::path::Path;
 use std::time::Duration;
 
-use grano::{BackupFile, Contact, Peer, Ref};
+use grano::{BackupFile, Contact, Peer, Ref, Reply};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use crate::admin::{Admin, AdminCapability};
+use crate::admin::{Admin, AdminCapability, Answer, Backup};
 use crate::config::{Hint, NodeConfig, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, progress, short};
@@ -111,11 +111,15 @@ pub(super) async fn force(admin: &Ref<Admin>, home: Option<String>, output: Outp
     })
 }
 
-pub(super) async fn backup(admin: &Ref<Admin>, path: &Path, output: Output) -> Outcome {
+pub(super) async fn backup(
+    begin: impl FnOnce() -> Reply<Answer<Ref<Backup>>>,
+    path: &Path,
+    output: Output,
+) -> Outcome {
     let unwritable = |error| Failure::new(Exit::Io, error);
     secrets::check_absent(path)?;
     let mut file = BackupFile::create(path).map_err(unwritable)?;
-    let backup = progress("Starting the backup", admin.backup()).await??;
+    let backup = progress("Starting the backup", begin()).await??;
     let style = ProgressStyle::with_template("Copying: {bytes} ({elapsed})").expect("a valid template");
     let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
     loop {
@@ -132,9 +136,7 @@ pub(super) async fn backup(admin: &Ref<Admin>, path: &Path, output: Output) -> O
     file.finish().map_err(unwritable)?;
     let path = path.display().to_string();
     output.show(&json!({ "file": path, "bytes": size }), |_| {
-        format!(
-            "Wrote {size} bytes to {path}. It holds the tenants' keys and data, but not the node's key file."
-        )
+        format!("Wrote {size} bytes to {path}. It holds tenants' keys and data, but not the node's key file.")
     })
 }
 

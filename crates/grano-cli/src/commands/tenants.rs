@@ -1,5 +1,6 @@
 //! Commands for tenants, and their objects and tickets.
 
+use std::io::Read;
 use std::path::Path;
 
 use grano::{GrantId, Ref, Reply};
@@ -34,6 +35,16 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
             let row = |TenantRow { name, key, home }: &TenantRow| [name.clone(), key.clone(), short(home)];
             table(["NAME", "KEY", "HOME NODE"], tenants.iter().map(row))
         }),
+        TenantCommand::Import { list, out } => import(admin, &list, out.as_deref(), output).await,
+        TenantCommand::Backup { name, file } => {
+            super::operate::backup(|| admin.back_up_tenant(name), &file, output).await
+        }
+        TenantCommand::Restore { file } => {
+            let tenant = progress("Restoring the tenant", restore(admin, &file)).await?;
+            output.show(&tenant, |TenantRow { name, .. }| {
+                format!("Restored {name}. Its grants are closed until `grano ticket reopen`.")
+            })
+        }
         TenantCommand::Move { name, to } => {
             let home = progress("Moving the tenant", admin.move_tenant(&name, to)).await??;
             output.show(&json!({ "moved": name, "home": home }), |_| {
@@ -62,6 +73,29 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
             let heading = ["STATE", "TIME", "KIND", "NAME", "METHOD", "ARGUMENTS", "ERROR"];
             output.show_pages(heading, row, async || Ok(rows.next().await?)).await
         }
+    }
+}
+
+async fn import(admin: &Ref<Admin>, list: &Path, out: Option<&Path>, output: Output) -> Outcome {
+    let list = std::fs::read_to_string(list).map_err(Failure::io("read", list))?;
+    let file = out.map(PrivateFile::stage_new).transpose()?;
+    let tickets = answer(admin.import_tenants(list, file.is_some())).await?;
+    let lines = String::from_iter(tickets.iter().map(|(line, ticket)| format!("{line}\t{ticket}\n")));
+    file.map_or(Ok(()), |file| file.create(lines.as_bytes()))?;
+    output.show(&json!({ "tickets": tickets.len() }), |_| {
+        format!("Every tenant in the list is here. Tickets minted: {}.", tickets.len())
+    })
+}
+
+async fn restore(admin: &Ref<Admin>, path: &Path) -> Outcome<TenantRow> {
+    let file = std::fs::File::open(path).map_err(Failure::io("read", path))?;
+    let restore = admin.restore_tenant().await??;
+    loop {
+        let mut part = Vec::new();
+        if (&file).take(1 << 20).read_to_end(&mut part).map_err(Failure::io("read", path))? == 0 {
+            return restore.finish().await?;
+        }
+        restore.append(grano::Bytes::from(part)).await??;
     }
 }
 

@@ -27,4 +27,5 @@ mod shortages;
 mod site;
 mod stock;
 mod targets;
+mod tenants;
 mod upgrades;

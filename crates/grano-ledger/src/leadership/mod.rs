@@ -234,6 +234,33 @@ impl Leadership {
         Ok(rows?)
     }
 
+    /// Every committed record under these prefixes, as of now. Reading it blocks.
+    pub fn snapshot(
+        &self,
+        prefixes: Vec<Vec<u8>>,
+    ) -> Result<impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + Send + use<>> {
+        let (view, records) = self.0.machine.view()?;
+        self.check()?;
+        let starts = prefixes.into_iter().map(|prefix| [&records[..], &prefix].concat());
+        let mut ranges = VecDeque::from_iter(starts.map(|start| (keys::end_of(&start), start)));
+        let mut page = VecDeque::new();
+        Ok(std::iter::from_fn(move || {
+            while page.is_empty() {
+                let ((end, from), mut bytes) = (ranges.pop_front()?, 0);
+                let scanned = view.scan(&from, &end, &mut |key, value| {
+                    page.push_back(Ok((key[records.len()..].to_vec(), value.to_vec())));
+                    bytes += key.len() + value.len();
+                    if bytes >= SCAN_BYTES {
+                        ranges.push_front((end.clone(), keys::after(key)));
+                    }
+                    bytes < SCAN_BYTES
+                });
+                page.extend(scanned.err().map(|error| Err(error.into())));
+            }
+            page.pop_front()
+        }))
+    }
+
     fn check(&self) -> Result<()> {
         self.0.error.get().map_or(Ok(()), |error| Err(error.clone()))
     }

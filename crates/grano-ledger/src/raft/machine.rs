@@ -196,6 +196,11 @@ impl Machine {
         }
     }
 
+    /// The store as it is now, and the prefix of the records in it.
+    pub(crate) fn view(&self) -> io::Result<(Box<dyn Read>, Vec<u8>)> {
+        self.read(|_, records| Ok((self.store.view()?, records.to_vec())))
+    }
+
     async fn save(&self, state: State, mut puts: Vec<Put>, until: Until) -> io::Result<()> {
         puts.push((keys::machine(self.home), Some(codec::encode(&state))));
         self.version.fetch_add(1, SeqCst);

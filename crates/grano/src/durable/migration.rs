@@ -81,6 +81,8 @@ pub(super) async fn prepare(
     if *readiness == Readiness::Ready {
         return Ok(());
     }
+    // It goes on though the tenant that first needed it may leave.
+    let term = &term.ledgers();
     let mut versions = stored(term, kind)?;
     let preparation = kind.preparation(&versions).map_err(|error| Error::failed(error.message()))?;
     if preparation == Preparation::Migrate {
@@ -109,6 +111,22 @@ pub(super) async fn prepare(
         in_background(group, term, finish(group.clone(), term.clone(), kind.clone(), versions));
     }
     *readiness = Readiness::Ready;
+    Ok(())
+}
+
+/// For objects at these versions that have come from a tenant's backup. They have had no trial.
+pub(super) async fn take_older(
+    group: &Arc<Group>,
+    term: &Arc<LeaderTerm>,
+    kind: &Arc<SavedType>,
+    mut versions: Versions,
+) -> Result<()> {
+    prepare(group, term, kind).await?;
+    term.settle().await?;
+    kind.enter(&mut versions);
+    versions.extend(stored(term, kind)?);
+    record(term, kind, &versions)?.await?;
+    in_background(group, term, finish(group.clone(), term.clone(), kind.clone(), versions));
     Ok(())
 }
 

@@ -19,10 +19,9 @@ use super::term::{LeaderTerm, moved};
 pub(super) struct Tenancy {
     pub key: PublicKey,
     pub arrival: Arrival,
-    /// The tenant's own goes on from the one that it arrived with, so that a move rewrites no record.
-    pub ledgers_generation: u64,
+    pub ledgers: Arc<LeaderTerm>,
     began: Instant,
-    /// A move has made its cut, so it writes nothing more.
+    /// A move has made its cut, or it has been removed, so it writes nothing more.
     pub is_sealed: AtomicBool,
     pub bytes_saved: AtomicU64,
 }
@@ -62,18 +61,23 @@ impl LeaderTerm {
     }
 
     fn for_tenant(&self, peer: &grano_vat::Peer, arrival: Arrival) -> Arc<Self> {
-        let (mut term, key, ledgers_generation) = (self.copy(), peer.key(), self.generation);
+        let (mut term, key, ledgers) = (self.copy(), peer.key(), Arc::new(self.copy()));
         let (is_sealed, bytes_saved) = Default::default();
-        let tenancy =
-            Tenancy { key, arrival, ledgers_generation, began: Instant::now(), is_sealed, bytes_saved };
+        let tenancy = Tenancy { key, arrival, ledgers, began: Instant::now(), is_sealed, bytes_saved };
         (term.tenancy, term.tenure) = (Some(Arc::new(tenancy)), self.tenure.part(peer));
-        (term.generation, term.mark) = (arrival.generation_at(ledgers_generation), rand::random());
+        // Its generation goes on from the one that it arrived with, so that a move rewrites no record.
+        (term.generation, term.mark) = (arrival.generation_at(self.generation), rand::random());
         Arc::new(term)
     }
 
     /// The term of the tenant that has this space.
     pub fn of(&self, space: Space) -> Option<Arc<Self>> {
         self.tenancies.read().get(&space).cloned()
+    }
+
+    /// The term of the whole ledger.
+    pub fn ledgers(self: &Arc<Self>) -> Arc<Self> {
+        self.tenancy.as_ref().map_or(self, |it| &it.ledgers).clone()
     }
 
     pub fn is_of(&self, tenant: PublicKey) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -211,7 +211,7 @@ impl LeaderTerm {
 
     /// An earlier release did not record its closings, nor what was granted between them.
     pub fn latest_closing(&self) -> Option<Closing> {
-        let generation = self.tenancy.as_ref().map_or(self.generation, |it| it.ledgers_generation);
+        let generation = self.tenancy.as_ref().map_or(self.generation, |it| it.ledgers.generation);
         self.closing.or(generation.checked_sub(1).map(|from| Closing { from, has_granted: false }))
     }
 
@@ -252,7 +252,8 @@ impl LeaderTerm {
     }
 
     pub fn forget(&self, space: Space) {
-        let _tenancy = self.tenancies.write().remove(&space);
+        let own = self.tenancies.write().remove(&space);
+        own.iter().flat_map(|own| &own.tenancy).for_each(|it| it.is_sealed.store(true, SeqCst));
         self.forget_memory(space);
     }
 
@@ -313,6 +314,11 @@ impl LeaderTerm {
     pub fn write_removal(&self, space: Space, batch: Batch) -> Result<Commit> {
         let mut removed = self.removed.write();
         self.write(batch).inspect(|_| _ = removed.insert(space))
+    }
+
+    /// For a peer that is being restored. The term that it had before writes nothing.
+    pub fn undo_removal(&self, space: Space) {
+        self.removed.write().remove(&space);
     }
 
     /// Like [`Self::write`], for a peer's write that has been admitted. A full queue does not refuse it.

@@ -194,7 +194,15 @@ impl Node {
         self.durable().backup(file).await
     }
 
-    /// The same backup a part at a time, for sending elsewhere. It takes no room on this node's disk.
+    /// Begins to bring one peer back from its [backup](Peer::begin_backup). Other peers go on as they are.
+    ///
+    /// Every node of the fleet must say that the peer has no home there. One that was removed comes back only
+    /// on the node that removed it.
+    pub fn restore_peer(&self) -> crate::PeerRestore {
+        self.durable().restore_peer()
+    }
+
+    /// A [backup](Self::backup) a part at a time, for sending elsewhere. It takes no room on this node's disk.
     pub async fn begin_backup(&self) -> Result<Backup> {
         self.durable().begin_backup().await
     }

@@ -299,3 +299,56 @@ async fn a_move_that_is_refused_or_gives_up_breaks_nothing() -> Result<()> {
     assert_eq!(it.nodes[0].move_peer(&carol, stranger.key()).await.unwrap_err().kind(), ErrorKind::Invalid);
     Ok(())
 }
+
+mod earlier {
+    #[derive(Default, grano::Data)]
+    pub struct Jar(pub grano::Table<u32, String>);
+
+    #[grano::object]
+    impl Jar {
+        pub fn put(&mut self, place: u32, bytes: usize) {
+            self.0.insert(place, "x".repeat(bytes));
+        }
+    }
+}
+
+#[derive(grano::Data)]
+#[data(version = 2, from = earlier::Jar)]
+struct Jar(usize);
+
+impl From<earlier::Jar> for Jar {
+    fn from(earlier: earlier::Jar) -> Self {
+        Self(earlier.0.values().map(String::len).sum())
+    }
+}
+
+#[grano::object]
+impl Jar {
+    pub fn bytes(&self) -> usize {
+        self.0
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_tenants_backup_is_of_one_instant_and_a_later_program_restores_it() -> Result<()> {
+    let it =
+        Estate::with(2, |index, it| if index == 0 { it.saved::<earlier::Jar>() } else { it.saved::<Jar>() })
+            .await?;
+    it.nodes[1].peer("dave").await?.create("jar", Jar(0)).await?;
+    let carol = it.nodes[0].peer("carol").await?;
+    let jar = carol.create("jar", earlier::Jar::default()).await?;
+    try_join_all((0..10).map(|place| jar.put(place, 1_000_000))).await?;
+    assert!(it.try_moving(&carol, 1).await.unwrap_err().message().contains("run the same program"));
+    let backup = carol.begin_backup().await?;
+    try_join_all((0..11).map(|place| jar.put(place, 1))).await?;
+
+    it.nodes[1].set_fleet(Fleet::default());
+    let mut restore = it.nodes[1].restore_peer();
+    for part in backup.collect::<Result<Vec<_>>>()?.concat().chunks(99_999) {
+        restore = restore.append(part).await?;
+    }
+    assert_eq!(restore.finish().await?.load::<Jar>("jar").await?.bytes().await?, 10_000_000);
+    let carol = it.nodes[1].peer("carol").await?;
+    assert_eq!(carol.key(), it.nodes[0].peer("carol").await?.key());
+    Ok(())
+}

@@ -33,6 +33,7 @@ pub(in crate::durable) enum Request {
     Joined(#[serde(with = "WrittenContact")] Contact),
     Relieve { leaving: PublicKey, heirs: Vec<PublicKey> },
     Retired(PublicKey),
+    Trace(PublicKey),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +94,7 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Roll { home, tenants, copies } => {
                 to_bytes(&moves::answer_roll(groups, home, tenants, copies).await?)
             }
+            Request::Trace(tenant) => to_bytes(&moves::traces(groups, tenant)?),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
             Request::Joined(node) => to_bytes(&membership::hear_of_joining(&own.services, node).await?),
             Request::Relieve { leaving, heirs } => {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result};
+use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, PublicKey, Result};
 
 use super::listing::{self, Standing};
 use super::parents::Parents;
@@ -162,7 +162,7 @@ impl Tenant {
         // Locked before the read: a revocation either finds the gate made here, or has left a
         // closed one, or has already removed the record.
         let _lock = memory.grants.lock();
-        if let Some(gate) = term.gates.get(key.id).filter(|gate| !self.is_outdated(term, gate)) {
+        if let Some(gate) = term.gates.get(key.id).filter(|gate| !self.is_outdated(term, key.host, gate)) {
             return Ok(Attempt::Done(gate));
         }
         let date = self.services().core.date();
@@ -209,14 +209,21 @@ impl Tenant {
 
     /// Whether a gate has failed though its grant may stand: the wall clock may have been put back since it expired,
     /// and its tenant or a parent's may only have moved.
-    fn is_outdated(&self, term: &LeaderTerm, gate: &Gate) -> bool {
+    fn is_outdated(&self, term: &LeaderTerm, host: PublicKey, gate: &Gate) -> bool {
         let (ancestors, now) = (&gate.spec().parents, self.services().core.now());
         let is_remote = |it: &Arc<Gate>| {
             it.is_held() || it.spec().tenure.as_ref().is_some_and(|tenure| !Arc::ptr_eq(tenure, &term.tenure))
         };
         let has_lost_parent = || ancestors.failure(now).is_some() && ancestors.iter().any(is_remote);
-        let has_moved = || gate.spec().tenure.as_ref().is_some_and(|tenure| tenure.failure().is_some());
+        let is_of_an_earlier_term = || {
+            gate.spec()
+                .tenure
+                .as_ref()
+                .zip(term.tenure_of(host))
+                .is_some_and(|(its, now)| !Arc::ptr_eq(its, &now))
+        };
         gate.has_expired(now) && !gate.is_closed()
-            || (has_lost_parent() || has_moved()) && !gate.is_closed_itself()
+            || has_lost_parent() && !gate.is_closed_itself()
+            || is_of_an_earlier_term()
     }
 }

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::fitness::check_room;
 use super::rows::{self, Arrival, Gone, Ready, Tail};
 use super::{Attempt, Moves, Offer, Page, Step};
+use crate::Peer;
 use crate::durable::fleet::requests::Request;
 use crate::durable::group::{Group, Groups, Tenant};
 use crate::durable::records::{self, Space, to_bytes};
@@ -26,18 +27,12 @@ const FOR_ANSWER: Duration = Duration::from_secs(3);
 const ABANDONED_AFTER: Duration = Duration::from_secs(120);
 
 /// A copy that is being made. It is marked as trash, so that a crash leaves nothing, and is not swept while this lasts.
-#[derive(Clone)]
 pub(super) struct Incoming {
     attempt: Attempt,
     moves: u64,
-    pub source: Address,
+    /// Absent if it comes from a backup.
+    pub source: Option<Address>,
     heard: Instant,
-}
-
-impl Incoming {
-    fn new(attempt: Attempt, offer: &Offer) -> Self {
-        Self { attempt, moves: offer.moves, source: offer.source.clone(), heard: Instant::now() }
-    }
 }
 
 fn belongs_to(tenant: &PublicKey, prefix: &[u8]) -> bool {
@@ -60,7 +55,7 @@ impl Moves {
     }
 
     /// Runs `write` unless that attempt has been given up.
-    fn while_coming<T>(&self, attempt: Attempt, write: impl FnOnce() -> Result<T>) -> Result<T> {
+    pub(super) fn while_coming<T>(&self, attempt: Attempt, write: impl FnOnce() -> Result<T>) -> Result<T> {
         let mut coming = self.coming.lock();
         let incoming = coming.get_mut(&attempt.tenant).filter(|incoming| incoming.attempt == attempt);
         incoming.ok_or_else(|| Error::failed("the destination has given this move up"))?.heard =
@@ -68,7 +63,7 @@ impl Moves {
         write()
     }
 
-    fn give_up(&self, attempt: Attempt) {
+    pub(super) fn give_up(&self, attempt: Attempt) {
         self.coming.lock().retain(|_, incoming| incoming.attempt != attempt);
     }
 }
@@ -82,16 +77,32 @@ fn serving(own: &Group) -> Result<Arc<LeaderTerm>> {
 pub(in crate::durable) async fn take_offer(own: &Arc<Group>, offer: Offer) -> Result<Attempt> {
     // It may have just started.
     let _ = timeout(FOR_ANSWER, own.serving()).await;
-    let (term, attempt) = (serving(own)?, Attempt { tenant: offer.tenant, id: rand::random() });
+    let term = serving(own)?;
+    offer.check_not_removed(own, &term)?;
+    make_room(own, &term, &offer, Some(offer.source.clone())).await
+}
+
+/// Begins a copy.
+pub(super) async fn make_room(
+    own: &Arc<Group>,
+    term: &Arc<LeaderTerm>,
+    offer: &Offer,
+    source: Option<Address>,
+) -> Result<Attempt> {
+    let attempt = Attempt { tenant: offer.tenant, id: rand::random() };
     let (moves, tenant) = (&term.moves, &attempt.tenant);
-    offer.check_types(own, &term).await?;
+    offer.check_types(own, term).await?;
     // One at a time, or an earlier offer could go on deleting what is copied for this one.
     let _name = own.names.lock(offer.name.clone()).await;
     check_room(&own.services)?;
     {
         let _deciding = (moves.deciding.lock().await, moves.may_add_peer()?);
-        offer.check_name(own, &term)?;
-        moves.coming.lock().insert(*tenant, Incoming::new(attempt, &offer));
+        offer.check_name(own, term)?;
+        moves
+            .coming
+            .lock()
+            .insert(*tenant, Incoming { attempt, moves: offer.moves, source, heard: Instant::now() });
+        term.undo_removal(Space::of(tenant));
     }
     // It may have been here before, or been copied in part.
     until(|| !moves.swept.lock().iter().any(|prefix| belongs_to(tenant, prefix))).await;
@@ -100,8 +111,8 @@ pub(in crate::durable) async fn take_offer(own: &Arc<Group>, offer: Offer) -> Re
     for prefix in records::belongings(tenant) {
         let marks = marks.clone();
         delete(
-            &term,
-            keys_under(&term, prefix).filter(move |key| !key.as_ref().is_ok_and(|it| marks.contains(it))),
+            term,
+            keys_under(term, prefix).filter(move |key| !key.as_ref().is_ok_and(|it| marks.contains(it))),
         )
         .await?;
     }
@@ -154,27 +165,42 @@ pub(in crate::durable) async fn take_word(
     attempt: Attempt,
     word: Option<Gone>,
 ) -> Result<()> {
-    conclude(own, &serving(own)?, attempt, word.map(|Gone { lent }| move |it| Arrival { lent, ..it })).await
+    conclude(own, &serving(own)?, attempt, word).await
 }
 
-/// Serves the copy with its arrival amended so, or else drops it.
 async fn conclude(
     group: &Arc<Group>,
     term: &Arc<LeaderTerm>,
     attempt: Attempt,
-    amend: Option<impl FnOnce(Arrival) -> Arrival>,
+    word: Option<Gone>,
 ) -> Result<()> {
     let _deciding = term.moves.deciding.lock().await;
     term.moves.give_up(attempt);
-    let Some(copy) = term.ready_copies()?.into_iter().find(|it| it.attempt == attempt) else { return Ok(()) };
-    let Some(amend) = amend else { return term.write_regardless(copy.dropping())?.await };
-    let Tail { offer: Offer { name, tenant, .. }, seed, arrival, neighbours, .. } = copy.tail;
+    let Some(mut copy) = term.ready_copies()?.into_iter().find(|it| it.attempt == attempt) else {
+        return Ok(());
+    };
+    let Some(Gone { lent }) = word else { return term.write_regardless(copy.dropping())?.await };
+    copy.tail.arrival.lent = lent;
+    settle_in(group, term, attempt, copy.tail).await.map(drop)
+}
 
+/// Makes a whole copy one of the ledger's tenants. No other move may be decided meanwhile.
+pub(super) async fn settle_in(
+    group: &Arc<Group>,
+    term: &Arc<LeaderTerm>,
+    attempt: Attempt,
+    tail: Tail,
+) -> Result<Peer> {
+    let Tail { offer: Offer { name, tenant, .. }, seed, arrival, neighbours } = tail;
     let mut batch = peers::entering(term, &name, seed)?;
-    [rows::ready_key(&name), rows::gone_key(&name), rows::away_key(&tenant)]
-        .iter()
-        .for_each(|it| batch.delete(it));
-    batch.put(&rows::arrival_key(&tenant), &to_bytes(&amend(arrival)));
+    let outdated = [
+        rows::ready_key(&name),
+        rows::gone_key(&name),
+        rows::away_key(&tenant),
+        records::tombstone_key(&tenant),
+    ];
+    rows::trash_marks(&tenant).chain(outdated).for_each(|key| batch.delete(&key));
+    batch.put(&rows::arrival_key(&tenant), &to_bytes(&arrival));
     term.note_granting(&mut batch);
     for (key, away) in neighbours {
         let known = term.away(&key)?.map(|known| known.notice()).transpose()?.map(|known| known.moves);
@@ -185,9 +211,10 @@ async fn conclude(
     }
     term.write_regardless(batch)?.await?;
     attempt.reach(Step::HomeSaved).await;
-    tracing::info!(peer = name, "a peer has moved here");
-    take_up(Tenant::of(&group.adopt(term, name, SecretKey::from_seed(seed))?)?, term);
-    Ok(())
+    tracing::info!(peer = name, "a peer has arrived");
+    let peer = group.adopt(term, name, SecretKey::from_seed(seed))?;
+    take_up(Tenant::of(&peer)?, term);
+    Ok(peer)
 }
 
 /// Starts the background work of a tenant whose term has begun after the ledger's.
@@ -202,19 +229,19 @@ pub(super) fn take_up(tenant: Arc<Tenant>, term: &LeaderTerm) {
 
 /// Concludes the moves to this ledger that were interrupted. It never returns.
 pub(in crate::durable) async fn attend(groups: &Arc<Groups>, group: &Arc<Group>, term: &Arc<LeaderTerm>) {
-    let ask_source = async |Incoming { attempt, moves, source, .. }: Incoming| {
+    let ask_source = async |(attempt, moves, source): (Attempt, u64, Address)| {
         let home = source.nodes[0].key;
         let ask =
             |member| Box::pin(groups.ask::<Option<Gone>>(member, Request::Outcome { home, attempt, moves }));
         if let Ok(Ok((word, _))) = timeout(FOR_ANSWER, select_ok(source.nodes.iter().map(ask))).await {
-            tidy(conclude(group, term, attempt, word.map(|Gone { lent }| move |it| Arrival { lent, ..it })))
-                .await;
+            tidy(conclude(group, term, attempt, word)).await;
         }
     };
     loop {
-        let mut copies = Vec::from_iter(term.moves.coming.lock().values().cloned());
-        copies
-            .extend(term.ready_copies().iter().flatten().map(|it| Incoming::new(it.attempt, &it.tail.offer)));
+        let unfinished = |it: &Incoming| Some((it.attempt, it.moves, it.source.clone()?));
+        let mut copies = Vec::from_iter(term.moves.coming.lock().values().filter_map(unfinished));
+        let ready = term.ready_copies().into_iter().flatten();
+        copies.extend(ready.map(|it| (it.attempt, it.tail.offer.moves, it.tail.offer.source)));
         if copies.is_empty() {
             let mut fleet = group.services.directory.fleet.subscribe();
             drop(fleet.wait_for(|fleet| fleet.everyone().next().is_some()).await);
@@ -245,17 +272,13 @@ pub(in crate::durable) async fn forget_old_loans(group: &Group, term: &LeaderTer
 
 impl Durable {
     pub async fn force_arrival(&self, name: &str) -> Result<bool> {
-        let (own, term) = (self.own.clone(), self.own.serving().await?);
-        let Some(Ready { attempt, .. }) = term.read(&rows::ready_key(name))? else { return Ok(false) };
-        let lent = Some(term.longest_lease(&term.core));
-        let close = move |it: Arrival| Arrival {
-            generation: it.generation + 1,
-            latest_closed: it.generation,
-            lent,
-            ..it
+        let (own, term, key) = (self.own.clone(), self.own.serving().await?, rows::ready_key(name));
+        let forcing = async move {
+            let _deciding = term.moves.deciding.lock().await;
+            let Some(Ready { attempt, mut tail }) = term.read(&key)? else { return Ok(false) };
+            tail.arrival = tail.arrival.closed(&term);
+            settle_in(&own, &term, attempt, tail).await.map(|_| true)
         };
-        self.services
-            .finish(async move { conclude(&own, &term, attempt, Some(close)).await.map(|()| true) })
-            .await
+        self.services.finish(forcing).await
     }
 }

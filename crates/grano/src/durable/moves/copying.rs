@@ -4,6 +4,7 @@
 //! those keys as they are by then.
 
 use std::collections::BTreeSet;
+use std::iter::Peekable;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -15,6 +16,7 @@ use serde_bytes::ByteBuf;
 use tokio::sync::SetOnce;
 
 use super::departure::Departure;
+use super::neighbours::Mentions;
 use super::{Attempt, Moves};
 use crate::durable::fleet::requests::Request;
 use crate::durable::tenancy::Tenancy;
@@ -127,21 +129,29 @@ impl Departure {
         let pages = stream::try_unfold(records.peekable(), |mut records| {
             let mentions = self.mentions.clone();
             self.tenant.services().blocking(move || {
-                let (mut page, mut bytes) = (Page::new(), 0);
-                let mut fits = |record: &Result<Record>| {
-                    let is_first = bytes == 0;
-                    bytes += record
-                        .as_ref()
-                        .map_or(0, |(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
-                    is_first || bytes <= PAGE_BYTES
-                };
-                while let Some(record) = records.next_if(&mut fits) {
-                    let (key, value) = page.push_mut(record?);
-                    value.iter().for_each(|value| mentions.lock().search(key, value));
-                }
+                let page = next_page(&mut records, &mut mentions.lock())?;
                 Ok((!page.is_empty()).then_some((page, records)))
             })
         });
         pages.try_for_each_concurrent(PAGES_IN_FLIGHT, |page| self.ask(Request::Page(attempt, page))).await
     }
+}
+
+/// It is empty at the end.
+pub(super) fn next_page(
+    records: &mut Peekable<impl Iterator<Item = Result<Record>>>,
+    mentions: &mut Mentions,
+) -> Result<Page> {
+    let (mut page, mut bytes) = (Page::new(), 0);
+    let mut fits = |record: &Result<Record>| {
+        let is_first = bytes == 0;
+        bytes +=
+            record.as_ref().map_or(0, |(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
+        is_first || bytes <= PAGE_BYTES
+    };
+    while let Some(record) = records.next_if(&mut fits) {
+        let (key, value) = page.push_mut(record?);
+        value.iter().for_each(|value| mentions.search(key, value));
+    }
+    Ok(page)
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use grano_ledger::Batch;
 use grano_vat::{Contact, Error, ErrorKind, Progress, PublicKey, Result};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -11,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use super::arriving::take_up;
 use super::copying::Watch;
 use super::neighbours::Mentions;
-use super::rows::{Arrival, Away, Gone, Tail};
+use super::rows::{Away, Gone, Tail};
 use super::{Attempt, Offer, Step};
 use crate::Peer;
 use crate::durable::fleet::requests::Request;
@@ -75,7 +76,10 @@ impl Departure {
     async fn run(self: Arc<Self>) -> Result<()> {
         let Tenant { name, group, .. } = &*self.tenant;
         let offering = async { self.ask(Request::Offer(Offer::of(&self.tenant, &self.term).await?)).await };
-        let attempt = offering.await.map_err(|error| self.stay(&error))?;
+        let attempt = match offering.await {
+            Ok(attempt) => attempt,
+            Err(error) => return Err(self.stay(&error).await),
+        };
         let preparing = async {
             self.copy(attempt).await?;
             // No removal comes between the cut and the decision.
@@ -86,7 +90,7 @@ impl Departure {
         let (name_lock, cut_at, away) = match preparing.await {
             Ok(prepared) => prepared,
             Err(error) => {
-                let error = self.stay(&error);
+                let error = self.stay(&error).await;
                 // If this is lost, the destination asks.
                 let _ = timeout(FOR_HOLDERS, self.ask::<()>(Request::Conclude(attempt, None))).await;
                 return Err(error);
@@ -153,16 +157,10 @@ impl Departure {
                 let _none_comes_or_goes = term.moves.deciding.lock().await;
                 self.mentions.lock().whereabouts(tenant, term)?
             };
-            let (moves, generation, latest_closed) = (tenant.moves + 1, own.generation, own.latest_closed());
-            let tail = Tail {
-                offer: Offer::of(tenant, term).await?,
-                seed: tenant.secret.seed(),
-                arrival: Arrival { moves, generation, latest_closed, ..Arrival::default() },
-                neighbours,
-            };
+            let tail = Tail::new(Offer::of(tenant, term).await?, tenant, own, neighbours);
             let address = self.ask(Request::Tail(attempt, Box::new(tail))).await?;
             attempt.reach(Step::ReadyHeard).await;
-            Ok(Away::at(address, &tenant.secret, moves))
+            Ok(Away::at(address, &tenant.secret, tenant.moves + 1))
         };
         let late = |_| Error::failed(format!("its last changes were not saved within {:?}", PATIENCE / 3));
         timeout(PATIENCE / 3, sending).await.map_err(late)?
@@ -202,12 +200,20 @@ impl Departure {
     }
 
     /// Calls the move off, and returns what to tell whoever asked for it.
-    fn stay(&self, why: &Error) -> Error {
-        if let (true, Ok(peer)) = (self.own.is_sealed(), self.tenant.peer()) {
-            self.term.renew(peer.raw());
-            take_up(self.tenant.clone(), &self.term);
-        }
-        self.term.moves.stop_watching(&self.watch);
+    async fn stay(self: &Arc<Self>, why: &Error) -> Error {
+        let departure = self.clone();
+        let staying = async move {
+            let Self { tenant, term, own, watch, .. } = &*departure;
+            scopeguard::defer!(term.moves.stop_watching(watch));
+            if own.is_sealed() {
+                // However long that takes, or its next term could read records that are about to change.
+                term.write_regardless(Batch::new())?.await?;
+                term.renew(tenant.peer()?.raw());
+                take_up(tenant.clone(), term);
+            }
+            Ok(())
+        };
+        let _ = self.tenant.services().finish(staying).await;
         let kind = if why.is_broken() { ErrorKind::NotDelivered } else { why.kind() };
         Error::new(kind, format!("peer {:?} stays here: {}", self.tenant.name, why.message()))
     }

@@ -62,10 +62,31 @@ impl Offer {
             return refuse(group, format!("has yet to hear how an earlier move of {name:?} has ended"));
         } else if term.read::<()>(&records::peer_key(name))?.is_some() {
             return refuse(group, format!("has a peer named {name:?} already"));
-        } else if term.has_removed(tenant)? {
-            return refuse(group, format!("has removed {name:?} for good"));
         }
         Ok(())
+    }
+
+    pub(super) fn check_not_removed(&self, group: &Group, term: &LeaderTerm) -> Result<()> {
+        let refusal = || refuse(group, format!("has removed {:?} for good", self.name));
+        if term.has_removed(&self.tenant)? { refusal() } else { Ok(()) }
+    }
+
+    /// Takes out the saved types that this program must migrate. A backup may have those, and a move may not.
+    pub(super) fn take_older_types(
+        &mut self,
+        services: &Services,
+    ) -> Result<Vec<(Arc<SavedType>, Versions)>> {
+        let mut older = Vec::new();
+        for (name, versions) in std::mem::take(&mut self.types) {
+            match (services.kinds.get(&name), versions) {
+                (Some(Kind::Saved(kind)), Some(versions)) if versions.keys().any(|&it| it < kind.version) => {
+                    kind.preparation(&versions)?;
+                    older.push((kind.clone(), versions));
+                }
+                (_, versions) => self.types.push((name, versions)),
+            }
+        }
+        Ok(older)
     }
 
     pub(super) async fn check_types(&self, group: &Arc<Group>, term: &Arc<LeaderTerm>) -> Result<()> {

@@ -9,11 +9,13 @@
 //!
 //! A restored ledger may have forgotten a move, so it [asks the fleet](roll_call) before it serves.
 
+mod archive;
 mod arriving;
 mod copying;
 mod departure;
 mod fitness;
 mod neighbours;
+mod restoring;
 mod roll_call;
 mod rows;
 #[cfg(test)]
@@ -27,10 +29,13 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as AsyncMutex, RwLock as AsyncRwLock};
 
+pub use self::archive::PeerBackup;
 pub(super) use self::arriving::{attend, forget_old_loans, take_offer, take_page, take_tail, take_word};
 pub(super) use self::copying::Page;
 pub(super) use self::departure::{move_tenant, outcome};
 pub(super) use self::fitness::Offer;
+pub use self::restoring::PeerRestore;
+pub(super) use self::restoring::traces;
 pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
 pub(super) use self::rows::{Arrival, Gone, Tail};
 

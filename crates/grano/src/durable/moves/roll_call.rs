@@ -140,7 +140,10 @@ pub(in crate::durable) async fn answer_roll(
                 term.write(copy.dropping())?.await?;
             }
         }
-        term.moves.coming.lock().retain(|_, incoming| incoming.source.nodes[0].key != home);
+        term.moves
+            .coming
+            .lock()
+            .retain(|_, incoming| incoming.source.as_ref().is_none_or(|it| it.nodes[0].key != home));
         for key in tenants.iter().chain(&copies) {
             notices.extend(match (term.away(key)?, term.arrival(key)?.moves) {
                 (Some(away), _) => Some(away.notice()?),

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Attempt, Offer};
 use crate::durable::grants::Signet;
-use crate::durable::group::Group;
+use crate::durable::group::{Group, Tenant};
 use crate::durable::records::{self, from_bytes, to_bytes};
 use crate::durable::term::LeaderTerm;
 use crate::tickets::address::{Address, Notice};
@@ -38,6 +38,12 @@ pub(in crate::durable) struct Arrival {
 }
 
 impl Arrival {
+    /// For records that may be out of date: closes every grant.
+    pub(super) fn closed(self, term: &LeaderTerm) -> Self {
+        let lent = Some(term.longest_lease(&term.core));
+        Self { generation: self.generation + 1, latest_closed: self.generation, lent, ..self }
+    }
+
     /// Each restore of the ledger raises the tenant's generation with its own.
     pub fn generation_at(&self, ledgers: u64) -> u64 {
         self.generation + ledgers.saturating_sub(self.ledgers_generation)
@@ -88,6 +94,19 @@ pub(in crate::durable) struct Tail {
     pub(super) seed: [u8; 32],
     pub(super) arrival: Arrival,
     pub(super) neighbours: Vec<(PublicKey, Away)>,
+}
+
+impl Tail {
+    pub(super) fn new(
+        offer: Offer,
+        tenant: &Tenant,
+        own: &LeaderTerm,
+        neighbours: Vec<(PublicKey, Away)>,
+    ) -> Self {
+        let (moves, generation, latest_closed) = (offer.moves, own.generation, own.latest_closed());
+        let arrival = Arrival { moves, generation, latest_closed, ..Arrival::default() };
+        Self { offer, seed: tenant.secret.seed(), arrival, neighbours }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

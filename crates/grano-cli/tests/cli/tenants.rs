@@ -1,0 +1,62 @@
+//! Adding many tenants, and backing one up.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::site::Site;
+
+#[test]
+fn two_thousand_tenants_are_added_from_a_list_with_their_objects_and_tickets() {
+    let site = Site::running(1);
+    let count = || site.run("tenant list").text().lines().count() - 1;
+    let list = String::from_iter((0..2000).map(|index| format!("team {index}/document/plan\r\n")));
+    fs::write(site.path("list"), list.clone() + "\nlast/sheet/plan\n").unwrap();
+    site.run("tenant import list --out tickets").fails(65, "line 2002");
+    fs::write(site.path("list"), list + "last\n").unwrap();
+    site.run("tenant import list").fails(65, "--out");
+    assert!(count() == 0 && !site.path("tickets").exists());
+
+    site.furnish("node0", "'team 7'", "document", "plan");
+    site.run("call plan.ticket append kept").text();
+    site.run("tenant import list --out tickets").text();
+    let tickets = site.read("tickets");
+    assert_eq!((count(), tickets.lines().count()), (2001, 2000));
+    for (name, text) in [("team 7", "kept"), ("team 1999", "")] {
+        let ticket = tickets.lines().find_map(|line| line.strip_prefix(&format!("{name}/document/plan\t")));
+        assert_eq!(site.pipe(ticket.unwrap().as_bytes(), "call - read").text().trim(), text);
+    }
+}
+
+#[test]
+fn one_tenant_is_restored_with_its_grants_closed_and_never_gets_a_second_home() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.furnish("node1", "dave", "document", "notes");
+    site.run("call plan.ticket append before").text();
+    site.run("tenant backup carol carol.backup").text();
+    site.run("call plan.ticket append after").text();
+    site.run(&format!("tenant move carol {}", site.address(1))).text();
+
+    let sound = fs::read(site.path("carol.backup")).unwrap();
+    let mut flipped = sound.clone();
+    flipped[sound.len() / 2] ^= 1;
+    for damaged in [&flipped, &sound[..sound.len() - 1], &[&sound[..], b"\n"].concat(), b""] {
+        fs::write(site.path("damaged"), damaged).unwrap();
+        site.run("-c node1 tenant restore damaged").fails(65, "damaged");
+    }
+    for node in 0..3 {
+        site.run(&format!("-c node{node} tenant restore carol.backup")).fails(65, "remove it first");
+    }
+    site.run("-c node1 tenant remove carol --force").text();
+    site.run("call plan.ticket read").fails(77, "removed");
+    site.run("tenant restore carol.backup").fails(65, "restore it there");
+    site.run("-c node1 tenant restore carol.backup").text();
+
+    site.run("call notes.ticket read").text();
+    site.run("call plan.ticket read").fails(77, "closed");
+    site.run("-c node1 ticket reopen carol --all").text();
+    site.run("call plan.ticket append again").text();
+    site.stop(1, Signal::KILL);
+    assert_eq!(site.run("call plan.ticket read").text().trim(), "before\nagain");
+}
