@@ -431,6 +431,14 @@ pub enum Event {
     Serving {
         home: usize,
     },
+    /// This process has asked for a tenant to move to another node.
+    Moving {
+        tenant: Id,
+    },
+    Moved {
+        tenant: Id,
+        outcome: Result<(), Failure>,
+    },
     /// A visiting node's `shutdown()` has returned. The node is a gate, whose `Closing` came before the call.
     Left {
         gate: Id,

@@ -176,7 +176,7 @@ fn hand_off_order(
         let ended_alone = never_worked
             || (is_another || has_own_gates)
                 && (history.may_be_closed(&giver.authority, first)
-                    || history.was_disturbed(&history.gatekeepers(&giver.authority), first));
+                    || history.may_have_lost_a_gate(&giver.authority, first));
         lost.iter().all(|message| message.deliveries.is_empty()) && (may_have_broken || ended_alone)
     };
     let overtaken = missing(&giver.messages[..given_after.seq as usize], first);
@@ -242,5 +242,5 @@ pub fn is_undisturbed(history: &History, handle: &Handle, at: Time) -> bool {
         && object.host.is_settled
         && holder.is_settled
         && !history.was_disturbed(&[holder.process.node, object.host.process.node], first_failure)
-        && !history.was_disturbed(&history.gatekeepers(&handle.authority), first_failure)
+        && !history.may_have_lost_a_gate(&handle.authority, first_failure)
 }

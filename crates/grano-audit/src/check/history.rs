@@ -169,6 +169,9 @@ pub struct History {
     pub gates: HashMap<Id, Fate>,
     /// The node of each tenant.
     pub homes: HashMap<Id, usize>,
+    /// When each tenant that has been asked to move was first asked.
+    pub nomads: HashMap<Id, Time>,
+    pub moves: Vec<Result<(), Failure>>,
     pub certificates: HashMap<Id, Certificate>,
     pub revocations: HashMap<Id, Vec<Revocation>>,
     /// When a process began to serve a home's ledger.
@@ -283,6 +286,8 @@ impl History {
                 self.revocations.entry(gate).or_default().push(Revocation { by, began: at, ended: None });
             }
             Event::Unclosed { gate } => self.end_revocation(gate, by, at),
+            Event::Moving { tenant } => _ = self.nomads.entry(tenant).or_insert(at),
+            Event::Moved { outcome, .. } => self.moves.push(outcome),
             Event::Serving { home } => self.servings.push((at, by, home)),
             Event::Closed { gate } => {
                 self.end_revocation(gate, by, at);
@@ -364,8 +369,18 @@ impl History {
         [0, 1, 2].map(|step| (home + step) % self.nodes)
     }
 
+    /// Whether a fault or a move can have ended one of its gates or guards at `at`.
+    pub fn may_have_lost_a_gate(&self, authority: &Authority, at: Time) -> bool {
+        let mut makers = authority.gates.iter().chain(&authority.guards).map(|gate| gate.maker);
+        makers.any(|maker| self.is_nomad(maker, at)) || self.was_disturbed(&self.gatekeepers(authority), at)
+    }
+
+    pub fn is_nomad(&self, tenant: Id, at: Time) -> bool {
+        self.nomads.get(&tenant).is_some_and(|&since| since <= at)
+    }
+
     /// The nodes that keep its gates and guards open: a grant's ledger, and a revocable reference's maker.
-    pub fn gatekeepers(&self, authority: &Authority) -> Vec<usize> {
+    fn gatekeepers(&self, authority: &Authority) -> Vec<usize> {
         let mut nodes = Vec::new();
         for gate in authority.gates.iter().chain(&authority.guards) {
             let (Some(fate), Some(&home)) = (self.gates.get(&gate.id), self.homes.get(&gate.maker)) else {

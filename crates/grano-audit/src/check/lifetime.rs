@@ -129,7 +129,7 @@ fn certificates(
                     && holder.process != host.process
                     && holder.is_settled
                     && !history.was_disturbed(&nodes, at)
-                    && !history.was_disturbed(&history.gatekeepers(&giver.authority), at)
+                    && !history.may_have_lost_a_gate(&giver.authority, at)
             })
         };
         let mut rightful =

@@ -18,8 +18,13 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             let Some(until) = ended.into_iter().chain(died).chain(history.ended).min() else { continue };
             let took = until.saturating_sub(began);
             let is_calm = history.storm.is_none_or(|storm| until < storm);
+            let due = match history.gates[&gate].tenant.filter(|&tenant| history.is_nomad(tenant, until)) {
+                // Its ledger may be any, and may have only just begun to serve it.
+                Some(_) => began + old_gates_last(history) + history.time_out(began, until, |_| true),
+                None => due(history, revocation, home, until),
+            };
             // Short outages silence no holder for a lease, so nobody has to be waited out.
-            if until > due(history, revocation, home, until) || is_calm && took > history.lease {
+            if until > due || is_calm && took > history.lease {
                 let what = format!("gate {gate}: {by:?} took {} s from {began}", seconds(took));
                 verdict.breach(Rule::SlowRevocation, what);
             }
@@ -43,6 +48,10 @@ fn home_of(history: &History, gate: Id) -> Option<usize> {
     history.homes.get(&history.gates[&gate].tenant.unwrap_or(gate)).copied()
 }
 
+fn old_gates_last(history: &History) -> Time {
+    (history.lease + LONGEST_LAPSE) * 102 / 100 + SLACK
+}
+
 /// A silent holder is waited for for a lease. A ledger's new leader also waits out the gates of the last.
 fn due(
     history: &History,
@@ -54,8 +63,7 @@ fn due(
     let Some(home) = home else { return holders_end + history.time_paused(by, began, until) };
     let serving =
         history.servings.iter().rfind(|&&(at, process, of)| at < until && (process, of) == (by, home));
-    let old_gates_end =
-        serving.map_or(0, |(at, ..)| at + (history.lease + LONGEST_LAPSE) * 102 / 100 + SLACK);
+    let old_gates_end = serving.map_or(0, |(at, ..)| at + old_gates_last(history));
     // The record has to be written, which takes two of three members.
     let members = history.members(home);
     let is_member = |outage: &Outage| members.contains(&outage.process.node);

@@ -17,7 +17,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::handle::{Gift, Handle};
 use super::objects::{Cell, Desk};
-use super::{Phase, Spec, TENANTS, moving, sharing};
+use super::{DESKS, Phase, Spec, TENANTS, moving, sharing};
 use crate::record::{Authority, Event, Gate, Id, Origin, log, new_id};
 
 /// A ticket, and what it should open.
@@ -68,7 +68,7 @@ pub fn prepare(node: &Node, spec: &Spec) {
         me: node.transient_peer(),
         intruder: node.transient_peer(),
         dice: Mutex::new(StdRng::seed_from_u64(seed)),
-        counters: Mutex::new(vec![None; spec.relays.len() * (TENANTS + 1)]),
+        counters: Mutex::new(vec![None; spec.relays.len() * DESKS]),
         passes: Mutex::default(),
         is_resting: AtomicBool::new(false),
     });
@@ -114,7 +114,7 @@ pub fn any_counter() -> Option<Counter> {
 
 fn home_of(tenant: Id) -> Option<usize> {
     let counters = client().counters.lock();
-    Some(counters.iter().position(|it| it.as_ref().is_some_and(|it| it.tenant == tenant))? / (TENANTS + 1))
+    Some(counters.iter().position(|it| it.as_ref().is_some_and(|it| it.tenant == tenant))? / DESKS)
 }
 
 /// Whether another node may come to hold these gates. Odd nodes' never are, so their keepers acknowledge a
@@ -141,7 +141,7 @@ pub fn noted<T>(doing: &str, result: grano::Result<T>) -> Option<T> {
 pub async fn run(node: &Node, hermit: &Peer) -> Result<()> {
     let spec = &client().spec;
     spec.folder.reached(Phase::Load).await;
-    let desks = (0..spec.relays.len() * (TENANTS + 1)).map(keep_desk_open);
+    let desks = (0..spec.relays.len() * DESKS).map(keep_desk_open);
     tokio::select! {
         _ = futures_util::future::join_all(desks) => {}
         () = start_references() => {}
@@ -165,7 +165,7 @@ pub fn next_door() -> Option<Ticket> {
 }
 
 async fn keep_desk_open(slot: usize) {
-    let (node, place) = (slot / (TENANTS + 1), slot % (TENANTS + 1));
+    let (node, place) = (slot / DESKS, slot % DESKS);
     loop {
         if let Some((tenant, ticket)) = client().spec.folder.read_desk(node, place)
             && let Some(desk) = noted("opening a desk", me().open::<Desk>(&ticket).await)

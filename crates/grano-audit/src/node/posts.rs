@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::client::{self, millis_below, roll};
 use super::objects::me;
-use super::{Phase, Spec};
+use super::{NOMAD, Phase, Spec};
 use crate::record::{Event, Letter, Mail, Manner, PostEvent, Tie, log, new_id, now};
 
 #[derive(Default, Data)]
@@ -91,8 +91,9 @@ pub async fn run(spec: &Spec) {
 async fn correspond(spec: Spec) -> Result<()> {
     let open = |ticket: &Ticket| client::me().open::<Tray>(ticket);
     let install = async |node: u64| {
-        let desk =
-            spec.folder.read_desk(node as usize, roll(2) as usize).expect("every node has been ready").1;
+        let desk = |tenant| spec.folder.read_desk(node as usize, tenant);
+        let nomad = desk(NOMAD).filter(|_| roll(3) == 0);
+        let (_, desk) = nomad.or(desk(roll(2) as usize)).expect("every node has been ready");
         client::me().open::<super::Desk>(&desk).install_tray().await
     };
     // See `client::may_lend`.

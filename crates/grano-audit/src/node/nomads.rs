@@ -1,0 +1,40 @@
+//! Tenants that move from node to node all through the storm, under the same load as the others.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use grano::{Node, Peer};
+use tokio::time::sleep;
+
+use super::client::{self, millis_below, roll};
+use super::{NOMAD, Phase, Spec, key, open_desk};
+use crate::record::{Event, Id, log, new_id};
+
+const PREFIX: &str = "nomad-";
+
+/// Moves whichever nomads this process serves, also as a keeper.
+pub async fn run(node: &Node, spec: &Spec) -> Result<()> {
+    spec.folder.reached(Phase::Storm).await;
+    let send_on = async |peer: Peer| {
+        let tenant: Id = peer.name()?.strip_prefix(PREFIX)?.parse().ok()?;
+        let to = Some(key(roll(spec.relays.len() as u64) as usize).public())
+            .filter(|&to| Some(to) != peer.home())?;
+        log(Event::Moving { tenant });
+        let outcome = node.move_peer(&peer, to).await.map_err(Into::into);
+        log(Event::Moved { tenant, outcome });
+        Some(())
+    };
+    while !client::is_resting() {
+        // Only an even node's tenants lend their gates.
+        if spec.process.node.is_multiple_of(2) && spec.folder.read_desk(spec.process.node, NOMAD).is_none() {
+            let tenant = new_id();
+            let _ = open_desk(node, spec, NOMAD, &format!("{PREFIX}{tenant}"), tenant).await;
+        }
+        sleep(Duration::from_secs(1) + millis_below(2000)).await;
+        if !client::is_resting() {
+            join_all(node.hosted_peers().into_iter().map(&send_on)).await;
+        }
+    }
+    Ok(())
+}
