@@ -11,7 +11,7 @@
 use std::sync::{Arc, Weak};
 
 use grano_proto::{Duty, Resource, Stake};
-use grano_wire::{Error, ExportId};
+use grano_wire::{Error, ExportId, Result};
 
 use crate::call::{Message, Recipient, Responder};
 use crate::cap::{Cap, Gated, Kind, Session};
@@ -155,6 +155,22 @@ impl Message {
 }
 
 impl Responder {
+    /// For a message to a broken reference. Nothing later runs there, so it leaves no gap, even if the reference is
+    /// the result of a call that was refused as overloaded.
+    pub(crate) fn refuse_for_good(mut self, error: Error) -> Result<()> {
+        self.forget_upstream();
+        self.refuse(error)
+    }
+
+    fn forget_upstream(&mut self) {
+        match &mut self.0 {
+            Recipient::PassedOn(passed) => passed.0.upstream = None,
+            Recipient::Peer(peer) => peer.1.forget_upstream(),
+            Recipient::Inside(inside) => inside.1.forget_upstream(),
+            _ => {}
+        }
+    }
+
     fn forget_dropped_reply(&mut self) -> bool {
         match &mut self.0 {
             Recipient::Serving(serving) => return serving.1.forget_dropped_reply(),

@@ -191,9 +191,9 @@ impl Cap {
             Kind::Wrapped(_) => match target.unwrap() {
                 Ok((end, Some(guard))) => guard.send(target, end, message),
                 Ok((end, None)) => end.dispatch(message),
-                Err(error) => message.responder.refuse(error),
+                Err(error) => message.responder.refuse_for_good(error),
             },
-            Kind::Broken(error) => message.responder.refuse(error.for_unsent()),
+            Kind::Broken(error) => message.responder.refuse_for_good(error.for_unsent()),
         }
     }
 }

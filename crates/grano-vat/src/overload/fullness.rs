@@ -12,6 +12,8 @@ use crate::overload::meter::Growth;
 
 /// A backlog that grows faster than this part of the node's best pace comes from more load.
 const STEEP: f32 = 0.8;
+/// So does the part that this pace would have left too. But a mild surge gets this long to end.
+const LONGEST_SURGE: Duration = Duration::from_secs(3);
 /// Any other is an overload once it has lasted for longer than an outage may, and is this much work at that pace.
 const LONGEST_DIP: Duration = Duration::from_secs(5);
 const LEAST_WORK: Duration = Duration::from_secs(1);
@@ -28,7 +30,10 @@ pub(crate) struct Fullness {
     last_tick: Time,
     started: u64,
     last_calm: Time,
+    /// How many more it would have started since then, at its best pace.
+    shortfall: f32,
     is_full: bool,
+    is_clearing: bool,
 }
 
 /// What a tick has found at all the peers.
@@ -38,6 +43,8 @@ pub(crate) struct Reading {
     /// How many messages wait for their turn, and not for a busy object, and whether any such has started.
     pub backlog: u64,
     pub has_moved: bool,
+    /// How many of those are from senders who have asked for over twice their share.
+    pub flood: u64,
     /// One of their senders is being refused.
     pub is_firm: bool,
 }
@@ -47,21 +54,35 @@ impl Fullness {
         self.is_full
     }
 
+    /// Whether it is still working off what the greedy got in before their first refusal.
+    pub fn is_clearing(&self) -> bool {
+        self.is_clearing
+    }
+
     /// Call it every tick.
     pub fn note(&mut self, reading: &Reading, now: Time, queue_delay: Duration) {
         let started = reading.started.saturating_sub(std::mem::replace(&mut self.started, reading.started));
         let span = (now - std::mem::replace(&mut self.last_tick, now)).max(TICK);
         self.pace += (started as f32 / span.as_secs_f32() - self.pace) / 3.;
-        self.best_pace = (self.best_pace * KEPT_PER_TICK).max(self.pace);
         let backlog = if reading.backlog > JAM_DEPTH as u64 { reading.backlog } else { 0 };
         if backlog == 0 {
             self.last_calm = now;
         }
-        let exceeds = |work: Duration| backlog as f32 > self.best_pace * work.as_secs_f32();
         let behind = now - self.last_calm;
-        let is_no_dip = exceeds(behind.mul_f32(STEEP)) || behind >= LONGEST_DIP && exceeds(LEAST_WORK);
+        let is_new = backlog > 0 && behind < LONGEST_DIP;
+        self.best_pace = (self.best_pace * if is_new { 1. } else { KEPT_PER_TICK }).max(self.pace);
+        let work = |time: Duration| self.best_pace * time.as_secs_f32();
+        self.shortfall = if is_new { self.shortfall + (work(span) - started as f32).max(0.) } else { 0. };
+        let steep = work(behind.mul_f32(STEEP));
+        let excused = match is_new {
+            true if behind < LONGEST_SURGE => steep,
+            true => steep.min(self.shortfall + work(queue_delay)),
+            false => work(LEAST_WORK),
+        };
         // While others work off a burst, a steady sender's share can be too small for a while, and that is no overload.
-        let has_lasted = self.growth.has_lasted(backlog, reading.has_moved, queue_delay);
-        self.is_full = has_lasted && is_no_dip || reading.is_firm;
+        // The meters read this a tick later.
+        let has_lasted = self.growth.has_lasted(backlog, reading.has_moved, queue_delay.saturating_sub(TICK));
+        self.is_full = has_lasted && backlog as f32 > excused || reading.is_firm;
+        self.is_clearing = is_new && reading.flood as f32 > work(queue_delay / 2);
     }
 }

@@ -9,6 +9,8 @@ use std::time::Duration;
 use grano_proto::{Allowance, JAM_DEPTH, TICK, WINDOW};
 use grano_wire::Ration;
 
+use crate::overload::fullness::Fullness;
+
 /// A ration aims at a backlog of this many ticks' work, so that the host does not idle while the next is on its way.
 const AIM: f32 = 1.;
 /// The same for messages that wait for a ledger or for their replies to leave, which is no sign of a busy host. Any
@@ -32,17 +34,20 @@ const SHARES: u32 = 2;
 pub(crate) struct Growth {
     peak: u64,
     ticks: f32,
+    /// The last tick set no peak. With a message or two in each, even a backlog that keeps growing skips some.
+    has_paused: bool,
 }
 
 impl Growth {
     /// Call it every tick. Returns whether the backlog has grown for as long as `limit`, and is still near its peak.
     pub fn has_lasted(&mut self, backlog: u64, has_moved: bool, limit: Duration) -> bool {
+        let span = if std::mem::take(&mut self.has_paused) { 2. } else { 1. };
         if backlog == 0 || self.peak == 0 {
-            *self = Growth { peak: backlog, ticks: 0. };
+            (self.peak, self.ticks) = (backlog, 0.);
         } else if backlog > self.peak + self.peak / 64 {
-            (self.peak, self.ticks) = (backlog, self.ticks + if has_moved { 1. } else { STALLED });
+            (self.peak, self.ticks) = (backlog, self.ticks + if has_moved { span } else { STALLED });
         } else {
-            self.ticks = (self.ticks - FORGIVEN).max(0.);
+            (self.ticks, self.has_paused) = ((self.ticks - FORGIVEN).max(0.), backlog <= JAM_DEPTH as u64);
         }
         self.ticks >= limit.div_duration_f32(TICK) && backlog >= self.peak - self.peak / 8
     }
@@ -52,6 +57,8 @@ impl Growth {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Crowd {
     pub backlog: u64,
+    /// The part of that whose senders are [`Standing::Flooding`].
+    pub flood: u64,
     /// How many have messages waiting, and the sum of their [`Meter::served`].
     senders: u32,
     served: f32,
@@ -61,11 +68,13 @@ pub(crate) struct Crowd {
     is_patient: bool,
     /// They wait for the node, and that is working off a backlog which has stopped growing.
     is_excused: bool,
+    /// They wait for the node, and that [is clearing](Fullness::is_clearing).
+    is_clearing: bool,
 }
 
 impl Crowd {
-    pub fn at_peer(is_excused: bool) -> Crowd {
-        Crowd { is_excused, ..Crowd::default() }
+    pub fn at_peer(node: &Fullness) -> Crowd {
+        Crowd { is_excused: !node.is_full(), is_clearing: node.is_clearing(), ..Crowd::default() }
     }
 
     pub fn at_object(is_patient: bool) -> Crowd {
@@ -74,6 +83,7 @@ impl Crowd {
 
     pub fn count(&mut self, meter: &Meter) {
         self.backlog += meter.backlog();
+        self.flood += if meter.standing == Standing::Flooding { meter.backlog() } else { 0 };
         if meter.waiting > 0 {
             (self.senders, self.served) = (self.senders + 1, self.served + meter.served());
         }
@@ -88,12 +98,14 @@ pub(crate) enum Word {
     CaughtUp,
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     #[default]
     Free,
     Rationed,
     Firm,
+    /// Firm, for a sender who has asked for over twice her share. She gets nothing while the node is clearing.
+    Flooding,
 }
 
 /// One sender's part of a [`Crowd`].
@@ -146,7 +158,7 @@ impl Meter {
     }
 
     pub fn is_firm(&self) -> bool {
-        self.standing == Standing::Firm
+        self.standing >= Standing::Firm
     }
 
     fn backlog(&self) -> u64 {
@@ -190,6 +202,10 @@ impl Meter {
         // An object takes its messages in order, so a light sender's backlog there grows with a greedy one's.
         let is_heavy = crowd.backlog > JAM_DEPTH as u64
             && 2. * self.started_lately * crowd.senders as f32 >= crowd.served;
+        let gives_way = crowd.is_clearing && self.standing == Standing::Flooding;
+        if gives_way {
+            self.calm_ticks = 0;
+        }
         if self.calm_ticks >= CALM_TICKS {
             self.growth = Growth::default();
             let was_free = std::mem::take(&mut self.standing) == Standing::Free;
@@ -199,7 +215,8 @@ impl Meter {
             && !crowd.is_excused
             && waits_for(aim.max(queue_delay.div_duration_f32(TICK) / 2.))
         {
-            self.standing = Standing::Firm;
+            let is_flood = waits_for(queue_delay.div_duration_f32(TICK));
+            self.standing = self.standing.max(if is_flood { Standing::Flooding } else { Standing::Firm });
         } else if self.standing == Standing::Free {
             // A window takes only a few large messages, and their sender must be asked how many more there are.
             let has_waited_a_tick = self.history.1 >= 0.9;
@@ -213,7 +230,7 @@ impl Meter {
         let messages = (pace + (pace * aim - backlog as f32) / 2.).round() as u32;
         let least = (if self.is_firm() { 1 } else { JAM_DEPTH as u64 }).saturating_sub(backlog) as u32;
         Word::Ration(Ration {
-            messages: messages.max(least).saturating_mul(1 << self.calm_ticks),
+            messages: if gives_way { 0 } else { messages.max(least).saturating_mul(1 << self.calm_ticks) },
             shares: SHARES.saturating_add(pace as u32 / 2).saturating_sub(shares),
             is_firm: self.is_firm(),
         })

@@ -11,12 +11,13 @@ mod net;
 mod node;
 mod stage;
 
+use std::iter::repeat;
 use std::slice::from_ref;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use grano_vat::{ErrorKind, Payload, Progress, Tenure, Time};
+use grano_vat::{ErrorKind, Payload, Progress, Responder, Result, Tenure, Time};
 use net::{GATEWAY, HOST, THIRD, ready};
 use stage::{Callers, FITS, Manner, Stage, WORK};
 
@@ -29,7 +30,7 @@ fn assert_served(callers: &Callers, within_ms: u64) {
 #[test]
 fn shares_stay_quick_and_accepted_calls_are_soon_answered_however_much_is_offered() {
     // A sender who asks for just her share is not refused, and her backlog wanders.
-    for (times, limit) in [(1.2, 1500), (2., 1500), (5., 500)] {
+    for (times, limit) in [(1.2, 600), (2., 600), (5., 500)] {
         let mut stage = Stage::new(10);
         let mut calls = stage.callers(GATEWAY, 40, 3, Manner::Call);
         let mut shares = stage.callers(GATEWAY, 1, 10, Manner::Share);
@@ -49,6 +50,32 @@ fn shares_stay_quick_and_accepted_calls_are_soon_answered_however_much_is_offere
         stage.run(1., &mut [(&mut calls, 0.5)]);
         assert_served(&calls, 50);
     }
+}
+
+#[test]
+fn a_mild_overload_is_over_half_a_second_after_it_ends_and_a_short_one_refuses_nothing() {
+    let mut stage = Stage::new(20);
+    let mut calls = stage.callers(GATEWAY, 20, 2, Manner::Call);
+    stage.run(2., &mut [(&mut calls, 1.5)]);
+    stage.run(3., &mut [(&mut calls, 0.5)]);
+    assert_eq!(calls.refused(), 0);
+
+    stage.run(8., &mut [(&mut calls, 1.2)]);
+    stage.run(0.5, &mut [(&mut calls, 0.5)]);
+    calls.forget();
+    stage.run(1., &mut [(&mut calls, 0.5)]);
+    assert_served(&calls, 50);
+}
+
+/// The busiest tenant would take 8 s over its part, if the others' callers went on filling their turns.
+#[test]
+fn what_floods_got_in_before_their_first_refusal_is_worked_off_first_but_not_before_others_calls() {
+    let mut stage = Stage::new(20);
+    let mut floods = stage.callers(GATEWAY, 20, 2, Manner::Call);
+    let mut others = stage.callers(THIRD, 5, 2, Manner::Call);
+    stage.run(10., &mut [(&mut floods, 5.), (&mut others, 0.01)]);
+    assert!(floods.p99() < Duration::from_secs(5), "the p99 was {:?}", floods.p99());
+    assert_served(&others, 500);
 }
 
 #[test]
@@ -216,16 +243,21 @@ fn a_sender_who_has_used_up_her_ration_can_flush() {
 fn a_call_to_a_quiet_object_passes_its_own_senders_burst_of_short_calls() {
     for node in [GATEWAY, HOST] {
         let mut stage = Stage::new(1);
-        let mut busy = stage.callers(node, 1, 2, Manner::Call);
-        let quiet = Callers::of(vec![busy.objects[0].split_off(1)], Manner::Call);
-        (0..3000).for_each(|_| stage.issue(&busy));
+        let mut quiet = stage.callers(node, 1, 2, Manner::Call);
+        let (busy, (answer, answered)) = (quiet.objects[0].remove(0), mpsc::channel());
+        for (number, answer) in (0..3000).zip(repeat(answer)) {
+            let note = move |result: Result<Payload>| answer.send(result.map(|_| number)).unwrap();
+            busy.deliver(Payload::call("work"), Responder::callback(note));
+        }
         stage.issue(&quiet);
         while quiet.served() == 0 {
             stage.run(0.001, &mut []);
         }
-        assert!(busy.served() < 100, "it waited for {}", busy.served());
+        let mut order = Vec::from_iter(answered.try_iter());
+        assert!(order.len() < 100, "it waited for {}", order.len());
         stage.run(1., &mut []);
-        assert_eq!(busy.served(), 3000);
+        order.extend(answered.try_iter());
+        assert_eq!(order, Vec::from_iter((0..3000).map(Ok)));
     }
 }
 
@@ -276,4 +308,89 @@ fn a_slow_move_breaks_no_reference_to_a_neighbour_who_uses_a_share() {
     assert_eq!(desk.failure(), None);
     assert_eq!((guest.vat().now() - began).as_micros(), WORK.as_micros(), "his call did not run");
     assert_eq!(drain.poll(), Progress::Done);
+}
+
+/// Alice shares the result of a call that the host's ration has refused.
+#[test]
+fn a_share_of_a_refused_promise_breaks_no_reference_to_its_recipient() {
+    let mut stage = Stage::new(2);
+    let alice = stage.net.peer(GATEWAY);
+    let [busy, desk] =
+        [0, 1].map(|it| stage.net.ask_each(from_ref(&alice), &stage.tenants[it], "new").remove(0));
+    let mut greedy = Callers::of(vec![vec![busy.clone()]], Manner::Call);
+    stage.run(1., &mut [(&mut greedy, 3.)]);
+
+    let gift = busy.call_for_cap(Payload::call("new"));
+    assert_eq!(gift.failure().map(|it| it.kind()), Some(ErrorKind::Overloaded));
+    desk.send(Payload { caps: [gift].into_iter().collect(), ..Payload::call("try") }).unwrap();
+    stage.run(1., &mut []);
+    assert_eq!(desk.failure(), None);
+}
+
+/// The rows of the overload table, in slices of 0.1 s.
+fn row(times: f64, burst: usize) {
+    let mut stage = Stage::new(20);
+    let mut calls = stage.callers(GATEWAY, 20, 2, Manner::Call);
+    stage.run(1., &mut [(&mut calls, 0.5)]);
+    let mut slices = Vec::new();
+    for slice in 0..burst + 60 {
+        calls.forget();
+        slices.push(calls.tally.clone());
+        stage.run(0.1, &mut [(&mut calls, if slice < burst { times } else { 0.5 })]);
+    }
+    let (mut waits, mut timely, mut bad, mut refused, mut first) = (Vec::new(), 0, 0, [0, 0], None);
+    for (slice, tally) in slices.iter().enumerate() {
+        let tally = tally.lock().unwrap();
+        refused[usize::from(slice >= burst)] += tally.refused;
+        first = first.or((tally.refused > 0).then_some(slice));
+        if tally.refused > 0 || tally.waits.iter().any(|it| it.as_millis() > 100) {
+            bad = slice + 1;
+        }
+        for wait in tally.waits.iter().filter(|_| slice < burst) {
+            waits.push(*wait);
+            let end = slice + (wait.as_millis() as usize + 50) / 100;
+            timely += usize::from(wait.as_secs() < 1 && (burst / 2..burst).contains(&end));
+        }
+    }
+    waits.sort();
+    let (p99, timely) = (waits[waits.len() * 99 / 100], timely as f64 / (FITS * burst as f64 / 2000.));
+    let normal = bad.saturating_sub(burst);
+    println!(
+        "ROW {times}x for {burst}: p99 {p99:.1?} timely {timely:.0}% normal {normal} first {first:?} refused {refused:?}"
+    );
+}
+
+#[test]
+fn row_0() {
+    row(1.2, 80);
+}
+
+#[test]
+fn row_1() {
+    row(2.0, 80);
+}
+
+#[test]
+fn row_2() {
+    row(5.0, 80);
+}
+
+#[test]
+fn row_3() {
+    row(5.0, 10);
+}
+
+#[test]
+fn row_4() {
+    row(1.5, 20);
+}
+
+#[test]
+fn row_5() {
+    row(2.0, 15);
+}
+
+#[test]
+fn row_6() {
+    row(5., 450);
 }
