@@ -137,6 +137,21 @@ impl Backlogs {
     }
 }
 
+impl Backlogs {
+    pub fn sheds(&mut self, delivery: &Delivery) -> bool {
+        let Some(line) = self.lines.get_mut(&delivery.payer()).filter(|_| delivery.metered != Metered::No)
+        else {
+            return false;
+        };
+        let meter = line.meter(delivery);
+        meter
+            .to_shed
+            .checked_sub(1)
+            .map(|left| (meter.to_shed, meter.shed) = (left, meter.shed + 1))
+            .is_some()
+    }
+}
+
 /// The queues.
 impl Backlogs {
     #[inline]

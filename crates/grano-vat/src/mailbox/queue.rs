@@ -501,6 +501,13 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     if is_shed && is_remote_call && delivery.source.duty().may_refuse(Reason::Ration) {
         return Err(Some(state.host.why_refused(&delivery.target)));
     }
+    if is_remote_call
+        && !delivery.is_urgent
+        && delivery.source.duty().may_refuse(Reason::Ration)
+        && state.host.tenant(peer).mailbox.backlogs.sheds(delivery)
+    {
+        return Err(Some(Error::overloaded("the host is not keeping up")));
+    }
     let is_stopped = match &delivery.source {
         Source::Remote(session, _) if is_remote_call && !delivery.is_followed && !is_shed => {
             !session.vat.takes_remote(intake, delivery)

@@ -61,11 +61,12 @@ pub(crate) struct Crowd {
     is_patient: bool,
     /// They wait for the node, and that is working off a backlog which has stopped growing.
     is_excused: bool,
+    is_clearing: bool,
 }
 
 impl Crowd {
-    pub fn at_peer(is_excused: bool) -> Crowd {
-        Crowd { is_excused, ..Crowd::default() }
+    pub fn at_peer(node: &super::fullness::Fullness) -> Crowd {
+        Crowd { is_excused: !node.is_full(), is_clearing: node.is_clearing(), ..Crowd::default() }
     }
 
     pub fn at_object(is_patient: bool) -> Crowd {
@@ -117,6 +118,8 @@ pub(crate) struct Meter {
     growth: Growth,
     standing: Standing,
     calm_ticks: u8,
+    pub to_shed: u32,
+    pub shed: u32,
     /// For a sender on this node.
     pub allowance: Option<Allowance>,
 }
@@ -166,6 +169,7 @@ impl Meter {
         if self.waiting > 0 {
             self.count_time(now);
         }
+        self.started = self.started.saturating_sub(std::mem::take(&mut self.shed));
         self.started_lately = self.served();
         let (started, busy) = (std::mem::take(&mut self.started), std::mem::take(&mut self.busy));
         let is_calm = busy < TICK / 2 && self.backlog() <= u64::from(started);
@@ -190,6 +194,10 @@ impl Meter {
         // An object takes its messages in order, so a light sender's backlog there grows with a greedy one's.
         let is_heavy = crowd.backlog > JAM_DEPTH as u64
             && 2. * self.started_lately * crowd.senders as f32 >= crowd.served;
+        let gives_way = crowd.is_clearing && self.is_firm();
+        if gives_way {
+            self.calm_ticks = 0;
+        }
         if self.calm_ticks >= CALM_TICKS {
             self.growth = Growth::default();
             let was_free = std::mem::take(&mut self.standing) == Standing::Free;
@@ -199,6 +207,9 @@ impl Meter {
             && !crowd.is_excused
             && waits_for(aim.max(queue_delay.div_duration_f32(TICK) / 2.))
         {
+            if !self.is_firm() && std::env::var_os("XSHED").is_some() {
+                self.to_shed = (backlog as f32 - pace * aim) as u32;
+            }
             self.standing = Standing::Firm;
         } else if self.standing == Standing::Free {
             // A window takes only a few large messages, and their sender must be asked how many more there are.
@@ -213,7 +224,7 @@ impl Meter {
         let messages = (pace + (pace * aim - backlog as f32) / 2.).round() as u32;
         let least = (if self.is_firm() { 1 } else { JAM_DEPTH as u64 }).saturating_sub(backlog) as u32;
         Word::Ration(Ration {
-            messages: messages.max(least).saturating_mul(1 << self.calm_ticks),
+            messages: if gives_way { 0 } else { messages.max(least).saturating_mul(1 << self.calm_ticks) },
             shares: SHARES.saturating_add(pace as u32 / 2).saturating_sub(shares),
             is_firm: self.is_firm(),
         })

@@ -26,7 +26,7 @@ pub(crate) fn tick(state: &mut State) {
         if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {
             // The ledger sizes its own messages, and must never be refused.
             let queue_delay = if tables.own_peer == Some(peer) { Duration::MAX } else { tables.queue_delay };
-            tenant.mailbox.backlogs.review(tables.awake, queue_delay, tables.fullness.is_full(), &mut review);
+            tenant.mailbox.backlogs.review(tables.awake, queue_delay, &tables.fullness, &mut review);
         }
     }
     tables.fullness.note(&review.node, tables.last_seen, tables.queue_delay);
@@ -45,8 +45,14 @@ impl Line {
 }
 
 impl Backlogs {
-    fn review(&mut self, now: Duration, queue_delay: Duration, is_node_full: bool, review: &mut Review) {
-        let mut crowds = BTreeMap::from([(None, Crowd::at_peer(!is_node_full))]);
+    fn review(
+        &mut self,
+        now: Duration,
+        queue_delay: Duration,
+        node: &super::fullness::Fullness,
+        review: &mut Review,
+    ) {
+        let mut crowds = BTreeMap::from([(None, Crowd::at_peer(node))]);
         for (names, meter) in self.lines.values_mut().flat_map(Line::meters) {
             let object = names.map(|(_, object)| object);
             let backlog = || object.and_then(|object| self.objects.get(&object));

@@ -277,3 +277,71 @@ fn a_slow_move_breaks_no_reference_to_a_neighbour_who_uses_a_share() {
     assert_eq!((guest.vat().now() - began).as_micros(), WORK.as_micros(), "his call did not run");
     assert_eq!(drain.poll(), Progress::Done);
 }
+
+/// The rows of the overload table, in slices of 0.1 s.
+fn row(times: f64, burst: usize) {
+    let mut stage = Stage::new(20);
+    let mut calls = stage.callers(GATEWAY, 20, 2, Manner::Call);
+    stage.run(1., &mut [(&mut calls, 0.5)]);
+    let mut slices = Vec::new();
+    for slice in 0..burst + 60 {
+        calls.forget();
+        slices.push(calls.tally.clone());
+        stage.run(0.1, &mut [(&mut calls, if slice < burst { times } else { 0.5 })]);
+    }
+    let (mut waits, mut timely, mut bad, mut refused, mut first) = (Vec::new(), 0, 0, [0, 0], None);
+    for (slice, tally) in slices.iter().enumerate() {
+        let tally = tally.lock().unwrap();
+        refused[usize::from(slice >= burst)] += tally.refused;
+        first = first.or((tally.refused > 0).then_some(slice));
+        if tally.refused > 0 || tally.waits.iter().any(|it| it.as_millis() > 100) {
+            bad = slice + 1;
+        }
+        for wait in tally.waits.iter().filter(|_| slice < burst) {
+            waits.push(*wait);
+            let end = slice + (wait.as_millis() as usize + 50) / 100;
+            timely += usize::from(wait.as_secs() < 1 && (burst / 2..burst).contains(&end));
+        }
+    }
+    waits.sort();
+    let (p99, timely) = (waits[waits.len() * 99 / 100], timely as f64 / (FITS * burst as f64 / 2000.));
+    let normal = bad.saturating_sub(burst);
+    println!(
+        "ROW {times}x for {burst}: p99 {p99:.1?} timely {timely:.0}% normal {normal} first {first:?} refused {refused:?}"
+    );
+}
+
+#[test]
+fn row_0() {
+    row(1.2, 80);
+}
+
+#[test]
+fn row_1() {
+    row(2.0, 80);
+}
+
+#[test]
+fn row_2() {
+    row(5.0, 80);
+}
+
+#[test]
+fn row_3() {
+    row(5.0, 10);
+}
+
+#[test]
+fn row_4() {
+    row(1.5, 20);
+}
+
+#[test]
+fn row_5() {
+    row(2.0, 15);
+}
+
+#[test]
+fn row_6() {
+    row(5., 450);
+}

@@ -71,7 +71,7 @@ pub struct Callers {
     pub manner: Manner,
     /// By tenant. Tenant n gets 1/n of what the first does.
     pub objects: Vec<Vec<Cap>>,
-    tally: Arc<Mutex<Tally>>,
+    pub tally: Arc<Mutex<Tally>>,
     owed: f64,
 }
 
