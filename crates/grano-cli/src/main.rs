@@ -13,6 +13,6 @@ const ALLOCATOR_OPTIONS: &CStr = c"thp:always,narenas:1,background_thread:true";
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static MALLOC_CONF: &c_char = unsafe { &*ALLOCATOR_OPTIONS.as_ptr() };
 
-fn main() -> std::process::ExitCode {
+fn main() -> std::process::ExitCode { if let Ok(f) = std::env::var("XLOG") { let _ = tracing_subscriber::fmt().with_env_filter(f).with_ansi(false).with_writer(std::io::stderr).try_init(); }
     grano_cli::App::new().run()
 }

@@ -176,7 +176,7 @@ impl Run {
             match result {
                 Ok(reference) if !label.is_condemned() => self.fill(tenant, place, Held { reference, label }),
                 result => {
-                    if result.is_err_and(|error| error.is_broken()) {
+                    if result.is_err_and(|error| { super::tenant::WHY.set(Some(error.clone())); error.is_broken() }) {
                         self.count_broken_handle(holder, &label, now);
                     }
                     self.claim(Claim::on_object(ClaimKind::Abandoned, label.object(), now));

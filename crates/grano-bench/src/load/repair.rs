@@ -24,6 +24,7 @@ impl Run {
     }
 
     fn condemn(&self, tenant: &Tenant, place: usize, held: &mut Held) {
+        super::tenant::WHY.set(Ref::failure(&held.reference));
         self.count_broken_handle(tenant.index, &held.label, self.now());
         held.label.condemn();
         self.note_break(held);
@@ -188,7 +189,7 @@ impl Run {
                     || self.plan.schedule.blame(&[tenant.index, host], era, self.now()).is_some();
                 tokio::select! {
                     // The slots are searched beside the reopening, which must not wait for that.
-                    _ = broken => drop(self.repairers.next().spawn(self.inspect(tenant, slots.clone()))),
+                    e = broken => { drop(self.repairers.next().spawn(self.inspect(tenant, slots.clone()))); super::tenant::WHY.set(Some(e)) },
                     // Under overload the word can come long after the desk has been opened again.
                     _ = restarts.changed() => if !is_suspect() {
                         continue;

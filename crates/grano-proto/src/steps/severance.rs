@@ -76,7 +76,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn break_one(&mut self, s: u32, why: &str) {
-        mark("a session was broken");
+        mark("a session was broken"); if why != REMOVED { eprintln!("XBREAK pid {} {why}", std::process::id()); }
         let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
         self.end_session(s, Error::not_delivered(why));
         self.totals.sessions_broken += 1;
@@ -299,6 +299,7 @@ impl<H: Host> Endpoint<H> {
         if !link.is_open() {
             return;
         }
+        if !link.is_idle() && !why.contains("shut down") { let n = self.host.now(); eprintln!("XSEVER pid {} t {:?} {why} heard {:?} latest {:?} ago; stamp {:?} ago; backlog {} tick {:?}", std::process::id(), std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() % 1000000, n - link.lease.last_heard, n - link.lease.latest.at, n - link.lease.last_stamp, link.log.backlog, n - self.last_tick); }
         match link.is_idle() {
             true => tracing::debug!(node = ?link.remote, why, "an idle link has ended"),
             false => tracing::info!(node = ?link.remote, why, "a link has ended"),

@@ -27,12 +27,15 @@ impl<H: Host> Endpoint<H> {
         let now = self.host.now();
         let last = std::mem::replace(&mut self.last_tick, now);
         let is_new_second = now.0 >> 30 != last.0 >> 30;
+        if last.0 > 0 && (now - last).as_millis() > 700 { eprintln!("YGAP {:?} {:?}", self.key, now - last); }
         if is_new_second {
+ if std::env::var_os("XSTAT").is_some() { eprintln!("ZP {} {} redemptions {} backlogs {:?} waiters {} undelivered {}", std::process::id(), (now.0 >> 30) % 1000, self.redemptions.len(), self.links.iter().map(|it| it.1.log.backlog >> 10).collect::<Vec<_>>(), self.links.iter().map(|it| it.1.waiters).sum::<usize>(), self.links.iter().map(|it| it.1.undelivered).sum::<usize>()); }
             self.offers.retain(|_, (_, until)| now < *until);
             self.beacons.forget_older(now, self.config.lease / 2);
         }
         self.expire_flushes(now);
         for l in self.links.slots() {
+            { let k = &self.links[l]; if is_new_second && k.is_open() && k.terms.is_some() && k.lease.deliver_until - now < std::time::Duration::from_secs(7) && now - k.lease.last_heard < std::time::Duration::from_secs(2) && !k.is_idle() { eprintln!("YSLACK {:?}->{:?} left {:?} heard {:?} latest {:?} backlog {}", self.key, k.remote, k.lease.deliver_until - now, now - k.lease.last_heard, now - k.lease.latest.at, k.log.backlog); } }
             self.check_lease(l, now);
             self.expire(l, now);
             self.tick_flight(l);
