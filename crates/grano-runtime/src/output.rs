@@ -72,8 +72,12 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
 
     /// Notes that `link` has new or more urgent output.
     pub fn offer(&mut self, now: Time, link: Link, urgency: Urgency, path: Path) {
-        let Path { hold, round_trip } = path;
+        let Path { hold, round_trip, emptied } = path;
         let state = self.links.entry(link).or_default();
+        // What it was waiting with has left, so this output gets a wait of its own.
+        if !hold.is_zero() && state.last_offer.is_some_and(|last| last < emptied) {
+            state.leave_by = None;
+        }
         let overlaps = state.is_unanswered && urgency > Urgency::Upkeep;
         if overlaps && state.last_overlap.is_none_or(|last| now >= last + LINK_OVERLAP_GAP) {
             state.last_overlap = Some(now);

@@ -14,7 +14,7 @@ pub enum Haste {
     /// No answer will come, and no caller waits.
     Slow,
     Usual,
-    /// A caller waits, and only a repair would make up for its loss.
+    /// A caller waits, and only a repair would make up for its loss, or it has been held.
     Soon,
     /// The sender itself is waiting.
     Prompt,

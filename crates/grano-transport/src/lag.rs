@@ -12,10 +12,20 @@ use crate::loss::Protection;
 
 /// The longest that ordinary output waits for company.
 pub const LONGEST_HOLD: Duration = Duration::from_millis(256);
+/// Beyond this hold, replies wait too.
+const REPLIES_WAIT_FROM: Duration = Duration::from_millis(192);
 /// A queue can grow this many times over before its node is heard from again.
 const GROWTH: u32 = 4;
 /// Output is held for this long after the other end last said that it was behind.
 const FRESH: Duration = Duration::from_millis(750);
+
+/// How long replies wait while other output waits for `hold`.
+///
+/// Calls that were held together are answered together, so holding their replies too doubles the wait and saves few
+/// packets. That is the last resort, and reaches the whole hold only as that reaches its limit.
+pub fn hold_of_replies(hold: Duration) -> Duration {
+    hold.mul_f64(hold.saturating_sub(REPLIES_WAIT_FROM).div_duration_f64(LONGEST_HOLD - REPLIES_WAIT_FROM))
+}
 
 #[derive(Default)]
 pub struct Lag {

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use crate::datagram::Ack;
 use crate::haste::Haste;
+use crate::lag::hold_of_replies;
 
 /// The runs that are remembered, and those that one acknowledgement lists.
 const MAX_RUNS: usize = 1024;
@@ -32,6 +33,8 @@ pub struct Received {
     pub is_awaited: bool,
     /// See [`crate::lag::Lag::hold`].
     pub hold: Duration,
+    /// When it last cut that hold short for a caller.
+    last_cut: Time,
     prompt_bytes: usize,
     listed: Vec<u8>,
 }
@@ -48,6 +51,7 @@ impl Default for Received {
             ack_due: Time::NEVER,
             is_awaited: false,
             hold: Duration::ZERO,
+            last_cut: Time(0),
             prompt_bytes: 0,
             listed: Vec::new(),
         }
@@ -92,12 +96,21 @@ impl Received {
 
     /// Has the next acknowledgement leave as soon as `haste` says.
     pub fn hurry(&mut self, now: Time, haste: Haste) {
-        let delay = haste.delay().map(|delay| match haste {
-            Haste::Prompt if self.prompt_bytes >= PLENTY => Duration::ZERO,
-            Haste::Prompt => delay,
-            _ => delay + self.hold,
-        });
-        self.ack_due = self.ack_due.min(delay.map_or(Time::NEVER, |delay| now + delay));
+        let Some(delay) = haste.delay() else { return };
+        let due = match haste {
+            Haste::Prompt if self.prompt_bytes >= PLENTY => now,
+            _ if haste == Haste::Prompt || self.hold.is_zero() => now + delay,
+            // It takes the replies along, and any calls. Those would draw another at once, so it is once in a hold.
+            Haste::Soon => {
+                let due = (now + delay + hold_of_replies(self.hold)).max(self.last_cut.min(now) + self.hold);
+                if due < self.ack_due {
+                    self.last_cut = due;
+                }
+                due
+            }
+            _ => now + delay + self.hold,
+        };
+        self.ack_due = self.ack_due.min(due);
     }
 
     /// Whether a datagram that must be acknowledged has not been yet.

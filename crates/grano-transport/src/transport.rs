@@ -61,6 +61,8 @@ pub struct Path {
     pub hold: Duration,
     /// Without queues. It is zero until datagrams have measured it.
     pub round_trip: Duration,
+    /// When its output was last taken. An acknowledgement does that unasked.
+    pub emptied: Time,
 }
 
 struct Entry {
@@ -134,6 +136,7 @@ impl Transport {
         Path {
             hold: sender.map_or(self.shared.lag.min(TICK), |it| it.lag.hold(now)),
             round_trip: sender.and_then(|it| it.rtt.path()).unwrap_or_default(),
+            emptied: sender.map_or(Time(0), |it| it.emptied),
         }
     }
 

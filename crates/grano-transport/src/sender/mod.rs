@@ -90,6 +90,8 @@ pub struct Sender {
     cursor: Option<Cursor>,
     /// The link may have batches to give.
     has_more: bool,
+    /// When it last had none left.
+    pub emptied: Time,
     /// A hand-off has been flushed since the last turn.
     has_hand_off: bool,
     next_pulse: Time,
@@ -126,6 +128,7 @@ impl Sender {
             header,
             cursor: None,
             has_more: false,
+            emptied: Time(0),
             has_hand_off: false,
             next_pulse: now + PULSE_GAP,
             outbox: Outbox::default(),
@@ -191,7 +194,7 @@ impl Sender {
         self.has_more =
             cursor.as_mut().is_some_and(|cursor| link.pull(cursor, bytes, chunk, &mut |it| outbox.push(it)));
         if !self.has_more {
-            self.next_pulse = now + PULSE_GAP;
+            (self.emptied, self.next_pulse) = (now, now + PULSE_GAP);
         }
     }
 

@@ -46,6 +46,7 @@ impl Sender {
             Purpose::Upkeep if is_quiet => Haste::Lazy,
             Purpose::OneWay if is_quiet => Haste::Slow,
             _ if asks && is_lossy && !has_parity && !self.queue.is_long() => Haste::Soon,
+            Purpose::Call if !self.lag.hold(turn.now).is_zero() && !self.queue.is_long() => Haste::Soon,
             _ => Haste::Usual,
         }
     }
