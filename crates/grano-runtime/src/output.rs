@@ -75,7 +75,10 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         let Path { hold, round_trip, emptied } = path;
         let state = self.links.entry(link).or_default();
         // What it was waiting with has left, so this output gets a wait of its own.
-        if !hold.is_zero() && state.last_offer.is_some_and(|last| last < emptied) {
+        if grano_transport::switch!("X_CUT", 1) == 1
+            && !hold.is_zero()
+            && state.last_offer.is_some_and(|last| last < emptied)
+        {
             state.leave_by = None;
         }
         let overlaps = state.is_unanswered && urgency > Urgency::Upkeep;

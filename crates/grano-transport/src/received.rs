@@ -101,7 +101,7 @@ impl Received {
             Haste::Prompt if self.prompt_bytes >= PLENTY => now,
             _ if haste == Haste::Prompt || self.hold.is_zero() => now + delay,
             // It takes the replies along, and any calls. Those would draw another at once, so it is once in a hold.
-            Haste::Soon => {
+            Haste::Soon if crate::switch!("X_CUT", 1) == 1 => {
                 let due = (now + delay + hold_of_replies(self.hold)).max(self.last_cut.min(now) + self.hold);
                 if due < self.ack_due {
                     self.last_cut = due;

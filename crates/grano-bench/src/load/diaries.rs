@@ -61,7 +61,7 @@ struct Writer {
 
 impl Run {
     pub(super) fn start_diaries(&'static self) {
-        for host in self.wards() {
+        for host in self.wards().filter(|_| std::env::var("X_NO_DIARY").is_err()) {
             let writer = Writer { run: self, host, ticket: None, most: (self.life == 0).then_some(0) };
             self.work(Work::Probe, writer.write());
         }

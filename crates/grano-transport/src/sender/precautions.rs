@@ -25,7 +25,14 @@ impl Sender {
                 Some(URGENT_PARITY_DELAY)
             }
             // On a quiet link the parity would be a second copy, and a rare repair costs far less.
-            Protection::Everything if is_busy || self.loss.is_severe() => Some(PARITY_DELAY),
+            Protection::Everything
+                if is_busy
+                    || crate::switch!("X_COPY", 0) == 2
+                    || crate::switch!("X_COPY", 0) == 1 && purpose == Purpose::Call
+                    || self.loss.is_severe() =>
+            {
+                Some(PARITY_DELAY)
+            }
             _ => None,
         }
     }
@@ -46,7 +53,13 @@ impl Sender {
             Purpose::Upkeep if is_quiet => Haste::Lazy,
             Purpose::OneWay if is_quiet => Haste::Slow,
             _ if asks && is_lossy && !has_parity && !self.queue.is_long() => Haste::Soon,
-            Purpose::Call if !self.lag.hold(turn.now).is_zero() && !self.queue.is_long() => Haste::Soon,
+            Purpose::Call
+                if crate::switch!("X_CUT", 1) == 1
+                    && !self.lag.hold(turn.now).is_zero()
+                    && !self.queue.is_long() =>
+            {
+                Haste::Soon
+            }
             _ => Haste::Usual,
         }
     }
