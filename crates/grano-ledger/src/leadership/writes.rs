@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::{BATCH_OVERHEAD, Leadership, Waiter, superseded};
 use crate::{
-    raft::{Command, Outcome, Raft, Types},
+    raft::{Command, Outcome, Raft, Types, term_of},
     time::{BUSY_TICK, ms},
     wire::MAX_WINDOW,
 };
@@ -49,6 +49,7 @@ impl Leadership {
         };
         let (mut latest, mut latest_at) = (0, Instant::now());
         loop {
+            self.election_is_committed(raft).await;
             let mut election = pin!(next_election(raft));
             let mut outcomes: FuturesOrdered<_> = open.iter().map(propose).collect();
             loop {
@@ -73,6 +74,15 @@ impl Leadership {
                     }
                 }
             }
+            tokio::time::sleep(BUSY_TICK).await;
+        }
+    }
+
+    /// After an election, the lease is renewed only once the winner's first entry has committed. A large write that
+    /// travelled with that entry could delay it until the leadership was given up.
+    async fn election_is_committed(&self, raft: &Raft) {
+        let term = || raft.server_metrics().borrow_watched().vote.leader_id.term;
+        while term_of(self.0.machine.applied()) < term() {
             tokio::time::sleep(BUSY_TICK).await;
         }
     }
