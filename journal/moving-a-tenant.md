@@ -18,7 +18,7 @@ Its `Tenure` is a *part* of the ledger's, with the same lease. A reference throu
 Loans are counted in both, because the list of lenders is read for each batch and must not grow to thousands.
 
 A ledger's drain waits for every one-way message on a promise, whoever sent it, since that may settle on one of the ledger's objects. For one tenant that would make
-a neighbour with a slow promise a laggard, and refuse its sends. So a tenant's move ignores other tenants' promises, as it must for those of other nodes.
+a neighbour with a slow promise a laggard, and refuse its sends. So a tenant's move at first ignored other tenants' promises. That [lost their messages](whom-a-move-refuses.md#a-cut-needs-a-moment-with-no-send-on-a-promise), and it now ignores only their calls.
 
 ## Copying without knowing the records
 

@@ -65,3 +65,22 @@ Both rest on one record each. The checker has been left as it is.
 
 - **"No word of its host's death".** A node was told to stop just as another was killed, and went on serving for over 25 s, as its grace allows. The checker counts from the signal, so it takes a node that is still serving for dead.
 - **A removal that took 14.9 s.** A home woke from a pause, and removed a tenant while a keeper served it. That returned 18.3 s after the takeover, which is when the keeper had waited out the home's gates. The checker allows that wait only if the new leader itself was asked.
+
+## A cut needs a moment with no send on a promise
+
+That first cost broke a guarantee: a move drops no one-way message that its node has accepted. Nor was it so before, since the hold used to count every such message.
+We staged it with a real ledger. A neighbour sent one message 1.5 s into a drain, on a promise that took 8 s. The drain reported success, and the message never ran.
+One tenant's move lost even a message that was sent before it began.
+
+Nobody knows where a promise will settle. So beside a neighbour whose promises always overlap, a move must lose a message, refuse one, or never end.
+
+| Option | Why not, or the outcome |
+|---|---|
+| Refuse after 1 s, as before | One promise that a third node holds up gets all its sender's others refused, which shortens nothing. |
+| Never refuse, and give up | A steady sender could put a hand-back off for ever. |
+| Deliver after the cut | The gates have ended, and the new leader may have revoked the grant. |
+| **Wait in rounds while serving, and refuse only if rounds have been ending with newer messages for a third of the grace** | Chosen. One slow promise ends no round, so it gets nobody refused. |
+
+The costs: a move waits for every promise that a fault holds up, and gives up for one that never settles. A stream with no gap delays it by 15 s and a few round trips, and is refused for the last of those.
+
+Calls that a neighbour's one-way methods make on promises, and pending arguments, keep the shorter rule. Every share is one, so a busy node has no moment without any, and refusing them would break sessions. Their method hears of the break.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use grano_proto::{PeerId, SessionId};
 
-use crate::owed::{Reach, Scope};
+use crate::owed::Scope;
 use crate::vat::Tables;
 
 pub(super) struct Blame {
@@ -17,16 +17,19 @@ pub(super) struct Blame {
     waits: BTreeMap<SessionId, Duration>,
     /// The tenants whose senders were warned off before this round, and that have been at work for all of it.
     at_work: Vec<PeerId>,
+    /// When a round first ended with neighbours' newer messages on promises.
+    first_outpaced: Option<Duration>,
 }
 
 impl Blame {
     pub fn new(now: Duration) -> Blame {
-        Blame { observed: now, waits: BTreeMap::new(), at_work: Vec::new() }
+        Blame { observed: now, waits: BTreeMap::new(), at_work: Vec::new(), first_outpaced: None }
     }
 
     /// Carries the waits of a move that has given up over to its next try.
     pub fn follow(&mut self, earlier: &Blame) {
         self.waits.clone_from(&earlier.waits);
+        self.first_outpaced = earlier.first_outpaced;
     }
 
     /// Call it at each poll, with the sessions that have been waited for since the last.
@@ -34,12 +37,17 @@ impl Blame {
         let passed = tables.awake - std::mem::replace(&mut self.observed, tables.awake);
         awaited.for_each(|session| *self.waits.entry(session).or_default() += passed);
         self.at_work.retain(|&peer| {
-            tables.live_peer(peer).is_some_and(|it| it.owed.tokens.count(|it| it.reach != Reach::Promise) > 0)
+            tables.live_peer(peer).is_some_and(|it| it.owed.tokens.count(|it| !it.reach.is_promised()) > 0)
         });
     }
 
     pub fn wait_for(&self, session: SessionId) -> Duration {
         self.waits.get(&session).copied().unwrap_or_default()
+    }
+
+    /// A round has ended, but neighbours have sent more on promises. Returns for how long that has gone on.
+    pub fn note_outpaced(&mut self) -> Duration {
+        self.observed - *self.first_outpaced.get_or_insert(self.observed)
     }
 
     /// A round or a hold has ended with work left. A tenant that never came to rest in it is being fed.

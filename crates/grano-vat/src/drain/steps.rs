@@ -112,6 +112,7 @@ impl Drain {
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
             fed: BTreeSet::new(),
+            pipeliners: BTreeSet::new(),
         });
         let mut drain = Drain {
             vat: vat.clone(),
@@ -185,7 +186,10 @@ impl Drain {
         let mut state = self.vat.lock_all();
         let round = if self.outcome == Some(Progress::GaveUp) { self.round } else { u32::MAX };
         state.have_started(&mut self.sends);
-        let mut behind = self.owed(&state, round);
+        let mut behind = self.tally(&state, |peer, count| {
+            self.is_owed(peer, count, round) || self.is_neighbours_send(peer, count, round)
+        });
+        behind.retain(|it| it.messages > 0);
         for peer in
             self.sends.sessions().filter_map(|it| state.owner_of(it).and_then(|it| state.host.live_peer(it)))
         {
@@ -204,23 +208,45 @@ impl Drain {
         state.host.drains.iter_mut().find(|it| it.id == self.id).expect("it lasts while its drain polls")
     }
 
-    /// The work of earlier rounds than this that it must wait for.
-    fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
+    /// Each tenant, with how much of its work `is_meant`.
+    fn tally(&self, state: &Whole<'_>, is_meant: impl Fn(Option<PeerId>, Count) -> bool) -> Vec<Behind> {
         let peers =
             state.host.peers().filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer);
         let of = |peer: Option<Arc<Peer>>| {
             let account = peer.as_ref().map_or(&state.host.owed, |peer| &peer.owed);
-            let is_inside = self.extent.has(account.peer);
-            let messages = account.tokens.count(|count| match count.reach {
-                _ if is_inside => count.round < round,
-                // A neighbour is never refused, and so may never cease to send those.
-                Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
-                reach => count.round < round && self.extent.is_within(reach),
-            });
-            (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))
-                .then_some(Behind { peer, messages })
+            Behind { messages: account.tokens.count(|count| is_meant(account.peer, count)), peer }
         };
-        peers.map(Some).chain([None]).filter_map(of).collect()
+        peers.map(Some).chain([None]).map(of).collect()
+    }
+
+    /// The work of earlier rounds than this that keeps a tenant behind.
+    fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
+        let mut behind = self.tally(state, |peer, count| self.is_owed(peer, count, round));
+        behind.retain(|it| it.messages > 0 || it.id().is_some_and(|peer| self.expects_more(state, peer)));
+        behind
+    }
+
+    fn is_owed(&self, peer: Option<PeerId>, count: Count, round: u32) -> bool {
+        match count.reach {
+            _ if self.extent.has(peer) => count.round < round,
+            // See `pipeliners`.
+            Reach::PromisedSend => false,
+            // Nothing can refuse a neighbour's, so they may never cease.
+            Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
+            reach => count.round < round && self.extent.is_within(reach),
+        }
+    }
+
+    /// The neighbours that have one-way messages of earlier rounds than this on promises.
+    ///
+    /// Each may be for an object that moves, so the cut needs a moment with none. Few are, so nobody is behind for them.
+    fn pipeliners(&self, state: &Whole<'_>, round: u32) -> Vec<Option<PeerId>> {
+        let all = self.tally(state, |peer, count| self.is_neighbours_send(peer, count, round));
+        all.iter().filter(|it| it.messages > 0).map(Behind::id).collect()
+    }
+
+    fn is_neighbours_send(&self, peer: Option<PeerId>, count: Count, round: u32) -> bool {
+        count.reach == Reach::PromisedSend && count.round < round && !self.extent.has(peer)
     }
 
     fn list_sends(&mut self, state: &mut Whole<'_>) {
@@ -307,9 +333,15 @@ impl Drain {
             let is_clear = self.owed(state, u32::MAX).is_empty();
             // In a later round the senders have been refused, so only a hold could shorten the next.
             let fits_hold = !is_slow || self.round != self.id && now - since < LONGEST_HOLD;
-            if is_clear || fits_hold && now >= self.next_hold {
+            let pipeliners = self.pipeliners(state, u32::MAX);
+            if pipeliners.is_empty() && (is_clear || fits_hold && now >= self.next_hold) {
                 return self.enter(state, Step::Hold);
-            } else if is_slow && now - began < grace {
+            }
+            let is_over = is_slow && now - began < grace && self.pipeliners(state, self.round).is_empty();
+            if !pipeliners.is_empty() {
+                self.await_pipeliners(state, pipeliners, is_over, is_clear);
+            }
+            if is_over {
                 // Much may have come in meanwhile.
                 return self.enter(state, Step::CatchUp);
             }
@@ -343,6 +375,23 @@ impl Drain {
         }
     }
 
+    /// One slow promise ends no round, so only a stream of them has its senders refused.
+    fn await_pipeliners(
+        &mut self,
+        state: &mut Whole<'_>,
+        pipeliners: Vec<Option<PeerId>>,
+        is_round_over: bool,
+        is_clear: bool,
+    ) {
+        let scope = self.scope(state);
+        if !scope.pipeliners.is_empty() || is_round_over && self.blame.note_outpaced() >= scope.grace / 3 {
+            scope.pipeliners.extend(pipeliners);
+        } else if is_clear {
+            // It may be long, so those who have caught up go on.
+            (scope.laggards, scope.feeders, scope.warned, self.slow_sessions) = Default::default();
+        }
+    }
+
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         let mut behind = self.owed(state, u32::MAX);
@@ -357,7 +406,11 @@ impl Drain {
             self.list_sends(state);
         }
         if state.have_started(&mut self.sends) && !is_working {
-            return self.cut(state);
+            if self.pipeliners(state, u32::MAX).is_empty() {
+                return self.cut(state);
+            }
+            self.next_hold = now + LONGEST_HOLD;
+            return held >= PATIENCE && self.enter(state, Step::CatchUp);
         }
         // A list that is made as the time runs out still gets its round trip.
         let is_up = held >= if behind.is_empty() { LONGEST_HOLD + PATIENCE } else { LONGEST_HOLD };
@@ -381,7 +434,7 @@ impl Drain {
                     || waits_for_tasks && (tenant.running > 0 || !tenant.tasks.is_empty())
                     || tenant.mailbox.startable().any(is_ours))
         };
-        // A neighbour's later messages on promises may be for an object that moves too.
+        // A neighbour's later calls on promises may be for an object that moves too.
         let is_promised = |count: Count| {
             count.reach == Reach::Promise && self.extent.is_within(count.reach) && count.round < self.round
         };

@@ -35,7 +35,7 @@ impl Extent {
         self.tenure().is_none()
     }
 
-    /// Such a move gives up rather than refuse a neighbour's messages that pass none of its gates.
+    /// Such a move gives up rather than hold back a neighbour's session.
     pub fn is_one_tenant(&self) -> bool {
         self.tenure().is_some_and(|tenure| tenure.tenant().is_some())
     }
@@ -57,8 +57,8 @@ impl Extent {
         self.tenure().is_some_and(|tenure| match reach {
             Reach::Nobody => false,
             Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
-            Reach::Tenures => true,
-            // One tenant's move must not wait for every promise of its neighbours.
+            Reach::Tenures | Reach::PromisedSend => true,
+            // One tenant's move must not wait for all its neighbours' calls.
             Reach::Promise => !self.is_one_tenant(),
         })
     }
@@ -97,6 +97,8 @@ pub(crate) struct Scope {
     pub warned: BTreeSet<PeerId>,
     /// Those of them that new messages have kept at work all the same.
     pub fed: BTreeSet<PeerId>,
+    /// The neighbours whose one-way messages on promises have left no moment for a cut. They can send no more such.
+    pub pipeliners: BTreeSet<Option<PeerId>>,
 }
 
 impl Scope {
