@@ -190,7 +190,9 @@ impl Model {
             let was_broken = model.source(maker).0.is_some_and(|given| given.was_broken);
             !was_broken && !model.paths(maker).is_empty()
         });
-        let counts_shed = !self[handle].has_settled || self[handle].is_broken;
+        // One that was dead when it came back was not restored, though its giver may not have known.
+        let has_worked = self[handle].sent.iter().any(|&it| self[it].is_delivered);
+        let counts_shed = !self[handle].has_settled || self[handle].is_broken && !has_worked;
         let paths = known.into_iter().flat_map(|maker| match self[maker].origin {
             // One that cannot be passed on arrives broken, with its own error if it has one.
             Origin::Argument(message, place, _) if !self[maker].has_settled => {
