@@ -17,19 +17,19 @@ pub(super) struct Blame {
     waits: BTreeMap<SessionId, Duration>,
     /// The tenants whose senders were warned off before this round, and that have been at work for all of it.
     at_work: Vec<PeerId>,
-    /// When a round first ended with neighbours' newer messages on promises.
-    first_outpaced: Option<Duration>,
+    /// How many rounds have ended with neighbours' newer messages on promises.
+    outpaced: u32,
 }
 
 impl Blame {
     pub fn new(now: Duration) -> Blame {
-        Blame { observed: now, waits: BTreeMap::new(), at_work: Vec::new(), first_outpaced: None }
+        Blame { observed: now, waits: BTreeMap::new(), at_work: Vec::new(), outpaced: 0 }
     }
 
     /// Carries the waits of a move that has given up over to its next try.
     pub fn follow(&mut self, earlier: &Blame) {
         self.waits.clone_from(&earlier.waits);
-        self.first_outpaced = earlier.first_outpaced;
+        self.outpaced = earlier.outpaced;
     }
 
     /// Call it at each poll, with the sessions that have been waited for since the last.
@@ -45,9 +45,12 @@ impl Blame {
         self.waits.get(&session).copied().unwrap_or_default()
     }
 
-    /// A round has ended, but neighbours have sent more on promises. Returns for how long that has gone on.
-    pub fn note_outpaced(&mut self) -> Duration {
-        self.observed - *self.first_outpaced.get_or_insert(self.observed)
+    /// A round has ended, but neighbours have sent more on promises. Returns whether that shows a stream.
+    ///
+    /// One slow promise does not, since no round ends before it does.
+    pub fn note_outpaced(&mut self) -> bool {
+        self.outpaced += 1;
+        self.outpaced >= 3
     }
 
     /// A round or a hold has ended with work left. A tenant that never came to rest in it is being fed.

@@ -112,7 +112,7 @@ impl Drain {
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
             fed: BTreeSet::new(),
-            pipeliners: BTreeSet::new(),
+            is_outpaced: false,
         });
         let mut drain = Drain {
             vat: vat.clone(),
@@ -229,7 +229,7 @@ impl Drain {
     fn is_owed(&self, peer: Option<PeerId>, count: Count, round: u32) -> bool {
         match count.reach {
             _ if self.extent.has(peer) => count.round < round,
-            // See `pipeliners`.
+            // See `has_neighbours_sends`.
             Reach::PromisedSend => false,
             // Nothing can refuse a neighbour's, so they may never cease.
             Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
@@ -237,12 +237,12 @@ impl Drain {
         }
     }
 
-    /// The neighbours that have one-way messages of earlier rounds than this on promises.
+    /// Whether neighbours have one-way messages of earlier rounds than this on promises.
     ///
     /// Each may be for an object that moves, so the cut needs a moment with none. Few are, so nobody is behind for them.
-    fn pipeliners(&self, state: &Whole<'_>, round: u32) -> Vec<Option<PeerId>> {
+    fn has_neighbours_sends(&self, state: &Whole<'_>, round: u32) -> bool {
         let all = self.tally(state, |peer, count| self.is_neighbours_send(peer, count, round));
-        all.iter().filter(|it| it.messages > 0).map(Behind::id).collect()
+        all.iter().any(|it| it.messages > 0)
     }
 
     fn is_neighbours_send(&self, peer: Option<PeerId>, count: Count, round: u32) -> bool {
@@ -333,15 +333,17 @@ impl Drain {
             let is_clear = self.owed(state, u32::MAX).is_empty();
             // In a later round the senders have been refused, so only a hold could shorten the next.
             let fits_hold = !is_slow || self.round != self.id && now - since < LONGEST_HOLD;
-            let pipeliners = self.pipeliners(state, u32::MAX);
-            if pipeliners.is_empty() && (is_clear || fits_hold && now >= self.next_hold) {
+            let must_wait = self.has_neighbours_sends(state, u32::MAX);
+            if !must_wait && (is_clear || fits_hold && now >= self.next_hold) {
                 return self.enter(state, Step::Hold);
             }
-            let is_over = is_slow && now - began < grace && self.pipeliners(state, self.round).is_empty();
-            if !pipeliners.is_empty() {
-                self.await_pipeliners(state, pipeliners, is_over, is_clear);
+            let scope = self.scope(state);
+            if is_clear && !scope.is_outpaced {
+                // The neighbours may take long, so those who have caught up go on.
+                (scope.laggards, scope.feeders, scope.warned, self.slow_sessions) = Default::default();
             }
-            if is_over {
+            if is_slow && now - began < grace && !self.has_neighbours_sends(state, self.round) {
+                self.scope(state).is_outpaced |= must_wait && self.blame.note_outpaced();
                 // Much may have come in meanwhile.
                 return self.enter(state, Step::CatchUp);
             }
@@ -375,23 +377,6 @@ impl Drain {
         }
     }
 
-    /// One slow promise ends no round, so only a stream of them has its senders refused.
-    fn await_pipeliners(
-        &mut self,
-        state: &mut Whole<'_>,
-        pipeliners: Vec<Option<PeerId>>,
-        is_round_over: bool,
-        is_clear: bool,
-    ) {
-        let scope = self.scope(state);
-        if !scope.pipeliners.is_empty() || is_round_over && self.blame.note_outpaced() >= scope.grace / 3 {
-            scope.pipeliners.extend(pipeliners);
-        } else if is_clear {
-            // It may be long, so those who have caught up go on.
-            (scope.laggards, scope.feeders, scope.warned, self.slow_sessions) = Default::default();
-        }
-    }
-
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         let mut behind = self.owed(state, u32::MAX);
@@ -406,7 +391,7 @@ impl Drain {
             self.list_sends(state);
         }
         if state.have_started(&mut self.sends) && !is_working {
-            if self.pipeliners(state, u32::MAX).is_empty() {
+            if !self.has_neighbours_sends(state, u32::MAX) {
                 return self.cut(state);
             }
             self.next_hold = now + LONGEST_HOLD;

@@ -97,8 +97,8 @@ pub(crate) struct Scope {
     pub warned: BTreeSet<PeerId>,
     /// Those of them that new messages have kept at work all the same.
     pub fed: BTreeSet<PeerId>,
-    /// The neighbours whose one-way messages on promises have left no moment for a cut. They can send no more such.
-    pub pipeliners: BTreeSet<Option<PeerId>>,
+    /// The neighbours' one-way messages on promises have left no moment for a cut, so new ones are refused.
+    pub is_outpaced: bool,
 }
 
 impl Scope {

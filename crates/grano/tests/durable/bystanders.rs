@@ -1,4 +1,4 @@
-//! However long a move takes, it refuses no tenant that stays for the sake of another's messages.
+//! A move loses no message of the tenants that stay, and refuses none only because it has taken long.
 
 use std::time::Duration;
 
@@ -23,12 +23,13 @@ async fn a_neighbour_that_goes_on_sending_on_promises_loses_none_and_is_refused_
         let guests = give(&guest, &guest.host(moving.clone()), &dave).await?;
         let (daves, mut sent) = (dave.host(own.clone()), [0; 2]);
         let send = |to: &Ref<Worker>| directory.find(millis, to).oneway().work(0, Bytes::new());
-        let began = Instant::now();
+        // A round lasts a second, or until the last promise from before it has settled.
+        let (began, three_rounds) = (Instant::now(), 3 * (Duration::from_millis(millis) - GAP).max(10 * GAP));
         let sending = async {
             for (index, to) in [&guests, &daves].into_iter().enumerate().cycle() {
                 match send(to) {
                     Ok(()) => sent[index] += 1,
-                    Err(error) => assert!(began.elapsed() >= GRACE / 3, "{error}"),
+                    Err(error) => assert!(began.elapsed() >= three_rounds, "{error}"),
                 }
                 sleep(GAP).await;
             }
