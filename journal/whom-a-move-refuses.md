@@ -80,9 +80,12 @@ Nobody knows where a promise will settle. So beside a neighbour whose promises a
 | Never refuse, and give up | A steady sender could put a hand-back off for ever. |
 | Deliver after the cut | The gates have ended, and the new leader may have revoked the grant. |
 | Wait in rounds while serving. After a third of the grace, refuse those who then have such a message | It passed the staged tests, but a hand-back in the short audit took 57 s. A trace showed that its neighbours always had 5 to 1,300 such messages, and that each new peer spoilt another hold. |
-| **The same, but refuse every neighbour's once three rounds have ended with newer ones** | Chosen. One slow promise ends no round, so it gets nobody refused. |
+| **The same, but refuse every neighbour's once three rounds have ended with newer ones** | Chosen, and then taken back. One slow promise ends no round, so it gets nobody refused. |
 
 The costs: a move waits for every promise that a fault holds up, and gives up for one that never settles. A stream with no gap delays it by four rounds, and all the neighbours' sends on promises are refused in the last.
 So under such a load bystanders are refused again. To spare them, a promise would have to know that it cannot settle behind the ledger's gates. The times above are from a loaded machine.
 
 Calls that a neighbour's one-way methods make on promises, and pending arguments, keep the shorter rule. Every share is one, so a busy node has no moment without any, and refusing them would break sessions. Their method hears of the break.
+
+**That rule is not in the product.** With it the short audit failed: one ledger was still moving 11 s after its first unexcused refusal, and then broke references. That was one run, and we did not prove that the rule was the cause.
+`606806e4` has the rule and its tests. So 4.54 is open for a ledger's move too. This place has now been changed four times, and each form loses, refuses or waits. The root is that a promise cannot say where it may settle.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use grano_proto::{PeerId, SessionId};
 
-use crate::owed::Scope;
+use crate::owed::{Reach, Scope};
 use crate::vat::Tables;
 
 pub(super) struct Blame {
@@ -17,19 +17,16 @@ pub(super) struct Blame {
     waits: BTreeMap<SessionId, Duration>,
     /// The tenants whose senders were warned off before this round, and that have been at work for all of it.
     at_work: Vec<PeerId>,
-    /// How many rounds have ended with neighbours' newer messages on promises.
-    outpaced: u32,
 }
 
 impl Blame {
     pub fn new(now: Duration) -> Blame {
-        Blame { observed: now, waits: BTreeMap::new(), at_work: Vec::new(), outpaced: 0 }
+        Blame { observed: now, waits: BTreeMap::new(), at_work: Vec::new() }
     }
 
     /// Carries the waits of a move that has given up over to its next try.
     pub fn follow(&mut self, earlier: &Blame) {
         self.waits.clone_from(&earlier.waits);
-        self.outpaced = earlier.outpaced;
     }
 
     /// Call it at each poll, with the sessions that have been waited for since the last.
@@ -37,20 +34,12 @@ impl Blame {
         let passed = tables.awake - std::mem::replace(&mut self.observed, tables.awake);
         awaited.for_each(|session| *self.waits.entry(session).or_default() += passed);
         self.at_work.retain(|&peer| {
-            tables.live_peer(peer).is_some_and(|it| it.owed.tokens.count(|it| !it.reach.is_promised()) > 0)
+            tables.live_peer(peer).is_some_and(|it| it.owed.tokens.count(|it| it.reach != Reach::Promise) > 0)
         });
     }
 
     pub fn wait_for(&self, session: SessionId) -> Duration {
         self.waits.get(&session).copied().unwrap_or_default()
-    }
-
-    /// A round has ended, but neighbours have sent more on promises. Returns whether that shows a stream.
-    ///
-    /// One slow promise does not, since no round ends before it does.
-    pub fn note_outpaced(&mut self) -> bool {
-        self.outpaced += 1;
-        self.outpaced >= 3
     }
 
     /// A round or a hold has ended with work left. A tenant that never came to rest in it is being fed.

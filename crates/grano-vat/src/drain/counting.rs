@@ -64,8 +64,8 @@ impl Cap {
     pub(crate) fn account(&self, sender: Option<&Arc<Peer>>) -> Option<(Arc<Account>, Reach)> {
         Some(match &self.end().0 {
             Kind::Remote(remote) => (remote.session.local.owed.clone(), Reach::Nobody),
-            Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::PromisedSend),
-            Kind::Promise(promise) => (promise.pending.lock().account.upgrade()?, Reach::PromisedSend),
+            Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::Promise),
+            Kind::Promise(promise) => (promise.pending.lock().account.upgrade()?, Reach::Promise),
             _ => (self.end().hosted()?.1.owed.clone(), Reach::of(self.end())),
         })
     }
@@ -79,8 +79,7 @@ impl Pending {
 
     pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {
         let account = message.is_owed().then(|| self.account_for(message))??;
-        let reach = if message.duty.stake.is_unheard() { Reach::PromisedSend } else { Reach::Promise };
-        Some((account.tokens.token(reach, message.cause), account))
+        Some((account.tokens.token(Reach::Promise, message.cause), account))
     }
 
     /// For a message that is about to wait on this promise.

@@ -219,7 +219,7 @@ impl Pending {
         let state = vat.lock();
         let now = state.host.awake;
         let refuses = |scope: &&Scope| match (scope.step, scope.extent.has(tenant)) {
-            (step, false) => step != Step::Cut && scope.is_outpaced,
+            (_, false) => false,
             (Step::Cut, true) => !scope.extent.has_moved(),
             (_, true) => scope.refuses(tenant, true, scope.has_held_long(now), now),
         };

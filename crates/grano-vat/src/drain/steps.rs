@@ -112,7 +112,6 @@ impl Drain {
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
             fed: BTreeSet::new(),
-            is_outpaced: false,
         });
         let mut drain = Drain {
             vat: vat.clone(),
@@ -186,10 +185,7 @@ impl Drain {
         let mut state = self.vat.lock_all();
         let round = if self.outcome == Some(Progress::GaveUp) { self.round } else { u32::MAX };
         state.have_started(&mut self.sends);
-        let mut behind = self.tally(&state, |peer, count| {
-            self.is_owed(peer, count, round) || self.is_neighbours_send(peer, count, round)
-        });
-        behind.retain(|it| it.messages > 0);
+        let mut behind = self.owed(&state, round);
         for peer in
             self.sends.sessions().filter_map(|it| state.owner_of(it).and_then(|it| state.host.live_peer(it)))
         {
@@ -208,48 +204,23 @@ impl Drain {
         state.host.drains.iter_mut().find(|it| it.id == self.id).expect("it lasts while its drain polls")
     }
 
-    /// Each tenant, with how much of its work `is_meant`.
-    fn tally(&self, state: &Whole<'_>, is_meant: impl Fn(Option<PeerId>, Count) -> bool) -> Vec<Behind> {
+    /// The work of earlier rounds than this that it must wait for.
+    fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
         let peers =
             state.host.peers().filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer);
         let of = |peer: Option<Arc<Peer>>| {
             let account = peer.as_ref().map_or(&state.host.owed, |peer| &peer.owed);
-            Behind { messages: account.tokens.count(|count| is_meant(account.peer, count)), peer }
+            let is_inside = self.extent.has(account.peer);
+            let messages = account.tokens.count(|count| match count.reach {
+                _ if is_inside => count.round < round,
+                // A neighbour is never refused, and so may never cease to send those.
+                Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
+                reach => count.round < round && self.extent.is_within(reach),
+            });
+            (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))
+                .then_some(Behind { peer, messages })
         };
-        peers.map(Some).chain([None]).map(of).collect()
-    }
-
-    /// The work of earlier rounds than this that keeps a tenant behind.
-    fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
-        let mut behind = self.tally(state, |peer, count| self.is_owed(peer, count, round));
-        behind.retain(|it| it.messages > 0 || it.id().is_some_and(|peer| self.expects_more(state, peer)));
-        behind
-    }
-
-    fn is_owed(&self, peer: Option<PeerId>, count: Count, round: u32) -> bool {
-        match count.reach {
-            _ if self.extent.has(peer) => count.round < round,
-            // See `has_neighbours_sends`.
-            Reach::PromisedSend => false,
-            // Nothing can refuse a neighbour's, so they may never cease.
-            Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
-            reach => count.round < round && self.extent.is_within(reach),
-        }
-    }
-
-    /// Whether neighbours have one-way messages of earlier rounds than this on promises.
-    ///
-    /// Each may be for an object that moves, so the cut needs a moment with none. Few are, so nobody is behind for them.
-    fn has_neighbours_sends(&self, state: &Whole<'_>, round: u32) -> bool {
-        let all = self.tally(state, |peer, count| self.is_neighbours_send(peer, count, round));
-        all.iter().any(|it| it.messages > 0)
-    }
-
-    fn is_neighbours_send(&self, peer: Option<PeerId>, count: Count, round: u32) -> bool {
-        count.reach == Reach::PromisedSend
-            && self.extent.is_within(count.reach)
-            && count.round < round
-            && !self.extent.has(peer)
+        peers.map(Some).chain([None]).filter_map(of).collect()
     }
 
     fn list_sends(&mut self, state: &mut Whole<'_>) {
@@ -336,17 +307,9 @@ impl Drain {
             let is_clear = self.owed(state, u32::MAX).is_empty();
             // In a later round the senders have been refused, so only a hold could shorten the next.
             let fits_hold = !is_slow || self.round != self.id && now - since < LONGEST_HOLD;
-            let must_wait = self.has_neighbours_sends(state, u32::MAX);
-            if !must_wait && (is_clear || fits_hold && now >= self.next_hold) {
+            if is_clear || fits_hold && now >= self.next_hold {
                 return self.enter(state, Step::Hold);
-            }
-            let scope = self.scope(state);
-            if is_clear && !scope.is_outpaced {
-                // The neighbours may take long, so those who have caught up go on.
-                (scope.laggards, scope.feeders, scope.warned, self.slow_sessions) = Default::default();
-            }
-            if is_slow && now - began < grace && !self.has_neighbours_sends(state, self.round) {
-                self.scope(state).is_outpaced |= must_wait && self.blame.note_outpaced();
+            } else if is_slow && now - began < grace {
                 // Much may have come in meanwhile.
                 return self.enter(state, Step::CatchUp);
             }
@@ -394,11 +357,7 @@ impl Drain {
             self.list_sends(state);
         }
         if state.have_started(&mut self.sends) && !is_working {
-            if !self.has_neighbours_sends(state, u32::MAX) {
-                return self.cut(state);
-            }
-            self.next_hold = now + LONGEST_HOLD;
-            return held >= PATIENCE && self.enter(state, Step::CatchUp);
+            return self.cut(state);
         }
         // A list that is made as the time runs out still gets its round trip.
         let is_up = held >= if behind.is_empty() { LONGEST_HOLD + PATIENCE } else { LONGEST_HOLD };
@@ -422,7 +381,7 @@ impl Drain {
                     || waits_for_tasks && (tenant.running > 0 || !tenant.tasks.is_empty())
                     || tenant.mailbox.startable().any(is_ours))
         };
-        // A neighbour's later calls on promises may be for an object that moves too.
+        // A neighbour's later messages on promises may be for an object that moves too.
         let is_promised = |count: Count| {
             count.reach == Reach::Promise && self.extent.is_within(count.reach) && count.round < self.round
         };

@@ -59,7 +59,7 @@ impl Extent {
             Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
             Reach::Tenures => true,
             // One tenant's move must not wait for every promise of its neighbours.
-            Reach::PromisedSend | Reach::Promise => !self.is_one_tenant(),
+            Reach::Promise => !self.is_one_tenant(),
         })
     }
 
@@ -97,8 +97,6 @@ pub(crate) struct Scope {
     pub warned: BTreeSet<PeerId>,
     /// Those of them that new messages have kept at work all the same.
     pub fed: BTreeSet<PeerId>,
-    /// The neighbours' one-way messages on promises have left no moment for a cut, so new ones are refused.
-    pub is_outpaced: bool,
 }
 
 impl Scope {

@@ -56,9 +56,7 @@ pub(crate) enum Reach {
     Tenure([usize; 2]),
     /// Or through those of several.
     Tenures,
-    /// It is a one-way message on a promise, which may settle on any object.
-    PromisedSend,
-    /// It is a call on such a promise, or has one as an argument. So a method would hear of its break.
+    /// It waits on a promise, which may settle on any object.
     Promise,
 }
 
@@ -96,10 +94,6 @@ impl Token {
 }
 
 impl Reach {
-    pub fn is_promised(self) -> bool {
-        matches!(self, Reach::PromisedSend | Reach::Promise)
-    }
-
     /// This, and one more gate on the way to an object of `host`.
     #[inline]
     pub fn through(self, tenure: &Arc<Tenure>, host: grano_proto::PeerId) -> Reach {
