@@ -31,7 +31,7 @@ Those marked *run* were built and tested. The rest were set against the existing
 | Rounds that are always inherited | A chain that never ends keeps its round, so a hand-back would never try again. They are inherited only during a drain. |
 | Park other nodes' one-way messages in the hold, like calls | A long poll makes the hold last 4 s, and all that came meanwhile is lost at the cut. They run instead, and their senders are warned off. |
 | Warn a sender off when its message arrives in the hold (*run*) | 1 of 251 messages of a steady sender was on its way at the cut. Now recent senders are warned first, and the cut waits for 0.1 s of silence: 0 lost. On a path longer than that, some can still be lost with their reference. |
-| Hold everybody at an object behind a parked call, and delete `order.rs` | A credit must run behind the parked payments, which cause more credits. That is [4.22](bug-4.22-held-calls-let-in-more.md) again, so the file stays. |
+| Hold everybody at an object behind a parked call, and delete `order.rs` | A credit must run behind the parked payments, which cause more credits. That is [4.22](bugs/4.22-held-calls-let-in-more.md) again, so the file stays. |
 | End long polls by `caller_gone()` | That drops every `Reply::later`, also one that would have ended in 3 s. A poll asks for `host_leaving()` instead. |
 | Give a stranger's promise a limited time | Any limit is 4.19 with another number. A move now waits or gives up, which costs little since it serves meanwhile. |
 | Break a guest's sessions at a keeper's cut | It drops what is delivered when a whole cluster stops. |

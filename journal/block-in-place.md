@@ -3,7 +3,7 @@
 **The problem.** An async method called a blocking library inside `tokio::task::block_in_place`, as tokio's manual says to. The library drove a tokio channel with its own executor, and spun at the 129th message.
 A model writing programs as a user found it.
 
-Each poll has tokio's budget of 128 steps, [so that a busy method gives way](bug-9.10-unfair-turns.md). `block_in_place` lifts that budget only on a thread that has *entered* a runtime, and ours had not.
+Each poll has tokio's budget of 128 steps, [so that a busy method gives way](bugs/9.10-unfair-turns.md). `block_in_place` lifts that budget only on a thread that has *entered* a runtime, and ours had not.
 
 | Way to poll | Gives way | `block_in_place` | A bare `blocking_recv` |
 |---|---|---|---|

@@ -11,7 +11,7 @@
 
 **No sync is to blame.** These cases keep their ledger in memory, and make none. Most of the cost came between c80e62b and 0.2.0.
 
-**Mints** pay for the slow start of calls that are answered late, in 42962a6, which keeps [large replies](bug-9.11-late-answers-pass-the-budget.md) within the budget.
+**Mints** pay for the slow start of calls that are answered late, in 42962a6, which keeps [large replies](bugs/9.11-late-answers-pass-the-budget.md) within the budget.
 With its limit switched off, one development build minted 7,500 to 8,200 a second, against 3,100 to 3,500. That wait is meant. It was there at c80e62b, so a later change has made it dearer.
 
 **Saves and opens** do not: the same switch gave saves nothing, and opens 8 to 20%. Their cause is not known. No function stands out in a profile, but each operation makes

@@ -3,7 +3,7 @@
 ## The problem
 
 Saves went through serde, which hides a type's shape. So the library guessed: whether a copy was the same value, where a newer program's fields
-belonged after older code had moved a struct, whether a load had made a value up, and whether a reader had changed something behind a lock. The `bug-5.*` entries
+belonged after older code had moved a struct, whether a load had made a value up, and whether a reader had changed something behind a lock. The `bugs/5.*` entries
 record 38 counterexamples, and later fixes caused new ones. Five were open, and a sixth was found last: a table's id was a plain number, so older code read it as a count and destroyed the table.
 Some cannot be fixed by looking harder. Two values that older code reads as equal can be swapped with no trace in the bytes.
 

@@ -1,4 +1,4 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
+This entry's code is not on main, except for fixes that an entry in `bugs/` carries over. It is in commit 832e36d.
 
 # Protocol 4 beside `c7a24b3`, on one machine
 

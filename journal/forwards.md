@@ -2,7 +2,7 @@
 
 ## The problem
 
-A facet returned the reply of a call of its own. That looked like passing the caller's message on, but the call had none of her gates, deadline or credit. So 50 of 50 writes started after her revocation ([6.19](bug-6.19-forwarded-writes-land-late.md)), a long poll outlived her ([6.20](bug-6.20-late-word-of-a-caller.md)), and an enlarged one-way message could be refused in silence ([7.27](bug-7.27-enlarged-send-is-lost.md)).
+A facet returned the reply of a call of its own. That looked like passing the caller's message on, but the call had none of her gates, deadline or credit. So 50 of 50 writes started after her revocation ([6.19](bugs/6.19-forwarded-writes-land-late.md)), a long poll outlived her ([6.20](bugs/6.20-late-word-of-a-caller.md)), and an enlarged one-way message could be refused in silence ([7.27](bugs/7.27-enlarged-send-is-lost.md)).
 
 Those entries show that the node cannot tell a facet that forwards from one that moves an item. So the program says which: a `Forward` is inert until a synchronous `&self` method returns it.
 

@@ -89,7 +89,7 @@ Repair that lands on a full node is not paced by any rule of its own. It is held
 
 ## On protocol 6
 
-In between, [a link had learnt to see a queue in its round trips](bug-10.2-collapse.md). Both signals stay. The round trip starts at a queue of 100 ms, which the real machines never had, but it needs no word from the other end and also sees a queue on the path.
+In between, [a link had learnt to see a queue in its round trips](bugs/10.2-collapse.md). Both signals stay. The round trip starts at a queue of 100 ms, which the real machines never had, but it needs no word from the other end and also sees a queue on the path.
 A probe waits for the longer of the two, and not their sum, so the bound against the lease is the same.
 
 **Only dear packets start a hold.** On `rush-hour-small`, 832e36d broke references in 4 runs of 8 with the hold, and in none of 13 without. Its nodes had three links each and were short of CPU for their methods, so holding merged nothing.

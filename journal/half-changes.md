@@ -39,4 +39,4 @@ I first forgot that a stopped node drops the task that keeps the limit, which le
 
 A reader can still see a value that a crash or a panic then undoes. Only making it wait would prevent that.
 
-Readers no longer answer at once, and no limit lets messages out: see [3.3](bug-3.3-unsaved-changes-shown.md) and [3.4](bug-3.4-messages-left-unsaved.md).
+Readers no longer answer at once, and no limit lets messages out: see [3.3](bugs/3.3-unsaved-changes-shown.md) and [3.4](bugs/3.4-messages-left-unsaved.md).

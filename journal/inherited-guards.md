@@ -3,7 +3,7 @@
 ## The problem
 
 Alice passes her listener in through Carol's share G. Carol *guards* it: she checks G before each send. When Carol returned the listener to Bob, the guard became a gate, which the listener's host checks.
-That host is Alice. After her revocation a node that ignored the gate went on hearing whatever Bob sent. The expected failure for [6.4](bug-6.4-revoked-viewer-hears.md) showed it with honest nodes: Bob's one-way message left his node.
+That host is Alice. After her revocation a node that ignored the gate went on hearing whatever Bob sent. The expected failure for [6.4](bugs/6.4-revoked-viewer-hears.md) showed it with honest nodes: Bob's one-way message left his node.
 
 ## Options
 

@@ -29,7 +29,7 @@ them to that attempt. Three things start a search, which asks every node with no
   follow the search, in order. This needed one hook in the core, `call_for_cap_or`.
 
 That left a call that was pipelined in the 3.5 s between a node's death and its link becoming overdue to fail after the
-fence. So calls [no longer travel behind an open](bug-8.11-piped-on-a-dead-home.md) if the ticket names keepers.
+fence. So calls [no longer travel behind an open](bugs/8.11-piped-on-a-dead-home.md) if the ticket names keepers.
 
 ## What went wrong on the way
 

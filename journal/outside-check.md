@@ -216,15 +216,15 @@ Each full run had three cores on a busy machine, and its processes were short of
 
 | Seed | Commit | Violations |
 |---|---|---|
-| 701 | ab3f6be | 16 `HandOffOrder` and 2 `BrokenStaysBroken`, which were [4.13](bug-4.13-recipient-overtakes-in-a-move.md). 16 `Overloaded` between short outages. |
+| 701 | ab3f6be | 16 `HandOffOrder` and 2 `BrokenStaysBroken`, which were [4.13](bugs/4.13-recipient-overtakes-in-a-move.md). 16 `Overloaded` between short outages. |
 | 702 | ab3f6be | 15 `HandOffOrder`, the same bug. 733 `Overloaded`. A revocation took 10.4 s. 29 one-way messages had not arrived in a lease; those that were traced were still queued when the storm broke their links. |
 | 701 | 7efa0cd, with that fix | 227 `Overloaded`. 15 holders heard of a stop only after 40 s. |
 
 The last was a stop that used all of its first step while its program went on sending, probably on promises, and one node was cut off. That is within the documented 60 s,
 but the checker counts from the signal and allows 25 s. It has been left so. No earlier release was run beside these, so it is not known whether `Overloaded` has become commoner.
 
-Three more runs of seed 701 followed while [moves came to be put off](bug-4.19-gate-ends-before-its-sends.md), on four cores beside a compiler. None reached its end, because a home was not ready within 60 s.
-None showed a lost save, a wrong order or a delivery after a revocation. A trace of the moves found three causes, all in [4.36](bug-4.36-move-never-ends.md): unrelated sends on promises counted, each late start renewed the wait, and a move was put off again and again.
+Three more runs of seed 701 followed while [moves came to be put off](bugs/4.19-gate-ends-before-its-sends.md), on four cores beside a compiler. None reached its end, because a home was not ready within 60 s.
+None showed a lost save, a wrong order or a delivery after a revocation. A trace of the moves found three causes, all in [4.36](bugs/4.36-move-never-ends.md): unrelated sends on promises counted, each late start renewed the wait, and a move was put off again and again.
 The runs also had `Overloaded`, revocations that gave up after 30 s, and in one, 66 objects freed after 60 to 70 s. Those were not traced.
 
 With those mended, seed 701 ran to its end, short of cores for 794 seconds. It had 185 `Overloaded`, and 10 holders heard of one death later than the checker allows. Neither was traced.
@@ -236,7 +236,7 @@ Of four seeds at 0.3.0, run at once on busy cores, two had violations. All kinds
 | 2 | 6 `Overloaded` | Just after outages of 4 s, one-way messages were warned off. The three that were followed were to one object, which had hundreds waiting. Every node waited for a core about half of the time. |
 | 3 | 22 `Overloaded` | The five that were followed were to one node, which was also short of cores and serving a second ledger or had just handed it back. |
 | 3 | A home was not ready, and 2 removals gave up after 30 s | Hand-backs were put off: 4.41. |
-| 3 | 2 objects freed after up to 71 s | [10.19](bug-10.19-move-holds-last-message.md). |
+| 3 | 2 objects freed after up to 71 s | [10.19](bugs/10.19-move-holds-last-message.md). |
 
 A stop that takes over 60 s ends the audit before that fault is recorded. The objects that the stopping node drops are then reported as `FreedEarly`, wrongly.
 
@@ -256,6 +256,6 @@ Each fault was patched into the runtime, and run for 20 s with seed 711 at a rat
 
 | With this allowed | Of 3,000 heists |
 |---|---|
-| An owner returns what a caller brought to another owner | 10 fail. That is [6.4](bug-6.4-revoked-viewer-hears.md). |
+| An owner returns what a caller brought to another owner | 10 fail. That is [6.4](bugs/6.4-revoked-viewer-hears.md). |
 | An owner keeps its own object, which a caller brought to another | 12 fail. A reference may go back to its own host. |
 | An owner calls through her own grant | 1 fails. A guard is lost in a reply that crosses no share, even after its revocation. |

@@ -1,6 +1,6 @@
 # A far host waits until an OCapN peer has heard its refusal
 
-**The problem** was [7.7](bug-7.7-gap-hidden-by-a-break.md). An OCapN client makes a bad call and then a good one, on an object that is not on the endpoint's node.
+**The problem** was [7.7](bugs/7.7-gap-hidden-by-a-break.md). An OCapN client makes a bad call and then a good one, on an object that is not on the endpoint's node.
 The host holds the second until its refusal is acknowledged, but it is the relay that acknowledges. If the client's connection then breaks, the second call has run, and the client cannot know that the first did not.
 An expected failure showed it ten times in ten.
 

@@ -1,6 +1,6 @@
 # A crash on the same boot counts as a clean stop
 
-**The problem.** With one keeper dead, `kill -9` of either other member stopped the ledger until an operator forced it ([13.5](bug-13.5-restart-beside-dead-keeper.md)). A start could not tell its disk from an older snapshot, so it heard everybody.
+**The problem.** With one keeper dead, `kill -9` of either other member stopped the ledger until an operator forced it ([13.5](bugs/13.5-restart-beside-dead-keeper.md)). A start could not tell its disk from an older snapshot, so it heard everybody.
 
 **What a snapshot lacks** is the machine's memory. Each group keeps a *pledge* in `/dev/shm`: its run, history, vote and last synced entry. It is written after each sync and before Raft hears of it, which is one `pwrite` beside an `fdatasync`.
 

@@ -1,6 +1,6 @@
 # A salvage is a restore
 
-**The problem.** A salvaged node went on with its damaged store. It could not be given keepers or backed up ([1.36](bug-1.36-no-way-off-a-salvaged-store.md)), and for 23 of 94 places of damage it did not start ([1.37](bug-1.37-salvage-needs-its-own-keys.md)). The log's loader and the backup each had a patch for it.
+**The problem.** A salvaged node went on with its damaged store. It could not be given keepers or backed up ([1.36](bugs/1.36-no-way-off-a-salvaged-store.md)), and for 23 of 94 places of damage it did not start ([1.37](bugs/1.37-salvage-needs-its-own-keys.md)). The log's loader and the backup each had a patch for it.
 
 **The choice.** Copy what is readable into a new store, the oldest table first. Where a block is lost, erase that range of keys from what has been copied, so nothing older shows through. Later tables and the journals then write over that. Both patches are gone.
 
@@ -22,4 +22,4 @@ The index has each block's last key, and a range now ends there. Blocks are foun
 
 Sound grants stay too, and their indexes are made again from their records. The index of facets cannot be, so where that may be lost, only grants for saved objects stay.
 
-That still marked an object whose rows would lie inside the lost block's own range. [Lists of keys](bug-1.44-lists-of-keys.md) ended that.
+That still marked an object whose rows would lie inside the lost block's own range. [Lists of keys](bugs/1.44-lists-of-keys.md) ended that.

@@ -2,7 +2,7 @@
 
 **The problem.** Raft takes two entries with one term and index for the same. A home with no keepers hears nobody, so after its disk is put back it wins the same terms again and writes other entries under the same ids.
 When it then meets keepers, somebody must tell a plain old disk, which should catch up, from one that has confirmed writes since.
-0.3.1 put the wall clock in the term for that. It took four rules in the verdict and left [1.39](bug-1.39-put-back-before-keepers.md), [1.42](bug-1.42-older-keepers-follow-a-restored-home.md) and [2.47](bug-2.47-force-beside-an-older-keeper-to-be.md) open.
+0.3.1 put the wall clock in the term for that. It took four rules in the verdict and left [1.39](bugs/1.39-put-back-before-keepers.md), [1.42](bugs/1.42-older-keepers-follow-a-restored-home.md) and [2.47](bugs/2.47-force-beside-an-older-keeper-to-be.md) open.
 With the clock an hour back, the script of 1.39 lost a confirmed write on d110e4e.
 
 **The choice.** Every such start branches the history, with a random name and no stale mark. So all that a history holds from a time with no keepers came from one process, and comparing ids is sound again.

@@ -3,7 +3,7 @@
 **The problem.** After a peer has left a keeper, that keeper goes on delivering what the peer had sent. A removal must end that before it returns. Two cases missed it.
 
 - **6.36.** `forget` took its caller for the peer's home. When a keeper made the removal, the other keeper searched the caller's own ledger, found nothing, and answered that it had done. The call now names the ledger, and any member may make it.
-- **[6.32](bug-6.32-removed-peer-flushes.md).** A keeper that was stopping ignored its lease, for up to 60 s, and a removal waited 18.4 s. It could not tell a cut from a stop of the whole cluster, in which nobody renews the lease and accepted sends must still arrive.
+- **[6.32](bugs/6.32-removed-peer-flushes.md).** A keeper that was stopping ignored its lease, for up to 60 s, and a removal waited 18.4 s. It could not tell a cut from a stop of the whole cluster, in which nobody renews the lease and accepted sends must still arrive.
 
 | For 6.32 | Cost |
 |---|---|

@@ -1,6 +1,6 @@
 # A timeout bounds the wait, and `start_by` the start
 
-**The problem** was [11.8](bug-11.8-ocapn-deadline.md). One deadline made two promises: that the caller waits no longer, and that the call starts no later.
+**The problem** was [11.8](bugs/11.8-ocapn-deadline.md). One deadline made two promises: that the caller waits no longer, and that the call starts no later.
 OCapN can keep only the first. A call with a timeout of 1 s started after its host's packets had been dropped for 2 s.
 
 | Option | Outcome |

@@ -23,4 +23,4 @@ Keeping both versions until one is complete would let a stranger hold any number
 
 ## TCP
 
-A batch's record ends in a checksum. It stops the accident. It does not stop someone on the path who has seen both copies use one nonce, since none of TLS's own ciphers survives that. [A private suite](bug-13.4-copies-of-memory.md) came later.
+A batch's record ends in a checksum. It stops the accident. It does not stop someone on the path who has seen both copies use one nonce, since none of TLS's own ciphers survives that. [A private suite](bugs/13.4-copies-of-memory.md) came later.

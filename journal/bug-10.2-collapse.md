@@ -1,40 +1,0 @@
-# 10.2: a node that was short of CPU was sent more, and broke its links
-
-**Found by** runs on 1,000 one-core machines, and then by a model measuring packets with a stand-in for one.
-
-**How it showed.** Leases lapsed with no fault. Our stand-in has 60 nodes. One sleeps 1.44 ms for each packet, through a preloaded library, and the load rises sixfold for 25 s. That broke 5,108 references.
-
-**Cause.** Such a node pays for each datagram, and the window counts bytes, so it admitted hundreds of short ones on each link. They waited for seconds in the socket. The silence was taken for loss, and answered with probes, parity and dials.
-
-**Fix.** A sender takes the queue from its latest round trip. Beyond 100 ms it lets output gather for that long, probes later, and sends no parity: see [the network](../docs/network.md#a-node-that-is-behind).
-Commit 832e36d had each node measure its own strain and report it in every datagram. The round trip needs neither, and both ends see it.
-
-With the first form of the fix the stand-in broke no reference, kept every promise, and refused 783 messages as overloaded.
-
-**What went wrong on the way.** In the modelled path, ending the hold at the first quick round trip brought the queue straight back, so a lag that has lasted now falls slowly.
-And with a small window each acknowledged short datagram made room for just one more, so the hold never began. A link that is behind now takes a datagram's worth at a time.
-
-**Cost.** Behind any queue of 100 ms, a call or a share may wait for as long again, and a repair three times as long. Neither wait exceeds a tenth of the lease.
-
-**What is left.** Eight nodes with the load of `rush-hour` on one core broke nothing here even before the fix, so that test says nothing about it. A node that cannot take a few datagrams a second from each link still falls behind.
-
-With [the fixes of 10.15](bug-10.15-rush-hour-short-of-cpu.md), each workload ran once beside c7a24b3, both on the same four cores and beside builds. All were invalid. Those of `handoff-race` were probably [miscounted](bug-10.18-late-word-of-a-restart.md), and one cause of others was [10.17](bug-10.17-late-heartbeat-answers.md). The rest have not been traced.
-
-| Workload | Broken references | c7a24b3 | Late frees | c7a24b3 |
-|---|---|---|---|---|
-| `gc-churn` | 0 | 0 | 0 | 0 |
-| `handoff-race` | 12 | 0 | 0 | 0 |
-| `stale-restore` | 197 | 1,297 | 0 | 0 |
-| `storm` | 11,934 | 32,293 | 3 | 1,305 |
-
-A debug build on two cores broke 2,041 in `handoff-race`. Nearly all were to the node that had been killed and restarted over 20 s earlier, with "the other node has restarted, or given this link up".
-Whether it gave up new links, or the checker misdates references, is not known.
-
-**Test.** `an_end_that_is_short_of_cpu_is_sent_fewer_datagrams_and_keeps_up`, in `grano-transport`. Without the fix its slowest batch takes 18 s, and with it under 4.
-
-**The audit, short of cores.** With one core for each seed of five nodes, or half of one, six seeds in six broke over a thousand references that no fault explained, and four did not reach their end.
-They also reported 7 frees after up to 66 s, 10 overtaken hand-offs, 3 early frees and 80 one-way messages that never came. The checker expects a break only near a fault that it made.
-Each of those early frees came after its holder had seen a break. None of the overtaken messages that were looked at ran later, and for eight of the ten the giver had seen a break. The other two had dropped their references, as had the two senders of lost messages who saw none.
-
-With three and a half cores for each seed, on a machine that other work kept busy, one seed in four was clean, and two had only refusals as overloaded: 3 and 428.
-The fourth had 1,992 needless failures, 10 frees after up to 71 s or more, and 43 lost one-way messages or unreported deaths. Most came in one move of a ledger, probably a [late hand-back](bug-4.41-stuck-send-keeps-ledger-away.md). That was not traced.

@@ -1,0 +1,15 @@
+# A backlog held up other objects, and methods used more threads than `threads`
+
+Models writing programs as users, and stressing a node, found these. Two are mended, and most of a third.
+
+- A thread looked at the clock after every 32 jobs. With methods of 1 ms the watchdog took it for blocked, and started another. Each job now looks: `a_slice_of_jobs_ends_on_time`.
+- With one thread no object is ever found busy, so a burst for one stayed in its peer's queue, ahead of everyone. It now moves to its object's backlog if another object's message is behind it:
+  `a_call_to_a_quiet_object_passes_a_burst_of_short_calls`.
+- A session wrote up to 1 MiB into its link's ordered log, and a neighbour's call went behind that. The log is now [filled as it empties](10.1-late-frees.md), and calls wait while their session's replies fill it:
+  `a_call_passes_a_backlog_of_replies`. A first form held back every session's calls, which could have starved those that are woken last.
+
+**Still open,** with no fix built:
+
+- A neighbour's call still waits for what the log and the transport hold. That is 2.3 s at 1 Mbit/s, just after the path has narrowed.
+- Dropping 150,000 shares at once, or a flood of redemptions, delayed a bystander by some tenths of a second.
+- A method that computes for over 2 ms looks like one that blocks, and gets a stand-in. Without one, it would hold up other tenants.
