@@ -22,6 +22,11 @@ Facets on one node share the first one's loss, so only the original sender's ref
 
 A peer's own reference is the object itself, and is needed to mend the facet. An error that is reported once, as `fsync` does, could go to one task while another's flush succeeds. So its one-way sends and flushes fail for good.
 
+At first its one-way messages that were queued already were dropped, as on a reference that breaks. But its calls go on, so that left a gap. A checker under load saw it once, at a role whose target had been deleted: of messages 0 to 2, it ran 0 and 2.
+Now they all start, and only their forwards fail. The refusals no longer say that the reference has broken.
+Reading found a second gap there. One failed call counted as telling the peer, so the call behind it passed the lost message at a mended target. Now only a call that is sent after that failure goes on.
+Failing those for good would be simpler, but one lost write would then end a peer's reads through its own folder.
+
 ## Leaving no gap
 
 On one reference to the target, promise 2 does the work. A forward on another could pass a loss that is not yet known.
@@ -37,4 +42,4 @@ The first version let promises go without waiting. A test that passed two hand-o
 
 Waiting for the forwards' answers would wait for the end of a long poll. So a flush is sent on each reference that has unconfirmed messages, and either answer confirms them. On a saved facet it first waits for the save that holds them.
 
-**Tests.** `lost_forwards::` has nine, over every placing of one or two facets.
+**Tests.** `lost_forwards::` has eleven, over every placing of one or two facets.

@@ -1,6 +1,7 @@
 //! A forwarded one-way message has been lost, so the reference that it came on breaks, and no other.
 //!
 //! A peer's own reference to its facet cannot break. That takes no more one-way messages, and fails every flush.
+//! What it has taken still starts, since later calls will, but is not forwarded.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use event_listener::Event;
 use grano_proto::rules::mark;
-use grano_wire::{Error, Result};
+use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::call::{Responder, Upstream};
@@ -39,11 +40,31 @@ impl Trail {
         self.first().loss.lock().clone()
     }
 
-    /// The same for a forwarded call. On a peer's own reference those go on once its code has been told.
-    pub(super) fn loss_for_call(self: &Arc<Self>) -> Option<Error> {
+    /// The same for a forwarded call. On a peer's own reference it goes on if it was `posted` after that was told.
+    pub(super) fn loss_for_call(self: &Arc<Self>, posted: u64) -> Option<Error> {
         let first = self.first();
-        let was_told = || std::mem::replace(&mut first.state.lock().is_told, true);
-        self.loss().filter(|_| first.came_by.is_some() || !was_told())
+        self.loss().filter(|_| first.came_by.is_some() || first.note_told().is_none_or(|last| posted <= last))
+    }
+
+    /// Something on a peer's own reference is failing with the loss. Returns the last message before the first such.
+    fn note_told(&self) -> Option<u64> {
+        let known = self.state.lock().last_queued;
+        known.or_else(|| {
+            let last = self.facet()?.hosted()?.1.vat.lock_all().host.posted;
+            Some(*self.state.lock().last_queued.get_or_insert(last))
+        })
+    }
+
+    /// The loss as its holder is told of it. A peer's own reference gets `kind`, unless it has ended otherwise.
+    fn tell(self: &Arc<Self>, loss: Error, kind: ErrorKind) -> Error {
+        let ended = || self.facet()?.failure();
+        if self.came_by.is_some() {
+            return loss;
+        } else if let Some(why) = ended() {
+            return why;
+        }
+        self.note_told();
+        Error::new(kind, format_args!("{}. `revocable()` makes a new reference", loss.message()))
     }
 
     fn facet(&self) -> Option<Cap> {
@@ -111,7 +132,7 @@ impl Cap {
     #[cold]
     pub(crate) fn own_loss(&self) -> Option<Error> {
         let trail = self.trail(None)?;
-        trail.loss_for_call().or_else(|| trail.loss())
+        Some(trail.tell(trail.loss()?, ErrorKind::Invalid))
     }
 
     /// A `&mut self` method of a facet is starting, and may replace a target.
@@ -130,13 +151,13 @@ impl Turn {
             Some(Upstream::Facet(first)) => Some(first),
             came_by => self.target.trail(came_by.as_ref()),
         };
+        let trail = trail.filter(|it| it.came_by.is_some());
         let Some((loss, trail)) = trail.and_then(|it| Some((it.loss()?, it))) else { return Ok(()) };
-        if trail.state.lock().last_queued.is_some_and(|last| self.tally.came.posted > last) {
-            // It has come on a new export.
-            trail.trails.all.lock().remove(&trail.key);
-        } else if trail.came_by.is_some() || self.is_one_way() {
+        if trail.state.lock().last_queued.is_none_or(|last| self.tally.came.posted <= last) {
             return Err(loss);
         }
+        // It has come on a new export.
+        trail.trails.all.lock().remove(&trail.key);
         Ok(())
     }
 
@@ -151,7 +172,7 @@ impl Turn {
         let counted = peer.count_late_answer(FLUSH_BYTES.0 + FLUSH_BYTES.1 * routes.len());
         let confirmed = trail.confirm(routes);
         let answer = async move {
-            let result = confirmed.await.map_err(|why| trail.loss_for_call().unwrap_or(why));
+            let result = confirmed.await.map_err(|why| trail.tell(why, ErrorKind::Failed));
             drop(counted);
             responder.reply(result.map(|()| witness));
         };

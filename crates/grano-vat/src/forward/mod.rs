@@ -52,6 +52,8 @@ struct Forward {
     /// Present if it is a one-way message, or follows any that may not have started.
     trail: Option<Arc<Trail>>,
     is_one_way: bool,
+    /// Its message's number in the facet's mailbox.
+    posted: u64,
 }
 
 /// A forward that has been sent.
@@ -135,6 +137,7 @@ impl Forward {
         Forward {
             trail,
             is_one_way,
+            posted: turn.tally.came.posted,
             target: target.clone(),
             gates: turn.target.gates().clone(),
             options: Options { deadline, is_binding, trace },
@@ -210,7 +213,9 @@ impl Forward {
     }
 
     fn send(&self, route: Cap, payload: Payload) -> Sent {
-        let loss = |trail: &Arc<Trail>| if self.is_one_way { trail.loss() } else { trail.loss_for_call() };
+        let loss = |trail: &Arc<Trail>| {
+            if self.is_one_way { trail.loss() } else { trail.loss_for_call(self.posted) }
+        };
         let route = self.trail.as_ref().and_then(loss).map_or(route, Cap::broken);
         let ((responder, reply), _unanswered) = (Responder::pair(), self.lane.count(payload.cost()));
         let decide = |message: &mut Message| {

@@ -57,10 +57,8 @@ pub(crate) struct TrailState {
     pub counted: u64,
     pub left: u64,
     pub routes: BTreeMap<RouteKey, Unconfirmed>,
-    /// [`Tables::posted`](crate::vat::Tables::posted) when the export was cut.
+    /// [`Tables::posted`](crate::vat::Tables::posted) when the export was cut, or the facet's own peer was told.
     pub last_queued: Option<u64>,
-    /// A call or a flush has failed with the loss.
-    pub is_told: bool,
 }
 
 /// A reference's address, and the serials of its gates and of its guard.

@@ -292,3 +292,80 @@ async fn a_flush_does_not_pass_a_forward_that_waits_for_a_save() {
     Ref::flush(&facet).await.unwrap();
     assert_eq!(*arrived.lock(), [0]);
 }
+
+/// Notes each message that starts, and forwards it to a saved object.
+#[derive(Trace)]
+struct Role {
+    target: Ref<Tally>,
+    #[trace(skip)]
+    started: Arrived,
+}
+
+#[grano::object]
+impl Role {
+    pub fn add(&self, number: usize) -> Forward<()> {
+        self.started.lock().push(number);
+        self.target.forward().add()
+    }
+}
+
+#[derive(Default, Data)]
+struct Tally {
+    count: u32,
+}
+
+#[grano::object]
+impl Tally {
+    pub fn add(&mut self) {
+        self.count += 1;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_role_whose_target_is_deleted_skips_no_message_that_it_accepted() {
+    for of_alice in [Neighbour, Far, Same] {
+        let (network, started) = (Network::new(), Arrived::default());
+        let node = network.node(Node::builder().temporary().saved::<Tally>()).await.unwrap();
+        let (carol, far) = (node.peer("carol").await.unwrap(), network.node(Node::builder()).await.unwrap());
+        let target = carol.create("tally", Tally::default()).await.unwrap();
+        let alice = match of_alice {
+            Same => carol.clone(),
+            Neighbour => node.transient_peer(),
+            Far => far.transient_peer(),
+        };
+        let role = carol.host(Role { target, started: started.clone() });
+        let role = give(&carol, &role, &alice).await.unwrap();
+        carol.delete::<Tally>("tally").await.unwrap();
+
+        // The first is lost while the next two are queued.
+        (0..2usize).for_each(|number| role.oneway().add(number).unwrap());
+        role.add(2usize).await.unwrap_err();
+        sleep(SECOND).await;
+        let (refusal, flush) = (role.oneway().add(3usize).unwrap_err(), Ref::flush(&role).await.unwrap_err());
+        role.add(4usize).await.unwrap_err();
+        if of_alice == Same {
+            assert_eq!(*started.lock(), [0, 1, 2, 4]);
+            assert_eq!((refusal.kind(), flush.kind()), (ErrorKind::Invalid, ErrorKind::Failed));
+        } else {
+            assert_eq!(*started.lock(), [0], "{of_alice:?}");
+            assert!(refusal.is_broken() && flush.is_broken(), "{of_alice:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_call_that_a_peer_sent_before_it_was_told_passes_its_own_lost_forward() {
+    let it = Chain::new(&[Far, Same]).await;
+    it.network.cut(&it.peers[0], &it.peers[1]);
+    send(&it.front, 0).unwrap();
+    sleep(30 * SECOND).await;
+    it.network.heal();
+    it.point_at(&it.hops[0]).await;
+
+    let call = |number: usize| it.front.pass(number, 0usize, None::<Bytes>);
+    for reply in [call(1), call(2)] {
+        assert_eq!(reply.await.unwrap_err().kind(), ErrorKind::Failed);
+    }
+    call(3).await.unwrap();
+    assert_eq!(it.arrived(), [3]);
+}
