@@ -1,4 +1,10 @@
-//! The program that `docs/tutorial.md` builds, step by step.
+//! The tutorial's document and bot, in a program that starts its own nodes. Run each line in its own terminal:
+//!
+//! ```sh
+//! own_main doc 127.0.0.1:7401 > doc.ticket
+//! own_main bot 127.0.0.1:7402 > bot.ticket
+//! own_main share doc.ticket bot.ticket "Fix the roof."
+//! ```
 
 use grano::{Fallible, Node, Ref, Result, Ticket};
 
@@ -111,15 +117,4 @@ async fn the_three_roles_work_together_and_the_document_survives_a_restart() -> 
     assert_eq!(share(&doc, &bot, "Two.").await?, ["One.", "Two.", "Approved all 2 lines."]);
     tokio::join!(carols.shutdown(), bobs.shutdown());
     Ok(())
-}
-
-#[test]
-fn the_tutorial_quotes_this_file() {
-    let tutorial = include_str!("../../../docs/tutorial.md");
-    let blocks: Vec<_> =
-        tutorial.split("```rust\n").skip(1).filter_map(|rest| rest.split("```").next()).collect();
-    assert!(blocks.len() >= 6);
-    for block in blocks {
-        assert!(include_str!("tutorial.rs").contains(block), "this is not in tutorial.rs:\n{block}");
-    }
 }
