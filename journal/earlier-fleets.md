@@ -89,7 +89,7 @@ among 1,000, and 56% among 100, where its host also throttled it.
 
 ![Share p99 against load](plots/scale-load.svg)
 
-The table leaves out shares to a machine that Bob's had never met. Over [TCP](../docs/network.md#tcp) they need three round trips
+The table leaves out shares to a machine that Bob's had never met. Over [TCP](../docs/transport.md#tcp) they need three round trips
 more, one more than TCP and TLS alone would. In so short a run on 1,000 machines they are common:
 
 | Machines | Load | First meetings | Their p50 / p99, ms | The echo's | p99 of all shares |

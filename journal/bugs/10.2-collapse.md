@@ -6,7 +6,7 @@
 
 **Cause.** Such a node pays for each datagram, and the window counts bytes, so it admitted hundreds of short ones on each link. They waited for seconds in the socket. The silence was taken for loss, and answered with probes, parity and dials.
 
-**Fix.** A sender takes the queue from its latest round trip. Beyond 100 ms it lets output gather for that long, probes later, and sends no parity: see [the network](../../docs/network.md#a-node-that-is-behind).
+**Fix.** A sender takes the queue from its latest round trip. Beyond 100 ms it lets output gather for that long, probes later, and sends no parity: see [the network](../../docs/transport.md#a-node-that-is-behind).
 Commit 832e36d had each node measure its own strain and report it in every datagram. The round trip needs neither, and both ends see it.
 
 With the first form of the fix the stand-in broke no reference, kept every promise, and refused 783 messages as overloaded.

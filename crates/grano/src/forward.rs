@@ -42,6 +42,12 @@ use crate::{Data, Result};
 /// - If it is one-way and is lost, her reference to this object breaks. Her [flush](crate::Ref::flush) waits for its start.
 /// - She gets its result. If it is refused as `Overloaded`, `Invalid` or `Cancelled`, she gets that error, and `Failed`
 ///   for any other.
+///
+/// A forward to another node takes the caller's gates there. That costs her first one two more round trips, and again
+/// after 20 idle seconds. Nothing limits how many large replies a facet's forwards ask for at once.
+///
+/// A peer's own reference to its facet cannot break. After a forward is lost, its one-way sends and flushes fail for
+/// good, and [`revocable`](crate::Ref::revocable) makes a new reference.
 #[must_use = "a forward is sent only if its method returns it"]
 pub struct Forward<R> {
     /// Absent if the payload is the answer.

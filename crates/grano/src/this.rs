@@ -28,6 +28,9 @@ use grano_vat::Result;
 ///
 /// A step is no message: a revocation, a full queue or a deadline does not keep it from running. If the method
 /// begins with one, that comes before every later call.
+///
+/// If another call's panic is undone while a saved object's method waits, the method goes on and its changes stand. It may
+/// have heard of the undone change, so its caller gets `Failed` in place of its answer.
 pub struct This<O>(Box<dyn State<O>>);
 
 /// The program's code, and how it wants the state.

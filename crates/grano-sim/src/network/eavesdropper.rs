@@ -10,7 +10,7 @@ const VICTIM: Ipv4Addr = Ipv4Addr::new(127, 66, 0, 0);
 /// How much more than she sent from one of them it may be sent, as in QUIC.
 const AMPLIFICATION: usize = 3;
 
-// A datagram's first byte, as docs/network.md gives it.
+// A datagram's first byte, as docs/transport.md gives it.
 const SEALED: u8 = 0;
 const INITIATION: u8 = 1;
 const RESPONSE: u8 = 2;

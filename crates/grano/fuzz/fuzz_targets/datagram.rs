@@ -1,6 +1,6 @@
 //! Any datagrams leave a transport whole: those that anybody can send, and those of a stranger who has shaken hands.
 //!
-//! The stranger is written from `docs/network.md`, and shares no code with the transport.
+//! The stranger is written from `docs/transport.md`, and shares no code with the transport.
 
 #![no_main]
 

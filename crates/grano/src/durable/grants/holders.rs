@@ -43,6 +43,9 @@ impl Peer {
     ///
     /// A tenant tells only of the types whose holders its node [shows](crate::NodeBuilder::show_holders). Nobody can
     /// list the copies of a ticket or of a live reference: those count as the grant that they came from.
+    ///
+    /// An entry [may hide others](Holder::may_hide_others) too if its tenant does not answer within 10 s, has over 10,000
+    /// entries or is over 64 folders away, or once the list has taken 30 s or has 200,000 entries.
     pub async fn holders<T: Interface + ?Sized>(&self, key: &str) -> Result<Vec<Holder>> {
         let tenant = Tenant::of(self)?;
         let (term, object) = (tenant.serving().await?, tenant.services().kinds.name::<T>(key)?);

@@ -32,6 +32,10 @@ use crate::{Interface, Peer, Promise, Ref, Ticket};
 ///   the live reference, which the receiver takes as a [`Ref`].
 /// - Once no saved object and no clone holds it, its host is told to forget it. What [`get`](Self::get) gave goes on working.
 /// - Like a loaded object, a handle ends when its peer's ledger moves. The object that is loaded next has a new one.
+///
+/// Its host keeps a hidden grant for it, which counts against the quota `descendants`. The holder tries for 30 days to have
+/// that forgotten. Until then it counts against the holder's quota `saved_refs`, of which dropped ones take half at most.
+/// A restore of the host closes it with its parents. If it has none there, it stays closed until all grants are reopened.
 pub struct SavedRef<T: ?Sized> {
     handle: Arc<Handle>,
     interface: PhantomData<fn(&T)>,
