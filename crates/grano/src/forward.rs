@@ -47,7 +47,8 @@ use crate::{Data, Result};
 /// after 20 idle seconds. Nothing limits how many large replies a facet's forwards ask for at once.
 ///
 /// A peer's own reference to its facet cannot break. After a forward is lost, its one-way sends and flushes fail for
-/// good, and [`revocable`](crate::Ref::revocable) makes a new reference.
+/// good, and so do the forwards of the calls that it made before anything failed so. The facet's methods still run for
+/// every message that was accepted. [`revocable`](crate::Ref::revocable) makes a new reference.
 #[must_use = "a forward is sent only if its method returns it"]
 pub struct Forward<R> {
     /// Absent if the payload is the answer.
