@@ -7,7 +7,7 @@ The other workloads' runs of that time are in [figures-of-protocol-4.md](figures
 
 A call through a shared folder takes 0.89 to 1.05 times the CPU of a direct one, in three runs of `grano bench micro folder`.
 
-`grano bench micro bystander --stress NAME` times small calls beside [a stress](../docs/bench.md#a-bystander-beside-a-stress). The goal is that none waits over 20 ms. These are single runs on a shared
+`grano bench micro bystander --stress NAME` times small calls beside [a stress](../crates/grano-bench/README.md#a-bystander-beside-a-stress). The goal is that none waits over 20 ms. These are single runs on a shared
 32-core machine, of a release build without link-time optimisation. No bystander's call failed.
 
 | Stress | Longest wait, in ms |

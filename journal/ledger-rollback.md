@@ -8,7 +8,7 @@ yet an outage of 4 s must break nothing.
 
 ## The start
 
-The rules are in [the manual](../docs/ledger.md#starting). They sit around openraft, not in it: a member gathers
+The rules are in [the manual](../crates/grano-ledger/README.md#starting). They sit around openraft, not in it: a member gathers
 reports and rewrites its saved vote before openraft starts, and filters vote requests afterwards. To abstain in a term
 it saves a vote for an id that nobody has, which blocks every candidate of that term but not its leader.
 

@@ -58,3 +58,18 @@ The suite's main branch needs `op:deliver-only` and singular GC labels. It expec
 that would give its dialect away, so this is a setting and not a guess: three labels in `op.rs`. With it main passes 24
 of 24, and without it 4. Endo sorts dictionary keys as JavaScript strings and the suite by their encodings; the decoder
 accepts either order and keeps it, so signatures still verify.
+
+## Speed
+
+Echo calls of 64 bytes between two processes, over `ws://` on loopback, every reply checked. The figures are calls a second: the
+lowest, median and highest of three 2 s runs. They come from a 32-core AMD EPYC virtual machine that other work was overloading
+(load average 50 to 104), so read them against each other only.
+
+| Caller | Host | 1 in flight | 64 in flight |
+|---|---|---|
+| grano | grano | 5,285 / 5,409 / 5,855 | 62,065 / 67,427 / 69,997 |
+| grano | Endo | 1,338 / 1,362 / 1,900 | 3,027 / 3,719 / 4,086 |
+| Endo | grano | 1,578 / 1,664 / 2,057 | 2,072 / 2,888 / 3,619 |
+| Endo | Endo | 803 / 1,207 / 1,248 | 1,740 / 2,161 / 2,245 |
+
+Each grano process has one worker and one tokio thread. Endo runs with its default hardening.

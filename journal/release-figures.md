@@ -78,8 +78,8 @@ All of Brindlewood on virtual machines of one core, with the ten busiest larger.
 
 A third of the federation returning from a cut is a miss: saturated one-core hosts refuse bystanders' calls.
 
-![Share p99 against load](../docs/plots/scale-load.svg)
-![Each second's p99 around the faults](../docs/plots/scale-faults.svg)
+![Share p99 against load](plots/scale-load.svg)
+![Each second's p99 around the faults](plots/scale-faults.svg)
 
 ## Beside other systems
 

@@ -20,7 +20,7 @@ Nothing bounded that queueing in time:
 | Fail everything at a fixed age | A 64 MiB upload at 1 MB/s would fail, with whatever follows it. So would a burst of saves to a slow disk. |
 | Fail a message only once its sender has dropped the target | Whether a send arrives would depend on a later `drop`. |
 | Send old messages without credit | The queue only moves into the link's output. |
-| **Bound the output in time, let releases pass it, and fail what waits for the path with no stream ahead of it** | Chosen. [The protocol](../docs/protocol.md#slow-paths) has the rules. |
+| **Bound the output in time, let releases pass it, and fail what waits for the path with no stream ahead of it** | Chosen. [The protocol](../docs/protocol.md#credit) has the rules. |
 
 The checker dates a certificate from its arrival, but at most 15 s after the send, so a longer queue still counts against the 60 s.
 

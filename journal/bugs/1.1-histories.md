@@ -9,7 +9,7 @@ before the restore. Acknowledged lines vanished and revoked tickets worked, whil
 
 **Fix.** A history has a random name and lists its ancestors, with the last entry that it took from each. Every message carries the
 name. One function of the members' reports, in `group/verdict.rs`, says who joins, gives way, stops or begins a new history.
-[ledger.md](../../docs/ledger.md#histories) has the rules.
+[ledger.md](../../crates/grano-ledger/README.md#histories) has the rules.
 
 | Choice | Why |
 |---|---|

@@ -1,4 +1,4 @@
-//! Every event of one node as JSON lines, for another checker. `docs/bench.md` has the format.
+//! Every event of one node as JSON lines, for another checker. The crate's README has the format.
 
 use std::fs::File;
 use std::io::{self, Write};
