@@ -22,8 +22,18 @@ Using the grants that happen to be known here is worse than using fewer: a takeo
 So the scope is the host's own grant. Guests behind one folder share it. One who guesses another's key can get that call refused, or with its exact arguments make it early and see its result. She cannot make it vanish unnoticed.
 
 At first that grant was `grano::grant()`, which a forward keeps and a method's own call does not. So behind a facet that awaited a check before it paid, all tickets had one set of keys:
-Bob's `pay("rent", 5)` paid nothing, and returned Alice's balance. Such a call already inherited its method's membranes, for `access()`. Going by those was the first try, but they lack a first-contact ticket, and are absent if the caller works for some other peer's share, so her repeat could run. A call now inherits the grant itself.
-Refusing a keyed call whose caller is unknown was rejected, since a one-way message would then be lost in silence.
+Bob's `pay("rent", 5)` paid nothing, and returned Alice's balance. Such a call already inherited its method's membranes, for `access()`. Going by those was the first try, but they lack a first-contact ticket, and are absent if the caller works for some other peer's share, so her repeat could run. So a call inherited the grant itself.
+
+That left one-way messages, posts and tasks (5.42), where two callers' payments were again taken for one. The root was that the key travelled as data, and its owner as context.
+
+| Option | Verdict |
+|---|---|
+| Refuse a keyed call whose caller is unknown | A one-way message would be lost in silence. |
+| Carry the grant in one-way messages, letters and tasks too | Three more places, and still wrong for `tokio::spawn`, another node, or a key that waits in saved state. Not built. |
+| **Put the owner in the value** | Chosen. A `CallKey` that is read as an argument gets the method's grant in front. The vat's inheritance is deleted. |
+
+Text cannot be passed for a `CallKey`, so a facet that would lose the owner does not compile. Another tenant's facet now tells its own guests apart too.
+A facet can still merge its callers on purpose, with `CallKey::new`. And a holder who came through no ticket can spell a key with any grant in front.
 
 A receipt holds no reference. One that did would lack the gates of whoever repeated the call.
 
@@ -32,10 +42,19 @@ A receipt holds no reference. One that did would lack the gates of whoever repea
 `Failed` does not always come from the method: a facet says so for a forward that was lost, and a host for a save that it undid. So `retry` believes only the second in a row, which the receipt makes harmless.
 An open said `Failed` too, if a facet's restore function could not reach another node. So a retry and a resuming reader gave up 30 s into an outage, with a kind that means that the method ran. Such an open now says `NotDelivered`.
 
+## A salvage
+
+A salvage could lose a receipt and keep its change, so that a repeat ran again. Each receipt has a second row, for its expiry, and that now rebuilds it without its result.
+If both kinds of row were hit, nothing says which keys were used. Dropping the tenant's grants would end reading too, and refusing all keys for 30 days leaves no way out.
+So only the tickets from before the salvage are refused new keys, for those 30 days. A restore needs none of this, since it loses a change together with its receipt.
+
+## The quota
+
+A tenant's total would let one holder stop everybody's payments, and a count of live receipts has two writers: the turn and the sweep.
+So the quota is for one object, one grant and one day. Its count is one more note, which expires as a receipt does. A first call now takes three reads and four rows, in the same one write.
+
 ## The trial
 
 `examples/workspace/trial.py` has three payers, a writer and a reader go through three kills, an upgrade that migrates the accounts, and a kill of all nodes. Each payment is followed by a repeat of an earlier one.
-
-Receipts have no quota, only their 30 days. A holder can fill a disk with them, as she can by growing any object that sets no limit.
 
 The first test of repeats sent them 600 calls apart, and passed without the memory of uncommitted receipts. It now also sends each twice in a row.

@@ -125,6 +125,8 @@ pub struct Quotas {
     pub descendants: usize,
     /// The saved references that it holds, with dropped ones whose hosts have yet to hear of that.
     pub saved_refs: usize,
+    /// The new `#[once]` keys that one of its objects takes through one grant in a day.
+    pub keys_per_day: usize,
     /// For how long one sender's backlog may grow. After that she is refused whatever the peer cannot start soon.
     pub queue_delay: Duration,
 }
@@ -143,6 +145,7 @@ impl Default for Quotas {
             waiting_bytes_per_session: 128 << 20,
             descendants: 100_000,
             saved_refs: 1_000_000,
+            keys_per_day: 10_000_000,
             queue_delay: Duration::from_millis(500),
         }
     }

@@ -2,13 +2,14 @@
 
 use std::any::type_name;
 
-use crate::{Bytes, Ticket};
+use crate::{Bytes, CallKey, Ticket};
 
 /// A caller with no types of its own goes by these names, and could not see through an alias.
 pub fn without_alias<T>(spelling: &'static str) -> &'static str {
     let known = [
         (type_name::<String>(), "String"),
         (type_name::<Option<String>>(), "Option<String>"),
+        (type_name::<CallKey>(), "CallKey"),
         (type_name::<Bytes>(), "Bytes"),
         (type_name::<Option<Bytes>>(), "Option<Bytes>"),
         (type_name::<Ticket>(), "Ticket"),

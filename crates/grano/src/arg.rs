@@ -19,7 +19,8 @@ use crate::{Promise, Ref};
 /// | [`Promise<T>`] | [`Ref<T>`] too |
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be passed for a parameter of type `{T}`",
-    note = "pass a `{T}` or a reference to one; a type of your own needs `#[derive(grano::Data)]`"
+    note = "pass a `{T}` or a reference to one; a type of your own needs `#[derive(grano::Data)]`",
+    note = "to pass a caller's key on, take it as a `grano::CallKey`, which remembers whose it is"
 )]
 pub trait Arg<T> {
     /// Writes what a `T` of the same value would write.

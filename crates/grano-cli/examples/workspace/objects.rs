@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use grano::{
-    Any, Data, Error, Forward, GrantId, Holder, Interface, Log, Peer, Promise, Ref, Result, SavedRef, Stream,
-    Table, This, Ticket, Trace,
+    Any, CallKey, Data, Error, Forward, GrantId, Holder, Interface, Log, Peer, Promise, Ref, Result,
+    SavedRef, Stream, Table, This, Ticket, Trace,
 };
 use grano_cli::App;
 
@@ -22,7 +22,7 @@ impl Doc {
         self.lines.follow(after)
     }
 
-    pub fn append(&mut self, #[once] key: String, line: String) -> u64 {
+    pub fn append(&mut self, #[once] key: CallKey, line: String) -> u64 {
         self.add(line)
     }
 
@@ -63,7 +63,7 @@ impl Editor {
         self.0.forward().follow(after)
     }
 
-    pub fn append(&self, key: String, line: String) -> Forward<u64> {
+    pub fn append(&self, key: CallKey, line: String) -> Forward<u64> {
         self.0.forward().append(key, line)
     }
 
@@ -133,7 +133,7 @@ impl Account {
     }
 
     /// The key, the debit and the post are one save. Returns what is left.
-    pub fn pay(&mut self, #[once] key: String, name: String, amount: u32) -> Result<u64> {
+    pub fn pay(&mut self, #[once] key: CallKey, name: String, amount: u32) -> Result<u64> {
         let payee = self.payees.get(&name).ok_or(Error::failed("no such payee"))?;
         let left = self.balance.checked_sub(amount.into()).ok_or(Error::failed("not enough"))?;
         payee.post().credit(amount).if_undelivered(grano::post::<Self>().credit(amount)).send()?;
@@ -141,7 +141,7 @@ impl Account {
         Ok(left)
     }
 
-    pub fn deposit(&mut self, #[once] key: String, amount: u32) {
+    pub fn deposit(&mut self, #[once] key: CallKey, amount: u32) {
         self.credit(amount);
     }
 
@@ -164,7 +164,7 @@ impl Wallet {
         host.load(&key).await.map(Self)
     }
 
-    pub fn pay(&self, key: String, name: String, amount: u32) -> Forward<u64> {
+    pub fn pay(&self, key: CallKey, name: String, amount: u32) -> Forward<u64> {
         self.0.forward().pay(key, name, amount)
     }
 

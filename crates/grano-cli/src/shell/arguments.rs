@@ -37,7 +37,7 @@ impl Parameter {
         let (outer, inner) = split_generic(&source);
         let optional = outer == "Option";
         let reading = match if optional { split_generic(inner) } else { (outer, inner) } {
-            ("String" | "str", _) => Reading::Text,
+            ("String" | "str" | "CallKey", _) => Reading::Text,
             ("Bytes" | "[u8]", _) | ("Vec", "u8") => Reading::Bytes,
             ("Ref" | "Promise", _) => Reading::Reference,
             ("Ticket", _) => Reading::Ticket,
@@ -170,6 +170,7 @@ mod tests {
     fn a_parameter_is_read_by_its_type_however_that_is_spelled() {
         let cases = [
             ("&str", Reading::Text, false),
+            ("CallKey", Reading::Text, false),
             ("Option<String>", Reading::Text, true),
             ("&[u8]", Reading::Bytes, false),
             ("Option<Vec<u8>>", Reading::Bytes, true),

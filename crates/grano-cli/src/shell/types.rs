@@ -64,7 +64,7 @@ impl Type {
             ("u8" | "u16" | "u32" | "i8" | "i16" | "i32", []) => Self::Integer { is_wide: false },
             ("u64" | "u128" | "usize" | "i64" | "i128" | "isize", []) => Self::Integer { is_wide: true },
             ("f32" | "f64", []) => Self::Float,
-            ("String" | "str" | "char", []) => Self::Text,
+            ("String" | "str" | "char" | "CallKey", []) => Self::Text,
             // Many programs have a `Ticket` of their own.
             ("Ticket", []) if path.ends_with("grano::Ticket") => Self::Text,
             ("Bytes", []) => Self::Bytes,

@@ -12,6 +12,7 @@ use crate::call::held::{self, Held};
 use crate::call::slot::{self, Giver, Notice, unanswered};
 use crate::call::{Control, Message, Passing, Payload, Promise, Resolver, Route, Stage};
 use crate::cap::{Cap, Session};
+use crate::gate::Gates;
 use crate::membrane::{Exit, Membrane};
 use crate::peer::Peer;
 use crate::vat::Tables;
@@ -42,8 +43,8 @@ pub(crate) enum Recipient {
     Outside(Box<Exit>),
     /// One on the inner side, who called a guarded reference.
     Inside(Box<(Membrane, Responder)>),
-    /// A method that serves a call through these shares. What its own peer mints for it depends on them.
-    Serving(Box<(turn::Inheritance, Responder)>),
+    /// A method that serves a call through these membranes. What its own peer mints for it depends on them.
+    Serving(Box<(Result<Gates>, Responder)>),
     /// A saved method that has dropped the reply.
     Gone,
     /// A method whose call may be passing a one-way message on.
@@ -204,9 +205,9 @@ impl Responder {
         }
     }
 
-    /// The shares of the call that a method of the callee's own peer was serving when it made this one.
+    /// The membranes of the call that a method of the callee's own peer was serving when it made this one.
     #[inline]
-    pub(crate) fn served_through(&self) -> Option<turn::Inheritance> {
+    pub(crate) fn served_through(&self) -> Option<Result<Gates>> {
         match &self.0 {
             Recipient::Serving(serving) => Some(serving.0.clone()),
             Recipient::Inside(inside) => inside.1.served_through(),

@@ -105,10 +105,7 @@ impl Cap {
     /// The same for a local object.
     #[inline(never)]
     fn post_here(&self, payload: Payload, responder: Responder) -> Result<()> {
-        let is_plain = payload.bytes.len() <= MAX_MESSAGE
-            && !held::is_holding()
-            && !turn::is_peer_removed()
-            && turn::callers_grant().is_none();
+        let is_plain = payload.bytes.len() <= MAX_MESSAGE && !held::is_holding() && !turn::is_peer_removed();
         let (Some((stake, false)), true) = (turn::plain_message(responder.wants_reply()), is_plain) else {
             return self.post(payload, responder, None);
         };

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, ErrorKind, Result};
 
-use super::context::{Serving, gates, is_for_share, with_call, with_peer};
-use super::tally::{Inheritance, Undecided};
+use super::context::{Serving, gates, is_for_share, with_call};
+use super::tally::Undecided;
 use crate::call::Promise;
 use crate::cap::Cap;
 use crate::gate::{Excused, Gate, Gates};
@@ -28,30 +28,12 @@ pub fn membranes() -> Result<Gates> {
         .unwrap_or_else(|| if is_for_share() { Err(out_of_reach()) } else { Ok(Gates::default()) })
 }
 
-fn known_membranes() -> Option<Result<Gates>> {
-    with_call(|Serving { gates, tally, .. }| match tally.inherited().and_then(|it| it.membranes.as_ref()) {
+pub(super) fn known_membranes() -> Option<Result<Gates>> {
+    with_call(|Serving { gates, tally, .. }| match tally.inherited() {
         Some(inherited) => Some(inherited.clone().and_then(|inherited| gates.membranes().union(&inherited))),
         None if tally.came.is_for_share && Rule::FlagSharedCalls.holds() => None,
         None => Some(Ok(gates.membranes().clone())),
     })?
-}
-
-/// The tag of this peer's grant that the call being served came through, or that of the method which made it.
-#[inline]
-pub fn callers_grant() -> Option<u128> {
-    with_call(|Serving { gates, tally, .. }| {
-        let is_ours =
-            |gate: &&Arc<Gate>| with_peer(|peer| peer.is_some_and(|it| !gate.is_of_another_than(&it.key())));
-        let own = || Some(gates.tags().find(is_ours)?.spec().tag);
-        tally.inherited().and_then(|it| it.grant).or_else(own)
-    })?
-}
-
-/// What a call of the running method inherits.
-#[inline]
-pub(super) fn bequest(is_for_share: bool) -> Option<Inheritance> {
-    let (membranes, grant) = (is_for_share.then(known_membranes).flatten(), callers_grant());
-    (membranes.is_some() || grant.is_some()).then_some(Inheritance { membranes, grant })
 }
 
 /// Says that the call being served closes gates with copies of this very error. It may still answer through those.

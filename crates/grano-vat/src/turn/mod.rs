@@ -7,7 +7,7 @@ mod late;
 mod sending;
 mod tally;
 
-pub use self::access::{callers_grant, close_own_gates, membranes, note_closing, out_of_reach};
+pub use self::access::{close_own_gates, membranes, note_closing, out_of_reach};
 pub(crate) use self::access::{excused, undecided_argument};
 pub use self::caller::{Caller, break_session, caller, caller_gone, giver_revoked};
 pub(crate) use self::context::{
@@ -19,5 +19,5 @@ pub use self::late::Scope;
 pub(crate) use self::late::as_late;
 pub use self::sending::{Options, with_options};
 pub(crate) use self::sending::{new_message, plain_message, prepare, sender};
-pub(crate) use self::tally::{Came, Inheritance, Provenance, Tally};
+pub(crate) use self::tally::{Came, Provenance, Tally};
 pub use crate::call::held::{LateAnswer, Output, WeakPromise, hold_output, spawn_late, take_output};

@@ -7,7 +7,7 @@ use grano_proto::rules::{Rule, mark};
 use grano_proto::{Duty, Stake};
 use grano_wire::{ObjectId, TraceContext};
 
-use super::access::bequest;
+use super::access::known_membranes;
 use super::context::{Context, Serving, call_number, is_for_share, trace, with, with_call};
 use crate::call::{Control, Message, Payload, Recipient, Responder};
 use crate::cap::Cap;
@@ -112,11 +112,12 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
             }
         });
     }
-    if needs_sender
+    if is_for_share
+        && needs_sender
         && responder.wants_reply()
-        && let Some(bequest) = bequest(is_for_share)
+        && let Some(gates) = known_membranes()
     {
-        responder = Responder(Recipient::Serving(Box::new((bequest, responder))));
+        responder = Responder(Recipient::Serving(Box::new((gates, responder))));
     }
     let duty = Duty::new(if responder.wants_reply() { Stake::Call } else { Stake::Send });
     Message { payload, responder, sender, from, trace, is_for_share, duty, cause, slip: None, party: None }

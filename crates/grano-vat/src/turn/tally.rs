@@ -53,18 +53,10 @@ pub(crate) struct Came {
     pub posted: u64,
 }
 
-/// What a call gets from the call that its own peer was serving when it made it.
-#[derive(Clone)]
-pub(crate) struct Inheritance {
-    /// Absent unless they are all known.
-    pub membranes: Option<Result<Gates>>,
-    /// See [`callers_grant`](super::callers_grant).
-    pub grant: Option<u128>,
-}
-
 /// Whom a message from this node was sent for. Few have any.
 pub(crate) struct Provenance {
-    pub inherited: Option<Inheritance>,
+    /// The membranes of the call that its own peer was serving when it made this one.
+    pub inherited: Option<Result<Gates>>,
     /// The facet that forwarded it, or the party that sent it.
     pub came_by: Option<Upstream>,
     /// Where the one-way message came from that a method passes on with it.
@@ -73,7 +65,7 @@ pub(crate) struct Provenance {
 
 impl Provenance {
     pub fn new(
-        inherited: Option<Inheritance>,
+        inherited: Option<Result<Gates>>,
         came_by: Option<Upstream>,
         upstream: Option<Upstream>,
     ) -> Option<Box<Provenance>> {
@@ -118,7 +110,7 @@ impl Tally {
         Tally { came, provenance, places, rare, number, owes_exit, is_late, token, streak }
     }
 
-    pub fn inherited(&self) -> Option<&Inheritance> {
+    pub fn inherited(&self) -> Option<&Result<Gates>> {
         self.provenance.as_ref()?.inherited.as_ref()
     }
 

@@ -71,6 +71,12 @@ impl<'de> Reader<'de> {
         Self { caps, ..Self::new(input, Mode::Call) }
     }
 
+    /// Whether it reads a method's arguments, which alone can borrow.
+    #[cfg(feature = "ledger")]
+    pub(crate) fn is_for_arguments(&self) -> bool {
+        self.spare.is_some()
+    }
+
     #[inline]
     pub fn converts(&self) -> bool {
         matches!(self.mode, Mode::Call | Mode::Migrate { converts: true })

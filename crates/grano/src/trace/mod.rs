@@ -189,5 +189,5 @@ macro_rules! plain {
     )*};
 }
 
-plain!((), bool, char, f32, f64, String, bytes::Bytes, crate::Identity);
+plain!((), bool, char, f32, f64, String, bytes::Bytes, crate::CallKey, crate::Identity);
 plain!(u8, u16, u32, u64, u128, usize, i8, i16, i32, i64, i128, isize);

@@ -116,7 +116,7 @@ impl Safe {
         Stream::iter(Vec::from_iter(items.chain([Ref::while_shared(&with), grano::this()])))
     }
 
-    pub fn get_once(&mut self, #[once] key: String, pick: u8) -> Result<Ref<Safe>> {
+    pub fn get_once(&mut self, #[once] key: grano::CallKey, pick: u8) -> Result<Ref<Safe>> {
         self.item(pick)
     }
 
@@ -184,7 +184,7 @@ async fn heist(seed: u64) -> Result<()> {
             0 => diaries.extend(on.follow().await),
             1 => diaries.extend(on.forward_follow(pick).await),
             2 => diaries.extend(on.relay_item(pick).await),
-            3 => loot.extend(on.get_once(pick.to_string(), pick).await),
+            3 => loot.extend(on.get_once(grano::CallKey::new(pick.to_string()), pick).await),
             4 => {
                 let Ok(mut items) = on.list(with).await else { continue };
                 while let Ok(Some(item)) = items.next().await {

@@ -1,13 +1,17 @@
 //! Calls with a key, which run once.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use grano::testing::Network;
-use grano::{Data, ErrorKind, Fleet, Forward, Node, Peer, Ref, Reply, Result, Ticket, Trace};
+use grano::{
+    CallKey, Data, ErrorKind, Fleet, Forward, Node, Peer, Quotas, Ref, Reply, Result, SavedRef, Ticket, Trace,
+};
 use tokio::time::sleep;
 
 use crate::sites::Site;
+
+const KEYS_PER_DAY: usize = 700;
 
 #[derive(Default, Data)]
 struct Purse {
@@ -17,14 +21,14 @@ struct Purse {
 
 #[grano::object]
 impl Purse {
-    pub fn spend(&mut self, #[once] key: String, amount: u64) -> Result<u64, &str> {
+    pub fn spend(&mut self, #[once] key: CallKey, amount: u64) -> Result<u64, &str> {
         self.runs += 1;
         assert!(amount != 13 || self.spent > 0);
         self.spent += Some(amount).filter(|it| *it <= 100).ok_or("too much")?;
         Ok(self.spent)
     }
 
-    pub fn itself(&mut self, #[once] key: &str, _other: Option<Ref<Purse>>) -> Ref<Purse> {
+    pub fn itself(&mut self, #[once] key: CallKey, _other: Option<Ref<Purse>>) -> Ref<Purse> {
         self.runs += 1;
         grano::this()
     }
@@ -39,17 +43,54 @@ struct Card(Ref<Purse>);
 
 #[grano::object]
 impl Card {
-    pub fn spend(&self, key: String, amount: u64) -> Forward<u64> {
+    pub fn spend(&self, key: CallKey, amount: u64) -> Forward<u64> {
         self.0.forward().spend(key, amount)
     }
 
-    pub async fn look_and_spend(&self, key: String, amount: u64) -> Result<u64> {
+    pub async fn look_and_spend(&self, key: CallKey, amount: u64) -> Result<u64> {
         self.0.runs().await?;
         self.0.spend(key, amount).await
     }
 
-    pub fn spend_by_another(&self, key: String, amount: u64) -> Reply<u64> {
+    pub fn spend_by_another(&self, key: CallKey, amount: u64) -> Reply<u64> {
         Reply::later(Ref::new(Card(self.0.clone())).look_and_spend(key, amount))
+    }
+
+    pub fn send(&self, key: CallKey) -> Result<()> {
+        self.0.oneway().spend(key, 1)
+    }
+
+    pub async fn spend_in_a_task(&self, order: Order) -> Result<u64> {
+        let (purse, Order::Spend { key }) = (self.0.clone(), order);
+        Peer::current().unwrap().spawn(async move { purse.spend(key, 1).await }).await?
+    }
+
+    pub fn spend_on_a_thread(&self, key: CallKey) -> Reply<u64> {
+        Reply::later(std::thread::scope(|threads| threads.spawn(|| self.0.spend(key, 1)).join().unwrap()))
+    }
+}
+
+#[derive(Data)]
+#[serde(tag = "kind")]
+enum Order {
+    Spend { key: CallKey },
+}
+
+/// Passes keys on from its saved state, in another caller's turn.
+#[derive(Data)]
+struct Tray {
+    purse: SavedRef<Purse>,
+    keys: Vec<CallKey>,
+}
+
+#[grano::object]
+impl Tray {
+    pub fn put(&mut self, key: CallKey) {
+        self.keys.push(key);
+    }
+
+    pub fn post_all(&mut self) -> Result<()> {
+        self.keys.drain(..).try_for_each(|key| self.purse.post().spend(key, 1).send())
     }
 }
 
@@ -59,7 +100,7 @@ struct Agent(Ref<Card>);
 #[grano::object]
 impl Agent {
     pub async fn pay_rent(&self) -> Result<u64> {
-        self.0.look_and_spend("rent", 1).await
+        self.0.look_and_spend(CallKey::new("rent"), 1).await
     }
 }
 
@@ -72,7 +113,10 @@ struct Bank {
 
 async fn start(network: &Network, site: &Site) -> Result<Node> {
     let card = async |host: Peer, key: String| host.load(&key).await.map(Card);
-    network.node(site.builder().saved::<Purse>().restore_with(card)).await
+    let builder = site.builder().quotas(Quotas { keys_per_day: KEYS_PER_DAY, ..Quotas::default() });
+    network
+        .node(builder.saved::<Purse>().allow_saved_refs::<Purse>().saved::<Tray>().restore_with(card))
+        .await
 }
 
 impl Bank {
@@ -98,7 +142,7 @@ impl Bank {
     }
 
     async fn spend(&self, card: &Ticket, key: &str, amount: u64) -> Result<u64> {
-        self.alice.open::<Card>(card).spend(key, amount).await
+        self.alice.open::<Card>(card).spend(CallKey::new(key), amount).await
     }
 }
 
@@ -108,9 +152,11 @@ async fn repeats_get_the_first_result_before_its_commit_and_after_a_crash() -> R
     let ticket = bank.card().await?;
     for _ in 0..2 {
         let card = bank.alice.open::<Card>(&ticket).await?;
-        let totals = try_join_all((0..2400).map(|call| card.spend((call / 2 % 600).to_string(), 1))).await?;
+        let totals =
+            try_join_all((0..2400).map(|call| card.spend(CallKey::new((call / 2 % 600).to_string()), 1)))
+                .await?;
         assert!(totals.into_iter().eq((1..=600).chain(1..=600).flat_map(|total| [total; 2])));
-        assert_eq!(card.spend("large", 101).await.unwrap_err().message(), "too much");
+        assert_eq!(card.spend(CallKey::new("large"), 101).await.unwrap_err().message(), "too much");
         assert_eq!(bank.purse().await.runs().await?, 601);
         bank.crash().await?;
     }
@@ -141,9 +187,12 @@ async fn a_key_is_its_callers_however_a_facet_passes_it_on() -> Result<()> {
     for (mint, total) in [mint(), mint(), mint().first_contact(), mint().first_contact()].into_iter().zip(1..)
     {
         let card = bank.alice.open::<Card>(mint.outright().await?.ticket());
-        assert_eq!(card.look_and_spend("rent", 1).await?, total);
-        assert_eq!(card.spend_by_another("rent", 1).await?, total);
-        assert_eq!(card.spend("rent", 1).await?, total);
+        assert_eq!(card.look_and_spend(CallKey::new("rent"), 1).await?, total);
+        assert_eq!(card.spend_by_another(CallKey::new("rent"), 1).await?, total);
+        assert_eq!(card.spend(CallKey::new("rent"), 1).await?, total);
+        card.send(CallKey::new("rent")).await?;
+        assert_eq!(card.spend_in_a_task(Order::Spend { key: CallKey::new("rent") }).await?, total);
+        assert_eq!(card.spend_on_a_thread(CallKey::new("rent")).await?, total);
         // Now she works for a share of her own, which the bank does not know.
         let (lent, _revoker) = bank.alice.host(Agent(card.await?)).revocable()?;
         assert_eq!(lent.pay_rent().await?, total);
@@ -155,9 +204,12 @@ async fn a_key_is_its_callers_however_a_facet_passes_it_on() -> Result<()> {
 async fn a_panic_leaves_its_key_unused_and_a_one_way_message_uses_it() -> Result<()> {
     let bank = Bank::new().await?;
     let purse = bank.purse().await;
-    purse.spend("unlucky", 13).await.unwrap_err();
-    purse.oneway().spend("sent", 1)?;
-    assert_eq!((purse.spend("unlucky", 13).await?, purse.spend("sent", 1).await?), (14, 1));
+    purse.spend(CallKey::new("unlucky"), 13).await.unwrap_err();
+    purse.oneway().spend(CallKey::new("sent"), 1)?;
+    assert_eq!(
+        (purse.spend(CallKey::new("unlucky"), 13).await?, purse.spend(CallKey::new("sent"), 1).await?),
+        (14, 1)
+    );
     Ok(())
 }
 
@@ -165,12 +217,15 @@ async fn a_panic_leaves_its_key_unused_and_a_one_way_message_uses_it() -> Result
 async fn no_receipt_holds_a_reference_and_no_unsaved_object_has_one() -> Result<()> {
     let bank = Bank::new().await?;
     let purse = bank.purse().await;
-    assert_eq!(purse.itself("one", Some(purse.clone())).await.unwrap_err().kind(), ErrorKind::Invalid);
-    purse.itself("one", None).await?;
-    assert!(purse.itself("one", None).await.unwrap_err().message().contains("has run"));
+    assert_eq!(
+        purse.itself(CallKey::new("one"), Some(purse.clone())).await.unwrap_err().kind(),
+        ErrorKind::Invalid
+    );
+    purse.itself(CallKey::new("one"), None).await?;
+    assert!(purse.itself(CallKey::new("one"), None).await.unwrap_err().message().contains("has run"));
     assert_eq!(purse.runs().await?, 1);
     assert_eq!(
-        bank.alice.host(Purse::default()).spend("one", 1).await.unwrap_err().kind(),
+        bank.alice.host(Purse::default()).spend(CallKey::new("one"), 1).await.unwrap_err().kind(),
         ErrorKind::Invalid
     );
     Ok(())
@@ -183,7 +238,12 @@ async fn a_retry_outlasts_a_lost_answer_and_never_says_that_such_a_call_did_not_
         let (ticket, alice) = (bank.card().await?, bank.alice.clone());
         let mut first = Some(alice.open::<Card>(&ticket).await?);
         bank.network.mute(&bank.node, &alice);
-        let card = || first.take().unwrap_or_else(|| alice.open::<Card>(&ticket).into_ref()).spend("rent", 5);
+        let card = || {
+            first
+                .take()
+                .unwrap_or_else(|| alice.open::<Card>(&ticket).into_ref())
+                .spend(CallKey::new("rent"), 5)
+        };
         let trouble = async {
             sleep(Duration::from_secs(1)).await;
             assert_eq!(bank.purse().await.runs().await?, 1);
@@ -207,7 +267,10 @@ async fn a_key_holds_through_another_nodes_facet_and_after_its_tenant_has_joined
         (other.peer("dave").await?, carol.mint::<Purse>("purse").outright().await?.into_ticket());
     let spend = async || {
         let card = dave.host(Card(dave.open(&ticket).await?));
-        grano::testing::give(&dave, &card.revocable()?.0, &bank.alice).await?.spend("rent", 5).await
+        grano::testing::give(&dave, &card.revocable()?.0, &bank.alice)
+            .await?
+            .spend(CallKey::new("rent"), 5)
+            .await
     };
     assert_eq!((spend().await?, spend().await?), (5, 5));
     for node in [&bank.node, &other] {
@@ -215,5 +278,52 @@ async fn a_key_holds_through_another_nodes_facet_and_after_its_tenant_has_joined
     }
     bank.node.move_peer(&carol, other.key()).await?;
     assert_eq!(spend().await?, 5);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_stays_its_callers_in_saved_state_and_in_a_post() -> Result<()> {
+    let mut bank = Bank::new().await?;
+    let carol = bank.node.peer("carol").await?;
+    carol.create("tray", Tray { purse: Ref::save(&bank.purse().await).await?, keys: Vec::new() }).await?;
+    let grants = [carol.mint::<Tray>("tray").outright().await?, carol.mint::<Tray>("tray").outright().await?];
+    for _ in 0..2 {
+        for grant in &grants {
+            grano::retry(|| bank.alice.open::<Tray>(grant.ticket()).put(CallKey::new("rent"))).await?;
+        }
+        bank.crash().await?;
+    }
+    grano::retry(|| bank.alice.open::<Tray>(grants[0].ticket()).post_all()).await?;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(bank.purse().await.runs().await?, 2);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ticket_at_its_quota_of_keys_waits_for_the_next_day_and_no_other_does() -> Result<()> {
+    let mut bank = Bank::new().await?;
+    let (hers, his) = (bank.card().await?, bank.card().await?);
+    let days = bank.network.date(&bank.node).duration_since(UNIX_EPOCH).unwrap().as_secs() / 86_400;
+    let midnight = |day: u64| UNIX_EPOCH + Duration::from_secs((days + day) * 86_400);
+    let direct = bank.node.peer("carol").await?.mint::<Purse>("purse").outright().await?.into_ticket();
+    bank.network.set_date(&bank.node, midnight(1));
+    let card = bank.alice.open::<Card>(&hers).await?;
+    let keys = || (0..).map(|key: usize| CallKey::new(key.to_string()));
+    let calls = join_all(keys().take(KEYS_PER_DAY + 5).map(|key| card.spend(key, 1))).await;
+    assert_eq!(calls.iter().flatten().count(), KEYS_PER_DAY);
+
+    bank.crash().await?;
+    bank.network.set_date(&bank.node, midnight(1));
+    assert_eq!(bank.spend(&hers, "rent", 1).await.unwrap_err().kind(), ErrorKind::Overloaded);
+    assert_eq!(bank.spend(&hers, "0", 1).await?, 1);
+    bank.spend(&his, "rent", 1).await?;
+    bank.network.set_date(&bank.node, midnight(2));
+    bank.spend(&hers, "rent", 1).await?;
+
+    // A one-way message is not lost in silence.
+    let purse = bank.alice.open::<Purse>(&direct).await?;
+    try_join_all(keys().take(KEYS_PER_DAY).map(|key| purse.spend(key, 1))).await?;
+    purse.oneway().spend(CallKey::new("rent"), 1)?;
+    purse.runs().await.unwrap_err();
     Ok(())
 }

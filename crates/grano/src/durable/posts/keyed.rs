@@ -2,12 +2,11 @@
 //!
 //! | Key, after `d` peer | Value |
 //! |---|---|
-//! | `k` call | [`Receipt`] |
-//! | `e` time, call | nothing: that receipt was written then |
-//!
-//! A call is the hash of its object, its grant and its key.
+//! | `k` the hash of a [`Topic`] | [`Note`] |
+//! | `e` time, that hash | nothing: that note was written then |
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use grano_ledger::Batch;
@@ -17,78 +16,157 @@ use serde::{Deserialize, Serialize};
 use super::drafts::Desk;
 use super::{DAY, Millis, invalid, millis};
 use crate::durable::outbox::Outbox;
-use crate::durable::records::{self, Space};
+use crate::durable::records::{self, ObjectName, Space};
+use crate::durable::salvage::Loss;
 use crate::durable::term::LeaderTerm;
+use crate::{CallKey, GrantId};
 
 const KEPT: Millis = 30 * DAY;
 
 /// The longest result or error that a receipt holds.
 const MAX_RESULT: usize = 64 << 10;
 
-/// How many receipts an object remembers before it drops those that the ledger shows.
+/// How many notes an object remembers before it drops those that the ledger shows.
 const REMEMBERED: usize = 256;
 
 type Hash = [u8; 24];
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Receipt {
-    /// Of the method's name and its arguments.
-    message: Hash,
-    result: Result<Bytes, String>,
+#[derive(Serialize)]
+enum Topic<'a> {
+    Call(&'a ObjectName, &'a str),
+    /// The new keys that an object has had through one grant, in the day that began then.
+    Day(&'a ObjectName, Option<GrantId>, Millis),
+    /// A salvage may have lost every trace of some of this grant's keys, or of anybody's.
+    Doubt(Option<GrantId>),
 }
 
-/// A call, and its receipt.
-pub(super) type Entry = (Hash, Receipt);
+impl Topic<'_> {
+    fn hash(&self) -> Hash {
+        hash(&records::to_bytes(self))
+    }
+}
 
-/// An object's receipts that may have yet to commit.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+enum Note {
+    /// With the hash of the method's name and its arguments.
+    Receipt {
+        message: Hash,
+        result: Result<Bytes, String>,
+    },
+    Count(usize),
+    /// Left by a salvage, at this time.
+    Lost(Millis),
+}
+
+/// An object's notes that may have yet to commit.
 #[derive(Default)]
-pub(super) struct Recent(HashMap<Hash, Receipt>);
+pub(super) struct Recent {
+    notes: HashMap<Hash, Note>,
+    calls: usize,
+}
 
 /// A call whose key is new.
 pub(super) struct FirstCall {
     call: Hash,
     message: Hash,
+    time: Millis,
+    /// Its [`Topic::Day`], and its number in that.
+    day: (Hash, usize),
 }
+
+/// One that has run, and its result.
+pub(super) struct Entry(FirstCall, Result<Bytes, String>);
 
 pub(super) fn hash(bytes: &[u8]) -> Hash {
     *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
 }
 
-fn receipt_key(space: Space, call: &[u8]) -> Vec<u8> {
-    [space.all(), b"k", call].concat()
+fn note_key(space: Space, topic: &[u8]) -> Vec<u8> {
+    [space.all(), b"k", topic].concat()
 }
 
 fn by_time(space: Space) -> Vec<u8> {
     [space.all(), b"e"].concat()
 }
 
+fn index(space: Space, time: Millis, topic: &[u8], batch: &mut Batch) {
+    batch.put(&[&by_time(space)[..], &time.to_be_bytes(), topic].concat(), &[]);
+}
+
+impl Note {
+    fn put(&self, space: Space, time: Millis, topic: &Hash, batch: &mut Batch) {
+        batch.put(&note_key(space, topic), &records::to_bytes(self));
+        index(space, time, topic, batch);
+    }
+}
+
+impl Desk {
+    fn note(&mut self, topic: &Hash) -> Result<Option<Note>> {
+        let recent = self.books.pages().keyed.notes.get(topic).cloned();
+        let stored = || self.outbox.term.read(&note_key(self.outbox.tenant.space, topic));
+        recent.map_or_else(stored, |note| Ok(Some(note)))
+    }
+
+    /// Whether a key with no receipt may have been used. It has not, if its grant is newer than the salvage.
+    fn doubts(&mut self, key: &CallKey) -> Result<bool> {
+        if self.note(&Topic::Doubt(None).hash())?.is_none() {
+            return Ok(false);
+        }
+        let Some(grant) = key.grant() else { return Ok(true) };
+        let is_ours = self.outbox.term.read::<()>(&self.outbox.tenant.space.grant(grant))?.is_some();
+        Ok(!is_ours || self.note(&Topic::Doubt(Some(grant)).hash())?.is_some())
+    }
+
+    /// Admits a call whose key has no receipt.
+    fn admit(&mut self, key: &CallKey, call: Hash, message: Hash, wants_reply: bool) -> Result<FirstCall> {
+        // A one-way message is refused by breaking its session. One from this node has none, and is trusted.
+        let is_heard = wants_reply || self.access.is_some();
+        let tell = |why: &Error| is_heard || turn::break_session(why.message());
+        let outbox = self.outbox.clone();
+        if self.doubts(key)? {
+            let why = Error::failed(
+                "a salvage has lost the keys that this ticket had used, so an earlier attempt may have run: check, \
+                 and call with a new ticket",
+            );
+            if !tell(&why) {
+                tracing::warn!(object = %outbox.name, "a one-way message was dropped, as its key is in doubt");
+            }
+            return Err(why);
+        }
+        let (time, quota) = (millis(outbox.term.core.date()), outbox.term.core.config().quotas.keys_per_day);
+        let day = Topic::Day(&outbox.name, key.grant(), time - time % DAY).hash();
+        let count = if let Some(Note::Count(count)) = self.note(&day)? { count } else { 0 };
+        if count >= quota {
+            let why = format_args!("{} has had its {quota} `keys_per_day` through this ticket", outbox.name);
+            Some(Error::overloaded(why)).filter(tell).map_or(Ok(()), Err)?;
+        }
+        Ok(FirstCall { call, message, time, day: (day, count + 1) })
+    }
+}
+
 impl FirstCall {
     /// Fails with the answer to the running call, if its method must not run.
-    pub fn check(key: &str, message: Hash) -> Result<Self, Result<Payload>> {
-        if key.is_empty() {
+    pub fn check(key: &CallKey, message: Hash, wants_reply: bool) -> Result<Self, Result<Payload>> {
+        if key.as_str().is_empty() {
             return Err(Err(invalid("this call's key is empty")));
         }
-        let look = |desk: &mut Desk| {
-            let Outbox { term, tenant, name, .. } = &*desk.outbox;
-            // Only this tenant's grant has a name that no restart or move changes, and that is known here.
-            let grant = turn::callers_grant().and_then(crate::GrantId::of_gate_tag);
-            let call = hash(&records::to_bytes(&(name, grant.map(|id| id.0), key)));
-            let recent = desk.books.pages().keyed.0.get(&call).cloned();
-            Ok((
-                call,
-                recent.map_or_else(|| term.read(&receipt_key(tenant.space, &call)), |it| Ok(Some(it)))?,
-            ))
+        let check = |desk: &mut Desk| {
+            let call = Topic::Call(&desk.outbox.name, key.as_str()).hash();
+            Err(match desk.note(&call).map_err(Err)? {
+                None => return desk.admit(key, call, message, wants_reply).map_err(Err),
+                Some(Note::Receipt { message: first, result }) if first == message => {
+                    result.map(|it| Payload::of_bytes(it.into())).map_err(Error::failed)
+                }
+                Some(Note::Receipt { .. }) => {
+                    Err(invalid("this key has been used for another method or other arguments"))
+                }
+                Some(_) => {
+                    Err(Error::failed("a call with this key has run, but a salvage has lost its result"))
+                }
+            })
         };
-        let unsaved = || Err(invalid("only a saved object can have a `#[once]` parameter"));
-        match Desk::with(look).unwrap_or_else(unsaved).map_err(Err)? {
-            (call, None) => Ok(Self { call, message }),
-            (_, Some(receipt)) if receipt.message != message => {
-                Err(Err(invalid("this key has been used for another method or other arguments")))
-            }
-            (_, Some(receipt)) => {
-                Err(receipt.result.map(|it| Payload::of_bytes(it.into())).map_err(Error::failed))
-            }
-        }
+        Desk::with(check)
+            .unwrap_or_else(|| Err(Err(invalid("only a saved object can have a `#[once]` parameter"))))
     }
 
     /// Has the turn's save record what the method returned.
@@ -103,32 +181,81 @@ impl FirstCall {
             )),
             Err(error) => Err(error.message()[..error.message().floor_char_boundary(MAX_RESULT)].to_owned()),
         };
-        Desk::with(|desk| {
-            desk.keyed = Some(Box::new((self.call, Receipt { message: self.message, result })))
-        });
+        Desk::with(|desk| desk.keyed = Some(Box::new(Entry(self, result))));
     }
 }
 
 impl Recent {
-    pub fn write(&mut self, (call, receipt): Entry, outbox: &Outbox, batch: &mut Batch) {
+    pub fn write(&mut self, Entry(first, result): Entry, outbox: &Outbox, batch: &mut Batch) {
         let (term, space) = (&outbox.term, outbox.tenant.space);
-        if self.0.len().is_multiple_of(REMEMBERED) {
-            self.0.retain(|call, _| term.read(&receipt_key(space, call)) != Ok(Some(())));
+        self.calls += 1;
+        if self.calls.is_multiple_of(REMEMBERED) {
+            self.notes.retain(|topic, note| {
+                !term.read(&note_key(space, topic)).is_ok_and(|stored| stored.as_ref() == Some(&*note))
+            });
         }
-        batch.put(&receipt_key(space, &call), &records::to_bytes(&receipt));
-        batch.put(&[&by_time(space)[..], &millis(term.core.date()).to_be_bytes(), &call].concat(), &[]);
-        self.0.insert(call, receipt);
+        let FirstCall { call, message, time, day: (day, count) } = first;
+        let receipt = Note::Receipt { message, result };
+        for (topic, note, time) in [(call, receipt, time), (day, Note::Count(count), time - time % DAY)] {
+            note.put(space, time, &topic, batch);
+            self.notes.insert(topic, note);
+        }
     }
 }
 
-/// The keys of the receipts that have been kept for long enough. It blocks.
-pub(super) fn outdated(term: &LeaderTerm, space: Space) -> impl Iterator<Item = Result<Vec<u8>>> + use<> {
-    let end = millis(term.core.date()).saturating_sub(KEPT).to_be_bytes();
-    let all = term.scan_after(by_time(space), None, 1);
+/// The keys of the notes that have been kept for long enough. It blocks.
+pub(super) fn outdated(
+    term: &Arc<LeaderTerm>,
+    space: Space,
+) -> impl Iterator<Item = Result<Vec<u8>>> + use<> {
+    let (oldest, term) = (millis(term.core.date()).saturating_sub(KEPT), term.clone());
+    let (all, end) = (term.scan_after(by_time(space), None, 1), oldest.to_be_bytes());
+    // A second salvage writes a doubt again.
+    let is_renewed =
+        move |key: &Vec<u8>| matches!(term.read(key), Ok(Some(Note::Lost(time))) if time >= oldest);
     all.take_while(move |entry| !entry.as_ref().is_ok_and(|(key, _)| key[..] >= end[..])).flat_map(
         move |entry| {
-            let receipt = entry.clone().map(|(key, _)| receipt_key(space, &key[end.len()..]));
-            [receipt, entry.map(|(key, _)| [by_time(space), key].concat())]
+            let note = entry.clone().map(|(key, _)| note_key(space, &key[end.len()..]));
+            let stays = note.as_ref().is_ok_and(&is_renewed);
+            [note, entry.map(|(key, _)| [by_time(space), key].concat())].into_iter().filter(move |_| !stays)
         },
     )
+}
+
+impl Loss<'_> {
+    /// Either of a key's two rows shows that it was used. If both may be lost, the tenant's grants are in doubt.
+    pub(super) async fn settle_keys(&mut self, space: Space) -> Result<()> {
+        let (notes, now) = (note_key(space, &[]), millis(self.term.core.date()));
+        let (lacks_notes, lacks_times) = (self.touches(&notes), self.touches(&by_time(space)));
+        if lacks_notes {
+            for row in self.term.scan(by_time(space)) {
+                let key = note_key(space, &row?.0[size_of::<Millis>()..]);
+                if self.term.read::<()>(&key)?.is_none() {
+                    self.batch.put(&key, &records::to_bytes(&Note::Lost(now)));
+                    self.make_room().await?;
+                }
+            }
+        }
+        if lacks_times {
+            let topic = |(mut key, _): (Vec<u8>, _)| key.split_off(size_of::<Millis>());
+            let indexed: HashSet<_> =
+                self.term.scan(by_time(space)).map(|row| row.map(topic)).collect::<Result<_>>()?;
+            for row in self.term.scan(notes) {
+                let (topic, _) = row?;
+                if !indexed.contains(&topic) {
+                    index(space, now, &topic, &mut self.batch);
+                    self.make_room().await?;
+                }
+            }
+        }
+        if lacks_notes && lacks_times {
+            Note::Lost(now).put(space, now, &Topic::Doubt(None).hash(), &mut self.batch);
+            for grant in self.term.scan(space.grants()) {
+                let topic = Topic::Doubt(Some(records::grant_id(&grant?.0)?));
+                Note::Lost(now).put(space, now, &topic.hash(), &mut self.batch);
+                self.make_room().await?;
+            }
+        }
+        Ok(())
+    }
 }

@@ -4,7 +4,7 @@ use grano_vat::{Error, ErrorKind, Payload};
 
 use super::keyed::{FirstCall, hash};
 use crate::glue::{Answer, ByteString, Request, failed};
-use crate::{Data, Result, data};
+use crate::{CallKey, Data, Result, data};
 
 /// Tells a repeat from another call with the same key. A call that brings a reference has none.
 pub struct Print(Option<[u8; 24]>);
@@ -19,10 +19,10 @@ impl Request {
 
 impl Answer {
     /// `None` if the call has been answered without its method.
-    pub fn once(self, key: &str, Print(print): Print) -> Option<FirstAnswer> {
+    pub fn once(self, key: &CallKey, Print(print): Print) -> Option<FirstAnswer> {
         let why = "a call with a key carries only data, since a repeat's references could not be compared";
         let print = print.ok_or_else(|| Err(Error::new(ErrorKind::Invalid, why)));
-        match print.and_then(|print| FirstCall::check(key, print)) {
+        match print.and_then(|print| FirstCall::check(key, print, self.responder.wants_reply())) {
             Ok(call) => return Some(FirstAnswer(self, call)),
             Err(result) => self.give(result),
         }

@@ -23,6 +23,7 @@ impl Loss<'_> {
         if self.touches(space.all()) {
             self.settle_letters(space).await?;
             self.settle_alarms(space).await?;
+            self.settle_keys(space).await?;
         }
         Ok(())
     }

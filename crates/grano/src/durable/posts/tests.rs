@@ -11,7 +11,7 @@ use super::receipts::WINDOW;
 use crate::durable::group::Tenant;
 use crate::durable::salvage::settle_ranges;
 use crate::testing::Network;
-use crate::{ErrorKind, Node, Peer, Ref, Result, SavedRef};
+use crate::{CallKey, ErrorKind, Node, Peer, Ref, Result, SavedRef};
 
 const LATER: Duration = Duration::from_secs(200);
 
@@ -33,6 +33,10 @@ impl Till {
 
     pub fn take(&mut self, amount: u8) {
         self.taken.push(amount);
+    }
+
+    pub fn take_once(&mut self, #[once] key: CallKey, amount: u8) {
+        self.take(amount);
     }
 
     pub fn taken(&self) -> Vec<u8> {
@@ -159,6 +163,25 @@ async fn a_sender_that_only_restarts_lists_none_however_far_its_receiver_is_ahea
     Ok(())
 }
 
+async fn rows(carol: &Peer, kind: &[u8]) -> Result<Vec<Vec<u8>>> {
+    let tenant = Tenant::of(carol)?;
+    let prefix = [tenant.space.all(), kind].concat();
+    tenant.serving().await?.scan(prefix.clone()).map(|row| Ok([&prefix[..], &row?.0].concat())).collect()
+}
+
+/// A salvage loses her middle row of each of these kinds.
+async fn lose(carol: &Peer, kinds: &[&[u8]]) -> Result<()> {
+    let (term, mut lost) = (Tenant::of(carol)?.serving().await?, Vec::new());
+    for kind in kinds {
+        let mut rows = rows(carol, kind).await?;
+        let (key, mut loss) = (rows.swap_remove(rows.len() / 2), Batch::new());
+        loss.delete(&key);
+        term.write(loss)?.await?;
+        lost.push(key.clone()..[key, vec![0]].concat());
+    }
+    term.write(settle_ranges(&term, lost).await?)?.await
+}
+
 /// Payments 1 to 3 wait as letters and 5 as an alarm, when the middle row of this kind is lost. Then it pays 4, and 6 by an alarm.
 async fn taken_after_losing(kind: &[u8]) -> Result<Vec<u8>> {
     let (network, folders) = (Network::new(), [tempdir().unwrap(), tempdir().unwrap()]);
@@ -169,14 +192,7 @@ async fn taken_after_losing(kind: &[u8]) -> Result<Vec<u8>> {
     carol.load::<Till>("till").await?.pay_later(5).await?;
     pay(&carol, &[1, 2, 3]).await?;
 
-    let tenant = Tenant::of(&carol)?;
-    let (term, prefix) = (tenant.serving().await?, [tenant.space.all(), kind].concat());
-    let rows: Vec<_> = term.scan(prefix.clone()).collect::<Result<_>>()?;
-    let (key, mut loss) = ([&prefix[..], &rows[rows.len() / 2].0].concat(), Batch::new());
-    loss.delete(&key);
-    term.write(loss)?.await?;
-    let lost = key.clone()..[key, vec![0]].concat();
-    term.write(settle_ranges(&term, vec![lost]).await?)?.await?;
+    lose(&carol, &[kind]).await?;
     sender.close().await;
 
     let (_sender, carol) = start(&network, &folders[0]).await?;
@@ -210,5 +226,44 @@ async fn an_alarm_rings_though_a_salvage_has_lost_the_timetable() -> Result<()> 
 #[tokio::test(start_paused = true)]
 async fn alarms_can_be_set_though_a_salvage_has_lost_their_counts() -> Result<()> {
     assert_eq!(taken_after_losing(b"b").await?, [1, 2, 3, 4, 5, 6]);
+    Ok(())
+}
+
+/// Pays 1 with a key, and loses these rows of it. Then repeats that, pays 2 by the same ticket and 3 by a new one, and
+/// 4 by the old one once the key is outdated.
+async fn taken_once_after_losing(kinds: &[&[u8]]) -> Result<Vec<u8>> {
+    let (network, folder) = (Network::new(), tempdir().unwrap());
+    let (node, carol) = start(&network, &folder).await?;
+    carol.create("till", Till::default()).await?;
+    let pay = async |carol: &Peer, ticket, amount: u8| {
+        carol.open::<Till>(ticket).take_once(CallKey::new(amount.to_string()), amount).await
+    };
+    let old = carol.mint::<Till>("till").outright().await?;
+    pay(&carol, old.ticket(), 1).await?;
+    lose(&carol, kinds).await?;
+    node.close().await;
+
+    let (node, carol) = start(&network, &folder).await?;
+    let new = carol.mint::<Till>("till").outright().await?;
+    for (grant, amount) in [(&old, 1), (&old, 2), (&new, 3)] {
+        assert!(!pay(&carol, grant.ticket(), amount).await.is_err_and(|error| error.did_not_run()));
+    }
+    network.set_date(&node, network.date(&node) + Duration::from_secs(31 * 86_400));
+    sleep(LATER).await;
+    assert!(rows(&carol, b"k").await?.is_empty() && rows(&carol, b"e").await?.is_empty());
+    pay(&carol, old.ticket(), 4).await?;
+    carol.load::<Till>("till").await?.taken().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_runs_once_though_a_salvage_has_lost_either_of_its_rows() -> Result<()> {
+    assert_eq!(taken_once_after_losing(&[b"k", b"k"]).await?, [1, 2, 3, 4]);
+    assert_eq!(taken_once_after_losing(&[b"e"]).await?, [1, 2, 3, 4]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn if_both_are_lost_only_newer_tickets_can_bring_new_keys() -> Result<()> {
+    assert_eq!(taken_once_after_losing(&[b"k", b"k", b"e"]).await?, [1, 3, 4]);
     Ok(())
 }

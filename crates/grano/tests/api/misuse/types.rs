@@ -34,3 +34,14 @@ fn misuse(peer: Peer, doc: Ref<Doc>) {
     peer.host(Plain); //~ put `#[grano::object]` on its `impl` block
     doc.append(5.5); //~ cannot be passed for a parameter of type `String`
 }
+
+struct Till;
+
+#[grano::object]
+impl Till {
+    pub fn add(&mut self, #[once] key: grano::CallKey) {}
+}
+
+fn pass_on(till: Ref<Till>, key: String) {
+    till.oneway().add(key); //~ take it as a `grano::CallKey`
+}
