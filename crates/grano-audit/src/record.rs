@@ -434,6 +434,7 @@ pub enum Event {
     /// This process has asked for a tenant to move to another node.
     Moving {
         tenant: Id,
+        to: usize,
     },
     Moved {
         tenant: Id,

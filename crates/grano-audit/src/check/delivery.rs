@@ -177,7 +177,8 @@ fn hand_off_order(
             || (is_another || has_own_gates)
                 && (history.may_be_closed(&giver.authority, first)
                     || history.may_have_lost_a_gate(&giver.authority, first));
-        lost.iter().all(|message| message.deliveries.is_empty()) && (may_have_broken || ended_alone)
+        lost.iter().all(|message| message.deliveries.is_empty())
+            && (may_have_broken || ended_alone || had_broken_needlessly(history, giver, first))
     };
     let overtaken = missing(&giver.messages[..given_after.seq as usize], first);
     if let Some(seq) = overtaken.filter(|seq| !was_purged(seq)) {
@@ -226,6 +227,12 @@ fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) 
     let needs_a_cause =
         matches!(failure.kind, ErrorKind::Revoked | ErrorKind::Cancelled | ErrorKind::TimedOut);
     is_calm(history, at) || needs_a_cause || is_undisturbed(history, handle, at)
+}
+
+/// Whether its holder had seen a break by `at` that is itself a violation. What follows from that is no further one.
+pub fn had_broken_needlessly(history: &History, handle: &Handle, at: Time) -> bool {
+    let mut breaks = handle.failures().filter(|(seen, failure)| *seen < at && failure.is_break());
+    breaks.any(|(seen, failure)| is_needless(history, handle, seen, failure))
 }
 
 /// Whether this is a working reference that no takeover can break, between nodes that have had no fault lately.

@@ -139,6 +139,7 @@ pub struct Revocation {
 /// One try at moving a tenant.
 pub struct Move {
     by: Process,
+    to: usize,
     began: Time,
     pub ended: Option<(Time, Result<(), Failure>)>,
 }
@@ -292,8 +293,8 @@ impl History {
                 self.revocations.entry(gate).or_default().push(Revocation { by, began: at, ended: None });
             }
             Event::Unclosed { gate } => self.end_revocation(gate, by, at),
-            Event::Moving { tenant } => {
-                self.moves.entry(tenant).or_default().push(Move { by, began: at, ended: None })
+            Event::Moving { tenant, to } => {
+                self.moves.entry(tenant).or_default().push(Move { by, to, began: at, ended: None })
             }
             Event::Moved { tenant, outcome } => {
                 let mut all = self.moves.get_mut(&tenant).into_iter().flatten();
@@ -384,30 +385,37 @@ impl History {
     /// Whether a fault or a move can have ended one of its gates or guards at `at`.
     pub fn may_have_lost_a_gate(&self, authority: &Authority, at: Time) -> bool {
         let mut makers = authority.gates.iter().chain(&authority.guards).map(|gate| gate.maker);
-        // The ledger of a tenant that has moved may be any.
-        let is_unsettled =
-            |end| at < end + self.time_to_break() || self.disturbances(at, at).next().is_some();
-        makers.any(|maker| self.last_move(maker, at).is_some_and(is_unsettled))
-            || self.was_disturbed(&self.gatekeepers(authority), at)
+        makers.any(|maker| self.moves_of(maker, at).any(|(_, end)| at < end + self.time_to_break()))
+            || self.was_disturbed(&self.gatekeepers(authority, at), at)
     }
 
-    /// The latest time, up to `at`, at which that tenant was being moved.
-    pub fn last_move(&self, tenant: Id, at: Time) -> Option<Time> {
-        let end =
-            |it: &Move| it.ended.as_ref().map(|(end, _)| *end).or_else(|| self.death(it.by)).unwrap_or(at);
-        self.moves.get(&tenant)?.iter().filter(|it| it.began <= at).map(|it| end(it).min(at)).max()
+    /// Where each try at moving a tenant led, and until when, up to `at`. One that fails may have cut it off, or moved it.
+    pub fn moves_of(&self, tenant: Id, at: Time) -> impl Iterator<Item = (usize, Time)> {
+        let end = |it: &Move| it.ended.as_ref().map(|(end, _)| *end).or_else(|| self.death(it.by));
+        let begun = self.moves.get(&tenant).into_iter().flatten().filter(move |it| it.began <= at);
+        begun.map(move |it| (it.to, end(it).unwrap_or(at).min(at)))
+    }
+
+    /// The homes that a tenant may have had between these times.
+    pub fn homes_of(&self, tenant: Id, from: Time, until: Time) -> Vec<usize> {
+        let moves = self.moves.get(&tenant).map_or(&[][..], Vec::as_slice);
+        let is_done = |it: &Move| matches!(it.ended, Some((end, Ok(()))) if end <= from);
+        let last_done = moves.iter().rposition(is_done);
+        let first = self.homes.get(&tenant).copied().filter(|_| last_done.is_none());
+        let later = moves[last_done.unwrap_or(0)..].iter().filter(|it| it.began <= until);
+        first.into_iter().chain(later.map(|it| it.to)).collect()
     }
 
     /// The nodes that keep its gates and guards open: a grant's ledger, and a revocable reference's maker.
-    fn gatekeepers(&self, authority: &Authority) -> Vec<usize> {
+    fn gatekeepers(&self, authority: &Authority, at: Time) -> Vec<usize> {
         let mut nodes = Vec::new();
         for gate in authority.gates.iter().chain(&authority.guards) {
-            let (Some(fate), Some(&home)) = (self.gates.get(&gate.id), self.homes.get(&gate.maker)) else {
-                continue;
-            };
-            match fate.lender {
-                Some(lender) if lender.node == home => nodes.push(home),
-                _ => nodes.extend(self.members(home)),
+            let Some(fate) = self.gates.get(&gate.id) else { continue };
+            for home in self.homes_of(gate.maker, at.saturating_sub(self.time_to_break()), at) {
+                match fate.lender {
+                    Some(lender) if lender.node == home => nodes.push(home),
+                    _ => nodes.extend(self.members(home)),
+                }
             }
         }
         nodes

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::delivery::is_undisturbed;
+use super::delivery::{had_broken_needlessly, is_undisturbed};
 use super::history::{Handle, History, Object};
 use super::{Rule, Verdict, seconds};
 use crate::record::{Id, Origin, SECOND, Time};
@@ -35,6 +35,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                         .all(|holder| history.death(holder.process).is_none_or(|at| at > freed))
                     && !history.may_be_closed(&handle.authority, freed)
                     && is_undisturbed(history, handle, freed)
+                    && !had_broken_needlessly(history, handle, freed)
             };
             if handles.iter().any(holds) {
                 verdict.breach(Rule::FreedEarly, format!("object {id} was freed at {freed} while held"));

@@ -19,7 +19,10 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 _ => None,
             }),
         ) else {
-            verdict.breach(Rule::Progress, format!("trays {id} could not be read at the end"));
+            // An audit that was cut short has a violation for that, and never tried.
+            if history.ended.is_some() {
+                verdict.breach(Rule::Progress, format!("trays {id} could not be read at the end"));
+            }
             continue;
         };
         let mut breach =

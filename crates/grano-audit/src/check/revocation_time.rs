@@ -8,8 +8,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     let mut quiet = Vec::new();
     for (&gate, revocations) in &history.revocations {
         // A visiting node's shutdown closes a gate that is neither.
-        let home = home_of(history, gate);
-        if home.is_none() && history.gates[&gate].lender.is_none() {
+        let tenant = tenant_of(history, gate);
+        if tenant.is_none() && history.gates[&gate].lender.is_none() {
             continue;
         }
         for revocation @ &Revocation { by, began, ended } in revocations {
@@ -18,9 +18,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             let Some(until) = ended.into_iter().chain(died).chain(history.ended).min() else { continue };
             let took = until.saturating_sub(began);
             let is_calm = history.storm.is_none_or(|storm| until < storm);
-            let moved = history.gates[&gate].tenant.and_then(|tenant| history.last_move(tenant, began));
             // Short outages silence no holder for a lease, so nobody has to be waited out.
-            if until > due(history, revocation, home, moved, until) || is_calm && took > history.lease {
+            if until > due(history, revocation, tenant, until) || is_calm && took > history.lease {
                 let what = format!("gate {gate}: {by:?} took {} s from {began}", seconds(took));
                 verdict.breach(Rule::SlowRevocation, what);
             }
@@ -39,29 +38,28 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Whose ledger a grant or a tenant is in.
-fn home_of(history: &History, gate: Id) -> Option<usize> {
-    history.homes.get(&history.gates[&gate].tenant.unwrap_or(gate)).copied()
+/// A grant's tenant, or a tenant itself.
+fn tenant_of(history: &History, gate: Id) -> Option<Id> {
+    Some(history.gates[&gate].tenant.unwrap_or(gate)).filter(|tenant| history.homes.contains_key(tenant))
 }
 
 /// A silent holder is waited for for a lease. A new leader or a new home also waits out the gates of the last.
 fn due(
     history: &History,
     &Revocation { by, began, .. }: &Revocation,
-    home: Option<usize>,
-    moved: Option<Time>,
+    tenant: Option<Id>,
     until: Time,
 ) -> Time {
     let holders_end = began + history.lease * 101 / 100 + SLACK;
-    let Some(home) = home else { return holders_end + history.time_paused(by, began, until) };
-    // The ledger of a tenant that has moved may be any.
-    let is_its = |ledger| ledger == home || moved.is_some();
+    let Some(tenant) = tenant else { return holders_end + history.time_paused(by, began, until) };
+    let homes = history.homes_of(tenant, began, began);
+    let is_its = |ledger| homes.contains(&ledger) && history.members(ledger).contains(&by.node);
+    let moved = history.moves_of(tenant, began).filter(|&(to, _)| is_its(to)).map(|(_, end)| end).max();
     let serving =
         history.servings.iter().rfind(|&&(at, process, of)| at < until && process == by && is_its(of));
     let served_since = serving.map(|&(at, ..)| at).max(moved);
     let old_gates_end = served_since.map_or(0, |at| at + (history.lease + LONGEST_LAPSE) * 102 / 100 + SLACK);
     // The record has to be written, which takes two of three members.
-    let members = history.members(home);
-    let is_member = |outage: &Outage| members.contains(&outage.process.node) || moved.is_some();
+    let is_member = |it: &Outage| homes.iter().any(|&home| history.members(home).contains(&it.process.node));
     old_gates_end.max(holders_end) + history.time_out(began, until, is_member)
 }

@@ -92,7 +92,9 @@ impl Member {
             Fault::Pause => self.signal(Signal::STOP)?,
             Fault::DearPackets => self.signal(Signal::USR1)?,
             Fault::Reset => self.network.reset(me),
-            _ if fault.ends_process() => self.end(fault).await?,
+            _ if fault.ends_process() => {
+                self.end(fault).await.inspect_err(|_| log(Event::Fault { process, fault, from }))?
+            }
             _ => {}
         }
         sleep(length).await;
@@ -111,7 +113,8 @@ impl Member {
 
     async fn end(&mut self, fault: Fault) -> Result<()> {
         self.signal(if fault == Fault::Stop { Signal::TERM } else { Signal::KILL })?;
-        let exit = timeout(Duration::from_secs(60), self.child.wait()).await.context("it did not stop")??;
+        let exit = timeout(Duration::from_secs(60), self.child.wait()).await;
+        let exit = exit.with_context(|| format!("{:?} did not stop", self.spec.process))??;
         ensure!(fault != Fault::Stop || exit.success(), "{:?} stopped badly: {exit}", self.spec.process);
         self.network.forget_address(self.spec.process.node);
         let data = self.spec.folder.data(self.spec.process.node);

@@ -18,10 +18,10 @@ pub async fn run(node: &Node, spec: &Spec) -> Result<()> {
     spec.folder.reached(Phase::Storm).await;
     let send_on = async |peer: Peer| {
         let tenant: Id = peer.name()?.strip_prefix(PREFIX)?.parse().ok()?;
-        let to = Some(key(roll(spec.relays.len() as u64) as usize).public())
-            .filter(|&to| Some(to) != peer.home())?;
-        log(Event::Moving { tenant });
-        let outcome = node.move_peer(&peer, to).await.map_err(Into::into);
+        let to = Some(roll(spec.relays.len() as u64) as usize)
+            .filter(|&to| Some(key(to).public()) != peer.home())?;
+        log(Event::Moving { tenant, to });
+        let outcome = node.move_peer(&peer, key(to).public()).await.map_err(Into::into);
         log(Event::Moved { tenant, outcome });
         Some(())
     };

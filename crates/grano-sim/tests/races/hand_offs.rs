@@ -116,6 +116,23 @@ fn a_barrier_fails_when_the_gifters_write_never_comes() {
 }
 
 #[test]
+fn a_recipient_goes_ahead_of_a_write_only_if_a_break_has_lost_it_for_good() {
+    stage(|s, object| {
+        s.cut(2, 0, secs(12.0));
+        s.throttle(CAROL, Some(0.0));
+        let write = s.send(object, Op::Echo, &[], 0);
+        let copy = s.share();
+        let read = s.echo(copy);
+        s.wait(12.0);
+        assert_eq!(s.cap(object).failure().map(|error| error.kind()), Some(NotDelivered));
+        s.throttle(CAROL, None);
+        s.wait(60.0);
+        assert_eq!(s.outcome(read), Some(Ok(())), "the write had been queued, so the barrier was open");
+        assert!(!s.delivered(write));
+    });
+}
+
+#[test]
 fn a_certificate_that_was_redeemed_in_time_waits_for_a_slow_write_past_its_expiry() {
     let mut setup = Setup::default();
     setup.configs.iter_mut().for_each(|config| config.cert_ttl = secs(2.0));

@@ -48,6 +48,25 @@ fn a_recipient_who_overtakes_the_giver() {
 }
 
 #[test]
+fn a_needless_break_is_one_violation_and_hides_no_other() {
+    fn share(story: &mut Story) -> &mut Story {
+        story.send(FIRST).hold(OTHER, Origin::Passed(Stamp { handle: FIRST, seq: 2 }))
+    }
+    fn snap(story: &mut Story) -> &mut Story {
+        story.add(Event::Broke { handle: FIRST, failure: failure(ErrorKind::NotDelivered) })
+    }
+    let breaches = |telling: Telling| telling(&mut Story::new(false)).breaches();
+    assert_eq!(breaches(|s| snap(share(s)).call(OTHER, 1)), [Rule::NeedlessFailure]);
+    assert_eq!(breaches(|s| snap(s).free()), [Rule::NeedlessFailure]);
+
+    let overtaken = [Rule::HandOffOrder, Rule::NeedlessFailure];
+    assert_eq!(breaches(|s| snap(share(s).call(OTHER, 1))), overtaken);
+    assert_eq!(breaches(|s| share(s).send(FIRST).fail(2, ErrorKind::Overloaded).call(OTHER, 1)), overtaken);
+    assert!(breaches(|s| snap(share(s)).call(OTHER, 1).deliver(FIRST, 1)).contains(&Rule::HandOffOrder));
+    assert_eq!(breaches(|s| snap(s.free())), [Rule::FreedEarly, Rule::NeedlessFailure]);
+}
+
+#[test]
 fn an_error_that_denies_a_delivery() {
     live(
         Rule::Truth,

@@ -271,7 +271,10 @@ fn only_a_new_leader_may_wait_longer() {
 }
 
 fn move_tenant(story: &mut Story, tenant: Id) -> &mut Story {
-    story.add(Event::Storm).add(Event::Moving { tenant }).add(Event::Moved { tenant, outcome: Ok(()) })
+    story
+        .add(Event::Storm)
+        .add(Event::Moving { tenant, to: CLIENT.node })
+        .add(Event::Moved { tenant, outcome: Ok(()) })
 }
 
 #[test]
@@ -292,4 +295,22 @@ fn a_move_explains_only_a_break_of_that_tenants_gate_that_comes_soon() {
     assert_eq!(broken_after(TENANT, 24), []);
     assert_eq!(broken_after(TENANT, 26), [Rule::NeedlessFailure]);
     assert_eq!(broken_after(TENANT + 5, 0), [Rule::NeedlessFailure]);
+}
+
+#[test]
+fn a_tenant_that_has_moved_depends_only_on_its_new_ledger() {
+    let after_a_fault_of = |node, outcome| {
+        let mut story = Story::new(false);
+        story
+            .mint()
+            .add(Event::Moving { tenant: TENANT, to: 4 })
+            .add(Event::Moved { tenant: TENANT, outcome });
+        story.wait(26).storm(Process { node, life: 0 }, Fault::Isolate);
+        story.add(Event::Broke { handle: FIRST, failure: failure(ErrorKind::NotDelivered) }).breaches()
+    };
+    assert_eq!(after_a_fault_of(4, Ok(())), []);
+    assert_eq!(after_a_fault_of(2, Ok(())), [Rule::NeedlessFailure]);
+    let unsure = || Err(failure(ErrorKind::OutcomeUnknown));
+    assert_eq!([2, 4].map(|node| after_a_fault_of(node, unsure())), [[]; 2]);
+    assert_eq!(after_a_fault_of(3, unsure()), [Rule::NeedlessFailure]);
 }

@@ -1,0 +1,47 @@
+# The audit, short of cores
+
+## The problem
+
+On 630e5029 four audits shared 14 cores in the test profile, and had 1,498 to 3,348 violations each. Seed 9501 had one `HandOffOrder` and one `FreedEarly`.
+Link locks and workers had just landed, so we guessed a race.
+
+## The two wrong answers were one break
+
+Both name one reference, which a quiet second node held. Times are seconds on the record's clock.
+
+| Time | Event |
+|---|---|
+| 869.8 to 873.8 | The host is muted. The holder is behind a NAT that changes its port every 2 s, and the relay waits for a core nine tenths of the time. |
+| 877.8 to 881.9 | The host is paused. |
+| 878.155 | The holder sends a one-way message, and shares the reference. |
+| 882.098 | The holder is told that the reference has broken: its lease had lapsed. Both nodes log the link's end. |
+| 882.332 | The recipient's first message is delivered. The giver's never is. |
+| 922.6 | The object is freed. The giver still has its broken reference. |
+
+The promises allow both: a recipient sees the giver's messages "unless the giver's reference breaks first", and only a live session keeps an object.
+The checker allowed that only in the storm, so it counted one needless break three times, twice as a wrong answer.
+`a_recipient_goes_ahead_of_a_write_only_if_a_break_has_lost_it_for_good` stages it with one thread. Our first two stagings failed the recipient instead:
+a write that never *arrives* fails the barrier. It must have been queued when the link ended, as after a pause.
+
+Now those two rules pass over a reference only if its holder had already seen a break that is itself reported. So no record that failed can pass.
+
+Some 2,800 `Progress` violations were one echo too: an audit that is cut short reads no tray. The verdict now groups violations by their cause.
+
+## A stale lease asks for an echo
+
+The break itself was needless. A quiet link renews its lease by heartbeats, which nobody hurries: the echo waits half a period, and each loss costs as much again.
+After an outage it stayed near its end for seconds, and the next outage ended it.
+
+In the simulator a quiet link had four outages of 4 s, with 4 s between them, and 10% loss. These are the links that broke, of 500:
+
+| One-way delay; NAT; nodes behind | Before | Ask at an age of 5 s | At 4.4 s (chosen) | The same, twice as often |
+|---|---|---|---|---|
+| 5 ms; no; yes | 2 | 0 | 0 | 0 |
+| 5 ms; yes; no | 5 | 0 | 1 | 0 |
+| 5 ms; yes; yes | 22 | 10 | 6 | 7 |
+| 50 ms; yes; no | 17 | 7 | 1 | 1 |
+| 300 ms; no; no | 6 | 0 | 1 | 0 |
+
+A healthy lease is never older than 3.75 s and a round trip. An older one now sends a prompt batch every 0.5 s, which is answered at once and repaired like any other.
+
+It does little for 300 ms with that NAT, where three links in four still break. A new port gets nothing until it has answered a challenge, which takes about as long as the port lasts.
