@@ -142,6 +142,13 @@ impl Lease {
         self.unechoed_since.map_or(own, |since| own.min(since + period / 2))
     }
 
+    /// Whether our own lease is older than heartbeats explain. At their pace it might not be renewed before the next outage.
+    pub fn should_ask_for_echo(&self, now: Time, lease: Duration, period: Duration) -> bool {
+        self.has_echo
+            && now + lease > self.deliver_until + period * 7 / 4
+            && now >= self.last_batch + period / 5
+    }
+
     /// Whether the other side has gone unusually long without an echo, as after an outage.
     #[inline]
     pub fn is_echo_overdue(&self, period: Duration) -> bool {

@@ -152,9 +152,13 @@ impl<H: Host> Link<H> {
         self.part_if_idle(now, links);
         let has_few_links = links <= FEW_LINKS;
         let has_waited = self.cadence.tick(self.log.has_unsealed() || self.imports.ripe() > 0);
-        let heartbeat = self.lease.next_heartbeat(self.heartbeat(self.node.config.lease));
+        let (lease, period) = (self.node.config.lease, self.heartbeat(self.node.config.lease));
+        let heartbeat = self.lease.next_heartbeat(period);
         let is_worth_a_packet = has_few_links || self.imports.ripe() >= MANY_RELEASES;
-        if has_waited && is_worth_a_packet || now >= heartbeat {
+        if self.lease.should_ask_for_echo(now, lease, period) {
+            self.cadence.prompt();
+            self.want_flush(Urgency::Normal);
+        } else if has_waited && is_worth_a_packet || now >= heartbeat {
             self.want_flush(Urgency::Upkeep);
         }
         self.tick_leaving(now);

@@ -85,3 +85,25 @@ fn an_outage_of_four_seconds_breaks_nothing() {
         assert_echoes(world, object, 100_000, 5.5);
     });
 }
+
+#[test]
+fn a_quiet_link_that_has_just_missed_a_heartbeat_outlasts_an_outage() {
+    let outages: [fn(&mut World, Duration); 3] = [
+        |world, span| world.cut(ALICE.0, CAROL.0, span),
+        |world, span| world.cut(CAROL.0, ALICE.0, span),
+        |world, span| world.pause(CAROL.0, span),
+    ];
+    for (pair, phase) in (0..9).flat_map(|pair| (0..10).map(move |phase| (pair, phase))) {
+        let mut world =
+            World::new(Setup { carrier: Carrier::Datagrams(Climate::default()), ..Setup::default() });
+        let object = world.open(ALICE, CAROL);
+        world.set_delay(ALICE.0, CAROL.0, secs(0.3));
+        world.set_delay(CAROL.0, ALICE.0, secs(0.3));
+        world.advance(secs(8.0 + 0.25 * f64::from(phase)));
+        outages[pair / 3](&mut world, secs(2.0));
+        world.advance(secs(3.0));
+        outages[pair % 3](&mut world, secs(4.0));
+        world.advance(secs(16.0));
+        assert_echoes(&mut world, object, 0, 1.0);
+    }
+}
