@@ -45,3 +45,9 @@ In the simulator a quiet link had four outages of 4 s, with 4 s between them, an
 A healthy lease is never older than 3.75 s and a round trip. An older one now sends a prompt batch every 0.5 s, which is answered at once and repaired like any other.
 
 It does little for 300 ms with that NAT, where three links in four still break. A new port gets nothing until it has answered a challenge, which takes about as long as the port lasts.
+
+## A stop is no death
+
+Seed 9601, in a release build on four cores, had 802 holders who heard nothing of their host's death. The host was alive: its stop waited 36 s for a node that was cut off,
+and it started 10,823 methods after the moment by which the checker wanted its references broken. A stop may serve for its whole grace.
+The 25 s now count from the last method that the process started, if that is later than the signal. The limit of 60 s for the whole stop stays.

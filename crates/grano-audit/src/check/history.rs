@@ -198,6 +198,7 @@ pub struct History {
     pub phantoms: Vec<Stamp>,
     /// Deliveries that came right after one on another thread of the same process.
     pub side_by_side: usize,
+    pub last_deliveries: HashMap<Process, Time>,
     pub starved: usize,
     pub counted: Vec<(String, usize)>,
     pub traffic: HashMap<Process, Vec<Traffic>>,
@@ -256,6 +257,7 @@ impl History {
             }
             Event::Delivered { stamp, object, thread } => {
                 self.side_by_side += usize::from(frozen.has_company(by, thread, at));
+                self.last_deliveries.insert(by, at);
                 let (previous, cleared) = frozen.cleared(&self.outages, by, thread, at);
                 match self.message_mut(stamp) {
                     Some(message) => {

@@ -39,7 +39,8 @@ fn break_due(history: &History, handle: &Handle) -> Option<Time> {
     let (host, holder) = (handle.deliveries().next()?.1.host, handle.holders.first()?.process);
     let mut outages = history.outages.iter();
     let death = outages.find(|outage| outage.process == host && outage.fault.ends_process())?;
-    let due = death.from + history.lease * 5 / 2;
+    // A node that is told to stop goes on serving while it catches up.
+    let due = death.from.max(history.last_deliveries[&host]) + history.lease * 5 / 2;
     let was_absent = history.outages.iter().any(|outage| {
         let is_pause = outage.fault == Fault::Pause && outage.until > death.from;
         outage.process == holder && outage.from < due && (is_pause || outage.fault.ends_process())

@@ -201,6 +201,12 @@ fn a_death_that_the_holder_never_hears_of() {
     let in_time: Telling = |s| hear(s.storm(HOST, Fault::Kill)).wait(14);
     live(Rule::Progress, in_time, |s| s.storm(HOST, Fault::Kill).wait(14));
     live(Rule::Progress, in_time, |s| hear(s.storm(HOST, Fault::Kill).wait(14)));
+
+    fn stop_slowly(story: &mut Story) -> &mut Story {
+        let from = story.add(Event::Storm).now;
+        story.wait(30).call(FIRST, 1).wait(20).add(Event::Fault { process: HOST, fault: Fault::Stop, from })
+    }
+    live(Rule::Progress, |s| hear(stop_slowly(s).wait(4)).wait(2), |s| hear(stop_slowly(s).wait(6)));
 }
 
 #[test]
