@@ -75,8 +75,7 @@ It ran 970 moves on separate processes, through kills, pauses, drains, emptied d
   does, but goes on without the silent nodes, since its source is one.
 - A wrong guess: that a keeper which loses the ledger during a retirement would find no tenant to move, and report success. Its next read fails, and a test now says so.
 - **A removal at the new home did not wait for gates that were lent from the old one,** as a revocation does. It asked the ledger's term, which knows nothing of those.
-- **6.39, left open.** The old home goes on delivering what a tenant had sent, for up to ten minutes, and hears of no removal. A keeper does that under a lease from its own ledger. An old home's lease would have to follow the tenant through
-  later moves. To end the delivery early would lose accepted messages, and to wait for it would let any slow receiver keep a node from retiring.
+- **[6.39](bugs/6.39-old-home-delivers.md).** The old home went on delivering what a tenant had sent, and heard of no removal.
 
 ## In the audit
 

@@ -1,6 +1,6 @@
 //! The peers of one ledger, on a node that is that ledger's home or one of its keepers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -65,6 +65,8 @@ pub(super) struct Group {
     peers: Mutex<HashMap<String, Peer>>,
     /// Those that have left this node. Each lasts while the node delivers what it had sent.
     moved: Mutex<Vec<Weak<grano_vat::Peer>>>,
+    /// The members of the other ledgers that those have moved to.
+    pub later_hosts: Mutex<HashSet<PublicKey>>,
 }
 
 #[derive(Clone)]
@@ -150,6 +152,7 @@ impl Group {
             term: watch::Sender::new(Serving::No),
             peers,
             moved,
+            later_hosts: Mutex::default(),
         })
     }
 

@@ -47,7 +47,7 @@ fn see_off(group: &Arc<Group>) {
     let expiry = outstayed.fold(group.services.core.now() + LONGEST_LAPSE, Ord::min);
     let leaving = peers.iter().map(|peer| Arc::downgrade(peer.raw())).collect();
     group.evict_moved(|_| true);
-    tokio::spawn(stays::keep_leased(group.clone(), leaving, expiry));
+    stays::keep_leased(group, leaving, expiry, None);
 }
 
 /// A member with a newer program may have migrated a type while it served. Then that member should go on.

@@ -20,6 +20,7 @@ use super::quorum::OUTLOOK;
 use super::records::Space;
 use super::{contact, grants, peers, records, removal, stays, within};
 use crate::data;
+use crate::tickets::address::Notice;
 use crate::tickets::follow::WHERE_IS;
 use crate::tickets::requests::{IS_CHANGING_HANDS, IS_REMOVED, SERVED_BY, request};
 
@@ -27,10 +28,11 @@ const LEDGER: &str = "ledger";
 const ADDRESSES: &str = "addresses";
 const BULK: &str = "bulk";
 const FORGET: &str = "forget";
+const FOLLOW: &str = "follow";
 const RENEW: &str = "renew";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 16] = [
+const METHODS: [&str; 17] = [
     FLEET,
     GREET,
     ANNOUNCE,
@@ -42,6 +44,7 @@ const METHODS: [&str; 16] = [
     SERVED_BY,
     BULK,
     FORGET,
+    FOLLOW,
     RENEW,
     REMOVE,
     VOUCH,
@@ -80,6 +83,11 @@ pub(super) fn remove_call(name: &str, choice: removal::IfPostsWait) -> Payload {
 /// From a keeper to the other members: it still delivers for these peers. See [`stays`].
 pub(super) fn renew_call(home: PublicKey, peers: &[PublicKey]) -> Payload {
     request(RENEW, &[&home.0, &peers.iter().flat_map(|peer| peer.0).collect::<Vec<_>>()])
+}
+
+/// The same from any earlier host of a tenant, to the members of the ledger that it has moved to.
+pub(super) fn follow_call(notice: &Notice) -> Payload {
+    request(FOLLOW, &[&notice.address.nodes[0].key.0, &notice.host, &notice.moves.to_le_bytes()])
 }
 
 /// From a holder of a gate to its maker. Replies the grant that it stands for, as a parent for another ledger.
@@ -135,6 +143,12 @@ impl NodeBootstrap {
         let (keeper, group) = from.zip(self.groups.get(&PublicKey(fixed(home)?))).ok_or_else(not_a_member)?;
         let peers = peers.chunks(32).map(|key| fixed(key).map(PublicKey)).collect::<Result<Vec<_>>>()?;
         data::encode(&stays::renew(&group, keeper, &peers)?)
+    }
+
+    fn follow(&self, call: &Payload) -> Result<Payload> {
+        let [home, tenant, moves] = arguments(call)?;
+        let group = self.groups.get(&PublicKey(fixed(home)?)).ok_or_else(not_a_member)?;
+        data::encode(&stays::follow(&group, PublicKey(fixed(tenant)?), u64::from_le_bytes(fixed(moves)?))?)
     }
 
     async fn vouch(call: Payload) -> Result<Payload> {
@@ -247,6 +261,7 @@ impl Servant for NodeBootstrap {
                 FORGET => self.forget(from, call.payload).await,
                 REMOVE => self.remove(from, call.payload).await,
                 VOUCH => Self::vouch(call.payload).await,
+                FOLLOW => self.follow(&call.payload),
                 RENEW => self.renew(from, &call.payload),
                 PUT_OFF => self.put_off(from, &call.payload),
                 OUTLOOK => self.outlook(from),

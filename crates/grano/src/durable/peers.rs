@@ -27,7 +27,7 @@ impl Durable {
             let key = records::peer_key(&name);
             let stored: Option<[u8; 32]> = term.read(&key)?;
             let seed = stored.unwrap_or_else(rand::random);
-            let _not_retiring = term.moves.may_add_peer()?;
+            let _not_retiring = term.may_add_peer()?;
             if stored.is_none() {
                 term.check_unclaimed(&name)?;
                 term.write(entering(&term, &name, seed)?)?.await?;
@@ -71,8 +71,11 @@ pub(super) fn was_removed(term: &LeaderTerm, peer: &PublicKey) -> Result<bool> {
     if term.has_removed(peer)? {
         return Ok(true);
     }
-    // In a ledger from before tombstones, absence is the only sign.
-    Ok(term.read::<()>(records::RECORDS_REMOVALS)?.is_none() && has_peers(term)? && !term.is_ready(peer)?)
+    // In a ledger from before tombstones, absence is the only sign. After a restore it is none.
+    Ok(term.generation == 0
+        && term.read::<()>(records::RECORDS_REMOVALS)?.is_none()
+        && has_peers(term)?
+        && !term.is_ready(peer)?)
 }
 
 /// The write that makes a peer one of this ledger's.

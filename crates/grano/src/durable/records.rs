@@ -23,7 +23,7 @@
 //! | `k` | nothing: a keeper may still host the peers |
 //! | `K` | nothing: so may one that is no longer a member |
 //! | `W` any tenant's public key | at a seed: that tenant's signed address |
-//! | `A` or `M` and a peer's public key, `G` or `R` and a name | what [moves](super::moves) leave |
+//! | `A` or `M` and a peer's public key, `G` or `R` and a name, `E` | what [moves](super::moves) leave |
 //! | `U` | nothing: the ledger was restored, and has yet to ask the fleet which of its peers have moved since |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
 //! | `c` | [`Closing`]: which grants the latest closing closed |
@@ -38,6 +38,7 @@ use crate::tickets::GrantId;
 
 pub(super) const PEERS: &[u8] = b"p";
 pub(super) const RECORDS_REMOVALS: &[u8] = b"u";
+pub(super) const TOMBSTONES: &[u8] = b"t";
 pub(super) const TRASH: &[u8] = b"x";
 pub(super) const DELETIONS: &[u8] = b"f";
 pub(super) const INDEXED: &[u8] = b"i";
@@ -76,7 +77,7 @@ pub(super) fn peer_key(name: &str) -> Vec<u8> {
 }
 
 pub(super) fn tombstone_key(peer: &PublicKey) -> Vec<u8> {
-    [b"t", &peer.0[..]].concat()
+    [TOMBSTONES, &peer.0[..]].concat()
 }
 
 pub(super) fn versions_key(type_name: &str) -> Vec<u8> {

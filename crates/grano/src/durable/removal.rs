@@ -91,7 +91,12 @@ pub(super) async fn remove(
     // A tenant's own term also knows of the gates that it has lent from its last home.
     let own = group.peer(&name).and_then(|peer| term.of(Space::of(&peer.key())));
     let patience = own.as_ref().unwrap_or(&term).patience_for_revoking(&services.core);
-    let patience = patience.max(term.stays_end(|_| true).duration_since(Instant::now()) + PATIENCE / 3);
+    let earlier_hosts = match own.as_ref().and_then(|own| own.tenancy.as_ref()) {
+        Some(tenancy) => tenancy.old_stays_end(),
+        None => term.removed_arrivals_end()?,
+    };
+    let patience = patience
+        .max(term.stays_end(|_| true).max(earlier_hosts).duration_since(Instant::now()) + PATIENCE / 3);
     let removing = async move {
         let _name = group.names.lock(name.clone()).await;
         let key = records::peer_key(&name);
@@ -99,7 +104,8 @@ pub(super) async fn remove(
             term.check_unclaimed(&name)?;
             // An earlier leader may have died in the middle of removing it.
             let unmet = [stays::unmet(&group), vec![stays::DROPPED]].concat();
-            tokio::join!(term.outlast_old_peers(), sleep_until(term.stays_end(|key| unmet.contains(key))));
+            let stays_end = term.stays_end(|key| unmet.contains(key)).max(earlier_hosts);
+            tokio::join!(term.outlast_old_peers(), sleep_until(stays_end));
             return Ok(Ok(None));
         };
         let public = SecretKey::from_seed(seed).public();
@@ -133,6 +139,9 @@ pub(super) async fn remove(
         }
         term.close_grants_of(public).await;
         tokio::join!(stays::end_all(&group, &term, public), own.outlast_old_peers());
+        if let Some(tenancy) = &own.tenancy {
+            sleep_until(tenancy.old_stays_end()).await;
+        }
         Ok(Ok(Some(waiting)))
     };
     services.finish_within(patience + FOR_POSTS, removing).await?

@@ -3,22 +3,29 @@
 //! It does so under a lease from the member that serves. A removal tells each keeper, and outlasts the lease of one that
 //! does not answer. When a whole cluster stops nobody serves, so the others' word that they have stopped renews the
 //! lease for a while. A process that a keeper has yet to meet allows for that.
+//!
+//! A node that a tenant has [moved](super::moves) from does the same. Its lease follows the tenant from ledger to ledger,
+//! as do those of the keepers that it has left behind. Nobody tells those of a removal, which outlasts them.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::future::join_all;
+use bytes::Bytes;
+use futures_util::future::{join_all, ready};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use grano_ledger::{Batch, GroupStatus};
-use grano_vat::{Contact, LONGEST_LAPSE, Peer, PublicKey, Result, Time};
+use grano_vat::{Contact, LONGEST_LAPSE, Payload, Peer, PublicKey, Result, Time};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout_at};
 
 use super::group::Group;
-use super::node_bootstrap::{forget_call, renew_call};
+use super::loans::longest_loan;
+use super::node_bootstrap::{follow_call, forget_call, renew_call};
+use super::records::Space;
 use super::term::LeaderTerm;
 use super::{Durable, contact, records};
 use crate::data;
+use crate::tickets::address::Notice;
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
 
@@ -28,8 +35,9 @@ const DESERTED: Duration = Duration::from_secs(52);
 /// Stands for the keepers that a term does not know, since they were replaced or forced out.
 pub(super) const DROPPED: PublicKey = PublicKey([0; 32]);
 
-/// The peers among those asked about that have been removed. `None` from a member that does not serve.
-type Renewal = Option<Vec<[u8; 32]>>;
+/// The peers among those asked about that have left the ledger: each with its signed address, or none if it was removed.
+/// `None` from a member that does not serve.
+type Renewal = Option<Vec<([u8; 32], Option<Bytes>)>>;
 
 /// `None` once its home has retired.
 fn status(group: &Group) -> Option<GroupStatus> {
@@ -81,8 +89,37 @@ pub(super) async fn before_dropping(group: &Group, keeper: PublicKey) -> Result<
     Ok(())
 }
 
-/// At a keeper whose leadership has just ended: keeps the lease for as long as anything of these peers' may start.
-pub(super) async fn keep_leased(group: Arc<Group>, mut peers: Vec<Weak<Peer>>, mut expiry: Time) {
+/// For how long after a tenant has left this term's ledger, and after each later renewal, what it has sent from its
+/// earlier hosts may start. `None` if nothing can.
+pub(super) fn left_behind(group: &Group, own: &LeaderTerm) -> Option<Duration> {
+    let (tenancy, now) = (own.tenancy.as_ref()?, Instant::now());
+    let lease = longest_loan(own.longest_lease(&own.core));
+    let here = group.moved_peers().iter().any(|peer| peer.key() == tenancy.key && peer.may_still_deliver());
+    // A keeper may hear that the others have stopped before it hears of the move.
+    let at_keepers = own.stays_end(|key| *key != group.home).duration_since(now);
+    let at_keepers = (!at_keepers.is_zero()).then(|| lease.max(at_keepers + LONGEST_LAPSE + DESERTED));
+    let earlier = tenancy.arrival.stay.filter(|_| tenancy.old_stays_end() > now);
+    here.then_some(lease).max(at_keepers).max(earlier)
+}
+
+/// For peers that have just left this node: keeps the lease for as long as anything of theirs may start.
+pub(super) fn keep_leased(
+    group: &Arc<Group>,
+    peers: Vec<Weak<Peer>>,
+    expiry: Time,
+    elsewhere: Option<Notice>,
+) {
+    group.later_hosts.lock().extend(elsewhere.iter().flat_map(|it| &*it.address.nodes).map(|node| node.key));
+    group.services.runtime.spawn(keep_renewing(group.clone(), peers, expiry, elsewhere));
+}
+
+/// With `elsewhere` there is one peer, which is in that ledger now.
+async fn keep_renewing(
+    group: Arc<Group>,
+    mut peers: Vec<Weak<Peer>>,
+    mut expiry: Time,
+    elsewhere: Option<Notice>,
+) {
     let core = &group.services.core;
     let (mut ticks, mut asked) = (interval(RENEW_EVERY), FuturesUnordered::new());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -96,25 +133,54 @@ pub(super) async fn keep_leased(group: Arc<Group>, mut peers: Vec<Weak<Peer>>, m
         if peers.is_empty() || core.peer(&group.services.key).is_none() {
             return;
         }
-        let (now, peers) = (core.now(), peers.iter().filter_map(Weak::upgrade));
-        if status(&group).and_then(|it| it.deserted_for).is_some_and(|span| span < DESERTED) {
+        let (now, staying) = (core.now(), Vec::from_iter(peers.iter().filter_map(Weak::upgrade)));
+        let deserted_for = status(&group).filter(|_| !group.is_own() && elsewhere.is_none());
+        if deserted_for.and_then(|it| it.deserted_for).is_some_and(|span| span < DESERTED) {
             expiry = now + LONGEST_LAPSE;
         }
         match answer {
             _ if now >= expiry => {
                 tracing::warn!(home = %group.home, "nobody serves the ledger, so what its peers had sent from here is dropped");
-                return peers.for_each(|peer| group.end_stay(&peer));
+                return staying.iter().for_each(|peer| group.end_stay(peer));
             }
-            Some((since, Some(removed))) => {
+            Some((since, Some(left))) => {
+                for peer in &staying {
+                    let Some((_, signed)) = left.iter().find(|(key, _)| *key == peer.key().0) else {
+                        continue;
+                    };
+                    let weak = Arc::downgrade(peer);
+                    peers.retain(|other| !other.ptr_eq(&weak));
+                    match signed.as_deref().and_then(Notice::check) {
+                        Some(notice) => keep_leased(&group, vec![weak], expiry, Some(notice)),
+                        None => group.end_stay(peer),
+                    }
+                }
                 expiry = expiry.max(since + LONGEST_LAPSE);
-                peers.filter(|peer| removed.contains(&peer.key().0)).for_each(|peer| group.end_stay(&peer));
             }
             Some((_, None)) => {}
             None => {
-                let keys: Arc<[_]> = peers.map(|peer| peer.key()).collect();
-                for member in other_members(&group).into_iter().map(Some).chain([None]) {
-                    let renewal = ask(&group, member, keys.clone());
-                    asked.push(async move { (now, renewal.await) });
+                let keys = Vec::from_iter(staying.iter().map(|peer| peer.key()));
+                let calls = match &elsewhere {
+                    Some(notice) => Vec::from_iter(
+                        notice.address.nodes.iter().map(|it| (it.clone(), follow_call(notice))),
+                    ),
+                    None => {
+                        // This node may be serving again.
+                        let own = renew(&group, group.services.key, &keys).ok().flatten();
+                        asked.push(ready((now, own)).left_future());
+                        // Or it may have stopped just after a move. That news renews nothing.
+                        let moved =
+                            |key: &PublicKey| Some((key.0, Some(group.forwarding_notice(key)?.into())));
+                        asked.push(
+                            ready((Time(0), Some(keys.iter().filter_map(moved).collect()))).left_future(),
+                        );
+                        Vec::from_iter(
+                            other_members(&group).into_iter().map(|it| (it, renew_call(group.home, &keys))),
+                        )
+                    }
+                };
+                for (member, call) in calls {
+                    asked.push(ask(&group, member, call).map(move |renewal| (now, renewal)).right_future());
                 }
             }
         }
@@ -122,15 +188,18 @@ pub(super) async fn keep_leased(group: Arc<Group>, mut peers: Vec<Weak<Peer>>, m
 }
 
 impl Durable {
-    /// At a keeper that is stopping, and has left its ledgers: goes on renewing while its guests' messages start.
+    /// At a node that is stopping, and has left its ledgers: goes on renewing while the messages of its guests and its
+    /// former tenants start.
     pub async fn see_guests_off(&self) {
         let (mut members, mut guests) = (Vec::new(), Vec::new());
-        for group in self.groups.values().filter(|group| !group.is_own()) {
+        for group in self.groups.values() {
             // In the order in which they pass from one to the other.
-            let mut own: Vec<_> = group.peers().iter().map(|peer| peer.raw().clone()).collect();
+            let mut own: Vec<_> =
+                group.peers().iter().filter(|_| !group.is_own()).map(|peer| peer.raw().clone()).collect();
             own.extend(group.moved_peers().into_iter().filter(|peer| peer.may_still_deliver()));
             if !own.is_empty() {
                 members.extend(other_members(&group).iter().map(|member| member.key));
+                members.extend(group.later_hosts.lock().iter());
                 guests.extend(own);
             }
         }
@@ -143,11 +212,9 @@ impl Durable {
     }
 }
 
-/// With no member it asks this node, which may be serving again.
-async fn ask(group: &Group, member: Option<Contact>, peers: Arc<[PublicKey]>) -> Renewal {
-    let Some(member) = member else { return renew(group, group.services.key, &peers).ok()? };
+async fn ask(group: &Group, member: Contact, call: Payload) -> Renewal {
     let node = group.services.core.peer(&group.services.key)?;
-    let answer = node.root_of(&member, member.key).call(renew_call(group.home, &peers)).await;
+    let answer = node.root_of(&member, member.key).call(call).await;
     answer.and_then(data::decode::<Renewal>).ok()?
 }
 
@@ -161,11 +228,33 @@ pub(super) fn renew(group: &Group, keeper: PublicKey, peers: &[PublicKey]) -> Re
     // First, so that a removal is either seen below or sees this.
     let now = Instant::now();
     term.stays.lock().entry(keeper).and_modify(|last| *last = now.max(*last)).or_insert(now);
-    let mut removed = Vec::new();
+    who_has_left(group, &term, peers)
+}
+
+/// Answers a node that a tenant has sent from, before it came to this ledger with this count of moves.
+///
+/// That node may have retired, so anybody may ask. They can only keep a lease that has yet to run out.
+pub(super) fn follow(group: &Group, tenant: PublicKey, moves: u64) -> Result<Renewal> {
+    let Some(term) = group.leased() else { return Ok(None) };
+    let tenancy = term.of(Space::of(&tenant)).and_then(|own| own.tenancy.clone());
+    // First, so that a removal is either seen below or sees this.
+    let is_renewed = tenancy.is_some_and(|it| it.arrival.moves >= moves && it.renew_old_stays());
+    // Until it has arrived, this ledger may say that it is where it comes from.
+    let is_news = |signed: &Bytes| Notice::check(signed).is_some_and(|notice| notice.moves > moves);
+    let is_answer = |left: &Vec<_>| match left.first() {
+        Some((_, signed)) => Option::as_ref(signed).is_none_or(is_news),
+        None => is_renewed,
+    };
+    Ok(who_has_left(group, &term, &[tenant])?.filter(is_answer))
+}
+
+fn who_has_left(group: &Group, term: &LeaderTerm, peers: &[PublicKey]) -> Result<Renewal> {
+    let mut left = Vec::new();
     for peer in peers {
-        removed.extend(term.has_removed(peer)?.then_some(peer.0));
+        left.extend(term.has_removed(peer)?.then_some((peer.0, None)));
+        left.extend(term.away(peer)?.map(|away| (peer.0, Some(away.notice.into()))));
     }
-    Ok(group.is_leased(&term).then_some(removed))
+    Ok(group.is_leased(term).then_some(left))
 }
 
 /// Once a removal has committed: returns when no other keeper can be delivering what that peer sent.

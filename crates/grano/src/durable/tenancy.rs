@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use grano_vat::{PublicKey, Tenure};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::group::Tenant;
@@ -21,6 +22,7 @@ pub(super) struct Tenancy {
     pub arrival: Arrival,
     pub ledgers: Arc<LeaderTerm>,
     began: Instant,
+    old_stays_end: Mutex<Instant>,
     /// A move has made its cut, or it has been removed, so it writes nothing more.
     pub is_sealed: AtomicBool,
     pub bytes_saved: AtomicU64,
@@ -30,6 +32,17 @@ impl Tenancy {
     /// When the gates that it lent from its last home must have closed.
     pub fn old_loans_end(&self) -> Option<Instant> {
         self.arrival.lent.map(|lease| self.began + longest_loan(lease))
+    }
+
+    /// When nothing that it sent before it came can start any more, unless that [lease](super::stays) is renewed.
+    pub fn old_stays_end(&self) -> Instant {
+        *self.old_stays_end.lock()
+    }
+
+    /// Fails once it has run out, since later terms may then not allow for it.
+    pub fn renew_old_stays(&self) -> bool {
+        let (mut end, now) = (self.old_stays_end.lock(), Instant::now());
+        self.arrival.stay.filter(|_| *end > now).inspect(|stay| *end = now + *stay).is_some()
     }
 }
 
@@ -63,7 +76,9 @@ impl LeaderTerm {
     fn for_tenant(&self, peer: &grano_vat::Peer, arrival: Arrival) -> Arc<Self> {
         let (mut term, key, ledgers) = (self.copy(), peer.key(), Arc::new(self.copy()));
         let (is_sealed, bytes_saved) = Default::default();
-        let tenancy = Tenancy { key, arrival, ledgers, began: Instant::now(), is_sealed, bytes_saved };
+        let began = Instant::now();
+        let old_stays_end = Mutex::new(began + arrival.stay.unwrap_or_default());
+        let tenancy = Tenancy { key, arrival, ledgers, began, old_stays_end, is_sealed, bytes_saved };
         (term.tenancy, term.tenure) = (Some(Arc::new(tenancy)), self.tenure.part(peer));
         // Its generation goes on from the one that it arrived with, so that a move rewrites no record.
         (term.generation, term.mark) = (arrival.generation_at(self.generation), rand::random());

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::{join_all, try_join_all};
 use grano::testing::{Network, give};
 use grano::{ErrorKind, Fleet, Node, NodeBuilder, Peer, Promise, Ref, Result, Ticket};
+use grano_vat::untyped::AsCap;
 use tokio::time::{Instant, sleep};
 
 use crate::objects::{Note, Shelf, Tally, eventually};
@@ -368,6 +369,111 @@ async fn a_keeper_retires_no_node_whose_ledger_it_has_handed_back_meanwhile() ->
     };
     tokio::join!(keeper.retire_node(home.key(), &[]), coming_back).0.unwrap_err();
     shelf_of(&home.peer("carol").await?).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retired_node_takes_no_tenant_after_a_restart() -> Result<()> {
+    let it = Estate::with(2, |_, builder| builder.on_fleet_change(|_| Ok(()))).await?;
+    assert!(it.nodes[1].retire_node(it.nodes[1].key(), &[]).await?.is_empty());
+    it.nodes[1].close().await;
+    let retired = it.network.node(it.sites[1].builder().fleet(it.fleet())).await?;
+    assert!(retired.peer("carol").await.unwrap_err().message().contains("has retired"));
+    Ok(())
+}
+
+#[derive(Default)]
+struct Till(u32);
+
+#[grano::object]
+impl Till {
+    pub fn credit(&mut self) {
+        self.0 += 1;
+    }
+
+    pub fn takings(&self) -> u32 {
+        self.0
+    }
+}
+
+/// Carol sends to a till that starts nothing yet, and moves to the second node. Returns its takings after `then`.
+async fn takings_after(then: impl AsyncFnOnce(&mut Estate, Peer) -> Result<()>) -> Result<u32> {
+    let mut it = Estate::new(3).await?;
+    let (carol, till) = (it.nodes[0].peer("carol").await?, it.alice.host(Till::default()));
+    let carols = give(&it.alice, &till, &carol).await?;
+    let closed = till.as_cap().pause();
+    carols.oneway().credit()?;
+    let carol = it.send(&carol, 1).await?;
+    then(&mut it, carol).await?;
+    drop(closed);
+    sleep(Duration::from_secs(1)).await;
+    till.takings().await
+}
+
+/// Longer than any lease.
+const A_WHILE: Duration = Duration::from_secs(40);
+
+#[tokio::test(start_paused = true)]
+async fn what_a_tenant_sent_from_her_first_home_starts_after_any_moves_but_not_after_her_removal()
+-> Result<()> {
+    for (homes, is_removed) in
+        [&[][..], &[2], &[0], &[0, 2, 1]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let takings = takings_after(async |it, mut carol| {
+            for &home in homes {
+                sleep(A_WHILE).await;
+                carol = it.send(&carol, home).await?;
+            }
+            sleep(A_WHILE).await;
+            assert!(!is_removed || it.nodes[*homes.last().unwrap_or(&1)].remove_peer("carol").await?);
+            Ok(())
+        });
+        assert_eq!(takings.await?, u32::from(!is_removed), "{homes:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_outlasts_a_first_home_that_is_cut_off_though_the_last_has_restarted() -> Result<()> {
+    let takings = takings_after(async |it, carol| {
+        it.send(&carol, 2).await?;
+        sleep(A_WHILE).await;
+        it.network.cut(&it.nodes[0], &it.nodes[2]);
+        it.nodes[2].close().await;
+        it.nodes[2] = it.network.node(it.sites[2].builder().fleet(it.fleet())).await?;
+        assert!(it.nodes[2].remove_peer("carol").await?);
+        Ok(())
+    });
+    assert_eq!(takings.await?, 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_that_is_repeated_after_a_restart_outlasts_the_first_home_too() -> Result<()> {
+    let takings = takings_after(async |it, _| {
+        it.network.cut(&it.nodes[0], &it.nodes[1]);
+        tokio::time::timeout(Duration::from_secs(1), it.nodes[1].remove_peer("carol")).await.unwrap_err();
+        it.nodes[1].close().await;
+        it.nodes[1] = it.network.node(it.sites[1].builder().fleet(it.fleet())).await?;
+        assert!(!it.nodes[1].remove_peer("carol").await?);
+        Ok(())
+    });
+    assert_eq!(takings.await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_first_home_that_is_stopping_delivers_for_a_tenant_until_her_removal() -> Result<()> {
+    let takings = |is_removed: bool| {
+        takings_after(async move |it, _| {
+            let first = it.nodes[0].clone();
+            tokio::spawn(async move { first.shutdown().await });
+            sleep(grano_vat::LONGEST_LAPSE * 3 / 2).await;
+            assert!(!is_removed || it.nodes[1].remove_peer("carol").await?);
+            Ok(())
+        })
+    };
+    assert_eq!(tokio::try_join!(takings(false), takings(true))?, (1, 0));
+    Ok(())
 }
 
 mod earlier {

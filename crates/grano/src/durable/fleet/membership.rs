@@ -214,7 +214,7 @@ async fn retire(
     heirs: Vec<PublicKey>,
 ) -> Result<Untold> {
     let (term, leaving, services) = (group.serving().await?, group.home, &group.services);
-    let retiring = term.moves.retiring.write().await;
+    let _retiring = term.moves.retiring.write().await;
     if let Some(name) = term.ready_names()?.pop() {
         return Err(Error::failed(format!("it has yet to hear how the move of {name:?} to it has ended")));
     }
@@ -245,13 +245,13 @@ async fn retire(
         .await?;
     // Its keepers' disks keep what is left.
     empty_trash(&term).await?;
+    term.mark_retired().await?;
 
     // Without them it could not be repeated.
     let (keepers, rest) = others.into_iter().partition(|node| stays::is_member(&group, node.key));
     for nodes in [rest, keepers] {
         untold.extend(groups.tell(nodes, |_| Request::Retired(leaving)).await);
     }
-    std::mem::forget(retiring);
     Ok(untold)
 }
 

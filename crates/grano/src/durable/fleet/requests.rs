@@ -28,7 +28,7 @@ pub(in crate::durable) enum Request {
     Tail(Attempt, Box<Tail>),
     Conclude(Attempt, Option<Gone>),
     Outcome { home: PublicKey, attempt: Attempt, moves: u64 },
-    Roll { home: PublicKey, tenants: Vec<PublicKey>, copies: Vec<PublicKey> },
+    Roll { home: PublicKey, tenants: Vec<PublicKey>, others: Vec<PublicKey> },
     Keep(#[serde(with = "WrittenContact")] Contact),
     Joined(#[serde(with = "WrittenContact")] Contact),
     Relieve { leaving: PublicKey, heirs: Vec<PublicKey> },
@@ -91,8 +91,8 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Outcome { home, attempt, moves } => {
                 to_bytes(&moves::outcome(groups, home, attempt, moves)?)
             }
-            Request::Roll { home, tenants, copies } => {
-                to_bytes(&moves::answer_roll(groups, home, tenants, copies).await?)
+            Request::Roll { home, tenants, others } => {
+                to_bytes(&moves::answer_roll(groups, home, tenants, others).await?)
             }
             Request::Trace(tenant) => to_bytes(&moves::traces(groups, tenant)?),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),

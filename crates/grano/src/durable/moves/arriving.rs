@@ -96,7 +96,7 @@ pub(super) async fn make_room(
     let _name = own.names.lock(offer.name.clone()).await;
     check_room(&own.services)?;
     {
-        let _deciding = (moves.deciding.lock().await, moves.may_add_peer()?);
+        let _deciding = (moves.deciding.lock().await, term.may_add_peer()?);
         offer.check_name(own, term)?;
         moves
             .coming
@@ -147,8 +147,7 @@ pub(in crate::durable) async fn take_tail(
 ) -> Result<Address> {
     let (term, name) = (serving(own)?, tail.offer.name.clone());
     tail.offer.check_types(own, &term).await?;
-    let _locks =
-        (own.names.lock(name.clone()).await, term.moves.deciding.lock().await, term.moves.may_add_peer()?);
+    let _locks = (own.names.lock(name.clone()).await, term.moves.deciding.lock().await, term.may_add_peer()?);
     tail.offer.check_name(own, &term)?;
     tail.arrival.ledgers_generation = term.generation;
     let mut batch = Batch::new();
@@ -179,8 +178,8 @@ async fn conclude(
     let Some(mut copy) = term.ready_copies()?.into_iter().find(|it| it.attempt == attempt) else {
         return Ok(());
     };
-    let Some(Gone { lent }) = word else { return term.write_regardless(copy.dropping())?.await };
-    copy.tail.arrival.lent = lent;
+    let Some(Gone { lent, stay }) = word else { return term.write_regardless(copy.dropping())?.await };
+    (copy.tail.arrival.lent, copy.tail.arrival.stay) = (lent, stay);
     settle_in(group, term, attempt, copy.tail).await.map(drop)
 }
 
@@ -255,15 +254,17 @@ pub(in crate::durable) async fn attend(groups: &Arc<Groups>, group: &Arc<Group>,
     }
 }
 
-/// Spares later terms the wait for gates that tenants lent from their last homes, once those must have closed.
+/// Spares later terms the wait for what tenants have lent and sent from their earlier homes, once that must have ended.
 pub(in crate::durable) async fn forget_old_loans(group: &Group, term: &LeaderTerm) -> Result<()> {
     for tenant in tenants(group).filter(|tenant| tenant.moves > 0) {
         let Ok(own) = tenant.term_in(term) else { continue };
-        if own.tenancy.as_ref().and_then(|it| it.old_loans_end()).is_some_and(|end| end <= Instant::now())
-            && let arrival @ Arrival { lent: Some(_), .. } = own.arrival(&tenant.key)?
-        {
+        let (Some(tenancy), now) = (&own.tenancy, Instant::now()) else { continue };
+        let arrival = own.arrival(&tenant.key)?;
+        let lent = arrival.lent.filter(|_| tenancy.old_loans_end() > Some(now));
+        let stay = arrival.stay.filter(|_| tenancy.old_stays_end() > now);
+        if (lent, stay) != (arrival.lent, arrival.stay) {
             let mut batch = Batch::new();
-            batch.put(&rows::arrival_key(&tenant.key), &to_bytes(&Arrival { lent: None, ..arrival }));
+            batch.put(&rows::arrival_key(&tenant.key), &to_bytes(&Arrival { lent, stay, ..arrival }));
             own.write(batch)?.await?;
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_ledger::Batch;
-use grano_vat::{Contact, Error, ErrorKind, Progress, PublicKey, Result};
+use grano_vat::{Contact, Error, ErrorKind, LONGEST_LAPSE, Progress, PublicKey, Result};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
@@ -20,7 +20,7 @@ use crate::durable::group::{Groups, Tenant};
 use crate::durable::hand_over::why_given_up;
 use crate::durable::records::Space;
 use crate::durable::term::{LeaderTerm, moved};
-use crate::durable::{Durable, PATIENCE};
+use crate::durable::{Durable, PATIENCE, stays};
 use crate::wait::until;
 
 /// The cut comes after a pass that took no longer than this, since the last pass will take about as long.
@@ -171,7 +171,10 @@ impl Departure {
         let Self { tenant, term, own, .. } = self;
         let _deciding = term.moves.deciding.lock().await;
         let peer = tenant.peer()?;
+        let expiry = peer.raw().outstays_at().into_iter().fold(term.core.now() + LONGEST_LAPSE, Ord::min);
+        tenant.group.later_hosts.lock().extend(away.notice()?.address.nodes.iter().map(|node| node.key));
         tenant.group.see_off(term, tenant.key)?;
+        stays::keep_leased(&tenant.group, vec![Arc::downgrade(peer.raw())], expiry, None);
         own.tenure.end(moved());
         let nothing_can_start = async {
             peer.raw().removed().await;
@@ -186,7 +189,8 @@ impl Departure {
         until(|| !own.tenure.has_loans() || term.leadership.is_ended()).await;
         attempt.reach(Step::Evicted).await;
 
-        let gone = Gone { lent: is_lent.then(|| own.longest_lease(&term.core)) };
+        let lent = is_lent.then(|| own.longest_lease(&term.core));
+        let gone = Gone { lent, stay: stays::left_behind(&tenant.group, own) };
         away.word = Some((attempt, gone));
         let commit = term.write_regardless(away.leaving(&tenant.name, &tenant.key))?;
         attempt.reach(Step::GoneQueued).await;

@@ -25,6 +25,7 @@ mod traces;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use grano_ledger::Batch;
 use grano_vat::{Error, PublicKey, Result};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,7 @@ pub use self::restoring::PeerRestore;
 pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
 pub(super) use self::rows::{Arrival, Gone, Tail};
 pub(super) use self::traces::traces;
+use super::term::LeaderTerm;
 
 /// One try at a move. Its destination names it, so no message of an earlier one can be taken for its own.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -60,10 +62,23 @@ pub(super) struct Moves {
     pub retiring: AsyncRwLock<()>,
 }
 
-impl Moves {
+impl LeaderTerm {
     /// Keep the result until the peer is in the ledger.
     pub fn may_add_peer(&self) -> Result<impl Send + '_> {
-        self.retiring.try_read().map_err(|_| Error::failed("the node is retiring, and takes no more peers"))
+        let retiring = |_| Error::failed("the node is retiring, and takes no more peers");
+        let not_retiring = self.moves.retiring.try_read().map_err(retiring)?;
+        if self.read::<()>(rows::RETIRED)?.is_some() {
+            return Err(Error::failed(
+                "the node has retired, and takes no more peers: add a new node instead",
+            ));
+        }
+        Ok(not_retiring)
+    }
+
+    pub async fn mark_retired(&self) -> Result<()> {
+        let mut batch = Batch::new();
+        batch.put(rows::RETIRED, &[]);
+        self.write(batch)?.await
     }
 }
 

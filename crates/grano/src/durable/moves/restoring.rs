@@ -82,7 +82,7 @@ impl PeerRestore {
             let peer = {
                 let _locks =
                     (own.names.lock(tail.offer.name.clone()).await, term.moves.deciding.lock().await);
-                let _not_retiring = term.moves.may_add_peer()?;
+                let _not_retiring = term.may_add_peer()?;
                 term.moves.while_coming(*attempt, || tail.offer.check_name(own, term))?;
                 settle_in(own, term, *attempt, *tail).await?
             };

@@ -1,5 +1,6 @@
 //! A restored ledger may hold tenants that have moved since. So it asks every ledger of the fleet how many moves each
-//! of them has made, and gives up those whose last move was to another ledger.
+//! of them has made, and gives up those whose last move was to another ledger. It asks the same about those that it has
+//! removed, since they may have been restored from their own backups.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
@@ -62,13 +63,16 @@ pub(in crate::durable) async fn call_the_roll(
         return Ok(());
     }
     let (tenants, copies) = (term.peer_keys()?, term.ready_copies()?);
+    let removed =
+        term.scan(records::TOMBSTONES.to_vec()).map(|record| records::from_bytes(&record?.0).map(PublicKey));
+    let removed = removed.collect::<Result<Vec<_>>>()?;
     let question = || Request::Roll {
         home: group.home,
         tenants: tenants.values().map(SecretKey::public).collect(),
-        copies: copies.iter().map(|copy| copy.attempt.tenant).collect(),
+        others: copies.iter().map(|copy| copy.attempt.tenant).chain(removed.iter().copied()).collect(),
     };
     let mut latest = HashMap::new();
-    if !(tenants.is_empty() && copies.is_empty()) {
+    if !(tenants.is_empty() && copies.is_empty() && removed.is_empty()) {
         let mut notices = ask_fleet(groups, group, question).await;
         notices.sort_by_key(|notice| notice.moves);
         latest.extend(notices.into_iter().map(|notice| (PublicKey(notice.host), notice)));
@@ -88,6 +92,16 @@ pub(in crate::durable) async fn call_the_roll(
         } else {
             tracing::warn!(peer = name, to = %address.nodes[0].key, "a restored peer has moved since, so it is dropped here");
             term.write(Away::at(address, secret, moves).leaving(name, &key))?.await?;
+        }
+    }
+    for key in &removed {
+        let arrival = term.arrival(key)?;
+        if latest.get(key).is_some_and(|notice| notice.moves > arrival.moves) {
+            // Its key went with it, so only the seeds can say where it is.
+            let mut batch = Batch::new();
+            batch.delete(&records::tombstone_key(key));
+            batch.delete(&arrival_key(key));
+            term.write(batch)?.await?;
         }
     }
     for copy in copies {
@@ -130,12 +144,12 @@ async fn ask_fleet(groups: &Arc<Groups>, group: &Group, question: impl Fn() -> R
     }
 }
 
-/// For the restored ledger of `home`, which has those tenants and those ready copies.
+/// For the restored ledger of `home`, which has those tenants and has ready copies of the others or has removed them.
 pub(in crate::durable) async fn answer_roll(
     groups: &Groups,
     home: PublicKey,
     tenants: Vec<PublicKey>,
-    copies: Vec<PublicKey>,
+    others: Vec<PublicKey>,
 ) -> Result<Answer> {
     let (mut homes, mut notices) = Answer::default();
     for group in groups.values().filter(|group| group.home != home) {
@@ -152,7 +166,7 @@ pub(in crate::durable) async fn answer_roll(
             .coming
             .lock()
             .retain(|_, incoming| incoming.source.as_ref().is_none_or(|it| it.nodes[0].key != home));
-        for key in tenants.iter().chain(&copies) {
+        for key in tenants.iter().chain(&others) {
             notices.extend(match (term.away(key)?, term.arrival(key)?.moves) {
                 (Some(away), _) => Some(away.notice()?),
                 (None, 0) => None,

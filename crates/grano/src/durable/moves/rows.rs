@@ -6,21 +6,26 @@
 //! | `M` public key | [`Arrival`]: that tenant has moved here |
 //! | `A` public key | [`Away`]: that tenant has left, or was a neighbour of one that has come |
 //! | `G` name | the public key of the tenant of that name, which has left |
+//! | `E` | nothing: the ledger's node has retired |
 
 use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::{Attempt, Offer};
 use crate::durable::grants::Signet;
 use crate::durable::group::{Group, Tenant};
+use crate::durable::loans::longest_loan;
 use crate::durable::records::{self, from_bytes, to_bytes};
 use crate::durable::term::LeaderTerm;
 use crate::tickets::address::{Address, Notice};
 
 const READY: &[u8] = b"R";
+const ARRIVALS: &[u8] = b"M";
+pub(super) const RETIRED: &[u8] = b"E";
 pub(super) const AWAY: &[u8] = b"A";
 
 /// What a tenant has brought from its last home. The default is for one that has never moved.
@@ -35,6 +40,8 @@ pub(in crate::durable) struct Arrival {
     pub latest_closed: u64,
     /// Present while other nodes may hold gates that it lent from there, over links with this lease.
     pub lent: Option<Duration>,
+    /// Present while its earlier hosts may deliver what it had sent, for this long after a renewal.
+    pub stay: Option<Duration>,
 }
 
 impl Arrival {
@@ -53,7 +60,7 @@ impl Arrival {
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::durable) struct Away {
     /// Its signed [`Notice`] of where it was last known to be.
-    notice: Vec<u8>,
+    pub notice: Vec<u8>,
     /// For asking it about the grants of its own that records here name.
     pub(super) signet: Signet,
     /// Present if it left this ledger for that place.
@@ -65,6 +72,8 @@ pub(in crate::durable) struct Away {
 pub(in crate::durable) struct Gone {
     /// See [`Arrival::lent`].
     pub(super) lent: Option<Duration>,
+    /// See [`Arrival::stay`].
+    pub(super) stay: Option<Duration>,
 }
 
 impl Away {
@@ -129,7 +138,7 @@ pub(super) fn ready_key(name: &str) -> Vec<u8> {
 }
 
 pub(super) fn arrival_key(tenant: &PublicKey) -> Vec<u8> {
-    [b"M", &tenant.0[..]].concat()
+    [ARRIVALS, &tenant.0[..]].concat()
 }
 
 pub(super) fn away_key(tenant: &PublicKey) -> Vec<u8> {
@@ -155,6 +164,20 @@ pub(super) fn discarding(tenant: &PublicKey) -> Batch {
 impl LeaderTerm {
     pub fn arrival(&self, tenant: &PublicKey) -> Result<Arrival> {
         Ok(self.read(&arrival_key(tenant))?.unwrap_or_default())
+    }
+
+    /// When no tenant that an earlier term removed can have anything running from its earlier hosts.
+    pub fn removed_arrivals_end(&self) -> Result<Instant> {
+        let mut longest = None;
+        for record in self.scan(ARRIVALS.to_vec()) {
+            let (key, arrival) = record?;
+            let Arrival { lent, stay, .. } = from_bytes(&arrival)?;
+            let span = lent.map(longest_loan).max(stay);
+            if span > longest && self.has_removed(&PublicKey(from_bytes(&key)?))? {
+                longest = span;
+            }
+        }
+        Ok(self.began + longest.unwrap_or_default())
     }
 
     pub fn away(&self, tenant: &PublicKey) -> Result<Option<Away>> {

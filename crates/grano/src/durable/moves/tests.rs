@@ -296,7 +296,7 @@ async fn a_word_from_before_a_restore_makes_no_second_home() -> Result<()> {
     it.restore(SOURCE).await?;
     it.node(SOURCE).peers().await?;
     if let Some(attempt) = attempt {
-        super::take_word(&own, attempt, Some(rows::Gone { lent: None })).await?;
+        super::take_word(&own, attempt, Some(rows::Gone { lent: None, stay: None })).await?;
     }
     it.settled_home().await;
     Ok(())
@@ -389,6 +389,22 @@ async fn a_restored_ledger_keeps_a_tenant_that_has_left_it_and_come_back_since()
     it.restore(DESTINATION).await?;
     assert_eq!(it.settled_home().await, SOURCE);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_ledger_forgets_the_removal_of_a_tenant_that_lives_elsewhere() -> Result<()> {
+    let it = Scene::new().await?;
+    it.write(7).await?;
+    it.settled_home().await;
+    let backup = it.node(SOURCE).peer("carol").await?.begin_backup().await?;
+    let backup = backup.collect::<Result<Vec<_>>>()?.concat();
+    assert!(it.node(SOURCE).remove_peer("carol").await?);
+    it.back_up(SOURCE).await?;
+    it.node(SOURCE).restore_peer().append(&backup).await?.finish().await?.reopen_all().await?;
+    it.send(SOURCE, DESTINATION).await?;
+    it.restore(SOURCE).await?;
+    assert_eq!((it.settled_home().await, it.lines().await?), (DESTINATION, vec![7]));
+    it.send(DESTINATION, SOURCE).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
