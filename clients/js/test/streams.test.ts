@@ -6,7 +6,7 @@ import { fails } from './scenario.js';
 
 interface Document {
   append(line: string): number;
-  follow(after: number): Stream<[number, string]>;
+  follow(after: number): Stream<[string, string]>;
 }
 
 test('streams', async (all) => {
@@ -36,7 +36,7 @@ test('streams', async (all) => {
     const lines = items(plan.follow(0));
     const first = lines.next();
     await plan.append('one');
-    assert.deepEqual((await first).value, [1, 'one']);
+    assert.match(String((await first).value), /^1-[0-9a-f]{8},one$/);
     const second = fails(lines.next(), Revoked);
     await plan.follow(0);
     grano('-c', site.carolsFolder, 'ticket', 'revoke', 'carol', site.plan);

@@ -26,7 +26,8 @@ async def test_a_reader_hears_lines_until_she_is_revoked(me: grano.Client, own_s
     plan = me.open(own_site["plan"])
     lines = grano.items(plan.follow())
     await plan.append("one")
-    assert await anext(lines) == [1, "one"]
+    position, line = await anext(lines)
+    assert (position[:2], line) == ("1-", "one")
     second = asyncio.ensure_future(anext(lines))
     await plan.read()
     revoke = ["-c", own_site["carolsFolder"], "ticket", "revoke", "carol", own_site["plan"]]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::data::{Data, Head, Result, Writer};
-use crate::{Promise, Ref};
+use crate::{Position, Promise, Ref};
 
 /// A value that can be sent for a parameter of type `T`.
 ///
@@ -15,6 +15,7 @@ use crate::{Promise, Ref};
 /// | `String`, `&str` | `&str` too |
 /// | `Vec<T>`, `&[T]` | slices and arrays too |
 /// | [`Bytes`], `Vec<u8>`, `&[u8]` | any of these, and byte arrays |
+/// | [`Position`] | `u64` too |
 /// | [`Ref<T>`] | [`Promise<T>`] too |
 /// | [`Promise<T>`] | [`Ref<T>`] too |
 #[diagnostic::on_unimplemented(
@@ -43,6 +44,7 @@ macro_rules! args {
 args! {
     [T: Data] T => T, |value, to| Data::write(value, to);
     [T: Data] &T => T, |value, to| Data::write(*value, to);
+    [] u64 => Position, |number, to| Data::write(number, to);
     [] &str => String, |text, to| Data::write(*text, to);
     [T: Data] &[T] => Vec<T>, |items, to| Data::write(*items, to);
     [T: Data, const N: usize] [T; N] => Vec<T>, |items, to| Data::write(&items[..], to);

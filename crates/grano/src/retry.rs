@@ -1,10 +1,10 @@
-//! Trying again after a break: a call that has a key, and a stream whose items have numbers.
+//! Trying again after a break: a call that has a key, and a stream whose items have positions.
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, ErrorKind, OwnedData, Result, Stream};
+use crate::{Error, ErrorKind, OwnedData, Position, Result, Stream};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -66,17 +66,17 @@ pub async fn retry<R, F: Future<Output = Result<R>>>(mut attempt: impl FnMut() -
     }
 }
 
-impl<T: OwnedData + Send + 'static> Stream<(u64, T)> {
+impl<T: OwnedData + Send + 'static> Stream<(Position, T)> {
     /// Follows a saved `Log` through restarts and takeovers, with no gap and no repeat.
     ///
-    /// `follow` is given the number of the last item seen, at first `after`, and is called again after each break:
+    /// `follow` is given the position of the last item seen, at first `after`, and is called again after each break:
     /// `Stream::resuming(0, move |after| me.open::<Chat>(&ticket).follow(after))`. A revocation or a failure ends it.
-    pub fn resuming<F>(after: u64, follow: impl FnMut(u64) -> F + Send + 'static) -> Self
+    pub fn resuming<F>(after: impl Into<Position>, follow: impl FnMut(Position) -> F + Send + 'static) -> Self
     where
         F: Future<Output = Result<Self>> + Send,
     {
         Self::new(futures_util::stream::try_unfold(
-            (follow, after, None),
+            (follow, after.into(), None),
             async |(mut follow, after, mut items)| {
                 let mut setbacks = Setbacks::none();
                 loop {
@@ -89,8 +89,8 @@ impl<T: OwnedData + Send + 'static> Stream<(u64, T)> {
                     };
                     let error = match attempt.await {
                         Ok(None) => return Ok(None),
-                        Ok(Some(((number, item), items))) => {
-                            return Ok(Some(((number, item), (follow, number, Some(items)))));
+                        Ok(Some(((position, item), items))) => {
+                            return Ok(Some(((position, item), (follow, position, Some(items)))));
                         }
                         Err(error) => error,
                     };

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use grano::{
-    Any, CallKey, Data, Error, Forward, GrantId, Holder, Interface, Log, Peer, Promise, Ref, Result,
-    SavedRef, Stream, Table, This, Ticket, Trace,
+    Any, CallKey, Data, Error, Forward, GrantId, Holder, Interface, Log, Peer, Position, Promise, Ref,
+    Result, SavedRef, Stream, Table, This, Ticket, Trace,
 };
 use grano_cli::App;
 
@@ -18,7 +18,7 @@ struct Doc {
 
 #[grano::object]
 impl Doc {
-    pub fn follow(&self, after: u64) -> Stream<(u64, String)> {
+    pub fn follow(&self, after: Position) -> Stream<(Position, String)> {
         self.lines.follow(after)
     }
 
@@ -59,7 +59,7 @@ impl Editor {
         host.load(&key).await.map(Self)
     }
 
-    pub fn follow(&self, after: u64) -> Forward<Stream<(u64, String)>> {
+    pub fn follow(&self, after: Position) -> Forward<Stream<(Position, String)>> {
         self.0.forward().follow(after)
     }
 
@@ -89,7 +89,7 @@ impl Viewer {
         host.load(&key).await.map(Self)
     }
 
-    pub fn follow(&self, after: u64) -> Forward<Stream<(u64, String)>> {
+    pub fn follow(&self, after: Position) -> Forward<Stream<(Position, String)>> {
         self.0.forward().follow(after)
     }
 }

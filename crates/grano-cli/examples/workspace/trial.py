@@ -74,15 +74,16 @@ async def write() -> None:
 
 
 async def follow() -> None:
+    position = "0"
     while True:
-        words = ("call", "viewer0", "follow", str(len(heard)))
+        words = ("call", "viewer0", "follow", position)
         reader = await asyncio.create_subprocess_exec(FIRST, *words, stdout=PIPE, stderr=DEVNULL)
         assert reader.stdout
         try:
             async for item in reader.stdout:
-                number, line = json.loads(item)
+                position, line = json.loads(item)
                 heard.append(line)
-                assert number == len(heard)
+                assert position.startswith(f"{len(heard)}-")
         except asyncio.CancelledError:
             reader.kill()
             raise

@@ -1,5 +1,5 @@
 use futures_util::TryStreamExt;
-use grano::{Data, Error, Forward, Log, Peer, Ref, Reply, Result, Stream, Trace, Unsaved};
+use grano::{Data, Error, Forward, Log, Peer, Position, Ref, Reply, Result, Stream, Trace, Unsaved};
 
 use super::for_caller;
 use super::pace::Pace;
@@ -49,12 +49,12 @@ impl Document {
         Ok(self.lines.push(line))
     }
 
-    /// The lines after that number, or all, and then each new one. Each comes with its number.
-    pub fn follow(&self, after: Option<u64>) -> Stream<(u64, String)> {
-        let lines = self.lines.follow(after.unwrap_or(0));
-        Stream::new(lines.map_ok(|(number, mut line)| {
+    /// The lines after that position, or all, and then each new one. Each comes with its position.
+    pub fn follow(&self, after: Option<Position>) -> Stream<(Position, String)> {
+        let lines = self.lines.follow(after.unwrap_or_default());
+        Stream::new(lines.map_ok(|(position, mut line)| {
             line.drain(..line.len() - without_mark(&line).len());
-            (number, line)
+            (position, line)
         }))
     }
 
@@ -85,8 +85,8 @@ impl Reader {
         Ok(Reply::later(self.pace.call(move || document.read(), String::len).await))
     }
 
-    /// The lines after that number, or all, and then each new one. Each comes with its number.
-    pub fn follow(&self, after: Option<u64>) -> Forward<Stream<(u64, String)>> {
+    /// The lines after that position, or all, and then each new one. Each comes with its position.
+    pub fn follow(&self, after: Option<Position>) -> Forward<Stream<(Position, String)>> {
         self.document.forward().follow(after)
     }
 }

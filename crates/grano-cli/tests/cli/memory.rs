@@ -30,7 +30,8 @@ impl Following {
         let (heard, mut is_stalled) = (watch::channel(0), watch::channel(is_stalled));
         let mut lines = document.follow(None).await?;
         tokio::spawn(async move {
-            while let Ok(Some((number, line))) = lines.next().await
+            while let Ok(Some((position, line))) = lines.next().await
+                && let number = position.number()
                 && is_stalled.1.wait_for(|is_stalled| !is_stalled).await.is_ok()
                 && number == *heard.0.borrow() + 1
                 && line.starts_with(&format!("{number} "))

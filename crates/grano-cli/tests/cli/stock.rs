@@ -23,6 +23,10 @@ async fn a_first_contact_readers_subscription_ends_with_it_too() -> Result<()> {
     subscribe_and_revoke("--first-contact").await
 }
 
+async fn next(lines: &mut grano::Stream<(grano::Position, String)>) -> Result<Option<(u64, String)>> {
+    Ok(lines.next().await?.map(|(position, line)| (position.number(), line)))
+}
+
 async fn subscribe_and_revoke(option: &str) -> Result<()> {
     let site = Site::running(1);
     site.furnish("node0", "carol", "document", "plan");
@@ -34,16 +38,16 @@ async fn subscribe_and_revoke(option: &str) -> Result<()> {
 
     document.append("one").await?;
     let (mut revoked, mut staying) =
-        (reader.follow(None).await?, document.read_only().follow(Some(1)).await?);
-    assert_eq!(revoked.next().await?, Some((1, "one".into())));
+        (reader.follow(None).await?, document.read_only().follow(Some(1.into())).await?);
+    assert_eq!(next(&mut revoked).await?, Some((1, "one".into())));
     document.append("two").await?;
-    assert_eq!(revoked.next().await?, Some((2, "two".into())));
+    assert_eq!(next(&mut revoked).await?, Some((2, "two".into())));
     assert_eq!(reader.clone().cast::<Document>().append("no").await.unwrap_err().kind(), ErrorKind::Invalid);
     site.run("ticket revoke carol reader.ticket").text();
     document.append("three").await?;
 
     assert_eq!(
-        [staying.next().await?, staying.next().await?],
+        [next(&mut staying).await?, next(&mut staying).await?],
         [(2, "two".into()), (3, "three".into())].map(Some)
     );
     assert_eq!(revoked.next().await.unwrap_err().kind(), ErrorKind::Revoked);
@@ -201,9 +205,10 @@ fn a_call_prints_a_streams_items_as_they_come_until_it_is_revoked() {
     site.furnish("node0", "carol", "document", "plan");
     let mut follow = site.command("call plan.ticket follow").spawn().unwrap();
     let mut printed = BufReader::new(follow.stdout.take().unwrap()).lines();
-    for (line, expected) in [("one", r#"[1,"one"]"#), ("two", r#"[2,"two"]"#)] {
+    for (number, line) in [(1, "one"), (2, "two")] {
         site.run(&format!("call plan.ticket append {line}")).text();
-        assert_eq!(printed.next().unwrap().unwrap(), expected);
+        let [position, text]: [String; 2] = serde_json::from_str(&printed.next().unwrap().unwrap()).unwrap();
+        assert_eq!((position.parse::<grano::Position>().unwrap().number(), &*text), (number, line));
     }
     site.run("ticket revoke carol plan.ticket").text();
     assert_eq!(follow.wait().unwrap().code(), Some(77));

@@ -10,13 +10,13 @@ use grano_vat::{Responder, turn};
 use tokio::sync::watch;
 
 use crate::data::shape::Shape;
-use crate::data::{self, Fault, Read, Reader, Writer};
-use crate::{Data, Error, ErrorKind, OwnedData, Result, Stream, Table, Trace, Tracer};
+use crate::data::{self, Fault, Head, Mode, Read, Reader, Writer};
+use crate::{Data, Error, ErrorKind, OwnedData, Position, Result, Stream, Table, Trace, Tracer};
 
 /// A list that grows at its end, and that any number of readers can [follow](Self::follow). Its items count from 1.
 ///
 /// ```
-/// use grano::{Log, Stream};
+/// use grano::{Log, Position, Stream};
 ///
 /// #[derive(Default, grano::Data)]
 /// struct Chat {
@@ -29,24 +29,34 @@ use crate::{Data, Error, ErrorKind, OwnedData, Result, Stream, Table, Trace, Tra
 ///         self.lines.push(line)
 ///     }
 ///
-///     pub fn follow(&self, after: u64) -> Stream<(u64, String)> {
+///     pub fn follow(&self, after: Position) -> Stream<(Position, String)> {
 ///         self.lines.follow(after)
 ///     }
 /// }
 /// ```
 ///
-/// It is saved as a `Table<u64, T>` is, so a save writes only what has been pushed. An object that is not saved can have one too.
+/// It is saved as a [`Table`] is, so a save writes only what has been pushed. An object that is not saved can have one too.
 pub struct Log<T> {
-    items: Table<u64, Arc<T>>,
+    items: Table<Key, Arc<T>>,
     /// Present once it has been followed.
     shown: OnceLock<watch::Sender<Shown<T>>>,
+}
+
+/// Numbers differ within a log, so keys sort as their numbers do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    number: u64,
+    /// See [`Position`]. It is 0 for a row that a `Table<u64, T>` has saved.
+    mark: u32,
+    /// That of the item before, which may have been forgotten.
+    earlier_mark: u32,
 }
 
 /// What readers share, so that they take none of the object's turns.
 struct Shown<T> {
     /// How many items have been forgotten.
     forgotten: u64,
-    items: VecDeque<Arc<T>>,
+    items: VecDeque<(u32, Arc<T>)>,
     /// The number of the last that is known to be saved.
     saved: u64,
 }
@@ -59,7 +69,7 @@ impl<T> Log<T> {
 
     /// The number of the last item, or 0.
     pub fn last_number(&self) -> u64 {
-        self.items.last_key_value().map_or(0, |(number, _)| *number)
+        self.items.last_key_value().map_or(0, |(key, _)| key.number)
     }
 
     /// The item of that number, unless it has been forgotten.
@@ -69,7 +79,7 @@ impl<T> Log<T> {
 
     /// The items that have not been forgotten, with their numbers.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (u64, &T)> + ExactSizeIterator {
-        self.items.iter().map(|(number, item)| (*number, &**item))
+        self.items.iter().map(|(key, item)| (key.number, &**item))
     }
 
     /// Forgets the items before that number, but never the last. A reader who has yet to get one of them fails.
@@ -84,7 +94,21 @@ impl<T> Log<T> {
     }
 
     fn forgotten(&self) -> u64 {
-        self.items.first_key_value().map_or(0, |(number, _)| number - 1)
+        self.items.first_key_value().map_or(0, |(key, _)| key.number - 1)
+    }
+
+    fn insert(&mut self, item: Arc<T>) -> u64 {
+        let earlier_mark = self.items.last_key_value().map_or(0, |(key, _)| key.mark);
+        let number = self.last_number() + 1;
+        self.items.insert(Key { number, mark: rand::random(), earlier_mark }, item);
+        number
+    }
+
+    /// Whether the reader has had an item that this log never held. One that is long forgotten fails later.
+    fn lacks(&self, Position { number, mark }: Position) -> bool {
+        let key = |number| self.items.get_key_value(&number).map(|(key, _)| key);
+        let own = || key(number).map(|it| it.mark).or_else(|| key(number + 1).map(|it| it.earlier_mark));
+        number > self.last_number() || mark.zip(own()).is_some_and(|(mark, own)| mark != own)
     }
 
     /// It wakes no reader.
@@ -101,34 +125,44 @@ impl<T> Log<T> {
 impl<T: Send + Sync + 'static> Log<T> {
     /// Adds an item, and returns its number. Readers get it once it is saved.
     pub fn push(&mut self, item: T) -> u64 {
-        let (number, item) = (self.last_number() + 1, Arc::new(item));
-        self.show(|shown| shown.items.push_back(item.clone()));
-        self.items.insert(number, item);
+        let number = self.insert(Arc::new(item));
+        self.show(|shown| shown.items.extend(self.items.last_key_value().map(marked)));
         self.publish();
         number
     }
 
-    /// The items after that number, and then each new one, with their numbers. The stream keeps the object in memory.
+    /// The items after that position, and then each new one, with their positions. The stream keeps the object in memory.
     ///
-    /// It breaks when the object is unloaded, as at a restart. Follow again from the last number, as
-    /// [`Stream::resuming`] does. It fails as `Invalid` rather than skip a forgotten item, or if there is no item `after`.
-    pub fn follow(&self, after: u64) -> Stream<(u64, T)>
+    /// It breaks when the object is unloaded, as at a restart. Follow again from the last position, as
+    /// [`Stream::resuming`] does. It fails as `Invalid` rather than skip a forgotten item, or if `after` is no item of
+    /// this log, as when that has been replaced or restored.
+    pub fn follow(&self, after: impl Into<Position>) -> Stream<(Position, T)>
     where
         T: Clone,
     {
-        if after > self.last_number() {
-            let why = format_args!("the log ends at {}, so it has no item {after}", self.last_number());
+        let after = after.into();
+        if self.lacks(after) {
+            let why = format_args!("the log has no item {after}, and may have been replaced or restored");
             return Stream::new(stream::iter([Err(Error::new(ErrorKind::Invalid, why))]));
         }
-        let all =
-            || Shown { forgotten: self.forgotten(), items: self.items.values().cloned().collect(), saved: 0 };
+        let all = || Shown {
+            forgotten: self.forgotten(),
+            items: self.items.iter().map(marked).collect(),
+            saved: 0,
+        };
         let (shown, object) =
             (self.shown.get_or_init(|| watch::Sender::new(all())).subscribe(), turn::this());
         self.publish();
-        Stream::new(stream::try_unfold((shown, after + 1, object), async |(mut shown, number, object)| {
-            let item = T::clone(&*item(&mut shown, number).await?);
-            Ok(Some(((number, item), (shown, number + 1, object))))
-        }))
+        Stream::new(stream::try_unfold(
+            (shown, after.number + 1, object),
+            async |(mut shown, number, object)| {
+                let (mark, item) = item(&mut shown, number).await?;
+                Ok(Some((
+                    (Position { number, mark: Some(mark) }, T::clone(&item)),
+                    (shown, number + 1, object),
+                )))
+            },
+        ))
     }
 
     /// Shows readers all that is here, once it is saved. A saved object's replies wait for just that, so this is one.
@@ -149,7 +183,11 @@ impl<T: Send + Sync + 'static> Log<T> {
     }
 }
 
-async fn item<T>(shown: &mut watch::Receiver<Shown<T>>, number: u64) -> Result<Arc<T>> {
+fn marked<T>((key, item): (&Key, &Arc<T>)) -> (u32, Arc<T>) {
+    (key.mark, item.clone())
+}
+
+async fn item<T>(shown: &mut watch::Receiver<Shown<T>>, number: u64) -> Result<(u32, Arc<T>)> {
     let gone = |_| Error::not_delivered("the log was unloaded or replaced: follow it again");
     // Tokio would otherwise cut each batch short.
     let shown =
@@ -183,11 +221,47 @@ impl<T: Data> Data for Log<T> {
 
 impl<'de, T: OwnedData> Read<'de> for Log<T> {
     fn read(from: &mut Reader<'de>) -> data::Result<Self> {
-        let log = Self { items: Table::read(from)?, shown: OnceLock::new() };
+        let mut log = Self { items: Table::read(from)?, shown: OnceLock::new() };
         if log.items.contains_key(&0) || log.last_number() - log.forgotten() != log.items.len() as u64 {
             return Err(Fault::new("a log's numbers must follow one another, and start at 1 or later"));
         }
+        // A message carries no marks.
+        if from.mode == Mode::Call {
+            let mut mark = rand::random();
+            let marked = |(Key { number, .. }, item)| {
+                let earlier_mark = std::mem::replace(&mut mark, rand::random());
+                (Key { number, mark, earlier_mark }, item)
+            };
+            log.items = log.items.into_iter().map(marked).collect();
+        }
         Ok(log)
+    }
+}
+
+impl std::borrow::Borrow<u64> for Key {
+    fn borrow(&self) -> &u64 {
+        &self.number
+    }
+}
+
+impl Data for Key {
+    const SHAPE: &'static Shape = u64::SHAPE;
+
+    fn write(&Self { number, mark, earlier_mark }: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        match to.is_save && (mark, earlier_mark) != (0, 0) {
+            true => Data::write(&(number, mark, earlier_mark), to),
+            false => Data::write(&number, to),
+        }
+    }
+}
+
+impl<'de> Read<'de> for Key {
+    fn read(from: &mut Reader<'de>) -> data::Result<Self> {
+        let (number, mark, earlier_mark) = match from.peek()? {
+            Head::List(_) if from.mode != Mode::Call => Read::read(from)?,
+            _ => (u64::read(from)?, 0, 0),
+        };
+        Ok(Self { number, mark, earlier_mark })
     }
 }
 
@@ -200,13 +274,15 @@ impl<T> Default for Log<T> {
 /// It numbers them from 1.
 impl<T> FromIterator<T> for Log<T> {
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        Self { items: (1..).zip(items.into_iter().map(Arc::new)).collect(), shown: OnceLock::new() }
+        let mut log = Self::new();
+        items.into_iter().for_each(|item| _ = log.insert(Arc::new(item)));
+        log
     }
 }
 
 impl<T: fmt::Debug> fmt::Debug for Log<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.items.fmt(f)
+        f.debug_map().entries(self.iter()).finish()
     }
 }
 

@@ -20,7 +20,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 const SECRET_SAFES: [(usize, &str); 3] = [(0, "secret"), (0, "inner"), (1, "secret")];
 
-type Diary = Stream<(u64, u8)>;
+type Diary = Stream<(grano::Position, u8)>;
 
 /// It does whatever its callers ask.
 #[derive(Default, Data)]

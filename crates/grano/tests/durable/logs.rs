@@ -6,13 +6,14 @@ use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use grano::testing::Network;
 use grano::{
-    Data, ErrorKind, Fleet, Forward, Log, Node, NodeBuilder, Peer, Ref, Result, Stream, Ticket, Trace,
+    Data, ErrorKind, Fleet, Forward, Log, Node, NodeBuilder, Peer, Position, Ref, Result, Stream, Ticket,
+    Trace,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::sites::{Cluster, Site};
 
-type Lines = Stream<(u64, String)>;
+type Lines = Stream<(Position, String)>;
 
 const A_WHILE: Duration = Duration::from_secs(2);
 
@@ -29,11 +30,16 @@ impl Chat {
         number
     }
 
+    pub fn replace(&mut self, lines: Log<String>, first: u64) {
+        self.lines = lines;
+        self.lines.forget_before(first);
+    }
+
     pub fn forget_before(&mut self, number: u64) {
         self.lines.forget_before(number);
     }
 
-    pub fn follow(&self, after: u64) -> Lines {
+    pub fn follow(&self, after: Position) -> Lines {
         self.lines.follow(after)
     }
 }
@@ -43,11 +49,11 @@ struct Gallery(Ref<Chat>);
 
 #[grano::object]
 impl Gallery {
-    pub fn follow(&self, after: u64) -> Forward<Lines> {
+    pub fn follow(&self, after: Position) -> Forward<Lines> {
         self.0.forward().follow(after)
     }
 
-    pub async fn fetch(&self, after: u64) -> Result<Lines> {
+    pub async fn fetch(&self, after: Position) -> Result<Lines> {
         self.0.follow(after).await
     }
 }
@@ -83,7 +89,8 @@ fn resuming(reader: &Peer, ticket: &Ticket) -> Lines {
 }
 
 async fn assert_hears(lines: &mut Lines, number: u64, line: &str) {
-    assert_eq!(Stream::next(lines).await, Ok(Some((number, line.into()))));
+    let (position, heard) = Stream::next(lines).await.unwrap().unwrap();
+    assert_eq!((position.number(), &*heard), (number, line));
 }
 
 async fn assert_waits(lines: &mut Lines) {
@@ -215,7 +222,7 @@ async fn one_slow_reader_of_many_delays_no_other() -> Result<()> {
         futures_util::future::join_all(readers.iter_mut().map(|lines| assert_hears(lines, number, "news")))
             .await;
     }
-    let numbers: Vec<_> = slow.map_ok(|(number, _)| number).take(5).try_collect().await?;
+    let numbers: Vec<_> = slow.map_ok(|(position, _)| position.number()).take(5).try_collect().await?;
     assert_eq!(numbers, [1, 2, 3, 4, 5]);
     Ok(())
 }
@@ -290,4 +297,41 @@ async fn a_reader_and_a_retry_outlast_a_long_outage_behind_a_facet() -> Result<(
     };
     let retrying = grano::retry(|| alice.open::<Gallery>(&ticket).follow(0));
     tokio::try_join!(coming_back, retrying, assert_hears(lines, 1, "back").map(Ok)).map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_does_not_resume_in_a_log_that_has_replaced_hers() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let ((_node, carol, chat), alice) = (start(&network, &site).await?, network.peer().await);
+    let ticket = carol.mint::<Chat>("chat").outright().await?.into_ticket();
+    for first in [1, 2] {
+        chat.replace(Log::from_iter(["old".into()]), 1).await?;
+        let lines = &mut resuming(&alice, &ticket);
+        assert_hears(lines, 1, "old").await;
+        chat.replace(Log::from_iter(["missed".into(), "new".into()]), first).await?;
+        assert_eq!(Stream::next(lines).await.unwrap_err().kind(), ErrorKind::Invalid);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restore_only_a_reader_whose_last_item_was_lost_fails() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let ((node, _, chat), backup) = (start(&network, &site).await?, site.scratch.path().join("backup"));
+    chat.say("kept").await?;
+    node.backup(&backup).await?;
+    chat.say("lost").await?;
+    let heard: Vec<_> = chat.follow(0).await?.take(2).try_collect().await?;
+    node.close().await;
+
+    site.wipe();
+    grano::restore_backup(&backup, site.data())?;
+    let (_node, _, chat) = start(&network, &site).await?;
+    try_join_all(["second", "third"].map(|line| chat.say(line))).await?;
+    assert_hears(&mut chat.follow(heard[0].0).await?, 2, "second").await;
+    assert_eq!(
+        Stream::next(&mut chat.follow(heard[1].0).await?).await.unwrap_err().kind(),
+        ErrorKind::Invalid
+    );
+    Ok(())
 }
