@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use clap::CommandFactory;
-use grano::{Contact, Fleet};
+use grano::Contact;
 use serde::Serialize;
 use serde_json::json;
 
 use crate::args::Arguments;
 use crate::config::layout::{self, Site};
-use crate::config::{Address, NodeConfig, fleet, format_contact};
+use crate::config::{Address, NodeConfig, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{self, Output, shell_word, table};
 use crate::secrets;
@@ -50,10 +50,7 @@ pub(super) fn init(folder: &Path, addresses: Vec<Address>, output: Output) -> Ou
     };
     let site = |(index, address)| Site { folder: folder_of(index), address, metrics: metrics(index) };
     let sites: Vec<_> = addresses.into_iter().enumerate().map(site).collect();
-    let contacts = layout::write(&sites, several, if several { fleet::CONFIG_LINES } else { "" })?;
-    let mut all = Fleet::default();
-    contacts.iter().for_each(|node| all.add(node.clone()));
-    sites.iter().filter(|_| several).try_for_each(|site| fleet::write(&site.folder, &all))?;
+    let contacts = layout::write(&sites, several, "")?;
 
     let written = |(site, contact): (&Site, _)| NewNode {
         folder: site.folder.display().to_string(),

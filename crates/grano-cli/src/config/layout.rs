@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use grano::Contact;
+use grano::{Contact, Fleet};
 
-use super::{Address, FILE_NAME, format_contact};
+use super::{Address, FILE_NAME, fleet, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::secrets::{self, PrivateFile};
 
@@ -20,7 +20,9 @@ pub(crate) fn node_folder(root: &Path, index: usize) -> PathBuf {
     root.join(format!("node{index}"))
 }
 
-/// Writes every site's folder. With `keepers`, which takes three sites or more, each node is kept by the next two.
+/// Writes every site's folder. Several sites form a fleet.
+///
+/// With `keepers`, which takes three sites or more, each node is kept by the next two.
 pub(crate) fn write(sites: &[Site], keepers: bool, extra_lines: &str) -> Outcome<Vec<Contact>> {
     let files = sites.iter().flat_map(|site| [FILE_NAME, "node.key"].map(|name| site.folder.join(name)));
     if let Some(existing) = files.into_iter().find(|file| file.exists()) {
@@ -33,9 +35,16 @@ pub(crate) fn write(sites: &[Site], keepers: bool, extra_lines: &str) -> Outcome
         let key = secrets::create_key(&site.folder.join("node.key"))?;
         contacts.push(Contact { key: key.public(), hints: vec![site.address.to_string()] });
     }
+    let mut all = Fleet::default();
+    contacts.iter().for_each(|node| all.add(node.clone()));
     for (index, site) in sites.iter().enumerate() {
         let (keepers, wards) = if keepers { ring(&contacts, index) } else { Default::default() };
-        write_config(site, &keepers, &wards, extra_lines)?;
+        let mut lines = extra_lines.to_owned();
+        if sites.len() > 1 {
+            fleet::write(&site.folder, &all)?;
+            lines += fleet::CONFIG_LINES;
+        }
+        write_config(site, &keepers, &wards, &lines)?;
     }
     Ok(contacts)
 }

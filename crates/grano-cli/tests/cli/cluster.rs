@@ -68,6 +68,17 @@ fn a_hand_off_from_a_shell_goes_direct_shows_up_and_outlasts_ctrl_c() {
     });
 }
 
+#[test]
+fn a_tenant_moves_between_its_nodes() {
+    let site = Site::empty();
+    let cluster = Cluster::up(&site);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("call plan.ticket append moved").text();
+    site.run(&format!("tenant move carol {}", cluster.nodes[1]["address"].as_str().unwrap())).text();
+    assert_eq!(site.run("-c node1 tenant list --json").json()[0]["name"], "carol");
+    assert_eq!(site.run("call plan.ticket read").text(), "moved\n");
+}
+
 #[cfg(feature = "bench")]
 #[test]
 fn the_demo_tells_its_story_and_keeps_every_promise() {
