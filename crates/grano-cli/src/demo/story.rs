@@ -82,7 +82,7 @@ impl Story<'_> {
         self.nodes[0] = NodeProcess::spawn(self.nodes[0].folder().to_owned())?;
         self.narrator.say("Carol's node is killed with SIGKILL, and started again.")?;
         progress("Waiting for it to catch up with its keepers", self.nodes[0].ready()).await?;
-        self.narrator.say("It has caught up with its keepers. Alice waits out the lease, so nothing she sent can arrive late.")?;
+        self.narrator.say("It has caught up with its keepers. It tells Alice that the old process has gone, so nothing she sent can arrive late.")?;
         let reason = progress("Waiting until no old message can be delivered", document.broken()).await;
         self.narrator.say(format_args!("Alice's old reference is broken, and stays so: {reason}"))?;
         let document = self.alice.open::<Document>(&self.plan).await?;
