@@ -13,6 +13,7 @@ mod cases {
     pub mod revoked_looks_broken;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
+    pub mod task_mints_for_good;
 }
 
 use cases::*;
@@ -31,6 +32,7 @@ fn main() -> Fallible<()> {
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
+        "task_mints_for_good" => finish(real_time()?, task_mints_for_good::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

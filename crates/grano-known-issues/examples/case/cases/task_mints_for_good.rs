@@ -1,0 +1,35 @@
+//! A ticket that is minted under `access()` ends with its caller's share, also if a tokio task asked for it.
+
+use grano::{Fallible, Node, Peer, Ref, Result, Ticket};
+
+use crate::stage::check;
+
+struct Plan;
+
+#[grano::object]
+impl Plan {
+    pub async fn share(&self) -> Fallible<Ticket> {
+        let minter = Ref::new(Minter);
+        Ok(tokio::spawn(async move { minter.mint().await }).await??)
+    }
+}
+
+struct Minter;
+
+#[grano::object]
+impl Minter {
+    pub async fn mint(&self) -> Result<Ticket> {
+        Ok(Peer::current().unwrap().mint::<Plan>("roof").under(&grano::access()?).await?.into_ticket())
+    }
+}
+
+pub async fn run() -> Fallible<()> {
+    let node = Node::builder().temporary().restore(|_| Ok(Plan)).start().await?;
+    let (carol, bob) = (node.peer("carol").await?, node.transient_peer());
+    let grant = carol.mint::<Plan>("roof").outright().await?;
+    // Refusing the mint would be right too.
+    let Ok(ticket) = bob.open::<Plan>(grant.ticket()).await?.share().await else { return Ok(()) };
+    carol.revoke(grant.id()).await?;
+    check!(bob.open::<Plan>(&ticket).await.is_err(), "his second ticket opens after his revocation");
+    Ok(())
+}
