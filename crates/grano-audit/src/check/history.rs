@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use grano::{ErrorKind, Identity};
 
+use super::{LAST_COMMIT, SLACK};
 use crate::record::{
     Authority, Entry, Event, Failure, Fault, Id, Origin, PostEvent, Process, Seen, Stamp, TillEvent, Time,
     Traffic,
@@ -142,6 +143,12 @@ pub struct Move {
     to: usize,
     began: Time,
     pub ended: Option<(Time, Result<(), Failure>)>,
+}
+
+/// What keeps a gate or a guard open: a revocable reference's maker, or a grant's ledger.
+enum Gatekeeper {
+    Node(usize),
+    Ledger(usize),
 }
 
 pub struct Certificate {
@@ -388,7 +395,21 @@ impl History {
     pub fn may_have_lost_a_gate(&self, authority: &Authority, at: Time) -> bool {
         let mut makers = authority.gates.iter().chain(&authority.guards).map(|gate| gate.maker);
         makers.any(|maker| self.moves_of(maker, at).any(|(_, end)| at < end + self.time_to_break()))
-            || self.was_disturbed(&self.gatekeepers(authority, at), at)
+            || self.gatekeepers(authority, at).into_iter().any(|keeper| match keeper {
+                Gatekeeper::Node(node) => self.was_disturbed(&[node], at),
+                Gatekeeper::Ledger(home) => {
+                    self.was_disturbed(&self.members(home), at) || self.was_handed_back(home, at)
+                }
+            })
+    }
+
+    /// Whether a keeper's hand-back of that ledger can have ended its gates at `at`.
+    fn was_handed_back(&self, home: usize, at: Time) -> bool {
+        let servers = self.servings.iter().filter(|&&(.., ledger)| ledger == home);
+        servers.clone().zip(servers.skip(1)).any(|(&(_, keeper, _), &(back, next, _))| {
+            (keeper.node != home && next.node == home)
+                && (back.saturating_sub(LAST_COMMIT + SLACK)..back + self.time_to_break()).contains(&at)
+        })
     }
 
     /// Where each try at moving a tenant led, and until when, up to `at`. One that fails may have cut it off, or moved it.
@@ -408,19 +429,18 @@ impl History {
         first.into_iter().chain(later.map(|it| it.to)).collect()
     }
 
-    /// The nodes that keep its gates and guards open: a grant's ledger, and a revocable reference's maker.
-    fn gatekeepers(&self, authority: &Authority, at: Time) -> Vec<usize> {
-        let mut nodes = Vec::new();
+    fn gatekeepers(&self, authority: &Authority, at: Time) -> Vec<Gatekeeper> {
+        let mut keepers = Vec::new();
         for gate in authority.gates.iter().chain(&authority.guards) {
             let Some(fate) = self.gates.get(&gate.id) else { continue };
             for home in self.homes_of(gate.maker, at.saturating_sub(self.time_to_break()), at) {
-                match fate.lender {
-                    Some(lender) if lender.node == home => nodes.push(home),
-                    _ => nodes.extend(self.members(home)),
-                }
+                keepers.push(match fate.lender {
+                    Some(lender) if lender.node == home => Gatekeeper::Node(home),
+                    _ => Gatekeeper::Ledger(home),
+                });
             }
         }
-        nodes
+        keepers
     }
 
     /// How much of this span some outage of that sort covers.

@@ -314,3 +314,23 @@ fn a_tenant_that_has_moved_depends_only_on_its_new_ledger() {
     assert_eq!([2, 4].map(|node| after_a_fault_of(node, unsure())), [[]; 2]);
     assert_eq!(after_a_fault_of(3, unsure()), [Rule::NeedlessFailure]);
 }
+
+#[test]
+fn a_late_hand_back_explains_only_a_break_of_that_ledgers_gate_at_that_time() {
+    let broken_after = |servers: [Process; 2], home, seconds| {
+        let mut story = Story::new(false);
+        story.mint().add(Event::Storm);
+        for server in servers {
+            story.wait(40).add(Event::Serving { home }).entries.last_mut().expect("it was added").by = server;
+        }
+        story
+            .wait(seconds)
+            .add(Event::Broke { handle: FIRST, failure: failure(ErrorKind::NotDelivered) })
+            .breaches()
+    };
+    assert_eq!(broken_after([CLIENT, HOST], HOST.node, 24), []);
+    assert_eq!(broken_after([CLIENT, HOST], HOST.node, 26), [Rule::NeedlessFailure]);
+    assert_eq!(broken_after([HOST, CLIENT], CLIENT.node, 0), [Rule::NeedlessFailure]);
+    assert_eq!(broken_after([HOST, CLIENT], HOST.node, 0), [Rule::NeedlessFailure]);
+    assert_eq!(broken_after([HOST, HOST], HOST.node, 0), [Rule::NeedlessFailure]);
+}
