@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use grano_vat::{Error, ErrorKind, Time};
 
+/// One link's probes can take this many bytes a second.
+const LEAST_RATE: u32 = 5000;
+
 /// A relay's quotas for one ticket. All but the first are for each guest.
 ///
 /// As text they are `default`, or some of the fields, as in `guests=10,paths=64`.
@@ -14,7 +17,7 @@ use grano_vat::{Error, ErrorKind, Time};
 pub struct Limits {
     /// Nodes that are attached at once. The default is 1,000.
     pub guests: NonZeroU32,
-    /// What is forwarded each way. The default is 10 MB.
+    /// What is forwarded each way. The default is 10 MB, and the least 5,000.
     pub bytes_per_second: NonZeroU32,
     /// Addresses that a guest exchanges datagrams with. The default is 1,024.
     pub paths: NonZeroU32,
@@ -45,6 +48,12 @@ impl FromStr for Limits {
                 Error::new(ErrorKind::Invalid, why)
             })?;
         }
+        if limits.bytes_per_second.get() < LEAST_RATE {
+            return Err(Error::new(
+                ErrorKind::Invalid,
+                format_args!("a relay's bytes_per_second must be at least {LEAST_RATE}"),
+            ));
+        }
         Ok(limits)
     }
 }
@@ -68,10 +77,22 @@ impl Limits {
 pub struct Bucket(Time);
 
 impl Bucket {
-    pub fn take(&mut self, now: Time, amount: usize, per_second: NonZeroU32, burst: Duration) -> bool {
-        let until = self.0.max(now) + Duration::from_secs(amount as u64) / per_second.get();
-        let is_allowed = until <= now + burst;
-        self.0 = if is_allowed { until } else { self.0 };
-        is_allowed
+    /// Refuses to get more than `most` ahead of the rate. Returns how far ahead it then is.
+    pub fn take(
+        &mut self,
+        now: Time,
+        amount: usize,
+        per_second: NonZeroU32,
+        most: Duration,
+    ) -> Option<Duration> {
+        let until = self.0.max(now) + time_for(amount, per_second);
+        (until <= now + most).then(|| {
+            self.0 = until;
+            until - now
+        })
     }
+}
+
+pub fn time_for(amount: usize, per_second: NonZeroU32) -> Duration {
+    Duration::from_secs(amount as u64) / per_second.get()
 }
