@@ -28,6 +28,7 @@ async function start(...command) {
   return JSON.parse((await once(createInterface(server.stdout), 'line'))[0]);
 }
 
+/** Returns calls a second, and microseconds of CPU for each. */
 async function measure(desk, inFlight) {
   const [began, cpuBefore] = [performance.now(), process.cpuUsage()];
   let calls = 0;
@@ -38,8 +39,7 @@ async function measure(desk, inFlight) {
   };
   await Promise.all(Array.from({ length: inFlight }, work));
   const { user, system } = process.cpuUsage(cpuBefore);
-  const rate = Math.round((calls * 1000) / (performance.now() - began));
-  return `${inFlight} in flight: ${rate} calls/s, ${((user + system) / calls).toFixed(1)} us of CPU each`;
+  return [(calls * 1000) / (performance.now() - began), (user + system) / calls];
 }
 
 if (process.argv[2] === 'serve') {
@@ -55,12 +55,14 @@ if (process.argv[2] === 'serve') {
   const site = await start('python3', `${process.env.CHECKOUT}/clients/cluster.py`);
   const port = await start(process.execPath, process.argv[1], 'serve');
   const desks = {
-    'grano in Node': await (await connect()).open(site.carol),
+    Node: await (await connect()).open(site.carol),
     "Cap'n Web": capnWeb(net.connect(port, '127.0.0.1')),
   };
   for (const desk of Object.values(desks)) await measure(desk, 10);
   for (const inFlight of [1, 1, 1, 100, 100, 100]) {
-    for (const [name, desk] of Object.entries(desks)) console.log(`${name},`, await measure(desk, inFlight));
+    for (const [name, desk] of Object.entries(desks)) {
+      console.log(JSON.stringify([name, inFlight, ...(await measure(desk, inFlight))]));
+    }
   }
 }
 process.exit();

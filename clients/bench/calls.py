@@ -39,7 +39,8 @@ def start(servers: ExitStack, *command: str) -> Any:
     return json.loads(servers.enter_context(server).stdout.readline())
 
 
-async def measure(echo: Callable[[], Awaitable[str]], in_flight: int) -> str:
+async def measure(echo: Callable[[], Awaitable[str]], in_flight: int) -> tuple[float, float]:
+    """Returns calls a second, and microseconds of CPU for each."""
     began, cpu_before, calls = time.monotonic(), time.process_time(), 0
 
     async def work() -> None:
@@ -49,8 +50,7 @@ async def measure(echo: Callable[[], Awaitable[str]], in_flight: int) -> str:
             calls += 1
 
     await asyncio.gather(*(work() for _ in range(in_flight)))
-    rate, cpu = calls / (time.monotonic() - began), (time.process_time() - cpu_before) / calls
-    return f"{in_flight} in flight: {rate:.0f} calls/s, {cpu * 1e6:.1f} us of CPU each"
+    return calls / (time.monotonic() - began), (time.process_time() - cpu_before) * 1e6 / calls
 
 
 async def compare() -> None:
@@ -68,8 +68,8 @@ async def compare() -> None:
                 return (await rival.echo(TEXT)).text
 
             for in_flight in [1, 1, 1, 100, 100, 100]:
-                for name, echo in [("grano in Python", ours), ("pycapnp", theirs)]:
-                    print(f"{name},", await measure(echo, in_flight), flush=True)
+                for name, echo in [("Python", ours), ("pycapnp", theirs)]:
+                    print(json.dumps([name, in_flight, *await measure(echo, in_flight)]), flush=True)
 
 
 asyncio.run(capnp.run(serve() if sys.argv[1:] == ["serve"] else compare()))
