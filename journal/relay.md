@@ -44,7 +44,7 @@ These are single runs of unoptimised builds on a loaded machine, so they only st
 | 1 MB to a guest with `bytes_per_second=200000` | 4.9 s, and the relay dropped about 2,200 datagrams |
 | `close` while a relay is dead | 6.8 s, since it waits for that link's lease, as for any dead node's |
 
-The quota is a policer, and on a round trip of under a millisecond the sender loses far more to it than the usual fifth. A short queue at the relay might mend that, and was not tried.
+The quota was a policer, and on a round trip of under a millisecond the sender loses far more to it than the usual fifth. It has since been given [a queue](bugs/relay-quota-underused.md).
 
 ## Losing a relay
 
@@ -78,7 +78,8 @@ Nothing was delivered after a relay's ticket had been revoked or had expired, or
 - A guest whose UDP was blocked attached over TCP, and was told that it could be reached. Attaching now waits for a proved address.
   The transport looks that up only when asked, since a table of all direct links would cost every node something, and the tick would have added up to 100 ms to each client's start.
 - A `grano` node had to advertise an address of its own, so its tickets led to `127.0.0.1` first. When it was not attached, callers heard only that this address had refused.
-- Small quotas are underused on a path of under a millisecond, and still are. On a loaded machine 4 MB took 24 s at 200,000 bytes a second, 500 kB took 37 s at 20,000, and 100 kB took 91 s at 5,000.
+- A `grano` node that no relay had attached said that it was ready. It now fails `/readyz`, even if it also advertises an address, since whoever needs the relay cannot reach it.
+- Small quotas were [underused](bugs/relay-quota-underused.md) on a path of under a millisecond. On a loaded machine 4 MB took 24 s at 200,000 bytes a second, 500 kB took 37 s at 20,000, and 100 kB took 91 s at 5,000.
 
 ## Not built
 

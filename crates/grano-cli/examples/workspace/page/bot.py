@@ -1,4 +1,4 @@
-"""A bot that counts a document's words when a line asks it to. It reads an invitation's link from its input."""
+"""A bot that counts a document's words when a line asks. It reads an invitation's link from its input."""
 
 import asyncio
 import uuid
@@ -31,7 +31,7 @@ async def serve(doc: Editor, run: uuid.UUID) -> None:
 async def main(link: str) -> None:
     run = uuid.uuid4()
     async with grano.connect() as me:
-        kept = me.keep_open(link.rpartition("#")[2])
+        kept = me.keep_open(link.rpartition("#")[2], Editor)
         while True:
             try:
                 await serve(await kept.get(), run)
