@@ -26,7 +26,18 @@ Saved state had to break in any case. For messages we looked for a way out.
 
 So they break, by a compile error that names its cure, and the bytes stay. In this repository the compiler's errors were enough to port all but a handful of types: a script added the derive wherever they pointed.
 
-One mistake cannot be caught. A derive does not see a hand-written `Serialize` beside it, and ignores it. The changelog and the manual say so in bold.
+## A hand-written `Deserialize` beside the derive
+
+The derive does not run one. We first thought that this could not be caught, and warned of it in bold. Then a `Percent` whose `Deserialize` refused anything over 100 reached its method as 200, after an upgrade that did only what the compiler had asked.
+
+| Option | Verdict |
+|---|---|
+| Keep the warning. | A check of a stranger's input, or a `Serialize` that hides a secret, is lost in silence. |
+| Use serde's traits wherever a type has them. | Most such types derive them, and would get back the faults that `Data` removes. |
+| Refuse only hand-written ones. | A derive sees neither the others in its list nor any `impl`, and serde's derive leaves no mark. |
+| **Refuse any type that has either trait, until it says `serde` or `ignore_serde`.** | The macro cannot see an `impl`, but the code that it writes can: an inherent function with the bound hides a trait's function of the same name. It cost 50 marks in this repository. |
+
+A generic type is tried with parameters that have both traits. An `impl` that needs more, such as `T: Ord`, is still missed.
 
 ## Choices within the derive
 

@@ -43,6 +43,7 @@ pub struct Process {
 
 /// The `seq`th message on one handle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Stamp {
     pub handle: Id,
     pub seq: u32,
@@ -50,6 +51,7 @@ pub struct Stamp {
 
 /// A grant or a revocable reference.
 #[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Gate {
     pub id: Id,
     /// A tenant, whose removal closes it too.
@@ -61,6 +63,7 @@ pub struct Gate {
 
 /// What a reference is meant to lead to, and what can cut it off.
 #[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Authority {
     pub object: Id,
     pub is_saved: bool,
@@ -93,6 +96,7 @@ impl Authority {
 
 /// Why a reference does not end with a gate that it came through.
 #[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub enum Mercy {
     Outright,
     FirstContact,
@@ -102,6 +106,7 @@ pub enum Mercy {
 
 /// How a reference came out of a share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub enum Way {
     #[default]
     Direct,
@@ -158,6 +163,7 @@ impl Failure {
 
 /// An object's answer to a message.
 #[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Seen {
     pub stamp: Stamp,
     pub object: Id,
@@ -207,6 +213,7 @@ pub struct Traffic {
 
 /// What a till has taken so far.
 #[derive(Clone, Copy, Debug, Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Tape {
     pub length: usize,
     pub last: Option<Id>,
@@ -214,6 +221,7 @@ pub struct Tape {
 
 /// A way by which a saved object shows its state.
 #[derive(Clone, Copy, Debug, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub enum Outlet {
     Reply,
     Message,
@@ -248,6 +256,7 @@ pub enum TillEvent {
 
 /// How a message goes on a saved reference.
 #[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub enum Manner {
     Post,
     TimedPost,
@@ -256,6 +265,7 @@ pub enum Manner {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Letter {
     pub id: Id,
     pub manner: Manner,
@@ -271,6 +281,7 @@ impl Letter {
 
 /// What a tray has saved.
 #[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Mail {
     pub posted: Vec<Letter>,
     pub returned: Vec<Letter>,

@@ -303,6 +303,7 @@ pub(crate) enum TenantCommand {
 
 /// An object as operators name it.
 #[derive(Args, Clone, grano::Data, serde::Serialize, serde::Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct ObjectName {
     /// The tenant's name, or the start of its key
     pub tenant: String,

@@ -13,6 +13,7 @@ pub(crate) const METHOD: &str = "$describe";
 ///
 /// The text comes from the object's host. `Display` escapes any control characters in it.
 #[derive(Clone, Debug, PartialEq, Eq, Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Description {
     /// The name of the type or trait.
     pub name: String,
@@ -24,6 +25,7 @@ pub struct Description {
 
 /// One method in a [`Description`].
 #[derive(Clone, Debug, PartialEq, Eq, Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct MethodDescription {
     /// The name to call.
     pub name: String,
@@ -37,6 +39,7 @@ pub struct MethodDescription {
 
 /// One parameter in a [`MethodDescription`].
 #[derive(Clone, Debug, PartialEq, Eq, Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct ParamDescription {
     /// Its name.
     pub name: String,

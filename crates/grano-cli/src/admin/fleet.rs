@@ -9,6 +9,7 @@ use crate::failure::Outcome;
 
 /// A node that has not taken a change to the fleet.
 #[derive(grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct Untold {
     pub node: String,
     pub why: String,
@@ -25,6 +26,7 @@ impl Untold {
 
 /// Each node as `KEY@HOST:PORT`.
 #[derive(grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct FleetIds {
     pub seeds: Vec<String>,
     pub nodes: Vec<String>,

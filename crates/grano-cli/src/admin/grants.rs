@@ -11,6 +11,7 @@ use super::host::{Host, PAGE};
 use crate::kinds::Kinds;
 
 #[derive(grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct GrantRow {
     pub id: String,
     pub kind: String,
@@ -50,6 +51,7 @@ impl GrantRow {
 }
 
 #[derive(grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct TreeRow {
     pub depth: usize,
     pub tenant: String,

@@ -13,6 +13,7 @@ const PAGE: usize = 64;
 const LONGEST_ARGUMENTS: usize = 4096;
 
 #[derive(grano::Data, Serialize)]
+#[data(ignore_serde)]
 pub(crate) struct PostRow {
     /// `failed`, `waiting`, or `alarm` for one that waits to be run by its own sender.
     pub state: String,

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct Status {
     pub id: String,
     pub version: String,
@@ -21,6 +22,7 @@ pub(crate) struct Status {
 
 /// Totals since the node started.
 #[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct Counters {
     pub handoffs_given: u64,
     pub handoffs_redeemed: u64,
@@ -43,6 +45,7 @@ pub(crate) struct Counters {
 }
 
 #[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct TenantStatus {
     pub name: String,
     pub key: String,
@@ -58,6 +61,7 @@ pub(crate) struct TenantStatus {
 }
 
 #[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct LinkStatus {
     pub node: String,
     pub address: String,
@@ -73,6 +77,7 @@ pub(crate) struct LinkStatus {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, grano::Data, Serialize, Deserialize,
 )]
 #[serde(rename_all = "lowercase")]
+#[data(ignore_serde)]
 pub(crate) enum LinkState {
     /// Quiet for longer than heartbeats explain.
     Overdue,
@@ -98,6 +103,7 @@ impl LinkState {
 
 /// The node's own ledger, or one that it keeps.
 #[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct LedgerStatus {
     pub home: String,
     pub own: bool,
@@ -115,6 +121,7 @@ pub(crate) struct LedgerStatus {
 
 /// A member of a ledger other than this node.
 #[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct MemberStatus {
     pub key: String,
     pub address: String,
@@ -123,6 +130,7 @@ pub(crate) struct MemberStatus {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct Histogram {
     /// Each bucket's upper bound in seconds, and how many samples were no longer than that.
     pub buckets: Vec<(f64, u64)>,

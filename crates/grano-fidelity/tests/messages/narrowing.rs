@@ -7,6 +7,7 @@ use serde_json::{Value as Json, json};
 
 #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
 #[serde(tag = "type")]
+#[data(ignore_serde)]
 enum Shape {
     Circle { limit: f64, radius: f32 },
 }
@@ -53,6 +54,7 @@ fn it_is_refused_behind_any_number_of_wide_numbers_that_fit() {
 fn it_is_refused_in_an_untagged_or_a_flattened_type() {
     #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
     #[serde(untagged)]
+    #[data(ignore_serde)]
     enum Width {
         Named(String),
         Points(f32),
@@ -107,6 +109,7 @@ fn it_arrives_wherever_it_fits() {
 fn it_arrives_in_a_later_variant_that_reads_numbers_by_hand() {
     #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
     #[serde(untagged)]
+    #[data(ignore_serde)]
     enum Sample {
         Point {
             value: f32,

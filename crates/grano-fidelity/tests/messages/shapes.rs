@@ -16,6 +16,7 @@ use proptest::test_runner::TestRunner;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Unit;
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
@@ -23,6 +24,7 @@ pub struct Unit;
 pub struct Newtype(Option<Box<Newtype>>);
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub enum Shape {
     Unit,
     Marker(Option<Unit>),
@@ -46,6 +48,7 @@ pub enum Shape {
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
 #[serde(tag = "type")]
+#[data(ignore_serde)]
 pub enum Tagged {
     Some {
         inner: Shape,
@@ -57,6 +60,7 @@ pub enum Tagged {
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
 #[serde(tag = "type", content = "content")]
+#[data(ignore_serde)]
 pub enum Adjacent {
     Some(Shape),
     None,
@@ -66,12 +70,14 @@ pub enum Adjacent {
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
 #[serde(untagged)]
+#[data(ignore_serde)]
 pub enum Untagged {
     Number(u8),
     Some { inner: Shape },
 }
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Flattened {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     note: Option<Option<u8>>,
@@ -81,6 +87,7 @@ pub struct Flattened {
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
+#[data(ignore_serde)]
 pub struct Inner {
     inner_shape: Shape,
 }
@@ -94,6 +101,7 @@ pub struct Open {
 }
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Standard {
     time: (Duration, SystemTime),
     ranges: (Range<u8>, RangeInclusive<i8>, Bound<u8>),
@@ -106,6 +114,7 @@ pub struct Standard {
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
 #[serde(transparent)]
+#[data(ignore_serde)]
 pub struct Id<T> {
     number: u32,
     of: PhantomData<T>,
@@ -115,10 +124,12 @@ pub struct Id<T> {
 #[derive(Clone, Debug, Default, PartialEq, Data, Serialize, Deserialize)]
 #[serde(tag = "kind")]
 #[rustfmt::skip]
+#[data(ignore_serde)]
 pub struct Wide<T> { a: T, b: T, c: T, d: T, e: T, f: T, g: T, h: T, i: T, j: T, k: T, l: T, m: T, n: T, o: T, p: T }
 
 /// Serde cannot read 128 bits inside a tagged, untagged or flattened type, so they are beside the shape.
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub struct Sample(Shape, i128, u128);
 
 /// The same ones every time.

@@ -39,6 +39,7 @@ struct Body {
 #[derive(Default)]
 pub struct Options {
     pub serde: bool,
+    ignore_serde: bool,
     version: Option<NonZeroU32>,
     since: Option<NonZeroU32>,
     from: Option<Type>,
@@ -64,11 +65,14 @@ impl Options {
                 };
                 match it.path.require_ident()?.to_string().as_str() {
                     "serde" => options.serde = true,
+                    "ignore_serde" if is_type => options.ignore_serde = true,
                     "version" if is_type => options.version = Some(version()?),
                     "since" if is_type => options.since = Some(version()?),
                     "from" if is_type => options.from = Some(it.value()?.parse()?),
                     _ if is_type => {
-                        return Err(it.error("the options are `serde`, `version`, `since` and `from`"));
+                        return Err(it.error(
+                            "the options are `serde`, `ignore_serde`, `version`, `since` and `from`",
+                        ));
                     }
                     _ => return Err(it.error("the only option here is `#[data(serde)]`")),
                 }
@@ -77,6 +81,9 @@ impl Options {
         }
         if options.since > options.version {
             return Err(Error::new(Span::call_site(), "`since` must be an earlier version: raise `version`"));
+        }
+        if options.serde && options.ignore_serde {
+            return Err(Error::new(Span::call_site(), "say `serde` or `ignore_serde`, and not both"));
         }
         Ok(options)
     }
@@ -151,6 +158,7 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
     };
     let (show, unwritten) = references::show(&it, input, options.serde)?;
     let tracer = references::tracer();
+    let no_serde = (!options.serde && !options.ignore_serde).then(|| refuse_serde(input));
     let versions = versions(options);
     // A generic type's shape is checked where it is used.
     let is_generic = input.generics.params.len() > input.generics.lifetimes().count();
@@ -196,9 +204,26 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
             }
             #field_impls
             #check
+            #no_serde
             #unwritten
         };
     })
+}
+
+/// Fails to compile if the type has one of serde's traits. A generic type is tried with parameters that have both.
+fn refuse_serde(input: &DeriveInput) -> TokenStream {
+    let mut generics = input.generics.clone();
+    for parameter in generics.type_params_mut() {
+        parameter.bounds.push(syn::parse_quote!(__g::serde::Serialize));
+        parameter.bounds.push(syn::parse_quote!(for<'__any> __g::serde::Deserialize<'__any>));
+    }
+    let (name, (parameters, arguments, bounds)) = (&input.ident, generics.split_for_impl());
+    code_at! {name.span()=>
+        fn __refuse_serde #parameters (_: &#name #arguments) #bounds {
+            use __g::serde::unused::{self as __u, Otherwise as _};
+            __u::require((__u::Probe::<#name #arguments>::writing(), __u::Probe::<#name #arguments>::reading()));
+        }
+    }
 }
 
 /// Such a type could recur for ever without reading a byte.

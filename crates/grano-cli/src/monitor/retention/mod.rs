@@ -10,6 +10,7 @@ pub(crate) use self::survey::{Question, survey};
 use crate::output::{short, table};
 
 #[derive(grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct Retention {
     /// How many references were found, in all.
     pub references: u64,
@@ -24,6 +25,7 @@ pub(crate) struct Retention {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, grano::Data, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[data(ignore_serde)]
 pub(crate) enum Place {
     #[default]
     OtherNode,
@@ -32,6 +34,7 @@ pub(crate) enum Place {
 }
 
 #[derive(Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct Holder {
     #[serde(default)]
     pub place: Place,
@@ -53,6 +56,7 @@ pub(crate) struct Holder {
 }
 
 #[derive(grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
 pub(crate) struct HeldObject {
     pub id: String,
     pub tenant: String,

@@ -4,13 +4,14 @@
 
 mod decoder;
 mod encoder;
+pub mod unused;
 
 use std::fmt::Debug;
 use std::ops::{Deref, DerefMut};
 
 use ref_cast::RefCast;
 use serde::de::DeserializeOwned;
-pub use serde::{Deserialize, Serialize};
+pub use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::decoder::Decoder;
 pub use self::encoder::Encoder;

@@ -131,6 +131,7 @@ mod tests {
     use crate::{Node, Peer};
 
     #[derive(grano::Data, serde::Serialize, serde::Deserialize)]
+    #[data(ignore_serde)]
     struct Plan;
 
     #[crate::object]

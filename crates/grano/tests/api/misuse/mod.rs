@@ -58,6 +58,7 @@ fn each_mistake_is_explained_where_it_was_made() {
         "facets.rs",
         "hidden.rs",
         "internals.rs",
+        "own_serde.rs",
         "saved.rs",
         "signatures.rs",
         "types.rs",
