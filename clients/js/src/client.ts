@@ -2,6 +2,7 @@ import { Engine, type Network, type Receive } from './engine.js';
 import { Invalid } from './errors.js';
 import { Objects } from './hosting.js';
 import { DISPOSE, Pending } from './references.js';
+import { Maker, type Stream } from './streams.js';
 import type { Any, Ref, Reply } from './types.js';
 
 const ASYNC_DISPOSE: typeof Symbol.asyncDispose =
@@ -15,6 +16,8 @@ export interface Client extends AsyncDisposable {
   keepOpen<T = Any>(ticket: string): Reconnecting<T>;
   /** Makes a reference to `object`. Whoever holds it can call each of its methods that does not start with `_`. */
   host<T extends object>(object: T): Ref<Omit<T, `_${string}`>>;
+  /** Makes a stream to pass or return. Each item takes a round trip, so send a file in large chunks. */
+  stream<T>(items: Iterable<T> | AsyncIterable<T>): Stream<T>;
   /**
    * Delivers the one-way messages, and then breaks all references to and from this client. It rejects if a one-way
    * message may not have started, and waits up to 45 s for a reference that one needs. Unlike `flush`, it does not
@@ -68,6 +71,7 @@ export async function startClient(
     open: (ticket) => Pending.start(engine, 'Open', () => [ticket]) as never,
     keepOpen: (ticket) => keepOpen(engine, ticket),
     host: (object) => objects.host(engine, object) as never,
+    stream: (items) => objects.host(engine, new Maker(items)) as never,
     close,
     [ASYNC_DISPOSE]: close,
   };

@@ -7,6 +7,14 @@ import type { Ref, Reference } from './types.js';
 
 type Method = (...values: unknown[]) => unknown;
 
+/** An object's method of this name is called once nothing refers to the object. */
+export const FREED = Symbol('freed');
+
+interface Hosted {
+  object: { [FREED]?(): void };
+  methods: Map<string, Method>;
+}
+
 /** A call that a hosted object is serving. */
 export interface Call {
   /** The keys of the peer and the node that sent it, unless that is this client. A caller may act for another. */
@@ -80,13 +88,13 @@ class Serving implements Call {
 }
 
 export class Objects implements Hosting {
-  readonly #objects = new Map<Id, Map<string, Method>>();
+  readonly #objects = new Map<Id, Hosted>();
   readonly #calls = new Map<Id, Serving>();
 
   host(engine: Engine, object: object): Handle {
     const methods = methodsOf(object);
     const id = engine.make('Host', object.constructor?.name ?? 'Object', [...methods.keys()]);
-    this.#objects.set(id, methods);
+    this.#objects.set(id, { object, methods });
     return new Handle(engine, id);
   }
 
@@ -105,7 +113,7 @@ export class Objects implements Hosting {
       if (!wantsReply) queueMicrotask(() => console.error('grano: a one-way message failed:', name, error));
     };
     try {
-      const method = this.#objects.get(object)?.get(name) as Method;
+      const method = this.#objects.get(object)?.methods.get(name) as Method;
       const result = call.run(() => method(...listIn(fromBody(engine, values))));
       if (typeof (result as PromiseLike<unknown> | undefined)?.then === 'function') {
         this.#calls.set(id, call);
@@ -120,8 +128,10 @@ export class Objects implements Hosting {
     this.#calls.get(call)?.controller.abort(why);
   }
 
-  free(object: Id): void {
-    this.#objects.delete(object);
+  free(id: Id): void {
+    const { object } = this.#objects.get(id) ?? {};
+    this.#objects.delete(id);
+    queueMicrotask(() => object?.[FREED]?.());
   }
 }
 

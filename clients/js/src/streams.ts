@@ -1,5 +1,6 @@
-// Reads a stream, which is a reference whose `next` gives a list of items, or null at the end.
+// A stream is a reference whose `next` gives a list of items, or null at the end.
 import { Failed, GranoError, Invalid, Overloaded } from './errors.js';
+import { FREED } from './hosting.js';
 import { release, withOptions } from './operations.js';
 import type { CallOptions, Ref, Reference } from './types.js';
 
@@ -11,6 +12,7 @@ interface Source<T> {
 export type Stream<T> = Ref<Source<T>>;
 
 const PAUSE_MS = 200;
+const TAKEN = 'items of this stream went to another reader, or to a call that was given up';
 
 /** As in `for await (const line of items(doc.follow()))`. It releases the stream when the loop ends. `signal` ends a wait. */
 export async function* items<T = unknown>(
@@ -36,5 +38,37 @@ export async function* items<T = unknown>(
     }
   } finally {
     release(source);
+  }
+}
+
+/** Gives an iterable's items to one reader. */
+export class Maker<T> {
+  readonly #items: AsyncGenerator<T>;
+  #given = 0;
+  /** Why no more can be given. A generator that has thrown would say that it is done. */
+  #obstacle: { error: unknown } | undefined;
+
+  constructor(items: Iterable<T> | AsyncIterable<T>) {
+    this.#items = (async function* () {
+      yield* items;
+    })();
+  }
+
+  async next(seen?: number | null): Promise<T[] | null> {
+    if (this.#obstacle) throw this.#obstacle.error;
+    if ((seen ?? this.#given) !== this.#given) throw new Invalid(TAKEN);
+    this.#obstacle = { error: TAKEN };
+    const { done, value } = await this.#items.next().catch((error: unknown) => {
+      this.#obstacle = { error };
+      throw error;
+    });
+    this.#obstacle = undefined;
+    if (done) return null;
+    this.#given++;
+    return [value];
+  }
+
+  [FREED](): void {
+    this.#items.return(undefined).catch((error) => console.error('grano: a stream failed to close:', error));
   }
 }

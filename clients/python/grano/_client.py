@@ -1,11 +1,13 @@
 import asyncio
-from collections.abc import Generator, Sequence
+from collections.abc import AsyncIterable, Generator, Iterable, Sequence
 from typing import Any, Generic, Self, TypeVar, cast, overload
 
 from ._hosting import Objects
 from ._references import AnyRef, Handle, Ref, ask, start_wait
+from ._streams import Maker, Stream
 
 R = TypeVar("R", bound=Ref)
+T = TypeVar("T")
 
 
 class Reconnecting(Generic[R]):
@@ -59,6 +61,10 @@ class Client:
     def host(self, hosted: object, kind: type[Ref] = AnyRef) -> Ref:
         """Makes a reference to an object. Its holders can call each method that does not start with `_`."""
         return self._objects.host(hosted)
+
+    def stream(self, items: Iterable[T] | AsyncIterable[T]) -> Stream[T]:
+        """Makes a stream to pass or return. Each item takes a round trip, so send a file in large chunks."""
+        return cast(Stream[T], self._objects.host(Maker(items)))
 
     async def close(self) -> None:
         """Delivers the one-way messages, and then breaks all references to and from this client.

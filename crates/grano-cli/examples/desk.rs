@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use grano::{Any, Bytes, Data, Error, ErrorKind, Identity, Ref, Reply, Result, Stream, Unsaved, Value};
+use grano::{Any, Bytes, Data, Error, ErrorKind, Identity, Ref, Reply, Result, Stream, This, Unsaved, Value};
 
 #[derive(Default, Data)]
 struct Desk {
@@ -39,6 +39,14 @@ impl Desk {
 
     pub fn count(&self, to: u32) -> Stream<u32> {
         Stream::iter(0..to)
+    }
+
+    pub async fn join(_: &This<Self>, mut chunks: Stream<Bytes>) -> Result<Bytes> {
+        let mut whole = Vec::new();
+        while let Some(chunk) = chunks.next().await? {
+            whole.extend(chunk);
+        }
+        Ok(whole.into())
     }
 
     pub fn put(&mut self, name: String, item: Ref<Any>) {
