@@ -71,7 +71,7 @@ pub enum Item<H: Host> {
 pub struct Spot {
     pub line: Line,
     pub number: u64,
-    is_message: bool,
+    pub is_message: bool,
     serial: u64,
 }
 

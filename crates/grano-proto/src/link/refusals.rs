@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use crate::link::lines::Line;
 use crate::session::Parties;
 
 #[derive(Default)]
@@ -12,6 +13,8 @@ pub struct Refusals {
     unheard: BTreeSet<(Parties, u64)>,
     /// The same, in the order of the batches that tell of them.
     batches: VecDeque<(u64, Parties, u64)>,
+    /// Those whose first item is a barrier that waits for one of these.
+    pub waiting_lines: BTreeSet<Line>,
 }
 
 impl Refusals {

@@ -7,7 +7,7 @@ use grano_wire::{After, Barrier, Error, Result, Time};
 
 use crate::accounts::Resource;
 use crate::host::{Hand, Host};
-use crate::ids::Lane;
+use crate::ids::{Lane, SessionSlot};
 use crate::link::chores::Chore;
 use crate::link::lines::{Arrived, Item, Line, Passing, Spot};
 use crate::link::state::Link;
@@ -33,7 +33,9 @@ impl<H: Host> Link<H> {
     pub(crate) fn pass_barrier(&mut self, lane: Lane, barrier: Barrier, to: Hand) -> Result<bool> {
         let session = &self.sessions[lane.session];
         let first = self.parked.first(Line::Object(lane));
-        if self.arrivals.has_passed(barrier.after) && first.is_none_or(|(it, _)| it.number >= barrier.number)
+        if self.arrivals.has_passed(barrier.after)
+            && first.is_none_or(|(it, _)| it.number >= barrier.number)
+            && !self.covers_unheard_refusal(lane.session, barrier.number)
         {
             self.let_in(lane, barrier.number, to);
             Ok(true)
@@ -42,6 +44,12 @@ impl<H: Host> Link<H> {
         } else {
             Err(barrier_failed())
         }
+    }
+
+    /// Until the giver has heard, or her session has broken, a refused call is one that her recipient may not pass.
+    fn covers_unheard_refusal(&self, s: SessionSlot, barrier: u64) -> bool {
+        let session = &self.sessions[s];
+        self.refusals.precede(session.parties, barrier) && session.is_live() && self.is_open()
     }
 
     /// The recipient is behind the lane's messages up to that number.
@@ -124,6 +132,10 @@ impl<H: Host> Link<H> {
         if !self.arrivals.has_passed(after) {
             self.parked.block(line, after);
             return None;
+        } else if !spot.is_message && self.covers_unheard_refusal(s, spot.number) {
+            mark("a recipient waited for his giver to hear of a refusal");
+            self.refusals.waiting_lines.insert(line);
+            return None;
         }
         let mut adopted = None;
         if let Line::Answer { question, .. } = line {
@@ -146,15 +158,26 @@ impl<H: Host> Link<H> {
                 }
                 self.consume(&receipt);
             }
-            (_, Item::Barrier(Passing { cap, arrival, recipient, .. }), _) => {
-                let object = H::object_id(&cap).expect("a barrier is for an object");
-                self.let_in(Lane { session: s, object }, spot.number, recipient.hand());
-                self.remove_row(s, Resource::Promises);
-                let result = self.cross(cap, arrival);
-                self.give(recipient, result);
-            }
+            (_, Item::Barrier(passing), _) => self.open_barrier(spot, passing),
         }
         Some(())
+    }
+
+    fn open_barrier(&mut self, spot: Spot, Passing { cap, arrival, recipient, .. }: Passing<H>) {
+        let (session, object) =
+            (spot.line.session(), H::object_id(&cap).expect("a barrier is for an object"));
+        self.let_in(Lane { session, object }, spot.number, recipient.hand());
+        self.remove_row(session, Resource::Promises);
+        let result = self.cross(cap, arrival);
+        self.give(recipient, result);
+    }
+
+    /// Moves on whatever waited for the other side to hear of a refusal.
+    #[cold]
+    pub(crate) fn go_on_after_refusals(&mut self) {
+        self.lines.extend(std::mem::take(&mut self.refusals.waiting_lines));
+        self.settle();
+        self.resume_choked();
     }
 
     /// Fails the barriers that have waited too long.
@@ -168,8 +191,13 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn abandon_parked(&mut self, spot: Spot) {
+        let lacks_nothing = |(first, after)| first == spot && self.arrivals.has_passed(after);
+        let is_freed_by_break = !self.sessions[spot.line.session()].is_live()
+            && !spot.is_message
+            && self.parked.first(spot.line).is_some_and(lacks_nothing);
         match self.parked.remove(spot) {
             Item::Message(message) => self.consume(&message.receipt),
+            Item::Barrier(passing) if is_freed_by_break => self.open_barrier(spot, passing),
             Item::Barrier(passing) => {
                 self.remove_row(spot.line.session(), Resource::Promises);
                 self.give(passing.recipient, Err(barrier_failed()));

@@ -133,7 +133,7 @@ impl<H: Host> Link<H> {
             self.want_flush(Urgency::Plenty);
         }
         if self.refusals.acknowledge(self.log.acknowledged) {
-            self.resume_choked();
+            self.go_on_after_refusals();
         }
         if was_congested && !self.is_congested() {
             self.resume_choked();

@@ -163,3 +163,44 @@ fn no_message_passes_a_shed_call_while_the_host_sheds_many_others() {
     assert_eq!(ready(&mut shed).unwrap().unwrap_err().kind(), ErrorKind::Overloaded);
     assert_eq!(net.shelf(HOST).notes, [2]);
 }
+
+/// The giver's call is shed, and she shares its object. The recipient's call reaches the host before she has heard.
+fn share_behind_a_shed_call(net: &mut Net) -> Reply {
+    let (doc, recipient) = (net.ask(GATEWAY, HOST, "new"), net.ask(GATEWAY, THIRD, "new"));
+    let _link = net.ask(THIRD, HOST, "new");
+    let _queued = jam(net, &doc);
+    let shed = doc.call(note(1));
+    recipient.send(Payload { caps: [doc].into_iter().collect(), ..Payload::call("keep") }).unwrap();
+    carry(net, GATEWAY, HOST);
+    carry(net, GATEWAY, THIRD);
+    net.run();
+    let copy = net.shelf(THIRD).references.pop().unwrap();
+    copy.send(note(2)).unwrap();
+    for _ in 0..5 {
+        carry(net, THIRD, HOST);
+        carry(net, HOST, THIRD);
+        net.run();
+    }
+    assert_eq!(net.shelf(HOST).notes, [], "the recipient ran before his giver could know of the gap");
+    shed
+}
+
+#[test]
+fn no_recipient_passes_a_shed_call_until_its_sender_has_heard() {
+    let mut net = with_small_inboxes();
+    let mut shed = share_behind_a_shed_call(&mut net);
+    net.flow();
+    assert_eq!(ready(&mut shed).unwrap().unwrap_err().kind(), ErrorKind::Overloaded);
+    assert_eq!(net.shelf(HOST).notes, [2]);
+}
+
+#[test]
+fn a_recipient_outlasts_a_giver_who_never_hears_of_her_shed_call() {
+    let mut net = with_small_inboxes();
+    let _shed = share_behind_a_shed_call(&mut net);
+    net.muted = Some(GATEWAY);
+    net.wait(Duration::from_secs(9));
+    assert_eq!(net.shelf(HOST).notes, []);
+    net.wait(Duration::from_secs(2));
+    assert_eq!(net.shelf(HOST).notes, [2]);
+}
