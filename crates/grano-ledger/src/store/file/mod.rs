@@ -4,6 +4,7 @@ mod count;
 mod fault;
 mod journal;
 mod key_list;
+mod pauses;
 mod recover;
 pub(crate) mod remains;
 mod tables;
@@ -310,6 +311,36 @@ mod tests {
         let journals = files.filter(|file| file.path().extension().is_some_and(|it| it == "jnl"));
         let bytes: u64 = journals.flat_map(|journal| journal.metadata()).map(|it| it.len()).sum();
         assert!(bytes < 220 << 20, "the journals hold {bytes} bytes");
+        store.close();
+    }
+
+    #[test]
+    fn removed_records_give_their_disk_back_with_no_further_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let store: &dyn Store = &FileStore::open(folder.path(), OnDamage::Fail).unwrap();
+        let value = |key: u16| {
+            let mut value = vec![0; 64 << 10];
+            fastrand::Rng::with_seed(key.into()).fill(&mut value);
+            value
+        };
+        let (name, is_kept) = (|key: u16| [b"key", &key.to_be_bytes()[..]].concat(), |key| key % 32 == 0);
+        (0..2400).for_each(|key| drop(store.write(vec![(name(key), Some(value(key)))], Until::Visible)));
+        store.write_blocking(Vec::new()).unwrap();
+        let tables = folder.path().join("ledger/keyspaces/1/tables");
+        let await_size = |sizes: std::ops::Range<u64>| {
+            let size =
+                || std::fs::read_dir(&tables).unwrap().flat_map(|it| it?.metadata()).map(|it| it.len());
+            let is_reached = (0..1200).any(|_| {
+                thread::sleep(std::time::Duration::from_millis(100));
+                sizes.contains(&size().sum())
+            });
+            assert!(is_reached, "the tables take {} bytes", size().sum::<u64>());
+        };
+        await_size(100 << 20..u64::MAX);
+        let removals = (0..2400).filter(|&key| !is_kept(key)).map(|key| (name(key), None));
+        store.write_blocking(removals.collect()).unwrap();
+        await_size(0..10 << 20);
+        assert!((0..2400).all(|key| store.get(&name(key)).unwrap() == is_kept(key).then(|| value(key))));
         store.close();
     }
 

@@ -151,7 +151,7 @@ fn read_table(path: &Path, list: &KeyList, take: Take<'_>) -> Result<(), Fault> 
 }
 
 /// The last key of each block, by its offset. `None` if the index is damaged, or is in several blocks.
-fn last_keys(table: &Table, file: &mut BufReader<File>) -> Option<BTreeMap<u64, UserKey>> {
+pub(super) fn last_keys(table: &Table, file: &mut BufReader<File>) -> Option<BTreeMap<u64, UserKey>> {
     file.seek(SeekFrom::Start(*table.regions.tli.offset())).ok().filter(|_| table.regions.index.is_none())?;
     let index = IndexBlock::new(Block::from_reader(file, table.metadata.index_block_compression).ok()?);
     let handles = index.iter().map(|handle| handle.materialize(index.as_slice()));

@@ -4,7 +4,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
-    ops::{Range, RangeBounds},
+    ops::Range,
     os::unix::fs::{FileExt, symlink},
     path::{Path, PathBuf},
     sync::{
@@ -20,13 +20,23 @@ use lsm_tree::{
         BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
         RestartIntervalPolicy,
     },
+    table::filter::standard_bloom,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{fault::Fault, journal::Record, key_list::KeyList};
+use super::{
+    fault::Fault,
+    journal::Record,
+    key_list::KeyList,
+    pauses::{Pause, Pauses},
+    remains::last_keys,
+};
 use crate::{folder::write_atomically, store::Visit};
 
 const CACHE_BYTES: u64 = 16 << 20;
+const TABLE_BYTES: u64 = 64 << 20;
+/// Enough to tell a share of the tables to within 2%.
+const SAMPLES: u64 = 1024;
 /// Names the manifest, which lists the tables.
 const CURRENT: &str = "current";
 pub(super) const TABLES: &str = "tables";
@@ -36,6 +46,7 @@ const NEWEST: SeqNo = SeqNo::MAX;
 pub(super) struct Tables {
     path: PathBuf,
     tree: AnyTree,
+    pauses: Arc<Pauses>,
     /// The sequence number after that of the last whole write.
     next_seqno: AtomicU64,
 }
@@ -46,6 +57,7 @@ impl Tables {
         let filters =
             [BloomConstructionPolicy::FalsePositiveRate(0.0001), BloomConstructionPolicy::BitsPerKey(10.0)];
         let compression = [CompressionType::None, CompressionType::None, CompressionType::Lz4];
+        let pauses = Arc::<Pauses>::default();
         let tree = Config::new(path, Default::default(), Default::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
             // Every table stays open, so that no read needs a free descriptor.
@@ -58,9 +70,10 @@ impl Tables {
             .index_block_pinning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PinningPolicy::all(false))
             .index_block_partitioning_policy(PinningPolicy::all(false))
+            .with_compaction_filter_factory(Some(pauses.clone()))
             .open()?;
         let next_seqno = tree.get_highest_persisted_seqno().map_or(1, |seqno| seqno + 1).into();
-        Ok(Self { path: path.to_owned(), tree, next_seqno })
+        Ok(Self { path: path.to_owned(), tree, pauses, next_seqno })
     }
 
     /// Opens the tree through links in the new folder `scratch`, so that its own files stay as they are.
@@ -131,11 +144,44 @@ impl Tables {
         self.tree.l0_run_count()
     }
 
-    /// Merges some tables, and says whether there were any to merge.
-    pub(super) fn compact(&self) -> Result<bool, Fault> {
+    /// Merges some tables or all, and says whether there were any to merge.
+    pub(super) fn compact(&self, is_whole: bool, pause: Pause) -> Result<bool, Fault> {
         let before = self.tree.current_version().id();
-        self.tree.compact(Arc::new(Leveled::default()), NEWEST)?;
+        self.pauses.replace(Some(pause));
+        scopeguard::defer!(drop(self.pauses.replace(None)));
+        match is_whole {
+            true => self.tree.major_compact(TABLE_BYTES, NEWEST)?,
+            false => self.tree.compact(Arc::new(Leveled::default()), NEWEST)?,
+        }
         Ok(self.tree.current_version().id() != before)
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.tree.disk_space()
+    }
+
+    /// About how many of those are of records that have since been removed or replaced.
+    pub(super) fn outdated_bytes(&self) -> Result<u64, Fault> {
+        let (version, latest) = (self.tree.current_version(), self.tree.active_memtable());
+        let (newest_first, step) = (Vec::from_iter(version.iter_tables()), self.bytes() / SAMPLES);
+        let (mut outdated, mut passed) = (0, 0);
+        for (age, table) in newest_first.iter().enumerate() {
+            let blocks = last_keys(table, &mut BufReader::new(File::open(&*table.path)?)).unwrap_or_default();
+            let ends = blocks.keys().skip(1).copied().chain([*table.regions.tli.offset()]);
+            for ((start, key), end) in blocks.iter().zip(ends) {
+                passed += end.saturating_sub(*start);
+                if passed < step {
+                    continue;
+                }
+                let hash = standard_bloom::Builder::get_hash(key);
+                let newer = newest_first[..age].iter().find_map(|it| it.get(key, NEWEST, hash).transpose());
+                if newer.transpose()?.or_else(|| latest.get(key, NEWEST)).is_some() {
+                    outdated += passed;
+                }
+                passed = 0;
+            }
+        }
+        Ok(outdated)
     }
 
     /// Takes back what a failed flush or compaction left on the disk, so that it can be tried again.
@@ -161,11 +207,16 @@ impl Tables {
         self.tree.current_version().iter_tables().map(|table| table.id() + 1).max().unwrap_or(0)
     }
 
-    /// Sees that the tables with these ids have their lists of keys, and that no list outlives its table.
-    pub(super) fn list_keys(&self, ids: impl RangeBounds<u64>) -> Result<(), Fault> {
+    /// The lowest id of a table that is `from` or more.
+    pub(super) fn first_id(&self, from: u64) -> Option<u64> {
+        self.tree.current_version().iter_tables().map(Table::id).filter(|&id| id >= from).min()
+    }
+
+    /// Sees that the table with this id has its list of keys, and that no list outlives its table.
+    pub(super) fn list_keys(&self, id: Option<u64>) -> Result<(), Fault> {
         let version = self.tree.current_version();
         KeyList::keep_only(&self.path, version.iter_tables())?;
-        let mut tables = version.iter_tables().filter(|table| ids.contains(&table.id()));
+        let mut tables = version.iter_tables().filter(|table| Some(table.id()) == id);
         tables.try_for_each(|table| KeyList::ensure(&self.path, table))
     }
 

@@ -1,14 +1,17 @@
 //! The store's background work: flushing writes to tables, merging tables, listing their keys, and checking them.
+//!
+//! One thread does it all, so that a failed change can be taken back. A merge pauses for the flushes.
 
 use std::{
     fs::{self, File},
-    ops::RangeBounds,
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
-use super::{fault::Fault, journal, tables::Tables, writer::Writer};
+use parking_lot::Mutex;
+
+use super::{fault::Fault, journal, writer::Writer};
 
 /// Held so that the work can go on when sockets have taken every other descriptor.
 const SPARE_DESCRIPTORS: usize = 16;
@@ -20,15 +23,59 @@ const MAX_UNMERGED: usize = 64;
 const VERIFY_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// Verifying rests this many times as long as it works.
 const VERIFY_REST: u32 = 19;
+/// How often it looks whether outdated records take this much, and this share of the tables. It then merges them all.
+const RECLAIM_EVERY: Duration = Duration::from_secs(10);
+const RECLAIM_BYTES: u64 = 8 << 20;
+const RECLAIM_ONE_IN: u64 = 5;
+/// That rests this many times as long as it works.
+const RECLAIM_REST: u32 = 9;
+
+#[derive(Default)]
+struct Flusher {
+    /// A flush is under way, of the writes before this journal.
+    flushing: Option<u64>,
+    /// Present once a merge has been given up, with the fault of a flush if that is why.
+    interruption: Option<Result<(), Fault>>,
+}
+
+impl Flusher {
+    fn flush(&mut self, writer: &Writer) -> Result<(), Fault> {
+        let flushing = || {
+            let next = self.flushing.map_or_else(|| writer.seal(), Ok)?;
+            self.flushing = Some(next);
+            writer.tables.flush()?;
+            let store = &writer.health.path;
+            for id in journal::list(store)?.into_iter().filter(|&id| id < next) {
+                fs::remove_file(journal::path(store, id))?;
+            }
+            self.flushing = None;
+            Ok(())
+        };
+        Fault::catch(flushing).map_err(Fault::of_writing)
+    }
+
+    /// Returns whether the merge should go on.
+    fn pause(&mut self, writer: &Writer, is_whole: bool) -> bool {
+        let is_crowded = writer.tables.unmerged() >= MAX_UNMERGED;
+        if !writer.is_running() || is_whole && is_crowded {
+            self.interruption = Some(Ok(()));
+        } else if writer.needs_flush() && !is_crowded {
+            self.interruption = self.flush(writer).err().map(Err);
+        }
+        self.interruption.is_none()
+    }
+}
 
 pub(super) struct Upkeep {
     writer: Arc<Writer>,
     spare: Vec<File>,
-    /// A flush is under way, of the writes before this journal.
-    flushing: Option<u64>,
+    flusher: Arc<Mutex<Flusher>>,
     /// A flush or a compaction failed, and its files have not been cleared away.
     unfinished: bool,
     compact_at: Instant,
+    reclaim_at: Instant,
+    /// The bytes of outdated records at the last look, and how far the writes and the tables had got by then.
+    outdated: (u64, [u64; 2]),
     verify_at: Instant,
     verify_from: u64,
     /// Tables from this id on are new, and their keys are yet to be listed.
@@ -42,9 +89,11 @@ impl Upkeep {
             list_from: writer.tables.next_id(),
             writer,
             spare: Vec::new(),
-            flushing: None,
+            flusher: Arc::default(),
             unfinished: false,
             compact_at: now,
+            reclaim_at: now + RECLAIM_EVERY,
+            outdated: Default::default(),
             verify_at: now,
             verify_from: 0,
         };
@@ -78,54 +127,95 @@ impl Upkeep {
 
     /// Does a little of each kind of work that is due, and returns when more will be.
     fn step(&mut self) -> Result<Instant, Fault> {
+        self.flusher.lock().interruption.take().transpose()?;
         self.clear_away().map_err(Fault::of_writing)?;
         if self.writer.tables.unmerged() >= MAX_UNMERGED {
-            self.merge()?;
+            self.merge(false)?;
         }
-        if self.flushing.is_some() || self.writer.needs_flush() {
-            Fault::catch(|| self.flush()).map_err(Fault::of_writing)?;
+        if self.flusher.lock().flushing.is_some() || self.writer.needs_flush() {
+            self.flush()?;
         }
         let now = Instant::now();
         let merged = now >= self.compact_at && self.compact()?;
-        let next_id = self.writer.tables.next_id();
-        if merged || next_id > self.list_from {
-            self.list_keys(self.list_from..)?;
-            self.list_from = next_id.max(self.list_from);
+        if now >= self.reclaim_at && !self.unfinished {
+            self.reclaim()?;
+        }
+        // One at a time, so that no flush waits for long.
+        while let Some(id) = self.writer.tables.first_id(self.list_from) {
+            self.list_keys(Some(id))?;
+            self.list_from = id + 1;
+            if self.writer.needs_flush() {
+                break;
+            }
+        }
+        if merged {
+            self.list_keys(None)?;
         }
         if now >= self.verify_at {
             self.verify()?;
         }
         Ok(match self.compact_at {
             _ if merged || self.unfinished || self.writer.needs_flush() => now,
-            retry if retry > now => retry.min(self.verify_at),
-            _ => self.verify_at,
+            retry if retry > now => retry.min(self.verify_at).min(self.reclaim_at),
+            _ => self.verify_at.min(self.reclaim_at),
         })
     }
 
     fn flush(&mut self) -> Result<(), Fault> {
-        let next = self.flushing.map_or_else(|| self.writer.seal(), Ok)?;
-        self.flushing = Some(next);
-        self.change(Tables::flush)?;
-        let store = &self.writer.health.path;
-        for id in journal::list(store)?.into_iter().filter(|&id| id < next) {
-            fs::remove_file(journal::path(store, id))?;
-        }
-        self.flushing = None;
+        self.unfinished = true;
+        self.flusher.lock().flush(&self.writer)?;
+        self.unfinished = false;
         Ok(())
     }
 
     /// A compaction both reads and writes, so only a check of the tables shows which of the two failed.
-    fn merge(&mut self) -> Result<bool, Fault> {
-        self.change(Tables::compact).or_else(|fault| {
-            if matches!(fault, Fault::Damaged(_)) {
-                self.writer.tables.verify_all()?;
+    fn merge(&mut self, is_whole: bool) -> Result<bool, Fault> {
+        let (flusher, writer) = (self.flusher.clone(), self.writer.clone());
+        self.unfinished = true;
+        match self.writer.tables.compact(is_whole, Box::new(move || flusher.lock().pause(&writer, is_whole)))
+        {
+            Ok(merged) => {
+                self.unfinished = false;
+                Ok(merged)
             }
-            Err(fault.of_writing())
-        })
+            Err(_) if self.flusher.lock().interruption.is_some() => Ok(false),
+            Err(fault @ Fault::Damaged(_)) => self.writer.tables.verify_all().and(Err(fault.of_writing())),
+            Err(fault) => Err(fault),
+        }
+    }
+
+    /// Ordinary merges come only with new writes, and may never reach what has been removed.
+    fn reclaim(&mut self) -> Result<(), Fault> {
+        const FAILURE: &str = "the ledger cannot give back the disk that removed records take";
+        let (start, writer) = (Instant::now(), self.writer.clone());
+        self.reclaim_at = start + RECLAIM_EVERY;
+        let (earlier, all) = (self.outdated.0, writer.tables.bytes());
+        let progress = [writer.tables.next_seqno(), all];
+        // Damage is for the check of the tables to report.
+        if progress != self.outdated.1 {
+            self.outdated =
+                Fault::catch(|| Ok((writer.tables.outdated_bytes()?, progress))).unwrap_or_default();
+        }
+        let outdated = self.outdated.0;
+        let has_settled = outdated <= earlier + earlier / 20;
+        // A full disk would stop the journal too.
+        let has_room = |disk: rustix::fs::StatVfs| disk.f_bavail * disk.f_frsize / 2 > all - outdated;
+        if has_settled
+            && outdated >= RECLAIM_BYTES.max(all / RECLAIM_ONE_IN)
+            && rustix::fs::statvfs(&writer.health.path).is_ok_and(has_room)
+        {
+            self.flush()?;
+            if !self.merge(true).or_else(|fault| self.bear(fault, FAILURE).map(|()| false))? {
+                self.reclaim_at += RETRY_COMPACTION;
+            }
+            self.list_keys(None)?;
+        }
+        self.reclaim_at += start.elapsed() * RECLAIM_REST;
+        Ok(())
     }
 
     fn compact(&mut self) -> Result<bool, Fault> {
-        self.merge().or_else(|fault| {
+        self.merge(false).or_else(|fault| {
             self.bear(fault, "the ledger cannot compact its tables, and will stop if that goes on")?;
             self.compact_at = Instant::now() + RETRY_COMPACTION;
             Ok(false)
@@ -139,7 +229,7 @@ impl Upkeep {
         })?;
         if let Some(id) = verified {
             // A crash or an earlier release may have left it without a list.
-            self.list_keys(id..=id)?;
+            self.list_keys(Some(id))?;
         }
         (self.verify_from, self.verify_at) = match verified {
             Some(id) => (id + 1, Instant::now() + start.elapsed() * VERIFY_REST),
@@ -148,8 +238,8 @@ impl Upkeep {
         Ok(())
     }
 
-    fn list_keys(&self, ids: impl RangeBounds<u64>) -> Result<(), Fault> {
-        Fault::catch(|| self.writer.tables.list_keys(ids)).or_else(|fault| {
+    fn list_keys(&self, id: Option<u64>) -> Result<(), Fault> {
+        Fault::catch(|| self.writer.tables.list_keys(id)).or_else(|fault| {
             self.bear(fault.of_writing(), "the ledger cannot list a table's keys, which a salvage would need")
         })
     }
@@ -163,13 +253,6 @@ impl Upkeep {
         }
         tracing::error!(why = fault.describe(&health.path), "{message}");
         Ok(())
-    }
-
-    fn change<T>(&mut self, change: fn(&Tables) -> Result<T, Fault>) -> Result<T, Fault> {
-        self.unfinished = true;
-        let result = change(&self.writer.tables)?;
-        self.unfinished = false;
-        Ok(result)
     }
 
     fn clear_away(&mut self) -> Result<(), Fault> {
