@@ -4,7 +4,8 @@ import { copyFileSync } from 'node:fs';
 
 const build =
   'rustc --locked -p grano-client --crate-type cdylib --profile wasm --target wasm32-unknown-unknown';
-const cargo = spawnSync('cargo', [...build.split(' '), '--message-format=json-render-diagnostics'], {
+const options = '--message-format=json-render-diagnostics -- -C link-arg=--compress-relocations';
+const cargo = spawnSync('cargo', `${build} ${options}`.split(' '), {
   encoding: 'utf8',
   stdio: ['ignore', 'pipe', 'inherit'],
 });
