@@ -78,7 +78,14 @@ Room now goes to the earliest request that has anything to send. Failing the req
 
 With keepers 140 ms away, a home was cut off for 4 s during a save of 4 MiB. It then renewed no lease for 6 s more, gave its leadership up, and began another. That happened in five cuts of eight, and in none of five before the window. No keeper served.
 
-The first guess was that the write, proposed again after the election, delayed the winner's first entry. Holding it back changed nothing, in four cuts of four. The simulation does not show the fault either, and it has no transport.
-So the likely cause is that heartbeats wait behind megabytes that were sealed before the cut, while the transport starts slowly again. That is not confirmed.
+Two guesses were wrong. One was that the write, proposed again after the election, delayed the winner's first entry: holding it back changed nothing (`fb88a22d`). The other was that heartbeats waited
+behind megabytes while the transport started slowly. Counting bytes on the path showed that it had caught up after 1.25 s, and that the whole save then crossed once more, at 1 MB/s.
+The simulation had missed it because its paths had no limit. At 4 Mbit/s it showed three causes, one behind the other.
 
-`fb88a22d` has an attempt that failed.
+| Cause | Fix | With it |
+|---|---|---|
+| The old term's request was sent to its end, and the new term's first entry waited behind it. | A request ends with its term. | Real processes kept the ledger in six cuts of six, against one of three. |
+| A home that wins with the write still in its log must copy that before an entry of its term commits, and only that renewed the lease. This is older than the window. | Every member's word that its log has no other beginning also renews it. A majority's would not do, since a keeper that was cut off could still commit its own. | No leadership ran out. |
+| A heartbeat from the outage timed out 8 s later and reset the pace, which then took its own queue for the path. The window grew until a keeper took over. | That failure is ignored once a later message has been answered. | 48 seeds of 48. |
+
+The save still takes about 7 s after such an outage, since the window stays at one part of 256 KiB for every two round trips.

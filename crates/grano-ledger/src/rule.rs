@@ -20,6 +20,8 @@ pub(crate) enum Rule {
     WaitOutLease,
     /// A leadership ends when another has begun, and its writes then count for nothing.
     FenceLeadership,
+    /// Until an entry of its term commits, a leader renews its lease only if no member holds another beginning.
+    NoOpenBeginning,
     /// Records from a backup are marked stale unless another member vouches for them.
     MarkStale,
     /// Members that are silent, empty or doubted vouch for nothing.

@@ -82,11 +82,14 @@ pub(crate) enum Request {
 }
 
 impl Request {
-    /// Whether it carries records, or must not pass one that does.
-    pub(crate) fn takes_turn(&self) -> bool {
+    /// Its term, if it carries records or must not pass one that does.
+    pub(crate) fn turn_in_term(&self) -> Option<u64> {
         match self {
-            Self::Append { request, follows, .. } => *follows || !request.entries.is_empty(),
-            other => matches!(other, Self::Snapshot(_)),
+            Self::Append { request, follows, .. } if *follows || !request.entries.is_empty() => {
+                Some(request.vote.leader_id.term)
+            }
+            Self::Snapshot(piece) => Some(piece.vote.leader_id.term),
+            _ => None,
         }
     }
 }
@@ -151,6 +154,8 @@ pub(crate) struct Stance {
     /// It would serve if it were handed the group.
     pub willing: bool,
     pub is_in_step: bool,
+    /// Its log has the beginning of a leadership that it has not applied.
+    pub may_begin: bool,
     /// The home has called it within a lease.
     pub hears_home: bool,
     /// For how long it is sure that the home has not.

@@ -12,7 +12,7 @@ use super::{Group, State, hand_over::Trial};
 use crate::{
     Error, Leadership, MemberId,
     leadership::superseded,
-    raft::{self, Command, Holder, Outcome, Raft},
+    raft::{self, Command, Holder, Membership, Outcome, Raft},
     rule::Rule,
     time::{GIVE_UP, LEASE, LEASE_WAIT, TAKEOVER, Time, ms},
     wire::Stance,
@@ -208,12 +208,27 @@ impl Group {
         contacts.iter().map(|&(_, time)| time).filter(|&time| since(time)).max()
     }
 
-    /// Only after applying an entry of its own term does a leader know that nobody else has begun.
+    /// Whether the leader of `term` has applied every beginning of an earlier term that can ever commit.
+    ///
+    /// An entry of its own shows that, but may wait behind a large write. So does the word of every member.
+    fn knows_who_has_begun(&self, term: u64) -> bool {
+        let applied = self.machine.applied();
+        let has_none = |id| {
+            id == self.me()
+                || self.state.lock().acks.get(&id).is_some_and(|it| it.term == term && !it.stance.may_begin)
+        };
+        let have_none =
+            |members: Membership| *members.log_id() <= applied && members.voter_ids().all(has_none);
+        raft::term_of(applied) == term
+            || !Rule::NoOpenBeginning.holds()
+            || !self.log.has_beginning_after(applied) && have_none(self.membership())
+    }
+
     fn renew_lease(&self) {
         if let Some(leadership) = self.leadership()
             && leadership.lease() < self.host.now() + LEASE - RENEWAL_STEP
             && let Some(term) = self.leading_term()
-            && raft::term_of(self.machine.applied()) == term
+            && self.knows_who_has_begun(term)
             && self.is_current(&leadership)
             && let Some(contact) = self.quorum_contact(term)
         {

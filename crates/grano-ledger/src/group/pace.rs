@@ -109,7 +109,11 @@ impl Flight {
     }
 
     pub(super) fn failed(self) {
-        *self.path.pace.lock() = Pace::default();
+        let mut pace = self.path.pace.lock();
+        // A heartbeat may time out long after its outage. A fresh start would then take our own queue for the path.
+        if self.size > 0 || self.sent >= pace.answered {
+            *pace = Pace::default();
+        }
     }
 }
 
@@ -127,6 +131,8 @@ struct Pace {
     /// What the latest answer has shown, and when. A steady flow falls back on that, and does not start again.
     latest: (usize, Time),
     round_trip: Duration,
+    /// When the latest message that has been answered was sent.
+    answered: Time,
 }
 
 impl Default for Pace {
@@ -136,6 +142,7 @@ impl Default for Pace {
             measured: Time::ZERO,
             latest: (0, Time::ZERO),
             round_trip: Duration::MAX,
+            answered: Time::ZERO,
         }
     }
 }
@@ -149,6 +156,7 @@ impl Pace {
     /// Any but an inner part may have waited for the member's disk, so it can show only that the path is fast.
     fn measure(&mut self, load: usize, is_inner: bool, sent: Time, now: Time) {
         self.round_trip = self.round_trip.min(now - sent);
+        self.answered = self.answered.max(sent);
         let added = now - sent - self.round_trip;
         let fits = |time: Duration| (load as f64 * time.div_duration_f64(added.max(AIM / 4))) as usize;
         let window =

@@ -56,23 +56,28 @@ impl Arriving {
 }
 
 impl Group {
-    /// Requests that are sent `in_turn` leave in the order in which they are first polled.
+    /// Requests with a `term` leave in the order in which they are first polled.
+    ///
+    /// They are given up once it has ended. The next term's first entry waits behind them, and the lease for that.
     pub(super) async fn send(
         &self,
         to: &Member,
         request: Vec<u8>,
-        in_turn: bool,
+        term: Option<u64>,
         timeout: Duration,
     ) -> Reply {
         let path = self.parts.paths.lock().entry(to.id).or_default().clone();
-        if !in_turn {
+        let Some(term) = term else {
             return self.exchange(to, request, path.pass(self.host.now()), timeout).await?;
-        }
+        };
         let turn = path.queue();
         let transfer = self.parts.first_transfer.wrapping_add(turn.number);
         let (total, whole) = (request.len(), Bytes::from(request));
         let (mut unsent, mut answers) = (VecDeque::from_iter(Some(0..total)), FuturesUnordered::new());
         while !unsent.is_empty() || !answers.is_empty() {
+            if self.log.term() > term {
+                return Err("its term has ended".into());
+            }
             let landed = path.landed.notified();
             while let Some(rest) = unsent.front_mut()
                 && turn.has_come()

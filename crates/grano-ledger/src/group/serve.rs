@@ -146,7 +146,7 @@ impl Group {
             Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
         };
         let (now, applied) = (self.host.now(), self.machine.applied().next_index());
-        let willing = self.is_willing();
+        let (willing, may_begin) = (self.is_willing(), self.log.has_beginning_after(self.machine.applied()));
         let mut state = self.state.lock();
         if !matches!(result, Appended::HigherVote(_)) {
             let held = if let Appended::Upto(matched) = result { matched.next_index() } else { 0 };
@@ -156,6 +156,9 @@ impl Group {
         let is_in_step = state.standing.is_in_step(now);
         let hears_home = state.home_called.is_some_and(|time| now < time + LEASE);
         let home_silence = now.saturating_sub(state.home_silent_since());
-        Ok(Response::Append { result, stance: Stance { willing, is_in_step, hears_home, home_silence, now } })
+        Ok(Response::Append {
+            result,
+            stance: Stance { willing, is_in_step, may_begin, hears_home, home_silence, now },
+        })
     }
 }

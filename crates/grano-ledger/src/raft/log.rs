@@ -54,6 +54,8 @@ struct State {
     synced: usize,
     synced_bytes: usize,
     memberships: Vec<Membership>,
+    /// The entries that begin a leadership.
+    beginnings: Vec<LogId>,
     bytes_appended: u64,
 }
 
@@ -63,6 +65,8 @@ impl State {
         self.bytes_appended += size_of_entry(entry) as u64;
         if let EntryPayload::Membership(membership) = &entry.payload {
             self.memberships.push(Membership::new(self.last, membership.clone()));
+        } else if let EntryPayload::Normal(Command::Begin { .. }) = entry.payload {
+            self.beginnings.push(entry.log_id);
         }
     }
 
@@ -79,6 +83,7 @@ impl State {
         self.last = self.last.min(last).max(self.purged);
         self.last_synced = self.last_synced.min(self.last);
         self.memberships.retain(|membership| *membership.log_id() <= last);
+        self.beginnings.retain(|&entry| Some(entry) <= last);
     }
 
     fn trim_tail(&mut self, keep_bytes: usize) {
@@ -202,6 +207,11 @@ impl Log {
 
     pub(crate) fn membership(&self) -> Option<Membership> {
         self.state.lock().memberships.last().cloned()
+    }
+
+    /// Whether an entry after that one would begin a leadership.
+    pub(crate) fn has_beginning_after(&self, applied: Option<LogId>) -> bool {
+        self.state.lock().beginnings.last().is_some_and(|entry| entry.index >= applied.next_index())
     }
 
     pub(crate) fn bytes_appended(&self) -> u64 {
@@ -352,6 +362,7 @@ impl RaftLogStorage<Types> for Log {
             state.purged = Some(upto);
             state.last = state.last.max(state.purged);
             state.memberships.retain(|membership| membership.log_id().index() > Some(upto.index));
+            state.beginnings.retain(|entry| entry.index > upto.index);
             removals
         };
         puts.push(self.purge_record(upto));

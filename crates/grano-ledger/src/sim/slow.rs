@@ -45,6 +45,25 @@ fn a_large_write_crosses_a_slow_path_once_and_heartbeats_pass_it() {
     }
 }
 
+/// The home wins the election with that write in its log, or a keeper does and hands back.
+#[test]
+fn an_outage_in_the_middle_of_a_large_write_ends_no_leadership() {
+    for (seed, millis) in (0..48).zip([3000, 3300, 3600, 4000].into_iter().cycle()) {
+        let mut sim = Sim::new(seed, true);
+        (sim.net.uplink_bytes_per_ms, sim.net.least_delay) = (Some(500), 60);
+        let mut batch = Batch::new();
+        batch.put(b"large", &vec![7; 4 << 20]);
+        drop(sim.node(HOME).unwrap().own_leadership().unwrap().write(batch));
+        sim.run(1000);
+        sim.net.isolate(HOME);
+        sim.run(millis);
+        sim.net.heal();
+        write_kib(&mut sim, 1, 60_000);
+        sim.net.uplink_bytes_per_ms = None;
+        expect_first_leadership(sim);
+    }
+}
+
 /// As when the home is short of CPU. Each heartbeat is answered after twice the `delay`.
 fn answered_late(delay: u64) -> Sim {
     let mut sim = Sim::new(delay, true);
