@@ -270,6 +270,10 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
     if config.advertises_listen() && config.listen.port != 0 {
         builder = builder.advertise(&config.listen);
     }
+    builder = builder.spares(config.spares.clone());
+    if let Some(silence) = config.spare_after {
+        builder = builder.spare_after(silence);
+    }
     if let Some(takeover) = config.takeover {
         builder = builder.takeover(takeover);
     }

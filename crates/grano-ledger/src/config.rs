@@ -1,10 +1,12 @@
-use std::{fmt, path::PathBuf};
+use std::{fmt, path::PathBuf, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
 pub use futures_util::future::BoxFuture;
+
+pub(crate) const SPARE_AFTER: Duration = Duration::from_secs(600);
 
 /// A node's public key. A group is named by the id of its home.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,9 +48,13 @@ pub struct Config {
     /// This node.
     pub me: Member,
     /// None or two. They found this node's group, and let it find the group after losing its disk.
-    /// Once the group has three members, only `replace_keeper` changes who they are, and the node
-    /// calls them only if at least one is named here.
+    /// Once the group has three members, only `replace_keeper` or a spare changes those, and the node
+    /// calls them only if at least one is named here or as a spare.
     pub keepers: Vec<Member>,
+    /// The nodes that take the place of a silent keeper, in this order. They must be willing to keep this node's group.
+    pub spares: Vec<Member>,
+    /// How long a keeper may be silent before that.
+    pub spare_after: Duration,
     /// The homes whose groups this node may keep. With a new or restored store, it asks them whether it does.
     pub keeps_for: Vec<Member>,
     /// Whether a keeper serves this node's group when this node falls silent.
@@ -61,11 +67,14 @@ pub struct Config {
 impl Config {
     /// A node with no keepers, which keeps for nobody.
     pub fn new(me: Member) -> Self {
-        Self { me, keepers: Vec::new(), keeps_for: Vec::new(), takeover: true, witness: None }
+        let (keepers, spares, keeps_for) = Default::default();
+        Self { me, keepers, spares, spare_after: SPARE_AFTER, keeps_for, takeover: true, witness: None }
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
         let problem = match self.keepers.as_slice() {
+            _ if self.spares.iter().any(|it| it.id == self.me.id) => "a node cannot be its own spare".into(),
+            [] if !self.spares.is_empty() => "a node with spares needs two keepers".into(),
             [] => return Ok(()),
             [a, b] if a.id == b.id => format!("keeper {} is listed twice", a.id),
             [a, b] if a.id == self.me.id || b.id == self.me.id => "a node cannot be its own keeper".into(),

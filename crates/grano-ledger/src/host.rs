@@ -113,7 +113,8 @@ impl Host {
     /// The address that the operator gives for `id` today, which beats one recorded earlier.
     pub(crate) fn find(&self, id: MemberId) -> Option<Member> {
         let (keepers, homes) = (self.keepers.lock(), self.keeps_for.lock());
-        [&self.config.me].into_iter().chain(&*keepers).chain(&*homes).find(|it| it.id == id).cloned()
+        let others = keepers.iter().chain(&*homes).chain(&self.config.spares);
+        [&self.config.me].into_iter().chain(others).find(|it| it.id == id).cloned()
     }
 
     pub(crate) fn now(&self) -> Time {

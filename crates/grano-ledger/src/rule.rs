@@ -48,6 +48,8 @@ pub(crate) enum Rule {
     ErasePledge,
     /// A keeper cuts the wait for the home's lease short only if no keeper has renewed that.
     HearEveryKeeper,
+    /// A start beside a keeper that cannot vouch hears the home's spares too.
+    HearSpares,
 }
 
 #[cfg(all(test, feature = "sabotage"))]

@@ -192,6 +192,7 @@ pub(crate) struct Report {
     pub founders: Vec<Member>,
     /// The members that it is asking, while it is starting.
     pub awaited: Vec<Member>,
+    pub spares: Spares,
     /// The keeper that it is about to add.
     pub invited: Option<MemberId>,
     /// `None` while it is starting.
@@ -219,4 +220,12 @@ pub(crate) enum Ballot {
     Busy,
     /// It is slowly saving its vote for itself.
     Standing,
+}
+
+/// The spares of a home that has yet to start and catch up. Either kind may have become a keeper.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Spares {
+    pub unheard: Vec<Member>,
+    /// These know of a change of members that the others did not report.
+    pub with_news: Vec<Member>,
 }

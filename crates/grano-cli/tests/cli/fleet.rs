@@ -131,6 +131,32 @@ fn a_lost_node_is_retired_by_the_keeper_that_serves_it() {
 }
 
 #[test]
+fn spares_replace_both_keepers_under_load_and_refill_a_home_that_has_lost_its_disk() {
+    let mut site = Site::running(5);
+    let spares = [3, 4].map(|node| site.run(&format!("-c node{node} id")).text().trim().to_owned());
+    site.stop(0, Signal::TERM);
+    site.set(0, "spares", &format!("{spares:?}"));
+    site.set(0, "spare_after", "\"5s\"");
+    site.start(0);
+    site.await_ready(0);
+    site.furnish("node0", "a", "document", "a");
+    let writer = Writer::start(&site, "a");
+    for keeper in [1, 2] {
+        site.stop(keeper, Signal::KILL);
+        let replaced = || site.read("node0.log").matches("a spare has taken the place").count();
+        eventually("a spare steps in", || replaced() == keeper);
+        writer.goes_on();
+    }
+    site.stop(0, Signal::KILL);
+    writer.goes_on();
+    // Its file still names the dead keepers.
+    std::fs::remove_dir_all(site.path("node0/data")).unwrap();
+    site.start(0);
+    eventually("the home serves", || site.run("tenant add b").code == 0);
+    writer.check(&site, "call a.ticket read");
+}
+
+#[test]
 fn a_tenant_moves_with_one_command_and_a_mistake_changes_nothing() {
     let site = Site::running(3);
     site.furnish("node0", "carol", "document", "plan");

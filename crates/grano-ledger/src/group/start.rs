@@ -17,6 +17,7 @@ use super::{
     Group, Stage,
     members::Force,
     origin::NOBODY,
+    spares,
     verdict::{Hearing, Reports, Verdict},
 };
 use crate::{
@@ -85,6 +86,7 @@ impl Group {
         let mut state = self.state.lock();
         (state.is_forced, state.heard, state.standing) = (false, None, Default::default());
         state.acks.clear();
+        state.spares.unheard.clear();
         state.started = self.host.now();
         state.runs.end_start();
         Ok(())
@@ -96,6 +98,8 @@ impl Group {
         let (mut known, mut lost_since) = (BTreeMap::new(), None);
         // The members that have met this run, and so have named all that they knew before it.
         let (mut met, began) = (BTreeSet::new(), self.host.now());
+        let ask_spare = |spare: &Member| self.ask_until_answered(spare.clone(), Duration::ZERO);
+        let mut spares: FuturesUnordered<_> = self.spares().iter().map(ask_spare).collect();
         loop {
             if self.renew_run() {
                 (start.reports, start.has_run, asking, answers, met) = Default::default();
@@ -150,6 +154,10 @@ impl Group {
             if phase == Phase::Outside {
                 return Ok(false);
             }
+            let is_stuck = self.host.now() > began + PLEDGE_PATIENCE + ANSWER_TIMEOUT;
+            let asks_spares = is_stuck || !spares::awaited(self.home, &members, &start.reports).is_empty();
+            let with_news = start.reports.get(&self.home).into_iter().flat_map(|it| &it.spares.with_news);
+            known.extend(with_news.map(|spare| (spare.id, spare.clone())));
             let named = start.reports.values().flat_map(|it| it.awaited.iter().chain(&it.founders)).cloned();
             known.extend(named.chain(members).map(|member| (member.id, member)));
             // Whoever has been heard is asked again, or an old report could stand in the way for ever.
@@ -182,6 +190,9 @@ impl Group {
                         start.reports.insert(id, report);
                     }
                 }
+                Some((id, report)) = spares.next(), if asks_spares && estranged.is_none() => {
+                    self.hear_spare(id, &report, &start.reports);
+                }
                 () = self.pause(ASK_AGAIN) => {}
             }
         }
@@ -196,7 +207,10 @@ impl Group {
         // A restore is the operator's leave to go on, even if its records give way to better ones.
         let doubt = self.doubt().filter(|&doubt| doubt == Doubt::Copied).or(Some(Doubt::Refilling(None)));
         let refusal = |why: &str| Err(Error::Config(why.to_owned()));
-        let (phase, answer) = match hearing.verdict(members, is_forced || start.has_run) {
+        let is_excused = is_forced || start.has_run;
+        self.state.lock().spares.unheard.retain(|_| !is_excused);
+        let spares = spares::awaited(self.home, members, &reports);
+        let (phase, answer) = match hearing.verdict(members, is_excused) {
             verdict if gives_way && (verdict == Verdict::Clash || is_opposed) => {
                 let outcome = self.set_aside(Some(Doubt::Refilling(None))).await;
                 start.answer(outcome);
@@ -205,6 +219,11 @@ impl Group {
             _ if gives_way => {
                 start.answer(refusal("its records no longer clash with the others', so it needs no force"));
                 return Ok(Step::Again);
+            }
+            Verdict::Join { .. } | Verdict::Begin { .. } | Verdict::Lost
+                if !(is_excused || spares.is_empty()) =>
+            {
+                (Phase::Starting(spares), Ok(()))
             }
             Verdict::Join { history, is_new } => {
                 return self.join(&hearing, history, is_new).await.map(|()| Step::Run);
@@ -315,7 +334,8 @@ impl Group {
     /// Calling them could take the group from the node that these records were copied from.
     fn estranged_keepers(&self, members: &[Member]) -> Option<Vec<Member>> {
         let keepers: Vec<_> = members.iter().filter(|member| member.id != self.me()).cloned().collect();
-        let is_configured = |keeper: &Member| self.host.keepers().iter().any(|it| it.id == keeper.id);
+        let named = [&self.host.keepers(), self.spares()].concat();
+        let is_configured = |keeper: &Member| named.iter().any(|it| it.id == keeper.id);
         (self.is_home() && !keepers.iter().any(is_configured)).then_some(keepers)
     }
 

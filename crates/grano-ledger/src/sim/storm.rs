@@ -89,15 +89,20 @@ impl Storm {
 
 /// Returns the verdict and a hash of all the traffic.
 fn storm(seed: u64, stops_cleanly: bool) -> (Verdict, u64) {
-    let mut sim = Sim::new(seed, !seed.is_multiple_of(4));
+    let mut sim = weather(Sim::new(seed, !seed.is_multiple_of(4)), stops_cleanly);
+    (sim.finish(), sim.net.trace)
+}
+
+fn weather(mut sim: Sim, stops_cleanly: bool) -> Sim {
     sim.net.longest_delay = [5, 20, 100][sim.rng.usize(..3)];
-    let mut storm =
-        Storm { sim, backups: Default::default(), amnesiac: None, has_replaced: false, stops_cleanly };
+    // With spares, no operator replaces a keeper.
+    let has_replaced = !sim.spares.is_empty();
+    let mut storm = Storm { sim, backups: Default::default(), amnesiac: None, has_replaced, stops_cleanly };
     for _ in 0..FAULTS {
         storm.strike();
         storm.wait();
     }
-    (storm.sim.finish(), storm.sim.net.trace)
+    storm.sim
 }
 
 /// `LEDGER_SEEDS=100..5000` picks other seeds.
@@ -119,6 +124,21 @@ fn random_faults_among_clean_stops_lose_nothing() {
     let failures: Vec<_> =
         seeds().filter_map(|seed| Some(format!("seed {seed} {}", storm(seed, true).0.err()?))).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// A keeper that has been replaced is a spare too, so the members can change again and again.
+#[test]
+fn random_faults_among_spares_lose_nothing() {
+    let mut changed = 0;
+    let failure = |seed: u64| {
+        let mut sim = weather(Sim::with_spares(seed, !seed.is_multiple_of(4), &[3, 1, 2]), seed % 2 == 1);
+        let verdict = sim.finish();
+        changed += u64::from(sim.members().contains(&3));
+        Some(format!("seed {seed} {}", verdict.err()?))
+    };
+    let failures: Vec<_> = seeds().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(changed >= (seeds().end - seeds().start) / 5, "a spare stepped in for only {changed} seeds");
 }
 
 #[test]

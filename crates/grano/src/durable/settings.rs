@@ -27,6 +27,8 @@ pub(crate) struct Settings {
     pub storage: Storage,
     pub witness: Option<PathBuf>,
     pub keepers: Vec<Contact>,
+    pub spares: Vec<Contact>,
+    pub spare_after: Option<Duration>,
     pub keeps_for: Vec<Contact>,
     pub fleet: super::Fleet,
     /// The addresses that the program has given for this node.
@@ -94,11 +96,15 @@ impl Settings {
         if self.data_dir().is_none() && !(self.keepers.is_empty() && self.keeps_for.is_empty()) {
             return invalid("a node that has keepers, or is one, needs `.data_dir(path)`".to_owned());
         }
-        if let Some(node) = self.keepers.iter().chain(&self.keeps_for).find(|node| node.key.is_weak()) {
+        if let Some(node) =
+            self.keepers.iter().chain(&self.spares).chain(&self.keeps_for).find(|node| node.key.is_weak())
+        {
             return invalid(format!("anyone can sign for the key {}, so it names no node", node.key));
         }
         let mut config = grano_ledger::Config::new(member(me));
         config.keepers = self.keepers.iter().cloned().map(member).collect();
+        config.spares = self.spares.iter().cloned().map(member).collect();
+        config.spare_after = self.spare_after.unwrap_or(config.spare_after);
         config.keeps_for = self.keeps_for.iter().cloned().map(member).collect();
         config.witness = self.witness.clone();
         config.takeover = self.takeover.unwrap_or(config.takeover);

@@ -32,6 +32,21 @@ impl NodeBuilder {
         self
     }
 
+    /// Names nodes that take the place of a keeper that stays silent, in this order. Each must name this node in
+    /// [`keeps_for`](Self::keeps_for), or be in its [`fleet`](Self::fleet).
+    ///
+    /// Go on naming a spare that has stepped in, or make it one of the [`keepers`](Self::keepers).
+    pub fn spares(mut self, spares: impl IntoIterator<Item = Contact>) -> Self {
+        self.durable.spares.extend(spares);
+        self
+    }
+
+    /// Sets how long a keeper may be silent before a [spare](Self::spares) replaces it. The default is ten minutes.
+    pub fn spare_after(mut self, silence: Duration) -> Self {
+        self.durable.spare_after = Some(silence);
+        self
+    }
+
     /// Agrees to keep the ledgers of these nodes. To take over their peers, this node must
     /// register the same types as they do.
     pub fn keeps_for(mut self, homes: impl IntoIterator<Item = Contact>) -> Self {

@@ -113,16 +113,17 @@ impl Groups {
     }
 }
 
-/// At a start: asks the keepers that are in the fleet to keep this node's ledger, until they do.
-pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>) {
+/// At a start: asks the keepers and spares that are in the fleet to keep this node's ledger, until they do.
+pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<Contact>) {
     let services = &groups.own.services;
     let enlist = async |keeper: Contact| {
         drop(services.directory.fleet.subscribe().wait_for(|fleet| fleet.has(keeper.key)).await);
-        while services.ledger.status()[0].members.len() < 2 && groups.ask_to_keep(&keeper).await.is_err() {
+        let is_needed = || spares.contains(&keeper) || services.ledger.status()[0].members.len() < 2;
+        while is_needed() && groups.ask_to_keep(&keeper).await.is_err() {
             sleep(ASK_AGAIN).await;
         }
     };
-    join_all(services.ledger.keepers().into_iter().map(contact).map(&enlist)).await;
+    join_all(services.ledger.keepers().into_iter().map(contact).chain(spares.clone()).map(&enlist)).await;
 }
 
 pub(super) async fn hear_of_joining(services: &Services, node: Contact) -> Result<()> {
