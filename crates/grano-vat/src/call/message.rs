@@ -25,6 +25,8 @@ pub(crate) struct Message {
     pub trace: Option<Box<TraceContext>>,
     /// See [`turn::is_for_share`](crate::turn::is_for_share).
     pub is_for_share: bool,
+    /// A plain tokio task sent it, and nobody knows for whom that works.
+    pub is_from_plain_task: bool,
     pub duty: Duty,
     /// Present if owed work has sent it. See `drain`.
     pub cause: Option<Cause>,

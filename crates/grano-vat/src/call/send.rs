@@ -112,9 +112,22 @@ impl Cap {
         let (sender, from, cause) = turn::sender(true);
         let (sender, duty) = (sender.or_else(|| self.holder().cloned()), Duty::new(stake));
         let (trace, is_for_share, slip, party) = Default::default();
+        let is_from_plain_task = turn::is_in_plain_task();
         post_local(
             self,
-            Message { payload, responder, sender, from, trace, is_for_share, duty, cause, slip, party },
+            Message {
+                payload,
+                responder,
+                sender,
+                from,
+                trace,
+                is_for_share,
+                is_from_plain_task,
+                duty,
+                cause,
+                slip,
+                party,
+            },
         )
     }
 
@@ -227,8 +240,19 @@ impl Session {
         message: Message,
         send: impl FnOnce(Outgoing) -> Result<u64, (Outgoing, E)>,
     ) -> Result<(), (Message, E)> {
-        let Message { payload, responder, sender, from, trace, is_for_share, duty, cause, slip, party } =
-            message;
+        let Message {
+            payload,
+            responder,
+            sender,
+            from,
+            trace,
+            is_for_share,
+            is_from_plain_task,
+            duty,
+            cause,
+            slip,
+            party,
+        } = message;
         let (control, promise) = (responder.control().cloned(), responder.promise().cloned());
         let guard = promise.as_ref().and_then(|_| responder.guard()).cloned().map(Box::new);
         // Held throughout, so that a cancellation finds the call either still here or already sent.
@@ -280,6 +304,7 @@ impl Session {
                     from,
                     trace,
                     is_for_share,
+                    is_from_plain_task,
                     duty,
                     cause,
                     slip,
@@ -311,8 +336,19 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         target.screen(&message)?;
     }
     let is_owed = message.is_owed();
-    let Message { mut payload, mut responder, sender, from, trace, is_for_share, duty, cause, slip, .. } =
-        message;
+    let Message {
+        mut payload,
+        mut responder,
+        sender,
+        from,
+        trace,
+        is_for_share,
+        is_from_plain_task,
+        duty,
+        cause,
+        slip,
+        ..
+    } = message;
     let object = target.object().expect("the target is local");
     let Some(host) = sender.as_ref().map(|sender| object.adopt(sender)).or_else(|| object.owner()) else {
         return responder.refuse(no_host());
@@ -378,6 +414,8 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     let mut slip = slip;
     slip.iter_mut().for_each(|slip| slip.enter_queue(object.id()));
     let from = from.unwrap_or(ObjectId::ROOT);
+    // A shared method may have spawned that task. One that calls through a share is that share's holder, as on another node.
+    let is_for_share = is_for_share || (is_from_plain_task && !target.gates().has_membrane());
     let source =
         Source::Local { responder, sender: id, relay, trace, is_for_share, duty, from, on_its_way, slip };
     let delivery = Delivery::new(target.clone(), payload, source, is_urgent, token);

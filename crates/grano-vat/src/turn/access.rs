@@ -16,8 +16,8 @@ use crate::membrane::Membrane;
 /// Why nothing can be minted for a share by code that is not told its gates.
 pub fn out_of_reach() -> Error {
     mark("a mint would have outlasted a share");
-    let why = "this call works for a caller who came through a share that is unknown here: take `grano::access()` in \
-               the shared method itself, or mint with `outright`";
+    let why = "this call may work for a caller whose share is unknown here: take `grano::access()` in the shared method \
+               itself, or mint with `outright`. If a tokio task made it for the host itself, use `peer.spawn` instead";
     Error::new(ErrorKind::Invalid, why)
 }
 

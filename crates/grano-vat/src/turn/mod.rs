@@ -18,6 +18,6 @@ pub use self::context::{gates, is_for_share, is_in_call, keepsake, peer, this, t
 pub use self::late::Scope;
 pub(crate) use self::late::as_late;
 pub use self::sending::{Options, with_options};
-pub(crate) use self::sending::{new_message, plain_message, prepare, sender};
+pub(crate) use self::sending::{is_in_plain_task, new_message, plain_message, prepare, sender};
 pub(crate) use self::tally::{Came, Provenance, Tally};
 pub use crate::call::held::{LateAnswer, Output, WeakPromise, hold_output, spawn_late, take_output};

@@ -93,6 +93,15 @@ pub(crate) fn sender(is_needed: bool) -> (Option<Arc<Peer>>, Option<ObjectId>, O
     )
 }
 
+/// Whether the running code is a spawned tokio task that runs as no peer. The body of `main` or of a test is not one.
+#[inline]
+pub(crate) fn is_in_plain_task() -> bool {
+    cfg_select! {
+        target_os = "linux" => with(|context| context.is_none()) && tokio::task::try_id().is_some(),
+        _ => false,
+    }
+}
+
 /// A message from whatever is running. `needs_sender` says whether it may end up at an object on this node.
 #[inline(always)]
 pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_sender: bool) -> Message {
@@ -120,5 +129,17 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
         responder = Responder(Recipient::Serving(Box::new((gates, responder))));
     }
     let duty = Duty::new(if responder.wants_reply() { Stake::Call } else { Stake::Send });
-    Message { payload, responder, sender, from, trace, is_for_share, duty, cause, slip: None, party: None }
+    Message {
+        payload,
+        responder,
+        sender,
+        from,
+        trace,
+        is_for_share,
+        is_from_plain_task: is_in_plain_task(),
+        duty,
+        cause,
+        slip: None,
+        party: None,
+    }
 }

@@ -84,6 +84,18 @@ impl Desk {
             Task::OfPeer => host().spawn(async move { mint(host(), is_outright).await }).await?,
             Task::OfTokio => tokio::spawn(mint(peer, is_outright)).await.unwrap(),
             Task::ThatCalls => peer.spawn(async move { next.share(0, is_outright).await }).await?,
+            Task::OfTokioThatCalls | Task::OfTokioThatCallsAPromise => {
+                let (helper, (promise, resolver)) =
+                    (Ref::new(Desk::default()), grano::Promise::<Desk>::pending());
+                let call = async move {
+                    let is_piped = matches!(task, Task::OfTokioThatCallsAPromise);
+                    let reply =
+                        if is_piped { promise.share(0, is_outright) } else { helper.share(0, is_outright) };
+                    peer.spawn(async move { resolver.resolve(Ok(helper)) }).await?;
+                    reply.await
+                };
+                tokio::spawn(call).await.unwrap()
+            }
         }
     }
 
@@ -113,6 +125,8 @@ enum Task {
     OfPeer,
     OfTokio,
     ThatCalls,
+    OfTokioThatCalls,
+    OfTokioThatCallsAPromise,
 }
 
 /// Alice holds the role. Dave's desk leads to another of his own.
@@ -239,7 +253,13 @@ async fn a_method_that_a_shared_call_reaches_mints_only_outright() -> Result<()>
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_task_of_a_shared_call_has_no_access_of_its_own() -> Result<()> {
     in_each_office(async |it| {
-        for task in [Task::OfPeer, Task::OfTokio, Task::ThatCalls] {
+        for task in [
+            Task::OfPeer,
+            Task::OfTokio,
+            Task::ThatCalls,
+            Task::OfTokioThatCalls,
+            Task::OfTokioThatCallsAPromise,
+        ] {
             assert_not_minted(it.role.share_in(task, false).await);
             it.role.share_in(task, true).await?;
         }

@@ -1,6 +1,6 @@
-//! A ticket that is minted under `access()` ends with its caller's share, also if a tokio task asked for it.
+//! A ticket that is minted under `access()` ends with its caller's share, also if a tokio task asked for it through the host's own ticket.
 
-use grano::{Fallible, Node, Peer, Ref, Result, Ticket};
+use grano::{Fallible, Node, Peer, Result, Ticket};
 
 use crate::stage::check;
 
@@ -9,15 +9,11 @@ struct Plan;
 #[grano::object]
 impl Plan {
     pub async fn share(&self) -> Fallible<Ticket> {
-        let minter = Ref::new(Minter);
-        Ok(tokio::spawn(async move { minter.mint().await }).await??)
+        let host = Peer::current().unwrap();
+        let own = host.open::<Plan>(host.mint::<Plan>("roof").outright().await?.ticket()).await?;
+        Ok(tokio::spawn(async move { own.mint().await }).await??)
     }
-}
 
-struct Minter;
-
-#[grano::object]
-impl Minter {
     pub async fn mint(&self) -> Result<Ticket> {
         Ok(Peer::current().unwrap().mint::<Plan>("roof").under(&grano::access()?).await?.into_ticket())
     }

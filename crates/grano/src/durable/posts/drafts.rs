@@ -132,7 +132,7 @@ impl Desk {
         let unknown = |_| {
             invalid(
                 "this post would outlast its caller's share, which is unknown here: post it in the shared method \
-                 itself, or say `outright`",
+                 itself, or say `outright`. If a tokio task made this call for the host itself, use `peer.spawn` instead",
             )
         };
         let gates = crate::access().map_err(unknown)?.all_gates()?;
