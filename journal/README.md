@@ -65,6 +65,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A crash on the same boot counts as a clean stop](pledges.md)
 - [A home with no keepers begins a history at every start](starts-alone.md)
 - [A salvage is a restore](salvage-is-a-restore.md)
+- [Giving disk back](giving-disk-back.md)
 
 ### Operating
 
@@ -116,6 +117,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Clients run the core](client-seam.md)
 - [The JavaScript and Python packages](client-packages.md)
+- [The workspace's page](workspace-page.md)
 - [Clients: closes, forks and stalled sockets](client-closes-forks-and-stalls.md)
 - [What the OCapN wire shares with the native one](ocapn-sessions.md)
 - [OCapN's draft beside Endo's dialect](ocapn-two-dialects.md)
@@ -135,6 +137,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Threads in the simulator](threads-in-the-simulator.md)
 - [Auditing from outside](outside-check.md)
 - [The audit overloads a host, and then kills it](audit-under-overload.md)
+- [The audit, short of cores](audit-short-of-cores.md)
 - [Checking 20 million deliveries without paying for it](checker.md)
 - [A checker that fails when it should](checker-sabotage.md)
 - [Delay, loss and cuts on one machine](network-conditions.md)
