@@ -59,6 +59,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Making Raft safe on an old disk](ledger-rollback.md)
 - [Takeover is on by default](takeover.md)
+- [Spare keepers](spare-keepers.md)
 - [Taking the journal back from fjall](ledger-journal.md), which revises [The ledger's store](ledger-store.md)
 - [A window of writes](ledger-window.md)
 - [What a lone write wakes](ledger-wake-ups.md)
@@ -117,6 +118,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Clients run the core](client-seam.md)
 - [The JavaScript and Python packages](client-packages.md)
+- [Why Node misses its speed, and the page its size](client-speed-and-size.md)
 - [The workspace's page](workspace-page.md)
 - [Clients: closes, forks and stalled sockets](client-closes-forks-and-stalls.md)
 - [What the OCapN wire shares with the native one](ocapn-sessions.md)
