@@ -195,6 +195,24 @@ Examples:
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         start_within: Option<Duration>,
     },
+    /// Store a file of any size in a share, or in any object that has its `upload` method
+    Upload {
+        /// A ticket, a file that holds one, or - for standard input
+        ticket: String,
+        /// The name to store it under
+        name: String,
+        /// The file to read
+        file: PathBuf,
+    },
+    /// Fetch a file from a share, or from any object that has its `download` method
+    Download {
+        /// A ticket, a file that holds one, or - for standard input
+        ticket: String,
+        /// The name that it is stored under
+        name: String,
+        /// The new file. It appears whole or not at all
+        file: PathBuf,
+    },
 }
 
 /// Commands that need a running node's admin file.

@@ -7,6 +7,12 @@ pub const MAX_KEY: usize = 4096;
 /// The largest batch, in bytes: its keys and values, and 9 more for each change.
 pub const MAX_BATCH: usize = 8 << 20;
 
+/// End a value of 32 KiB or more with this, and the store writes it only to its journal: once in the log, and once as the record.
+///
+/// Being in the value, the mark goes wherever that is copied. It changes nothing that a read gives. It is random, so no
+/// value of an earlier format has it.
+pub const BULK: [u8; 16] = 0x8f3b_61d2_07ac_4e59_b1e8_72c4_d906_5a3f_u128.to_be_bytes();
+
 const PUT: u8 = 0;
 const DELETE: u8 = 1;
 const CLEAR_STALE: u8 = 2;

@@ -4,7 +4,7 @@
 //! has one member or three. One member at a time serves it, through a [`Leadership`].
 //!
 //! ```
-//! use grano_ledger::{Batch, Config, Ledger, Member, MemberId};
+//! use grano_ledger::{BULK, Batch, Config, Ledger, Member, MemberId};
 //! # use std::sync::Arc;
 //! # struct Network;
 //! # impl grano_ledger::Transport for Network {
@@ -51,7 +51,7 @@ mod time;
 mod wire;
 
 pub use backup::{Backup, BackupFile, restore};
-pub use batch::{Batch, MAX_BATCH, MAX_KEY};
+pub use batch::{BULK, Batch, MAX_BATCH, MAX_KEY};
 pub use config::{BoxFuture, Config, Member, MemberId, Transport};
 pub use error::{Error, Result};
 pub use folder::{Folder, Lock};

@@ -125,6 +125,8 @@ pub struct Quotas {
     pub descendants: usize,
     /// The saved references that it holds, with dropped ones whose hosts have yet to hear of that.
     pub saved_refs: usize,
+    /// Bytes of its files, also of those that are being written. Each counts for 4 KiB more.
+    pub file_bytes: usize,
     /// The new `#[once]` keys that one of its objects takes through one grant in a day.
     pub keys_per_day: usize,
     /// For how long one sender's backlog may grow. After that she is refused whatever the peer cannot start soon.
@@ -145,6 +147,7 @@ impl Default for Quotas {
             waiting_bytes_per_session: 128 << 20,
             descendants: 100_000,
             saved_refs: 1_000_000,
+            file_bytes: usize::saturating_mul(16, 1 << 30),
             keys_per_day: 10_000_000,
             queue_delay: Duration::from_millis(500),
         }

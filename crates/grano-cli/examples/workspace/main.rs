@@ -1,4 +1,4 @@
-//! A federated workspace: live documents with three roles, folders across tenants, re-sharing, reminders and payments.
+//! A federated workspace: live documents with three roles, folders across tenants, re-sharing, files, reminders and payments.
 //!
 //! `cargo run --example workspace -- cluster up --nodes 3` runs it. `tour.sh` beside this file does that, and uses each
 //! part. `trial.py` takes it through kills, and an upgrade to `next.rs`.

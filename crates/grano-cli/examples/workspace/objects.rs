@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use grano::{
-    Any, CallKey, Data, Error, Forward, GrantId, Holder, Interface, Log, Peer, Position, Promise, Ref,
-    Result, SavedRef, Stream, Table, This, Ticket, Trace,
+    Any, Bytes, CallKey, Data, Error, Forward, GrantId, Holder, Interface, Log, Peer, Position, Promise, Ref,
+    Result, SavedFile, SavedRef, Stream, Table, This, Ticket, Trace,
 };
 use grano_cli::App;
 
@@ -14,6 +14,7 @@ use crate::Account;
 #[derive(Default, Data)]
 struct Doc {
     lines: Log<String>,
+    files: Table<String, SavedFile>,
 }
 
 #[grano::object]
@@ -29,6 +30,15 @@ impl Doc {
     #[post]
     fn add(&mut self, line: String) -> u64 {
         self.lines.push(line)
+    }
+
+    pub async fn upload(this: &This<Self>, name: String, bytes: Stream<Bytes>) -> Result<()> {
+        let file = SavedFile::write(bytes).await?;
+        this.update(|doc| _ = doc.files.insert(name, file)).await
+    }
+
+    pub fn download(&self, name: String) -> Result<Stream<Bytes>> {
+        self.files.get(&name).map(SavedFile::read).ok_or(Error::failed("no such file"))
     }
 
     /// The reminder ends with its caller's access.
@@ -63,8 +73,16 @@ impl Editor {
         self.0.forward().follow(after)
     }
 
+    pub fn download(&self, name: String) -> Forward<Stream<Bytes>> {
+        self.0.forward().download(name)
+    }
+
     pub fn append(&self, key: CallKey, line: String) -> Forward<u64> {
         self.0.forward().append(key, line)
+    }
+
+    pub fn upload(&self, name: String, bytes: Stream<Bytes>) -> Forward<()> {
+        self.0.forward().upload(name, bytes)
     }
 
     pub fn remind(&self, seconds: u64, line: String) -> Forward<()> {
@@ -91,6 +109,10 @@ impl Viewer {
 
     pub fn follow(&self, after: Position) -> Forward<Stream<(Position, String)>> {
         self.0.forward().follow(after)
+    }
+
+    pub fn download(&self, name: String) -> Forward<Stream<Bytes>> {
+        self.0.forward().download(name)
     }
 }
 

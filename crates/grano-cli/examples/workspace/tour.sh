@@ -46,6 +46,10 @@ expect 'no method' call bobs-plan append edit-1 'Ship never.'
 call carols-plan remind 1 'Book the van.'
 expect 'Book' follow bobs-plan 1
 
+echo "She attaches a file."
+head -c 3000000 /dev/urandom >map.png
+"$program" upload carols-plan map map.png
+
 echo "She pays Dave while his node is dead. A keeper takes the payment, and rings her next reminder."
 at 0 object create dave account main
 at 0 ticket mint dave account main --out daves-account
@@ -61,6 +65,8 @@ call carols-wallet pay invoice-1 Dave 30
 call carols-wallet pay invoice-1 Dave 30 # A repeat pays nothing.
 expect '^30$' call daves-wallet balance
 expect 'Friday.*Book.*Load' follow bobs-plan 0
+expect Wrote "$program" download bobs-plan map copy.png
+cmp map.png copy.png
 expect '\$ref' call alices-home get plan
 
 echo "Dave revokes Carol. That ends Bob's access, and the entry in her folder."

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Takes the workspace through kills and an upgrade, while clients pay, write and follow. It fails at a wrong answer.
+"""Takes the workspace through kills and an upgrade, while clients pay, write, follow and upload. It fails at a wrong answer.
 
     cargo build --example workspace --example workspace-next
     crates/grano-cli/examples/workspace/trial.py target/debug/examples/workspace{,-next}
 """
 
 import asyncio
+import filecmp
 import json
 import os
 import random
@@ -23,6 +24,7 @@ nodes: dict[int, Process] = {}
 paid: list[list[int]] = [[] for _ in NODES]
 written: list[str] = []
 heard: list[str] = []
+uploaded: list[str] = []
 is_over = False
 
 
@@ -91,9 +93,26 @@ async def follow() -> None:
             await reader.wait()
 
 
+async def upload() -> None:
+    """Stores a new file, and each time fetches an earlier one."""
+    while not is_over:
+        name = f"file-{len(uploaded)}"
+        with open(name, "wb") as file:
+            file.write(random.randbytes(random.randrange(1_000_000)))
+        await run("upload", "editor0", name, name)
+        uploaded.append(name)
+        await check_file(random.choice(uploaded))
+
+
+async def check_file(name: str) -> None:
+    await run("download", "viewer0", name, "copy")
+    assert filecmp.cmp(name, "copy", shallow=False), name
+    os.remove("copy")
+
+
 async def progress() -> None:
     """Waits until every client has got further."""
-    goals = [(done, len(done) + 5) for done in (*paid, written, heard)]
+    goals = [(done, len(done) + 5) for done in (*paid, written, heard, uploaded)]
     await until(lambda: all(len(done) >= goal for done, goal in goals))
 
 
@@ -152,7 +171,7 @@ async def main() -> None:
         async with asyncio.timeout(280), asyncio.TaskGroup() as tasks:
             await furnish()
             follower = tasks.create_task(follow())
-            clients = [tasks.create_task(client) for client in (*map(pay, NODES), write())]
+            clients = [tasks.create_task(client) for client in (*map(pay, NODES), write(), upload())]
             await make_trouble()
             is_over = True
             await asyncio.gather(*clients)
@@ -160,6 +179,9 @@ async def main() -> None:
             await until(lambda: len(heard) >= len(written))
             assert heard == written
             print(f"They do, and the reader has heard each of {len(heard)} lines once.")
+            for name in uploaded:
+                await check_file(name)
+            print(f"Each of {len(uploaded)} files is whole.")
             follower.cancel()
     finally:
         await asyncio.gather(*(kill(node) for node, process in nodes.items() if process.returncode is None))

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use grano::{
-    Any, Bytes, Data, Error, Forward, Peer, Promise, Ref, Reply, Result, SavedRef, Table, This, Trace,
-    Unsaved,
+    Any, Bytes, Data, Error, Forward, Peer, Promise, Ref, Reply, Result, SavedFile, SavedRef, Stream, Table,
+    This, Trace, Unsaved,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -13,14 +13,23 @@ use super::room::{Room, check_write};
 
 /// Files under paths such as `reports/may.txt`, saved in the ledger.
 #[derive(Default, Data)]
+#[data(version = 2, since = 1)]
 pub struct Share {
-    files: Table<String, Bytes>,
+    files: Table<String, Content>,
     #[serde(default)]
     links: Table<String, SavedRef<Any>>,
     room: Unsaved<Option<Room>>,
     /// What a listing of every file takes. It is added up again when the share is loaded.
     listing_bytes: Unsaved<Option<usize>>,
     family: Unsaved<Family>,
+}
+
+#[derive(Clone, Data)]
+#[serde(untagged)]
+enum Content {
+    /// It is in memory with the share.
+    Put(Bytes),
+    Uploaded(SavedFile),
 }
 
 /// A listing must fit in one message.
@@ -50,8 +59,9 @@ impl Default for Family {
     }
 }
 
-fn size(path: &str, content: &Bytes) -> usize {
-    path.len() + content.len()
+/// An uploaded file counts against its tenant's quota instead.
+fn size(path: &str, content: &Content) -> usize {
+    path.len() + if let Content::Put(bytes) = content { bytes.len() } else { 0 }
 }
 
 /// What every path in a folder starts with.
@@ -86,12 +96,23 @@ impl Share {
         Ok(self.starting_with(stem).map(|(path, _)| path).find(|path| is_it(path)).cloned())
     }
 
-    fn starting_with(&self, start: &str) -> impl Iterator<Item = (&String, &Bytes)> {
+    fn starting_with(&self, start: &str) -> impl Iterator<Item = (&String, &Content)> {
         self.files.range(start.to_owned()..).take_while(move |(path, _)| path.starts_with(start))
     }
 
     /// Stores a file, in place of any under that path.
     pub fn put(&mut self, path: String, content: Bytes) -> Result<()> {
+        self.store(path, Content::Put(content))
+    }
+
+    /// Like `put`, for a file of any size.
+    pub async fn upload(this: &This<Self>, path: String, bytes: Stream<Bytes>) -> Result<()> {
+        check_new(checked(&path)?)?;
+        let file = SavedFile::write(bytes).await?;
+        this.update(|share| share.store(path, Content::Uploaded(file))).await?
+    }
+
+    fn store(&mut self, path: String, content: Content) -> Result<()> {
         let path = match self.find(&path)? {
             Some(stored) => stored,
             None => check_new(checked(&path)?).and(checked(&path))?.to_owned(),
@@ -117,7 +138,7 @@ impl Share {
     }
 
     /// Counts a file at `path`, in place of any at `old_path`. If that fails, nothing has changed.
-    fn make_room(&mut self, old_path: &str, path: &str, content: &Bytes) -> Result<()> {
+    fn make_room(&mut self, old_path: &str, path: &str, content: &Content) -> Result<()> {
         let old = self.files.get(old_path).map(|old| size(old_path, old));
         let entries = self.files.keys().map(|path| entry_bytes(path));
         let listing_bytes = self.listing_bytes.get_or_insert_with(|| entries.sum());
@@ -131,10 +152,24 @@ impl Share {
         Ok(())
     }
 
-    /// A file's content.
+    /// The content of a file that was `put`.
     pub fn get(&self, path: String) -> Result<Bytes> {
-        let content = self.find(&path)?.and_then(|path| self.files.get(&path));
-        content.cloned().ok_or_else(no_such_file)
+        match self.content(&path)? {
+            Content::Put(bytes) => Ok(bytes.clone()),
+            Content::Uploaded(_) => Err(Error::failed("this file was uploaded, so `download` it")),
+        }
+    }
+
+    /// The content of any file.
+    pub fn download(&self, path: String) -> Result<Stream<Bytes>> {
+        Ok(match self.content(&path)? {
+            Content::Put(bytes) => Stream::iter([bytes.clone()]),
+            Content::Uploaded(file) => file.read(),
+        })
+    }
+
+    fn content(&self, path: &str) -> Result<&Content> {
+        self.find(path)?.and_then(|path| self.files.get(&path)).ok_or_else(no_such_file)
     }
 
     /// Removes a file, and says whether it was there.
@@ -157,9 +192,12 @@ impl Share {
             names.map(bytes).sum::<usize>() <= MAX_LISTING
         };
         let longest = [whole, capped].into_iter().find(fits).unwrap_or(shortest);
-        let entry = |(path, content): (&String, &Bytes)| Entry {
+        let entry = |(path, content): (&String, &Content)| Entry {
             path: paths::listed(path, prefix.len(), longest),
-            bytes: content.len() as u64,
+            bytes: match content {
+                Content::Put(bytes) => bytes.len() as u64,
+                Content::Uploaded(file) => file.size(),
+            },
         };
         Ok(self.starting_with(&prefix).map(entry).collect())
     }
@@ -241,7 +279,17 @@ impl Folder {
         Ok(self.share.forward().put(self.within(&path)?, content))
     }
 
-    /// A file's content.
+    /// Like `put`, for a file of any size.
+    pub fn upload(&self, path: String, bytes: Stream<Bytes>) -> Result<Forward<()>> {
+        Ok(self.share.forward().upload(self.within(&path)?, bytes))
+    }
+
+    /// The content of any file.
+    pub fn download(&self, path: String) -> Result<Forward<Stream<Bytes>>> {
+        Ok(self.share.forward().download(self.within(&path)?))
+    }
+
+    /// The content of a file that was `put`.
     pub async fn get(&mut self, path: String) -> Result<Reply<Bytes>> {
         let (share, path) = (for_caller(&self.share)?, self.within(&path)?);
         Ok(Reply::later(self.family.pace.call(move || share.get(path), Bytes::len).await))

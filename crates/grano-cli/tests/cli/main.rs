@@ -7,6 +7,7 @@ mod cluster;
 mod containers;
 mod copies;
 mod deadlines;
+mod files;
 mod fleet;
 mod keepers;
 mod links;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use openraft::LogIdOptionExt;
+use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 
 use super::Group;
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 
 /// The log is compacted each time it has grown by this much, or by the host's number of entries.
 const COMPACT_BYTES: u64 = 16 << 20;
+/// The same while a member lacks what would be dropped. Under an upload, a stumble would otherwise cost it a full copy.
+const PATIENT_BYTES: u64 = 256 << 20;
 const SWEEP_RECORDS: usize = 2048;
 
 /// Each compaction drops the entries from before the previous one, so a short absence needs no snapshot.
@@ -33,8 +35,13 @@ impl Compaction {
 
     pub(super) async fn step(&mut self, group: &Group, raft: &Raft) {
         let (entries, bytes) = (group.machine.applied().next_index(), group.log.bytes_appended());
-        let is_due =
-            entries >= self.entries + group.host.compact_entries || bytes >= self.bytes + COMPACT_BYTES;
+        let all_have_it = || {
+            let progress = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+            progress.values().all(|matched| matched.next_index() >= self.entries)
+        };
+        let is_due = entries >= self.entries + group.host.compact_entries
+            || bytes >= self.bytes + PATIENT_BYTES
+            || bytes >= self.bytes + COMPACT_BYTES && all_have_it();
         if is_due && group.outgoing.try_write().is_ok() {
             if let Some(upto) = self.entries.checked_sub(1) {
                 let _ = raft.trigger().purge_log(upto).await;
@@ -114,7 +121,7 @@ impl Group {
                 incoming.iter().filter_map(|incoming| incoming.generation).chain([self.machine.generation()]);
             let in_use: Vec<_> = in_use.map(|generation| keys::records(self.home, generation)).collect();
             let (mut removals, mut next) = (Vec::new(), None);
-            self.host.store.scan(&from, &end, &mut |key, _| {
+            self.host.store.scan_keys(&from, &end, &mut |key, _| {
                 if let Some(prefix) = in_use.iter().find(|prefix| key.starts_with(prefix)) {
                     next = Some(keys::end_of(prefix));
                 } else if removals.len() == SWEEP_RECORDS {

@@ -234,6 +234,21 @@ impl Leadership {
         Ok(rows?)
     }
 
+    /// The first `limit` committed keys that start with `prefix` and come after `after`, which is one of them.
+    pub fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>> {
+        let keys = self.0.machine.read(|store, records| {
+            let (start, mut found) = ([records, prefix].concat(), Vec::new());
+            let from = after.map(|key| keys::after(&[records, key].concat()));
+            store.scan_keys(from.as_ref().unwrap_or(&start), &keys::end_of(&start), &mut |key, _| {
+                found.push(key[records.len()..].to_vec());
+                found.len() < limit
+            })?;
+            Ok(found)
+        });
+        self.check()?;
+        Ok(keys?)
+    }
+
     /// Every committed record under these prefixes, as of now. Reading it blocks.
     pub fn snapshot(
         &self,

@@ -32,6 +32,10 @@ pub(crate) trait Read: Send + Sync + 'static {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
     /// Visits the keys in `from..to`, in order.
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> io::Result<()>;
+    /// The same with empty values, which spares reading large ones.
+    fn scan_keys(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> io::Result<()> {
+        self.scan(from, to, &mut |key, _| visit(key, &[]))
+    }
 }
 
 pub(crate) trait Store: Read {

@@ -57,6 +57,10 @@ impl Read for Timed {
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> io::Result<()> {
         self.store.scan(from, to, visit)
     }
+
+    fn scan_keys(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> io::Result<()> {
+        self.store.scan_keys(from, to, visit)
+    }
 }
 
 impl Store for Timed {

@@ -59,7 +59,15 @@ pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
 
 /// Completes if the running call has marked `cap` as outright, and then loses its access by another's doing.
 pub fn giver_revoked(cap: &Cap) -> impl Future<Output = Error> + Send + use<> {
-    let call = cap.outright_in().filter(|&call| call == call_number());
+    revoked(cap.outright_in().filter(|&call| call == call_number()))
+}
+
+/// Completes if the running call loses its access by another's doing.
+pub fn access_revoked() -> impl Future<Output = Error> + Send + use<> {
+    revoked(Some(call_number()))
+}
+
+fn revoked(call: Option<u64>) -> impl Future<Output = Error> + Send + use<> {
     let (gates, peer) = (gates(), peer());
     when_some(call.zip(peer).map(|(call, peer)| async move {
         peer.when(&gates, || gates.loss_of_access(peer.vat.now(), &excused(call))).await

@@ -22,6 +22,7 @@ pub const TABLE: i8 = 16;
 #[cfg(feature = "ledger")]
 pub const SAVED_REF: i8 = 17;
 pub const COMPACT: i8 = 18;
+pub const FILE: i8 = 19;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Head<'a> {
@@ -92,6 +93,7 @@ impl<'a> Head<'a> {
             Self::Extension(SYMBOL, _) => "a symbol".into(),
             Self::Extension(BIG_INTEGER, _) => "an integer of over 64 bits".into(),
             Self::Extension(TABLE, _) => "a table".into(),
+            Self::Extension(FILE, _) => "a file".into(),
             Self::Extension(kind, _) => format!("an extension of type {kind}"),
         };
         Fault::new(format_args!("expected {expected}, found {found}"))

@@ -14,6 +14,7 @@
 //! | 16 | Only in the ledger: a table's id. |
 //! | 17 | Only in the ledger: a saved reference's id. |
 //! | 18 | Only in the ledger: nothing. It is the only key of a map around a carried value that version 0.1.0 wrote. |
+//! | 19 | Only in the ledger: a file's id, and its size as a big-endian `u64`. |
 //!
 //! What is public here is for the derive's output. It may change in any release.
 

@@ -8,7 +8,9 @@
 //! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
 //! | `d` peer `h` id | a [saved reference](super::saved_refs) that the peer holds |
-//! | `d` peer `u` that id, type `\0` key | nothing: that object's state has it, unless the object was deleted |
+//! | `d` peer `F` id | the size of a [file](super::files), or 0 while it is being written |
+//! | `d` peer `P` that id, a number | one of its chunks |
+//! | `d` peer `u` either id, type `\0` key | nothing: that object's state has it, unless the object was deleted |
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
 //! | `d` peer `s` type `\0` key `\xff` type `\0` key | nothing: the second object was restored on the first, and is not named after it |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
@@ -157,6 +159,26 @@ impl Space {
 
     pub fn saved_ref(&self, id: &SavedId) -> Vec<u8> {
         [self.all(), b"h", id].concat()
+    }
+
+    pub fn files(&self) -> Vec<u8> {
+        [self.all(), b"F"].concat()
+    }
+
+    pub fn file(&self, id: &SavedId) -> Vec<u8> {
+        [self.all(), b"F", id].concat()
+    }
+
+    pub fn chunks(&self) -> Vec<u8> {
+        [self.all(), b"P"].concat()
+    }
+
+    pub fn chunks_of(&self, id: &SavedId) -> Vec<u8> {
+        [self.all(), b"P", id].concat()
+    }
+
+    pub fn uses(&self) -> Vec<u8> {
+        [self.all(), b"u"].concat()
     }
 
     pub fn uses_of(&self, id: &SavedId) -> Vec<u8> {

@@ -63,6 +63,7 @@ pub(super) async fn settle_ranges(term: &LeaderTerm, mut ranges: Vec<Range<Vec<u
         if loss.touches_posts(space) {
             tracing::warn!(?tenant, "the salvage may have lost posts, alarms or calls' keys of a tenant");
         }
+        loss.settle_files(space).await?;
         loss.settle_objects(space).await?;
         loss.settle_posts(space).await?;
         tenants.push(host);

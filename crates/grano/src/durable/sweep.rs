@@ -96,17 +96,10 @@ pub(super) async fn empty_trash(term: &LeaderTerm) -> Result<()> {
         let (prefix, _) = entry?;
         let (sweeping, mark) = (term.moves.sweeping(prefix.clone()), records::trash_key(&prefix));
         if sweeping.is_some() && term.read::<()>(&mark)?.is_some() {
-            delete(term, keys_under(term, prefix).chain([Ok(mark)])).await?;
+            delete(term, term.keys_under(prefix).chain([Ok(mark)])).await?;
         }
     }
     Ok(())
-}
-
-pub(super) fn keys_under(
-    term: &LeaderTerm,
-    prefix: Vec<u8>,
-) -> impl Iterator<Item = Result<Vec<u8>>> + use<> {
-    term.scan(prefix.clone()).map(move |record| Ok([&prefix[..], &record?.0].concat()))
 }
 
 fn ended() -> Error {

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::admission::{Admission, Budget, Place};
 use super::counts::Counts;
+use super::files;
 use super::foundations::Facets;
 use super::grant_gates::GrantGates;
 use super::grants::Shares;
@@ -81,6 +82,7 @@ pub(super) struct Common {
     pub findings: Findings,
     pub verdicts: Verdicts,
     pub posts: Office,
+    pub uploads: files::Pace,
     /// Told when a listing has had to skip many grants that have ended.
     pub cluttered: Notify,
     budget: Budget,
@@ -113,14 +115,25 @@ pub(super) struct Memory {
     pub shares: Shares,
     pub counts: Counts,
     pub saved_refs: SavedRefs,
+    pub files: files::Quota,
     pub ringers: Ringers,
     budget: Budget,
 }
 
 impl Default for Memory {
     fn default() -> Self {
-        let (grants, objects, facets, shares, counts, saved_refs, ringers) = Default::default();
-        Self { grants, objects, facets, shares, counts, saved_refs, ringers, budget: Budget::of_a_tenant() }
+        let (grants, objects, facets, shares, counts, saved_refs, files, ringers) = Default::default();
+        Self {
+            grants,
+            objects,
+            facets,
+            shares,
+            counts,
+            saved_refs,
+            files,
+            ringers,
+            budget: Budget::of_a_tenant(),
+        }
     }
 }
 
@@ -147,6 +160,7 @@ impl LeaderTerm {
             findings: Findings::default(),
             verdicts: Verdicts::default(),
             posts: Office::default(),
+            uploads: files::Pace::default(),
             cluttered: Notify::new(),
             budget: Budget::of_a_ledger(),
             removed: RwLock::default(),
@@ -347,8 +361,22 @@ impl LeaderTerm {
     }
 
     pub fn read<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
-        let value = self.checked(self.leadership.get(key))?;
-        value.map(|bytes| records::from_bytes(&bytes)).transpose()
+        self.read_bytes(key)?.map(|bytes| records::from_bytes(&bytes)).transpose()
+    }
+
+    pub fn read_bytes(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.checked(self.leadership.get(key))
+    }
+
+    /// Every whole key under a prefix. It reads no value.
+    pub fn keys_under(&self, prefix: Vec<u8>) -> impl Iterator<Item = Result<Vec<u8>>> + use<> {
+        let (term, mut after) = (Self { still: self.still.clone(), ..self.copy() }, Some(None::<Vec<u8>>));
+        let pages = std::iter::from_fn(move || {
+            let page = term.checked(term.leadership.keys(&prefix, after.take()?.as_deref(), PAGE));
+            after = page.iter().flatten().next_back().cloned().map(Some);
+            Some(page.map_or_else(|error| vec![Err(error)], |keys| keys.into_iter().map(Ok).collect()))
+        });
+        pages.flatten()
     }
 
     /// What a read found, unless the records may no longer be those of this term.

@@ -1,5 +1,6 @@
 //! Items that their reader pulls. A stream travels as a reference to its [source], whose one method gives the next batch.
 
+mod io;
 mod remote;
 mod source;
 

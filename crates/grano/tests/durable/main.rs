@@ -5,6 +5,7 @@ mod bystanders;
 mod drains;
 mod endings;
 mod facets;
+mod files;
 mod grants;
 mod handing_back;
 mod heist;

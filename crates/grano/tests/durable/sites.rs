@@ -9,7 +9,7 @@ use grano::{Contact, Node, NodeBuilder, Peer, SecretKey};
 use tempfile::TempDir;
 
 use crate::objects::{builder, eventually};
-use crate::{logs, membranes, parents, posts, saved_refs};
+use crate::{files, logs, membranes, parents, posts, saved_refs};
 
 /// What stays of a node between its starts: a key, an address and a folder.
 pub struct Site {
@@ -40,7 +40,7 @@ impl Site {
 
     pub fn builder(&self) -> NodeBuilder {
         saved_refs::register(parents::register(membranes::register(posts::register(logs::register(
-            builder(),
+            files::register(builder()),
         )))))
         .key(self.key.clone())
         .data_dir(self.data())

@@ -8,6 +8,7 @@ use std::{
     fs::{self, File},
     io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use xxhash_rust::xxh3::Xxh3Default;
@@ -24,6 +25,13 @@ pub(super) const KEYSPACE: u64 = 1;
 pub(super) const LINK: u8 = 0;
 /// A sync is cheaper when it need not record a new length.
 const INITIAL_LENGTH: u64 = 64 << 20;
+/// The extension of a journal that a start must replay.
+pub(super) const UNFLUSHED: &str = "jnl";
+/// That of one which is kept only for its [large values](super::large).
+pub(super) const KEPT: &str = "values";
+const START_BYTES: u64 = 13;
+const ITEM_BYTES: u64 = 21;
+const END_BYTES: u64 = 13;
 
 fn link(number: u64) -> Vec<u8> {
     [&[LINK][..], &number.to_be_bytes()].concat()
@@ -52,6 +60,14 @@ impl Record {
 
     pub(super) fn number(&self) -> Option<u64> {
         number_of_link(&self.puts.last()?.0)
+    }
+
+    /// Where each put ends, if the record is at `start`. Its value is the last part of it.
+    pub(super) fn ends(&self, start: u64) -> impl Iterator<Item = u64> {
+        self.puts.iter().scan(start + START_BYTES, |end, (key, value)| {
+            *end += ITEM_BYTES + (key.len() + value.as_ref().map_or(0, Vec::len)) as u64;
+            Some(*end)
+        })
     }
 
     fn write_to(&self, file: &mut impl Write) -> io::Result<()> {
@@ -116,16 +132,18 @@ fn take<const N: usize>(file: &mut impl Read) -> io::Result<[u8; N]> {
     file.read_exact(&mut bytes).map(|()| bytes)
 }
 
-pub(super) fn path(store: &Path, id: u64) -> PathBuf {
-    store.join(format!("{id}.jnl"))
+pub(super) fn path(store: &Path, id: u64, kind: &str) -> PathBuf {
+    store.join(format!("{id}.{kind}"))
 }
 
-/// The ids of the store's journals, oldest first.
-pub(super) fn list(store: &Path) -> io::Result<Vec<u64>> {
+/// The ids of the store's journals of that kind, oldest first.
+pub(super) fn list(store: &Path, kind: &str) -> io::Result<Vec<u64>> {
     let mut ids = Vec::new();
     for entry in fs::read_dir(store)? {
         let name = entry?.file_name();
-        ids.extend(name.to_str().and_then(|name| name.strip_suffix(".jnl")?.parse::<u64>().ok()));
+        ids.extend(
+            name.to_str().and_then(|name| name.strip_suffix(kind)?.strip_suffix('.')?.parse::<u64>().ok()),
+        );
     }
     ids.sort_unstable();
     Ok(ids)
@@ -158,25 +176,37 @@ impl Reader {
 /// The journal that is being written.
 pub(super) struct Journal {
     pub id: u64,
-    file: BufWriter<File>,
+    /// Where the next record goes.
+    pub end: u64,
+    file: BufWriter<Arc<File>>,
 }
 
 impl Journal {
     /// Creates the file if need be, and drops all of it after `end`.
     pub(super) fn open(store: &Path, id: u64, end: u64) -> io::Result<Self> {
-        let path = path(store, id);
-        let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        let path = path(store, id, UNFLUSHED);
+        let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         file.set_len(end)?;
         file.sync_all()?;
         file.set_len(end.max(INITIAL_LENGTH))?;
         file.seek(SeekFrom::Start(end))?;
         sync_parent(&path)?;
-        Ok(Self { id, file: BufWriter::with_capacity(64 << 10, file) })
+        Ok(Self { id, end, file: BufWriter::with_capacity(64 << 10, file.into()) })
+    }
+
+    pub(super) fn file(&self) -> Arc<File> {
+        self.file.get_ref().clone()
     }
 
     /// A small record stays in memory until the next sync, which saves a system call.
     pub(super) fn append(&mut self, record: &Record) -> io::Result<()> {
+        self.end = record.ends(self.end).last().expect("a record has its links") + END_BYTES;
         record.write_to(&mut self.file)
+    }
+
+    /// Lets reads of the file see every record.
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
     }
 
     pub(super) fn sync(&mut self) -> io::Result<()> {

@@ -2,8 +2,12 @@
 
 mod count;
 mod fault;
+mod holes;
 mod journal;
 mod key_list;
+mod large;
+#[cfg(test)]
+mod large_tests;
 mod pauses;
 mod recover;
 pub(crate) mod remains;
@@ -175,6 +179,10 @@ impl Read for FileStore {
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> io::Result<()> {
         self.with_tables(|tables| tables.snapshot().scan(from, to, visit))
+    }
+
+    fn scan_keys(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> io::Result<()> {
+        self.with_tables(|tables| tables.snapshot().scan_keys(from, to, visit))
     }
 }
 

@@ -10,7 +10,7 @@ use super::{
     OnDamage,
     count::{self, CONDEMNED},
     fault::Fault,
-    journal::{self, Journal, KEYSPACE, LINK, Record},
+    journal::{self, Journal, KEPT, KEYSPACE, LINK, Record, UNFLUSHED},
     tables::Tables,
 };
 use crate::{
@@ -93,10 +93,12 @@ pub(super) fn open(store: &Path) -> Result<Recovered, Fault> {
     let tables = Fault::catch(|| Tables::open(&tree(store)))?;
     let Replayed { written, last_journal, end } = replay(store, &tables)?;
     // After a kill, some of what was replayed may be only in the kernel's memory.
-    for id in journal::list(store)? {
-        File::open(journal::path(store, id))?.sync_data()?;
+    for id in journal::list(store, UNFLUSHED)? {
+        File::open(journal::path(store, id, UNFLUSHED))?.sync_data()?;
     }
-    Ok(Recovered { tables, journal: Journal::open(store, last_journal, end)?, written })
+    let journal = Journal::open(store, last_journal, end)?;
+    tables.journals.add(journal.id, journal.file());
+    Ok(Recovered { tables, journal, written })
 }
 
 /// Puts an empty store in the place of a damaged one, and returns where that one now is.
@@ -154,10 +156,12 @@ fn replay(store: &Path, tables: &Tables) -> Result<Replayed, Fault> {
         [Some(number)] => number,
         _ => return Err(gap()),
     };
-    let mut replayed = Replayed { written, last_journal: 0, end: 0 };
-    for id in journal::list(store)? {
-        let mut reader = journal::Reader::open(&journal::path(store, id))?;
-        while let Some(mut record) = reader.next()? {
+    tables.journals.open_all(store)?;
+    let last_journal = journal::list(store, KEPT)?.last().map_or(0, |kept| kept + 1);
+    let mut replayed = Replayed { written, last_journal, end: 0 };
+    for id in journal::list(store, UNFLUSHED)? {
+        let mut reader = journal::Reader::open(&journal::path(store, id, UNFLUSHED))?;
+        while let (start, Some(mut record)) = (reader.end, reader.next()?) {
             match record.number() {
                 Some(number) if number <= replayed.written => continue,
                 Some(number) if number == replayed.written + 1 => replayed.written = number,
@@ -168,7 +172,7 @@ fn replay(store: &Path, tables: &Tables) -> Result<Replayed, Fault> {
             if !(next..next + (1 << 20)).contains(&record.seqno) {
                 record.seqno = next;
             }
-            tables.apply(record);
+            tables.apply(&record, id, start);
         }
         (replayed.last_journal, replayed.end) = (id, reader.end);
     }

@@ -25,6 +25,7 @@ use super::{
     fault::Fault,
     journal,
     key_list::{KeyList, Listed},
+    large::{Journals, Place},
     recover, tables,
 };
 use crate::{keys, store::Put};
@@ -57,6 +58,8 @@ type Take<'a> = &'a mut dyn FnMut(Remnant) -> Result<(), Fault>;
 pub(crate) fn read(store: &Path, take: Take<'_>) -> Result<(), Fault> {
     // The number of the last write in the tables, unless that is lost.
     let mut written = Some(0);
+    let journals = Arc::<Journals>::default();
+    journals.open_all(store)?;
     for (table, list) in listed_tables(&recover::tree(store))?.iter().rev() {
         read_table(table, list, &mut |remnant| {
             match &remnant {
@@ -66,12 +69,20 @@ pub(crate) fn read(store: &Path, take: Take<'_>) -> Result<(), Fault> {
                 Remnant::Gap(gap) if *gap.keys.start < *keys::FIRST => written = None,
                 _ => {}
             }
-            take(remnant)
+            take(match remnant {
+                Remnant::Put((key, Some(stored))) if let Some(place) = Place::parse(&stored) => {
+                    match journals.reader().read(place) {
+                        Err(Fault::Damaged(_)) => Remnant::Lost(key),
+                        value => Remnant::Put((key, Some(value?))),
+                    }
+                }
+                other => other,
+            })
         })?;
     }
     let missing = || Fault::Damaged("writes are missing from its journal".into());
-    for id in journal::list(store)? {
-        let mut reader = journal::Reader::open(&journal::path(store, id))?;
+    for id in journal::list(store, journal::UNFLUSHED)? {
+        let mut reader = journal::Reader::open(&journal::path(store, id, journal::UNFLUSHED))?;
         while let Some(record) = reader.next()? {
             let number = record
                 .number()

@@ -28,10 +28,11 @@ use super::{
     fault::Fault,
     journal::Record,
     key_list::KeyList,
+    large::{self, Journals, Place, Reader},
     pauses::{Pause, Pauses},
     remains::last_keys,
 };
-use crate::{folder::write_atomically, store::Visit};
+use crate::{folder::write_atomically, keys, store::Visit};
 
 const CACHE_BYTES: u64 = 16 << 20;
 const TABLE_BYTES: u64 = 64 << 20;
@@ -42,6 +43,8 @@ const CURRENT: &str = "current";
 pub(super) const TABLES: &str = "tables";
 /// Reads see the newest value, and the tree keeps no older one: a [`Snapshot`] holds its own.
 const NEWEST: SeqNo = SeqNo::MAX;
+/// Journals are verified after the tables, as if their ids began here.
+const FIRST_JOURNAL: u64 = 1 << 63;
 
 pub(super) struct Tables {
     path: PathBuf,
@@ -49,6 +52,18 @@ pub(super) struct Tables {
     pauses: Arc<Pauses>,
     /// The sequence number after that of the last whole write.
     next_seqno: AtomicU64,
+    pub journals: Arc<Journals>,
+    /// The size of the large values since the last seal.
+    large_bytes: AtomicU64,
+}
+
+/// The large values of one journal.
+#[derive(Default)]
+pub(super) struct Survey {
+    /// In order.
+    pub used: Vec<Place>,
+    /// Their index keys.
+    pub unused: Vec<Vec<u8>>,
 }
 
 impl Tables {
@@ -73,7 +88,14 @@ impl Tables {
             .with_compaction_filter_factory(Some(pauses.clone()))
             .open()?;
         let next_seqno = tree.get_highest_persisted_seqno().map_or(1, |seqno| seqno + 1).into();
-        Ok(Self { path: path.to_owned(), tree, pauses, next_seqno })
+        Ok(Self {
+            path: path.to_owned(),
+            tree,
+            pauses,
+            next_seqno,
+            journals: Arc::default(),
+            large_bytes: 0.into(),
+        })
     }
 
     /// Opens the tree through links in the new folder `scratch`, so that its own files stay as they are.
@@ -100,9 +122,16 @@ impl Tables {
     }
 
     /// Only one thread at a time may call this or [`seal`](Self::seal).
-    pub(super) fn apply(&self, Record { seqno, puts }: Record) {
-        for (key, value) in puts {
+    pub(super) fn apply(&self, record: &Record, journal: u64, start: u64) {
+        let seqno = record.seqno;
+        for ((key, value), end) in record.puts.iter().zip(record.ends(start)) {
             match value {
+                Some(value) if large::is_large(value) => {
+                    let place = Place::of(value, journal, end - value.len() as u64);
+                    self.large_bytes.fetch_add(place.length, SeqCst);
+                    self.tree.insert(key, place.to_bytes(), seqno);
+                    self.tree.insert(place.index_key(), key, seqno)
+                }
                 Some(value) => self.tree.insert(key, value, seqno),
                 None => self.tree.remove(key, seqno),
             };
@@ -111,26 +140,64 @@ impl Tables {
     }
 
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-        Ok(self.tree.get(key, NEWEST)?.map(|value| value.to_vec()))
+        let stored = self.tree.get(key, NEWEST)?;
+        if stored.as_deref().and_then(Place::parse).is_none() {
+            return Ok(stored.map(|value| value.to_vec()));
+        }
+        let reader = self.journals.reader();
+        let read =
+            |stored: &[u8]| Place::parse(stored).map_or_else(|| Ok(stored.to_vec()), |it| reader.read(it));
+        self.tree.get(key, NEWEST)?.as_deref().map(read).transpose()
+    }
+
+    /// The first journal from this one on that has large values.
+    pub(super) fn next_indexed(&self, from: u64) -> Result<Option<u64>, Fault> {
+        let mut next = None;
+        self.snapshot().scan_keys(&large::index_of(from), &large::index_of(u64::MAX), &mut |key, _| {
+            next = large::journal_of(key);
+            false
+        })?;
+        Ok(next)
+    }
+
+    pub(super) fn survey(&self, journal: u64) -> Result<Survey, Fault> {
+        let (index, mut survey) = (large::index_of(journal), Survey::default());
+        self.snapshot().walk(&index, &keys::end_of(&index), |index_key, key| {
+            match self.tree.get(key, NEWEST)?.as_deref().and_then(Place::parse) {
+                Some(place) if place.index_key() == index_key => survey.used.push(place),
+                _ => survey.unused.push(index_key.to_vec()),
+            }
+            Ok(true)
+        })?;
+        Ok(survey)
     }
 
     pub(super) fn snapshot(&self) -> Snapshot {
+        let reader = self.journals.reader();
         // In this order, every write in the version's tables is below the sequence number.
         let version = self.tree.get_version_history_lock().latest_version();
         let seqno = self.next_seqno();
-        Snapshot(Box::new(move |range| {
-            Box::new(Tree::create_internal_range(version.clone(), &range, seqno, None))
-        }))
+        Snapshot(
+            Box::new(move |range| {
+                Box::new(Tree::create_internal_range(version.clone(), &range, seqno, None))
+            }),
+            reader,
+        )
     }
 
-    /// The size of the writes since the last seal.
+    /// The size of the writes since the last seal. Large values take no memory, so they count for a quarter.
     pub(super) fn unsealed_bytes(&self) -> u64 {
-        self.tree.active_memtable().size()
+        self.tree.active_memtable().size() + self.large_bytes() / 4
+    }
+
+    pub(super) fn large_bytes(&self) -> u64 {
+        self.large_bytes.load(SeqCst)
     }
 
     /// Sets the writes so far aside for [`flush`](Self::flush).
     pub(super) fn seal(&self) {
         self.tree.rotate_memtable();
+        self.large_bytes.store(0, SeqCst);
     }
 
     /// Writes what was sealed to a table, and syncs it.
@@ -228,7 +295,7 @@ impl Tables {
         Ok(())
     }
 
-    /// Checks the whole of the first table whose id is `from` or more, and returns its id.
+    /// Checks the whole of the first table or journal whose id is `from` or more, and returns its id.
     pub(super) fn verify(&self, from: u64) -> Result<Option<u64>, Fault> {
         let version = self.tree.current_version();
         let table = version.iter_tables().filter(|table| table.id() >= from).min_by_key(|table| table.id());
@@ -236,7 +303,14 @@ impl Tables {
             found if found == table.checksum().into_u128() => Ok(table.id()),
             _ => Err(Fault::Damaged("it failed its checksum".into())),
         };
-        table.map(|table| verify(table).map_err(|fault| fault.at(&table.path))).transpose()
+        if let Some(table) = table {
+            return verify(table).map(Some).map_err(|fault| fault.at(&table.path));
+        }
+        // By the index, so that a journal is missed if it is gone.
+        let Some(journal) = self.next_indexed(from.saturating_sub(FIRST_JOURNAL))? else { return Ok(None) };
+        let reader = self.journals.reader();
+        self.survey(journal)?.used.into_iter().try_for_each(|place| reader.read(place).map(drop))?;
+        Ok(Some(FIRST_JOURNAL + journal))
     }
 }
 
@@ -245,13 +319,29 @@ type ReadRange =
     dyn Fn(Range<&[u8]>) -> Box<dyn Iterator<Item = lsm_tree::Result<InternalValue>>> + Send + Sync;
 
 /// The tree as it was at one instant. It keeps only the memory and the files of that instant.
-pub(super) struct Snapshot(Box<ReadRange>);
+pub(super) struct Snapshot(Box<ReadRange>, Reader);
 
 impl Snapshot {
     pub(super) fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), Fault> {
+        self.walk(from, to, |key, stored| match Place::parse(stored) {
+            Some(place) => Ok(visit(key, &self.1.read(place)?)),
+            None => Ok(visit(key, stored)),
+        })
+    }
+
+    pub(super) fn scan_keys(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), Fault> {
+        self.walk(from, to, |key, _| Ok(visit(key, &[])))
+    }
+
+    fn walk(
+        &self,
+        from: &[u8],
+        to: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Fault>,
+    ) -> Result<(), Fault> {
         for row in (self.0)(from..to.max(from)) {
             let row = row?;
-            if !visit(&row.key.user_key, &row.value) {
+            if !visit(&row.key.user_key, &row.value)? {
                 break;
             }
         }

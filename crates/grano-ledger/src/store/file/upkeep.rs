@@ -11,7 +11,12 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{fault::Fault, journal, writer::Writer};
+use super::{
+    fault::Fault,
+    holes::Holes,
+    journal::{self, KEPT, UNFLUSHED},
+    writer::Writer,
+};
 
 /// Held so that the work can go on when sockets have taken every other descriptor.
 const SPARE_DESCRIPTORS: usize = 16;
@@ -23,6 +28,8 @@ const MAX_UNMERGED: usize = 64;
 const VERIFY_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// Verifying rests this many times as long as it works.
 const VERIFY_REST: u32 = 19;
+/// A journal that has held this much in large values for this long is flushed, though it is not full.
+const LINGERING: (u64, Duration) = (4 << 20, Duration::from_secs(30));
 /// How often it looks whether outdated records take this much, and this share of the tables. It then merges them all.
 const RECLAIM_EVERY: Duration = Duration::from_secs(10);
 const RECLAIM_BYTES: u64 = 8 << 20;
@@ -45,8 +52,14 @@ impl Flusher {
             self.flushing = Some(next);
             writer.tables.flush()?;
             let store = &writer.health.path;
-            for id in journal::list(store)?.into_iter().filter(|&id| id < next) {
-                fs::remove_file(journal::path(store, id))?;
+            for id in journal::list(store, UNFLUSHED)?.into_iter().filter(|&id| id < next) {
+                let path = journal::path(store, id, UNFLUSHED);
+                if writer.tables.next_indexed(id).is_ok_and(|next| next != Some(id)) {
+                    fs::remove_file(path)?;
+                    writer.tables.journals.close(id);
+                } else {
+                    fs::rename(path, journal::path(store, id, KEPT))?;
+                }
             }
             self.flushing = None;
             Ok(())
@@ -80,6 +93,9 @@ pub(super) struct Upkeep {
     verify_from: u64,
     /// Tables from this id on are new, and their keys are yet to be listed.
     list_from: u64,
+    holes: Holes,
+    /// Since when the journal has held much in large values. Only a flushed one gives room back.
+    large_since: Option<Instant>,
 }
 
 impl Upkeep {
@@ -96,6 +112,8 @@ impl Upkeep {
             outdated: Default::default(),
             verify_at: now,
             verify_from: 0,
+            holes: Holes::new(),
+            large_since: None,
         };
         upkeep.take_spare_descriptors();
         upkeep
@@ -132,7 +150,10 @@ impl Upkeep {
         if self.writer.tables.unmerged() >= MAX_UNMERGED {
             self.merge(false)?;
         }
-        if self.flusher.lock().flushing.is_some() || self.writer.needs_flush() {
+        let lingers = self.writer.tables.large_bytes() >= LINGERING.0
+            && self.large_since.get_or_insert_with(Instant::now).elapsed() >= LINGERING.1;
+        if self.flusher.lock().flushing.is_some() || self.writer.needs_flush() || lingers {
+            self.large_since = None;
             self.flush()?;
         }
         let now = Instant::now();
@@ -154,10 +175,16 @@ impl Upkeep {
         if now >= self.verify_at {
             self.verify()?;
         }
+        if now >= self.holes.due {
+            Fault::catch(|| self.holes.step(&self.writer)).or_else(|fault| {
+                self.bear(fault.of_writing(), "the ledger cannot give back the room of files")
+            })?;
+        }
+        let due = self.verify_at.min(self.reclaim_at).min(self.holes.due);
         Ok(match self.compact_at {
             _ if merged || self.unfinished || self.writer.needs_flush() => now,
-            retry if retry > now => retry.min(self.verify_at).min(self.reclaim_at),
-            _ => self.verify_at.min(self.reclaim_at),
+            retry if retry > now => retry.min(due),
+            _ => due,
         })
     }
 

@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::{
     fault::{Fault, Health},
     journal::{Journal, Record},
+    large,
     recover::Recovered,
     tables::Tables,
 };
@@ -101,6 +102,7 @@ impl Writer {
     pub(super) fn seal(&self) -> Result<u64, Fault> {
         let id = self.head.lock().journal.id + 1;
         let next = Journal::open(&self.health.path, id, 0)?;
+        self.tables.journals.add(id, next.file());
         self.attempt(self.head.lock(), |head| {
             self.sync(head)?;
             head.journal = next;
@@ -108,6 +110,18 @@ impl Writer {
             Ok(())
         });
         self.health.check().map(|()| id).map_err(Fault::Io)
+    }
+
+    /// For the store's own keys. It passes the queue, and does nothing after the last sync.
+    pub(super) fn write_now(&self, puts: Vec<Put>) {
+        self.attempt(self.head.lock(), |head| {
+            if self.is_running() && !puts.is_empty() { self.write(head, puts) } else { Ok(()) }
+        });
+    }
+
+    pub(super) fn sync_now(&self) -> Result<(), Fault> {
+        self.attempt(self.head.lock(), |head| self.sync(head));
+        self.health.check().map_err(Fault::Io)
     }
 
     pub(super) fn needs_flush(&self) -> bool {
@@ -143,9 +157,13 @@ impl Writer {
     fn write(&self, head: &mut Head, puts: Vec<Put>) -> io::Result<()> {
         head.written += 1;
         let record = Record::new(head.written, self.tables.next_seqno(), puts);
+        let start = head.journal.end;
         head.journal.append(&record)?;
+        if record.puts.iter().any(|(_, value)| value.as_deref().is_some_and(large::is_large)) {
+            head.journal.flush()?;
+        }
         let was_due = self.needs_flush();
-        self.tables.apply(record);
+        self.tables.apply(&record, head.journal.id, start);
         if !was_due && self.needs_flush() {
             self.wake_upkeep();
         }

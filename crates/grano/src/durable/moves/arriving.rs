@@ -15,7 +15,7 @@ use crate::Peer;
 use crate::durable::fleet::requests::Request;
 use crate::durable::group::{Group, Groups, Tenant};
 use crate::durable::records::{self, Space, to_bytes};
-use crate::durable::sweep::{delete, keys_under, tenants, tidy};
+use crate::durable::sweep::{delete, tenants, tidy};
 use crate::durable::term::LeaderTerm;
 use crate::durable::{Durable, peers, posts, saved_refs};
 use crate::tickets::address::Address;
@@ -112,7 +112,7 @@ pub(super) async fn make_room(
         let marks = marks.clone();
         delete(
             term,
-            keys_under(term, prefix).filter(move |key| !key.as_ref().is_ok_and(|it| marks.contains(it))),
+            term.keys_under(prefix).filter(move |key| !key.as_ref().is_ok_and(|it| marks.contains(it))),
         )
         .await?;
     }

@@ -60,14 +60,18 @@ impl LeaderTerm {
 /// The neighbours, present and former, whose keys are in a tenant's records.
 pub(super) struct Mentions {
     /// Under these is the program's own data, which names no grant.
-    skipped: [Vec<u8>; 2],
+    skipped: [Vec<u8>; 3],
     wanted: HashSet<[u8; 32], foldhash::fast::RandomState>,
     found: HashSet<PublicKey>,
 }
 
 impl Mentions {
     pub fn new(space: Space) -> Self {
-        Self { skipped: [space.objects(), space.rows()], wanted: HashSet::default(), found: HashSet::new() }
+        Self {
+            skipped: [space.objects(), space.rows(), space.chunks()],
+            wanted: HashSet::default(),
+            found: HashSet::new(),
+        }
     }
 
     /// Before each pass. A record that names a newer neighbour has changed, and so is in the next.

@@ -223,6 +223,11 @@ pub(in crate::durable) fn loading<R>(term: &Arc<LeaderTerm>, space: Space, read:
     LOADING.set(&(term.clone(), space), read)
 }
 
+/// Whose state this is reading, unless it reads a message.
+pub(in crate::durable) fn loader(from: &Reader<'_>) -> Option<(Arc<LeaderTerm>, Space)> {
+    (from.mode != data::Mode::Call && LOADING.is_set()).then(|| LOADING.with(Clone::clone))
+}
+
 impl<T: ?Sized> Data for SavedRef<T> {
     const SHAPE: &'static Shape = &Shape::new("saved reference", shape::REFERENCE | shape::OTHER, &[]);
 
@@ -236,15 +241,11 @@ impl<T: ?Sized> Data for SavedRef<T> {
 
 impl<'de, T: ?Sized> Read<'de> for SavedRef<T> {
     fn read(from: &mut Reader<'de>) -> data::Result<Self> {
-        if from.mode == data::Mode::Call || !LOADING.is_set() {
-            return Err(Fault::new(
-                "a `SavedRef` cannot be received: take a `Ref`, and save it with `Ref::save`",
-            ));
-        }
+        let why = "a `SavedRef` cannot be received: take a `Ref`, and save it with `Ref::save`";
+        let (term, space) = loader(from).ok_or_else(|| Fault::new(why))?;
         match from.head()? {
             Head::Extension(SAVED_REF, id) if let Ok(id) = id.try_into() => {
-                let handle = LOADING.with(|(term, space)| Handle::new(term, *space, id));
-                Ok(Self { handle: Arc::new(handle), interface: PhantomData })
+                Ok(Self { handle: Arc::new(Handle::new(&term, space, id)), interface: PhantomData })
             }
             other => Err(other.is_not("a saved reference")),
         }

@@ -2,6 +2,7 @@
 //!
 //! Each is a row of its holder's, with the ticket of a hidden grant. Saved state names only the row, so the secret is
 //! never in a value. An index says which objects use each row, and a row that nothing uses is [released](release).
+//! The same index and rounds serve [files](super::files).
 
 mod handle;
 mod release;
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 pub use self::handle::SavedRef;
-pub(super) use self::handle::{Handle, loading};
+pub(super) use self::handle::{Handle, loader, loading};
 pub(super) use self::release::{run, take_up};
 pub(super) use self::uses::{Pin, Save, no_posts, note_deletion, save};
 use super::grants::Parents;

@@ -18,10 +18,10 @@ use tokio::time::Instant;
 
 use super::Row;
 use crate::durable::group::{Group, Tenant};
-use crate::durable::posts;
 use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
 use crate::durable::state::SavedId;
 use crate::durable::term::{LeaderTerm, PAGE};
+use crate::durable::{files, posts};
 use crate::tickets::requests::RELEASE;
 
 const EVERY: Duration = Duration::from_secs(5);
@@ -41,7 +41,8 @@ pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) 
     let (peers, reader) = (group.peers(), term.clone());
     let with_rows = move || {
         let spaces = peers.iter().map(|peer| Space::of(&peer.key()));
-        Ok(spaces.filter(|space| reader.has_any(space.saved_refs()) != Ok(false)).collect())
+        let has_any = |rows| reader.has_any(rows) != Ok(false);
+        Ok(spaces.filter(|space| has_any(space.saved_refs()) || has_any(space.files())).collect())
     };
     let mut unread: HashSet<_> = group.services.blocking(with_rows).await.unwrap_or_default();
     loop {
@@ -83,7 +84,7 @@ pub(in crate::durable) async fn take_up(tenant: &Tenant, term: &LeaderTerm) -> R
 }
 
 async fn all_rows(tenant: &Tenant, term: &LeaderTerm) -> Result<Vec<SavedId>> {
-    let rows = term.scan(tenant.space.saved_refs());
+    let rows = term.scan(tenant.space.saved_refs()).chain(term.scan(tenant.space.files()));
     let ids = rows.map(|row| row?.0.try_into().map_err(|_| records::unreadable("a saved reference's id")));
     tenant.services().blocking(move || ids.collect()).await
 }
@@ -109,7 +110,9 @@ async fn look_at_rows(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>, is_all: bool
     while !left.0.is_empty() {
         let (rest, reader) = (left.0.len().saturating_sub(PAGE), term.clone());
         let page = left.0[rest..].to_vec();
-        let unused = tenant.services().blocking(move || unused(&reader, space, page)).await?;
+        let Unused { rows: unused, others } =
+            tenant.services().blocking(move || unused(&reader, space, page)).await?;
+        files::delete(tenant, term, &others).await?;
         let release = |(id, row)| {
             let silent = &silent;
             async move { (id, release(tenant, &row, silent, end).await, row) }
@@ -144,9 +147,16 @@ async fn look_at_rows(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>, is_all: bool
     Ok(())
 }
 
-/// The rows among these that nothing uses, and that nothing can come to use. It blocks.
-fn unused(term: &LeaderTerm, space: Space, ids: Vec<SavedId>) -> Result<Vec<(SavedId, Row)>> {
-    let (memory, mut is_deleted, mut found) = (term.memory(space), HashMap::new(), Vec::new());
+#[derive(Default)]
+struct Unused {
+    rows: Vec<(SavedId, Row)>,
+    /// Files, and what has gone already.
+    others: Vec<SavedId>,
+}
+
+/// Those among these that nothing uses, and that nothing can come to use. It blocks.
+fn unused(term: &LeaderTerm, space: Space, ids: Vec<SavedId>) -> Result<Unused> {
+    let (memory, mut is_deleted, mut found) = (term.memory(space), HashMap::new(), Unused::default());
     let mut is_used = |id: &SavedId| {
         for entry in term.scan_after(space.uses_of(id), None, 1) {
             let name = entry?.0;
@@ -164,7 +174,10 @@ fn unused(term: &LeaderTerm, space: Space, ids: Vec<SavedId>) -> Result<Vec<(Sav
     for id in ids {
         // In this order: a row that moves between objects meanwhile has a handle, and leaves a trace of that.
         if !is_used(&id)? && !memory.saved_refs.handles.lock().may_gain_use(&id) {
-            found.extend(term.read(&space.saved_ref(&id))?.map(|row| (id, row)));
+            match term.read(&space.saved_ref(&id))? {
+                Some(row) => found.rows.push((id, row)),
+                None => found.others.push(id),
+            }
         }
     }
     Ok(found)

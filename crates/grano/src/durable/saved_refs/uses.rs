@@ -89,7 +89,7 @@ pub(in crate::durable) fn save(
             let has_handle = handles.lock().counts.contains_key(&id);
             pins.push(Pin::new(handles, id));
             if !has_handle && !term.has_any(space.uses_of(&id))? {
-                let why = "a `SavedRef` in it is another peer's, or is from before the ledger moved: save the `Ref` again";
+                let why = "a `SavedRef` or `SavedFile` in it is another peer's, or is from before the ledger moved: make it again";
                 return Err(Error::new(ErrorKind::Invalid, why));
             }
             batch.put(&space.use_by(&id, name), &[]);
@@ -112,7 +112,7 @@ pub(in crate::durable) async fn note_deletion(
 ) -> Result<Vec<Pin>> {
     let (term, space, name) = (term.clone(), tenant.space, name.clone());
     let reading = move || {
-        if !term.has_any(space.saved_refs())? {
+        if !term.has_any(space.saved_refs())? && !term.has_any(space.files())? {
             return Ok(Vec::new());
         }
         // A damaged object can still be deleted. The next term looks at every row.

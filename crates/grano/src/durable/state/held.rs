@@ -6,9 +6,9 @@ use grano_vat::Cap;
 
 use super::record::heads;
 use crate::data::Head;
-use crate::data::head::SAVED_REF;
+use crate::data::head::{FILE, SAVED_REF};
 
-/// What names a saved reference.
+/// What names a saved reference or a file.
 pub type SavedId = [u8; 16];
 
 #[derive(Clone)]
@@ -44,12 +44,18 @@ impl<T> ByRecord<T> {
     }
 }
 
-/// The saved references in a value, also in the parts that this program only carries.
+/// The saved references and files in a value, also in the parts that this program only carries.
 pub(super) fn saved_ids(value: &[u8]) -> Vec<SavedId> {
-    // Each starts with this byte, which few values have.
-    const SIXTEEN_BYTE_EXTENSION: u8 = 0xd8;
-    let id = |head| if let Head::Extension(SAVED_REF, id) = head { id.try_into().ok() } else { None };
-    if value.contains(&SIXTEEN_BYTE_EXTENSION) { heads(value).filter_map(id).collect() } else { Vec::new() }
+    // Each starts with one of these bytes, which few values have.
+    const EXTENSIONS: [u8; 2] = [0xd8, 0xc7];
+    let id = |head| {
+        if let Head::Extension(SAVED_REF | FILE, id) = head { id.first_chunk().copied() } else { None }
+    };
+    if EXTENSIONS.iter().any(|byte| value.contains(byte)) {
+        heads(value).filter_map(id).collect()
+    } else {
+        Vec::new()
+    }
 }
 
 #[derive(Default)]

@@ -1,0 +1,98 @@
+//! `grano upload` and `grano download`.
+
+use std::fs;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use grano::{Node, Ref, Result};
+use grano_cli::stock::Document;
+use rustix::process::Signal;
+
+use crate::site::{Site, eventually};
+use crate::stock::open;
+
+const MB: u64 = 1_000_000;
+
+fn counter(site: &Site, node: usize, file: &str, name: &str) -> u64 {
+    let text = fs::read_to_string(format!("/proc/{}/{file}", site.pid(node).as_raw_nonzero())).unwrap();
+    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok()).unwrap()
+}
+
+fn on_disk(site: &Site, node: usize) -> u64 {
+    let du = Command::new("du").arg("-sB1").arg(site.path(&format!("node{node}/data"))).output().unwrap();
+    str::from_utf8(&du.stdout).unwrap().split_whitespace().next().unwrap().parse().unwrap()
+}
+
+/// The median and the 99th percentile of a neighbour's saves, while a command runs.
+async fn saves_during(mut command: Child, document: &Ref<Document>) -> Result<[Duration; 2]> {
+    let mut times = Vec::new();
+    while times.is_empty() || command.try_wait().unwrap().is_none() {
+        let began = Instant::now();
+        document.append("line").await?;
+        times.push(began.elapsed());
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    assert!(command.wait().unwrap().success());
+    times.sort();
+    Ok([50, 99].map(|percent| times[times.len() * percent / 100]))
+}
+
+/// `GRANO_FILE_BYTES` sets another size.
+#[tokio::test]
+async fn a_large_file_takes_little_memory_and_few_writes_and_gives_its_room_back() -> Result<()> {
+    let size = std::env::var("GRANO_FILE_BYTES").map_or(100 * MB, |size| size.parse().unwrap());
+    let (site, client) = (Site::running(3), Node::builder().threads(1).start().await?);
+    site.furnish("node0", "carol", "share", "files");
+    site.furnish("node0", "dave", "document", "plan");
+    site.sh(&format!("head -c {size} /dev/urandom >film && sync film"));
+    let plan = open::<Document>(&client.transient_peer(), &site, "plan").await?;
+    let pause = || Command::new("sleep").arg("3").spawn().unwrap();
+    println!("a neighbour's saves (p50, p99) before: {:.1?}", saves_during(pause(), &plan).await?);
+    for line in ["upload files.ticket film film", "download files.ticket film copy"] {
+        let (began, saves) =
+            (Instant::now(), saves_during(site.command(line).spawn().unwrap(), &plan).await?);
+        println!("during `{line}`, which took {:.1?}: {saves:.1?}", began.elapsed());
+    }
+    site.sh("cmp film copy && rm film copy");
+    println!("after: {:.1?}", saves_during(pause(), &plan).await?);
+    for node in 0..3 {
+        let (peak, written) =
+            (counter(&site, node, "status", "VmHWM:") * 1024, counter(&site, node, "io", "wchar:"));
+        let (blocks, room) = (counter(&site, node, "io", "write_bytes:") / MB, on_disk(&site, node) / MB);
+        println!(
+            "node {node}: {} MB of memory, {} MB written ({blocks} in blocks), {room} MB on disk",
+            peak / MB,
+            written / MB
+        );
+        assert!(peak < 200 * MB && (size..3 * size).contains(&written));
+    }
+    site.run("call files.ticket remove film").text();
+    // The Raft log keeps its last 32 MiB.
+    eventually("its room is free", || (0..3).all(|node| on_disk(&site, node) < 50 * MB));
+    Ok(())
+}
+
+#[test]
+fn a_transfer_that_is_cut_off_changes_nothing() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "share", "files");
+    site.run("ticket mint carol folder files/films --out films.ticket").text();
+    site.sh("head -c 300000 /dev/urandom >first");
+    assert_eq!(site.run("upload films.ticket film first --json").json()["bytes"], 300_000);
+
+    let mut endless = site.command("upload films.ticket film /dev/zero").spawn().unwrap();
+    eventually("some is written", || on_disk(&site, 0) > 5 * MB);
+    site.stop(0, Signal::KILL);
+    site.start(0);
+    site.await_ready(0);
+    assert!(!endless.wait().unwrap().success());
+    assert_eq!(
+        site.run("call films.ticket list --json").json(),
+        serde_json::json!([{"path": "film", "bytes": 300_000}])
+    );
+    site.run("download films.ticket film copy").text();
+    site.run("download films.ticket other none").fails(1, "no such file");
+    assert_ne!(site.run("download films.ticket film files.ticket").code, 0);
+    site.run("upload films.ticket film node0").fails(1, "directory");
+    site.sh("cmp first copy && test ! -e none && grep -q grano1 files.ticket");
+}
