@@ -148,6 +148,8 @@ async fn a_file_goes_with_its_last_use_and_no_sooner() -> Result<()> {
     let _unread = hers.get(0, 0).await?;
     drop(shelf);
     carol.delete::<Shelf>("it").await?;
+    // An object that only broken references hold is freed within this.
+    sleep(Duration::from_secs(60)).await;
     assert_eq!(left(&carol).await?, [0; 3]);
     Ok(())
 }
