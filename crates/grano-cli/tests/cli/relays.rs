@@ -65,6 +65,7 @@ fn a_guest_is_ready_only_while_a_relay_has_it_attached() {
     std::fs::write(home.path("node0/relay.ticket"), &ticket).unwrap();
     server.stop(0, Signal::TERM);
     home.stop(0, Signal::TERM);
+    home.set(0, "advertise", "[]");
     home.set(0, "relays", r#"["relay.ticket"]"#);
     home.start(0);
     let await_unready = || {
@@ -74,10 +75,11 @@ fn a_guest_is_ready_only_while_a_relay_has_it_attached() {
         });
     };
     await_unready();
+    home.furnish("node0", "carol", "document", "plan");
 
     server.start(0);
     home.await_ready(0);
-    assert!(guests(&server, 0));
+    home.run("call plan.ticket append Relayed.").text();
 
     server.run(&format!("ticket revoke ops {ticket}")).text();
     await_unready();
