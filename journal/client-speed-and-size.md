@@ -58,3 +58,6 @@ Instructions are the caller's, under valgrind with `node --single-threaded`: 160
 
 So half of a call goes with its 200 bytes. WebAssembly has no AES or carry-less multiply instructions, and Cap'n Web encrypts nothing.
 In a profile, the package's JavaScript had 28% of the samples, the cipher 20%, the rest of the module 20%, sending datagrams 16%, and Node's text coders 6%.
+
+No change for speed was tried, since bugs that give wrong answers came first. The next try is in the JavaScript, where a call allocates a buffer for its text, its body and each answer of the core.
+By the profile, halving all of that layer would gain a fifth, so the goal also needs a cheaper cipher.
