@@ -71,11 +71,8 @@ pub(super) fn was_removed(term: &LeaderTerm, peer: &PublicKey) -> Result<bool> {
     if term.has_removed(peer)? {
         return Ok(true);
     }
-    // In a ledger from before tombstones, absence is the only sign. After a restore it is none.
-    Ok(term.generation == 0
-        && term.read::<()>(records::RECORDS_REMOVALS)?.is_none()
-        && has_peers(term)?
-        && !term.is_ready(peer)?)
+    // In a ledger from before tombstones, absence is the only sign.
+    Ok(term.read::<()>(records::RECORDS_REMOVALS)?.is_none() && has_peers(term)? && !term.is_ready(peer)?)
 }
 
 /// The write that makes a peer one of this ledger's.

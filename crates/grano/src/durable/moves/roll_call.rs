@@ -111,6 +111,10 @@ pub(in crate::durable) async fn call_the_roll(
     }
     let mut batch = Batch::new();
     batch.delete(records::UNASKED);
+    if group.services.directory.fleet.borrow().everyone().any(|node| node.key != group.home) {
+        // A tenant that it has never heard of may live there, so absence no longer shows a removal.
+        batch.put(records::RECORDS_REMOVALS, &[]);
+    }
     term.write(batch)?.await
 }
 
