@@ -18,10 +18,10 @@ that keeper may hear that its cluster has stopped before it hears of the move.
 
 A removal that was repeated after a restart found no such name, and so waited for neither this lease nor the gates that she had lent. It now looks at the marks of removed tenants.
 
-**Tests.** In `durable/rehoming.rs`, the four that use `takings_after`. The keepers' allowance has no test of its own.
+**Tests.** In `durable/rehoming.rs`, the four that use `takings_after`, and `a_keeper_delivers_for_a_guest_who_has_moved_on_until_her_removal`.
 
 # Two more of moves
 
 - **A restored node said "removed" of a tenant that lives elsewhere,** if its backup was taken between her removal and her restore. Its roll call now asks about removed tenants too, and forgets a removal that a higher count of moves has outdated.
-  It cannot forward her tickets, since her key went with her. A ledger of the first release, which takes absence for removal, stops doing so once it is restored.
+  It cannot forward her tickets, since her key went with her. A ledger of the first release, which takes absence for removal, stops doing so once it is restored in a fleet.
 - **A retired node with no keepers took tenants after a restart.** Its refusal was a lock in memory, and is now a record.

@@ -339,9 +339,9 @@ async fn a_move_waits_for_a_send_through_its_share_and_refuses_that_neighbour_no
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_keeper_retires_no_node_whose_ledger_it_has_handed_back_meanwhile() -> Result<()> {
-    let (network, sites, mut nodes) = (Network::new(), [(); 4].map(|()| Site::new()), Vec::new());
+/// Four nodes. Carol's home is the first, and the keeper that is returned serves her.
+async fn served_by_a_keeper(network: &Network, sites: &[Site; 4]) -> Result<(Vec<Node>, Node)> {
+    let mut nodes = Vec::new();
     let fleet = Fleet { seeds: sites.iter().map(Site::contact).collect(), nodes: Vec::new() };
     for (index, site) in sites.iter().enumerate() {
         let builder = site.builder().fleet(fleet.clone()).on_fleet_change(|_| Ok(()));
@@ -357,8 +357,16 @@ async fn a_keeper_retires_no_node_whose_ledger_it_has_handed_back_meanwhile() ->
     eventually("a keeper serves", async || home.drain().await.is_ok()).await;
     let keeper = || nodes[1..].iter().find(|node| !node.hosted_peers().is_empty());
     eventually("a keeper hosts her", async || keeper().is_some()).await;
-    let keeper = keeper().unwrap();
+    let keeper = keeper().unwrap().clone();
     keeper.hosted_peers()[0].grants().await?;
+    Ok((nodes, keeper))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_keeper_retires_no_node_whose_ledger_it_has_handed_back_meanwhile() -> Result<()> {
+    let (network, sites) = (Network::new(), [(); 4].map(|()| Site::new()));
+    let (nodes, keeper) = served_by_a_keeper(&network, &sites).await?;
+    let home = &nodes[0];
 
     // The retirement's first step waits for this node.
     network.pause(&nodes[3]);
@@ -471,6 +479,31 @@ async fn a_first_home_that_is_stopping_delivers_for_a_tenant_until_her_removal()
             assert!(!is_removed || it.nodes[1].remove_peer("carol").await?);
             Ok(())
         })
+    };
+    assert_eq!(tokio::try_join!(takings(false), takings(true))?, (1, 0));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_keeper_delivers_for_a_guest_who_has_moved_on_until_her_removal() -> Result<()> {
+    let takings = async |is_removed: bool| {
+        let (network, sites) = (Network::new(), [(); 4].map(|()| Site::new()));
+        let ((nodes, keeper), shop) = (served_by_a_keeper(&network, &sites).await?, network.peer().await);
+        let till = shop.host(Till::default());
+        let carols = give(&shop, &till, &keeper.hosted_peers()[0]).await?;
+        let closed = till.as_cap().pause();
+        carols.oneway().credit()?;
+        nodes[0].undrain();
+        nodes[0].move_peer(&nodes[0].peer("carol").await?, nodes[3].key()).await?;
+        sleep(grano_vat::LONGEST_LAPSE * 3 / 2).await;
+        if is_removed {
+            // It allows for a keeper that takes its cluster for stopped, which no lease alone would outlast.
+            let removal = nodes[3].remove_peer("carol");
+            tokio::time::timeout(3 * grano_vat::LONGEST_LAPSE, removal).await.unwrap_err();
+        }
+        drop(closed);
+        sleep(Duration::from_secs(1)).await;
+        till.takings().await
     };
     assert_eq!(tokio::try_join!(takings(false), takings(true))?, (1, 0));
     Ok(())
