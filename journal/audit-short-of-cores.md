@@ -69,3 +69,19 @@ In the ledger's simulation, messages were held for 4 s and then delayed each way
 | 800 ms | 8 | 4 |
 
 The rest are homes of which nothing is heard for 4.85 s. Waiting longer would slow every real takeover. The cost is that a home which can send but not receive may be replaced up to 5 s later.
+
+## The relays starved themselves
+
+A profile of seed 9604 gave the auditor's process 27% of four cores after an outage, and three quarters of that was finding a new flow's process in `/proc`.
+A flow carries nothing meanwhile, and a stalled link dials again, so each outage of 4 s had a longer one behind it that the record did not show. Uploads of a few MB took up to 52 s.
+The relays now ask the kernel for the one socket. The nodes' load, faults and weather are as they were.
+
+## What moves may excuse
+
+| Rule | Before | Now |
+|---|---|---|
+| A tenant that had ever been asked to move | Any node's fault excused its breaks and slow revocations. | Only a member's of a ledger that it may be in. |
+| A hand-back's breaks | Within 25 s of the last fault, though its grace is 45 s. | Also around the hand-back itself, for that ledger's gates. |
+| The one-way messages that [a move may refuse](../docs/stopping.md) | Excused unless a call on that reference had already succeeded: 1 to 17 a run. | Also then, if on a promise or behind a gate of a ledger that is away. |
+
+`Overloaded` from a host that is not keeping up is still a violation, though the manual allows it. In each case that we traced the host had seconds of work waiting and no core to do it.
