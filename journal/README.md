@@ -75,6 +75,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Finding local holders, and bounding stock objects](retention-and-storage-bounds.md)
 - [Tickets follow a tenant's signed address](signed-addresses.md)
 - [Moving a tenant](moving-a-tenant.md)
+- [The fleet, measured](the-fleet-measured.md)
 - [A stop counts its work](a-stop-counts-its-work.md)
 - [A stop counts the messages on a promise that breaks](stop-counts-broken-promises.md)
 - [Whom a move refuses](whom-a-move-refuses.md)
