@@ -112,6 +112,7 @@ impl Gauge {
         let load = worked.div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
         let kept = 0.5_f32.powf(span.div_duration_f32(SPAN));
         desk.load.store((kept * desk.load() + (1. - kept) * load).to_bits(), Relaxed);
-        (self.since, self.idle, self.thread) = (now, Duration::ZERO, Some((thread, cpu_time, spin::waited())));
+        (self.since, self.idle, self.thread) =
+            (now, Duration::ZERO, Some((thread, cpu_time, spin::waited())));
     }
 }

@@ -2,20 +2,23 @@
 //! kind of arrival, which gives the same arrivals for far less work.
 
 use fastrand::Rng;
+use futures_util::future::try_join_all;
 
+use super::crew::Crew;
 use super::tenant::Tenant;
 use super::{Run, exponential};
 use crate::check::Count;
-use crate::clock::{NEVER, Nanos, SECOND, from_seconds};
+use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, from_seconds};
 use crate::workload::{Burst, Weighted, Workload};
 
 /// A generator lets the node's other work run after this many arrivals. A far longer job would count as a slow
 /// method, and get a thread that contends with its worker's.
 const BATCH: u64 = 32;
+/// One that is this late gets help.
+const LATE: Nanos = 2 * MILLISECOND;
 /// Arrivals still unissued this long after the load's end are missed.
 const GRACE: Nanos = SECOND / 4;
-/// A node runs a generator for each this many arrivals a second at its peak. With far fewer, a loaded node would
-/// slow down its own load.
+/// A node runs a generator for each this many arrivals a second at its peak.
 const LANE_RATE: f64 = 10_000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -129,14 +132,14 @@ impl Timetable {
     }
 }
 
-struct Lane {
+struct Issuer {
     run: &'static Run,
     tenants: Vec<&'static Tenant>,
     by_weight: Weighted,
     rows: Weighted,
     hot_objects: Weighted,
     hosts: Weighted,
-    timetable: Timetable,
+    helpers: Crew,
     /// Arrivals before this fell to an earlier life of the node, or to none.
     running_since: Nanos,
 }
@@ -153,25 +156,23 @@ impl Run {
         } else {
             (total / LANE_RATE).ceil().clamp(1.0, 64.0) as u64
         };
+        let issuer = &*Box::leak(Box::new(Issuer {
+            run: self,
+            tenants: self.residents().collect(),
+            by_weight: Weighted::new(self.residents().map(|tenant| graph.weights[tenant.index as usize])),
+            rows: Weighted::new(workload.msg_mix.iter().map(|row| row.weight)),
+            hot_objects: Weighted::new((1..=workload.hot_objects.count).map(|rank| 1.0 / f64::from(rank))),
+            hosts: Weighted::new(graph.weights.iter().copied()),
+            helpers: Crew::new(&self.node),
+            running_since: if self.life == 0 { 0 } else { self.now() },
+        }));
         let lane = |number| {
             let process = |source: Source| {
                 let random = workload.random(&format!("{source:?} {number}"), self.index as u64);
                 Process::new(workload, source, source.rate(workload, weight) / lanes as f64, random)
             };
-            let lane = Lane {
-                run: self,
-                tenants: self.residents().collect(),
-                by_weight: Weighted::new(self.residents().map(|tenant| graph.weights[tenant.index as usize])),
-                rows: Weighted::new(workload.msg_mix.iter().map(|row| row.weight)),
-                hot_objects: Weighted::new(
-                    (1..=workload.hot_objects.count).map(|rank| 1.0 / f64::from(rank)),
-                ),
-                hosts: Weighted::new(graph.weights.iter().copied()),
-                timetable: Timetable::new(process),
-                running_since: if self.life == 0 { 0 } else { self.now() },
-            };
             // On a peer of its own, it waits behind no other task.
-            self.node.transient_peer().spawn(lane.run())
+            self.node.transient_peer().spawn(issuer.follow(Timetable::new(process)))
         };
         self.schedule_cascades();
         for task in (0..lanes).map(lane).chain(self.start_chores()).collect::<Vec<_>>() {
@@ -180,28 +181,40 @@ impl Run {
     }
 }
 
-impl Lane {
-    async fn run(mut self) {
+impl Issuer {
+    async fn follow(&'static self, mut timetable: Timetable) {
         let (run, end) = (self.run, self.run.plan.load_end());
         loop {
             let now = run.now();
-            if !self.issue_due(now, now > end + GRACE) {
+            self.issue_batch(now, || timetable.pop_due(now));
+            if timetable.next_due() < now - LATE && run.rig.impatient_batch.is_none() {
+                self.catch_up(now, &mut timetable).await;
+            } else if timetable.next_due() <= now {
                 futures_lite::future::yield_now().await;
             } else if now >= end {
                 return;
             } else {
-                run.sleep_until(self.timetable.next_due().min(end)).await;
+                run.sleep_until(timetable.next_due().min(end)).await;
             }
         }
     }
 
-    /// Issues up to a batch of due arrivals, and says whether that was all of them.
-    fn issue_due(&mut self, now: Nanos, too_late: bool) -> bool {
+    /// A generator stands for many tenants, so on a full node it needs more turns than one of them gets.
+    async fn catch_up(&'static self, now: Nanos, timetable: &mut Timetable) {
+        let tasks = self.helpers.members.iter().map_while(|helper| {
+            let mut batch = Vec::from_iter((0..BATCH).map_while(|_| timetable.pop_due(now))).into_iter();
+            (batch.len() > 0)
+                .then(|| helper.spawn(async move { self.issue_batch(self.run.now(), || batch.next()) }))
+        });
+        self.run.must("generating the load", try_join_all(tasks).await);
+    }
+
+    fn issue_batch(&self, now: Nanos, mut next: impl FnMut() -> Option<Arrival>) {
         let (run, schedule) = (self.run, &self.run.plan.schedule);
         let (mut scheduled, mut issued, mut idle, mut down) = (0, 0, 0, 0);
-        let mut oldest = if too_late { NEVER } else { run.oldest_worth_issuing() };
+        let mut oldest = if now > run.plan.load_end() + GRACE { NEVER } else { run.oldest_worth_issuing() };
         while issued + idle < run.rig.impatient_batch.unwrap_or(BATCH)
-            && let Some(Arrival { source, due, mut random }) = self.timetable.pop_due(now)
+            && let Some(Arrival { source, due, mut random }) = next()
         {
             if due < self.running_since || schedule.is_stopped(run.index, due) {
                 down += u64::from(schedule.life(run.index, due) == run.life);
@@ -226,7 +239,6 @@ impl Lane {
         ] {
             run.records.add(count, amount);
         }
-        self.timetable.next_due() > now
     }
 
     fn issue(&self, source: Source, due: Nanos, random: &mut Rng) -> bool {
