@@ -42,6 +42,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [How a program puts a deadline on a call](call-options.md)
 - [A timeout bounds the wait, and `start_by` the start](timeouts-and-start-times.md)
 - [Streams and logs](streams.md)
+- [Files](files.md)
 - [Collecting cycles within a node](cycle-collector.md)
 - [Keeping the untyped runtime from methods](hiding-the-runtime.md)
 

@@ -8,7 +8,7 @@ use grano::{Node, Ref, Result};
 use grano_cli::stock::Document;
 use rustix::process::Signal;
 
-use crate::site::{Site, eventually};
+use crate::site::{GRANO, Site, eventually};
 use crate::stock::open;
 
 const MB: u64 = 1_000_000;
@@ -48,12 +48,13 @@ async fn a_large_file_takes_little_memory_and_few_writes_and_gives_its_room_back
     let plan = open::<Document>(&client.transient_peer(), &site, "plan").await?;
     let pause = || Command::new("sleep").arg("3").spawn().unwrap();
     println!("a neighbour's saves (p50, p99) before: {:.1?}", saves_during(pause(), &plan).await?);
-    for line in ["upload files.ticket film film", "download files.ticket film copy"] {
-        let (began, saves) =
-            (Instant::now(), saves_during(site.command(line).spawn().unwrap(), &plan).await?);
+    // A download to a file would keep the nodes' disk busy.
+    for line in ["upload files.ticket film film", "call files.ticket download film | cmp - film"] {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("\"$0\" {line}"), GRANO]).current_dir(site.path(""));
+        let (began, saves) = (Instant::now(), saves_during(shell.spawn().unwrap(), &plan).await?);
         println!("during `{line}`, which took {:.1?}: {saves:.1?}", began.elapsed());
     }
-    site.sh("cmp film copy && rm film copy");
     println!("after: {:.1?}", saves_during(pause(), &plan).await?);
     for node in 0..3 {
         let (peak, written) =

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::{BATCH_OVERHEAD, Leadership, Waiter, superseded};
 use crate::{
+    BULK,
     raft::{Command, Outcome, Raft, Types},
     time::{BUSY_TICK, ms},
     wire::MAX_WINDOW,
@@ -53,7 +54,9 @@ impl Leadership {
             let mut outcomes: FuturesOrdered<_> = open.iter().map(propose).collect();
             loop {
                 let bytes: usize = open.iter().map(|it| it.changes.len()).sum();
-                let not_before = (!open.is_empty()).then_some(latest_at + SPACING);
+                // A file's chunk is no sign that more writes are about to come.
+                let not_before =
+                    open.iter().any(|it| !it.changes.ends_with(&BULK)).then_some(latest_at + SPACING);
                 tokio::select! {
                     biased;
                     Some(response) = outcomes.next() => match response.map(|it| it.data) {
