@@ -72,7 +72,7 @@ So "0.9 times" is an overload there, and had 975 refused, and 85% within 1 s is 
 
 ## Whole runs
 
-All were valid, kept every promise, and broke no bystander's reference. None has a control of `d110e4e`. The first three are of `19041e1b` with a, b and c, **before a late generator got help**.
+The first three were valid and kept every promise; the others' verdicts were not kept. No run broke a bystander's reference. None has a control of `d110e4e`. The first three are of `19041e1b` with a, b and c, **before a late generator got help**.
 
 | Workload, seed | Stolen; used, core-seconds | Bystander errors | p99 excess, ms | Its worst second |
 |---|---|---|---|---|
