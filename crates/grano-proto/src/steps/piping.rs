@@ -73,6 +73,12 @@ impl<H: Host> Link<H> {
         Ok(number)
     }
 
+    pub(crate) fn is_heard_from(&self, question: u64) -> bool {
+        let pipe = self.questions.get(question).and_then(|asked| asked.pipe.as_deref());
+        let is_answered = |call| self.questions.get(call).is_none();
+        pipe.is_none_or(|pipe| pipe.messages.iter().filter_map(|it| it.question).any(is_answered))
+    }
+
     /// Messages that were piped on a call whose result was no export of its session, and all piped behind them.
     pub(crate) fn take_back(&mut self, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
         let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));

@@ -74,19 +74,25 @@ impl Pending {
     /// The node of `account`, if that takes no one-way message on this promise for now, for another's stop or move.
     #[inline]
     pub(crate) fn refusing(&self, account: &Account) -> Option<Arc<Vat>> {
-        // Its target is known, and may have answered earlier calls already.
-        if self.is_resolving {
-            return None;
-        }
         // To refuse what owed work sends would lose what that stands for.
-        if Arc::strong_count(&account.tokens.rounds.forced_lulls) > 1 && !is_owed_work() {
-            return account.vat.upgrade();
-        }
+        let is_forced = Arc::strong_count(&account.tokens.rounds.forced_lulls) > 1 && !is_owed_work();
         let mut resume = account.promised_sends_resume.load(Relaxed);
         if let Some(Route::Question(session, ..)) = &self.route {
             resume = resume.max(session.piped_sends_resume.load(Relaxed));
         }
-        (resume > 0).then(|| account.vat.upgrade())?.filter(|vat| vat.now().0 < resume)
+        let vat = (is_forced || resume > 0).then(|| account.vat.upgrade())??;
+        ((is_forced || vat.now().0 < resume) && !self.is_as_good_as_settled()).then_some(vat)
+    }
+
+    /// Its holder may have had a reply through it, and so take it for a reference that works.
+    #[cold]
+    fn is_as_good_as_settled(&self) -> bool {
+        match &self.route {
+            Some(Route::Question(session, question, _)) => {
+                session.vat.lock().is_heard_from(session.id, *question)
+            }
+            _ => self.is_resolving,
+        }
     }
 
     pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {
