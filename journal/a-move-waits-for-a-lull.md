@@ -40,6 +40,7 @@ The last asks what else is in the way. The outside check still fails with it: in
 
 The audit's one refusal met a promise through which a call had been answered 25 ms before. We guessed that another thread was still resolving it, and exempted such promises. Three of the next six runs had the same refusal.
 In fact a piped call's reply can come before the lost answer that it was piped on. A simulator test stages that, and such a promise is now exempt too.
+Six more runs were clean, but they do not show the cure: by then the audit allowed a move's refusals on unsettled promises.
 
 A wrong guess cost us time. We blamed each rule for its failed audits, but an unoptimised audit overloads four cores by itself, and then promises take longer each second.
 With the wait for a lull switched off, it failed in the same way: a hand-back gave up, and overloaded hosts refused 86 references. So the first three rows say little about a machine that keeps up.
