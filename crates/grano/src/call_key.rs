@@ -2,15 +2,18 @@
 
 use std::fmt;
 
+use grano_vat::turn;
+
 #[cfg(feature = "ledger")]
 use crate::GrantId;
 use crate::data::shape::Shape;
-use crate::data::{Data, Read, Reader, Result, Writer};
+use crate::data::{Data, Fault, Read, Reader, Result, Writer};
 
 /// Names a call, so that a method with a [`#[once]`](macro@crate::object) parameter runs only once for it.
 ///
 /// It travels as text. A method that receives one through a ticket gets it with that ticket's grant in front, as in
 /// `3f…9c/rent`. So two holders' keys never meet, however they are passed on, and whenever.
+/// Through another tenant's folder or a revocable reference, only a [random](Self::random) key is accepted.
 ///
 /// A facet takes its caller's key as a `CallKey` too. One that it makes from her text is its own, and the same for all callers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -20,6 +23,16 @@ impl CallKey {
     /// A key of the running code's own choice.
     pub fn new(name: impl Into<String>) -> Self {
         Self(name.into())
+    }
+
+    /// A key that nobody else has. Make it once, and give the same to each attempt.
+    pub fn random() -> Self {
+        Self(format!("{:032x}", rand::random::<u128>()))
+    }
+
+    /// Whether it holds a UUID, or a grant's id.
+    fn is_unique(&self) -> bool {
+        self.0.replace('-', "").split(|it: char| !it.is_ascii_hexdigit()).any(|digits| digits.len() >= 32)
     }
 
     /// Its text, with the grants that it has come through.
@@ -58,6 +71,14 @@ impl Data for CallKey {
 impl<'de> Read<'de> for CallKey {
     fn read(from: &mut Reader<'de>) -> Result<Self> {
         let key = Self(Read::read(from)?);
+        if from.is_for_arguments() && turn::is_from_nameless_guest() && !key.is_unique() {
+            let why = "this call came through a share whose guests the host cannot tell apart, so its key must hold a \
+                       UUID: use `CallKey::random()`, `crypto.randomUUID()` or `uuid4()`";
+            if turn::is_one_way() && !turn::break_session(why) {
+                tracing::warn!("a one-way message was dropped: {why}");
+            }
+            return Err(Fault::new(why));
+        }
         // Only this tenant's grant has a name that no restart or move changes, and that is known here.
         #[cfg(feature = "ledger")]
         if from.is_for_arguments()

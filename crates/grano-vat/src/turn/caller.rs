@@ -47,6 +47,19 @@ pub fn break_session(why: &str) -> bool {
     .is_some()
 }
 
+/// Whether the message being served came through a share that is no ticket of this peer's. Its guests all look alike.
+pub fn is_from_nameless_guest() -> bool {
+    let (gates, host) = (gates(), peer().map(|peer| peer.key));
+    let is_own_ticket = |gate| gates.tags().any(|it| Arc::ptr_eq(it, gate) && it.sharer() == host.as_ref());
+    gates.iter().any(|gate| gate.spec().is_membrane && !is_own_ticket(gate))
+        || caller().is_some() && with_turn(|turn| Some(turn.tally.came.is_for_share)) == Some(true)
+}
+
+/// Whether nobody waits for an answer to the message being served.
+pub fn is_one_way() -> bool {
+    with_turn(|turn| Some(turn.tally.came.wants_reply)) == Some(false)
+}
+
 /// Completes if the caller of the running method cancels it, is removed, is cut off or loses its access or its reference before it has its answer.
 /// For a one-way message, or outside a method, it never does.
 pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {

@@ -72,7 +72,6 @@ impl<'de> Reader<'de> {
     }
 
     /// Whether it reads a method's arguments, which alone can borrow.
-    #[cfg(feature = "ledger")]
     pub(crate) fn is_for_arguments(&self) -> bool {
         self.spare.is_some()
     }

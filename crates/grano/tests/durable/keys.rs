@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::sites::Site;
 
+const UUID: &str = "rent/0b9f6c1e-57d2-4a83-9c41-e6a07d3f25b8";
 const KEYS_PER_DAY: usize = 700;
 
 #[derive(Default, Data)]
@@ -89,6 +90,10 @@ impl Tray {
         self.keys.push(key);
     }
 
+    pub fn purse(&self) -> grano::Promise<Purse> {
+        self.purse.get()
+    }
+
     pub fn post_all(&mut self) -> Result<()> {
         self.keys.drain(..).try_for_each(|key| self.purse.post().spend(key, 1).send())
     }
@@ -100,7 +105,7 @@ struct Agent(Ref<Card>);
 #[grano::object]
 impl Agent {
     pub async fn pay_rent(&self) -> Result<u64> {
-        self.0.look_and_spend(CallKey::new("rent"), 1).await
+        self.0.look_and_spend(CallKey::new(UUID), 1).await
     }
 }
 
@@ -187,12 +192,12 @@ async fn a_key_is_its_callers_however_a_facet_passes_it_on() -> Result<()> {
     for (mint, total) in [mint(), mint(), mint().first_contact(), mint().first_contact()].into_iter().zip(1..)
     {
         let card = bank.alice.open::<Card>(mint.outright().await?.ticket());
-        assert_eq!(card.look_and_spend(CallKey::new("rent"), 1).await?, total);
-        assert_eq!(card.spend_by_another(CallKey::new("rent"), 1).await?, total);
-        assert_eq!(card.spend(CallKey::new("rent"), 1).await?, total);
-        card.send(CallKey::new("rent")).await?;
-        assert_eq!(card.spend_in_a_task(Order::Spend { key: CallKey::new("rent") }).await?, total);
-        assert_eq!(card.spend_on_a_thread(CallKey::new("rent")).await?, total);
+        assert_eq!(card.look_and_spend(CallKey::new(UUID), 1).await?, total);
+        assert_eq!(card.spend_by_another(CallKey::new(UUID), 1).await?, total);
+        assert_eq!(card.spend(CallKey::new(UUID), 1).await?, total);
+        card.send(CallKey::new(UUID)).await?;
+        assert_eq!(card.spend_in_a_task(Order::Spend { key: CallKey::new(UUID) }).await?, total);
+        assert_eq!(card.spend_on_a_thread(CallKey::new(UUID)).await?, total);
         // Now she works for a share of her own, which the bank does not know.
         let (lent, _revoker) = bank.alice.host(Agent(card.await?)).revocable()?;
         assert_eq!(lent.pay_rent().await?, total);
@@ -269,7 +274,7 @@ async fn a_key_holds_through_another_nodes_facet_and_after_its_tenant_has_joined
         let card = dave.host(Card(dave.open(&ticket).await?));
         grano::testing::give(&dave, &card.revocable()?.0, &bank.alice)
             .await?
-            .spend(CallKey::new("rent"), 5)
+            .spend(CallKey::new(UUID), 5)
             .await
     };
     assert_eq!((spend().await?, spend().await?), (5, 5));
@@ -325,5 +330,46 @@ async fn a_ticket_at_its_quota_of_keys_waits_for_the_next_day_and_no_other_does(
     try_join_all(keys().take(KEYS_PER_DAY).map(|key| purse.spend(key, 1))).await?;
     purse.oneway().spend(CallKey::new("rent"), 1)?;
     purse.runs().await.unwrap_err();
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folders_guests_are_told_apart_or_must_bring_random_keys() -> Result<()> {
+    let (bank, site) = (Bank::new().await?, Site::new());
+    let (carol, other) = (bank.node.peer("carol").await?, start(&bank.network, &site).await?);
+    for keeper in [carol.clone(), bank.node.peer("dave").await?, other.peer("dave").await?] {
+        let purse = keeper.open::<Purse>(carol.mint::<Purse>("purse").outright().await?.ticket()).await?;
+        keeper.create("tray", Tray { purse: Ref::save(&purse).await?, keys: Vec::new() }).await?;
+        let card = keeper.host(Card(purse));
+        for guest in [bank.network.peer().await, bank.node.peer("eve").await?, other.peer("eve").await?] {
+            let grant = keeper.mint::<Tray>("tray").outright().await?;
+            let (mut runs, key) = (bank.purse().await.runs().await?, CallKey::random());
+            let purse = guest.open::<Tray>(grant.ticket()).purse();
+            // On the promise, and then on what it has become.
+            for _ in 0..2 {
+                let outcome = purse.spend(CallKey::new("rent"), 1).await.map_err(|error| error.kind());
+                assert_eq!(
+                    outcome,
+                    if keeper.key() == carol.key() { Ok(runs + 1) } else { Err(ErrorKind::Invalid) }
+                );
+            }
+            runs += u64::from(keeper.key() == carol.key());
+            assert_eq!((purse.spend(&key, 1).await?, purse.spend(&key, 1).await?), (runs + 1, runs + 1));
+
+            // A facet names its guests, so any key will do.
+            let card = guest.open::<Card>(keeper.mint_for(&card, "card").outright().await?.ticket());
+            assert_eq!(card.spend(CallKey::new("rent"), 1).await?, runs + 2);
+            assert_eq!(card.look_and_spend(CallKey::new("tax"), 1).await?, runs + 3);
+        }
+        let purse = bank
+            .network
+            .peer()
+            .await
+            .open::<Tray>(keeper.mint::<Tray>("tray").outright().await?.ticket())
+            .purse()
+            .await?;
+        purse.oneway().spend(CallKey::new("rent"), 1)?;
+        assert_eq!(purse.runs().await.is_ok(), keeper.key() == carol.key());
+    }
     Ok(())
 }
