@@ -51,3 +51,21 @@ It does little for 300 ms with that NAT, where three links in four still break. 
 Seed 9601, in a release build on four cores, had 802 holders who heard nothing of their host's death. The host was alive: its stop waited 36 s for a node that was cut off,
 and it started 10,823 methods after the moment by which the checker wanted its references broken. A stop may serve for its whole grace.
 The 25 s now count from the last method that the process started, if that is later than the signal. The limit of 60 s for the whole stop stays.
+
+## A keeper took over from a home that it could hear
+
+The largest cause was a ledger that changed hands after an outage of 4 s: 1,363 violations in seed 9602, and then thousands of refusals during the hand-back.
+A keeper wins the election after 3 s, and before it serves it asks the home whether that is back. It gave the answer 400 ms. Behind the outage's backlog a round trip took a second, so it took over, though the home had called five times since its return.
+
+Without an answer it now goes by whether the home has called or acknowledged anything within a lease. The grace for a home that does not catch up is still 5 s, and a dead home is replaced as soon as before.
+
+In the ledger's simulation, messages were held for 4 s and then delayed each way for 3 s. These are the leaderships lost, of 8:
+
+| Delay | Before | After |
+|---|---|---|
+| 250 ms | 0 | 0 |
+| 400 ms | 5 | 0 |
+| 600 ms | 8 | 0 |
+| 800 ms | 8 | 4 |
+
+The rest are homes of which nothing is heard for 4.85 s. Waiting longer would slow every real takeover. The cost is that a home which can send but not receive may be replaced up to 5 s later.

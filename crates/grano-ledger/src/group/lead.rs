@@ -300,11 +300,14 @@ impl Group {
         let delays = (0..).map(|count| ASK_AGAIN * count).take_while(|delay| *delay < LAST_CALL);
         let mut reports =
             delays.map(ask_after).collect::<FuturesUnordered<_>>().filter_map(std::future::ready);
-        let report = reports.next().await;
-        if report.is_none() {
+        let Some(report) = reports.next().await else {
             end.await;
-        }
-        report.and_then(|report| report.running).is_some_and(|it| it.serving == Some(epoch))
+            // Its answers may be behind the outage's backlog.
+            let state = self.state.lock();
+            let heard = state.home_called.max(state.acks.get(&self.home).map(|ack| ack.sent));
+            return heard.is_some_and(|heard| self.host.now() < heard + LEASE);
+        };
+        report.running.is_some_and(|it| it.serving == Some(epoch))
     }
 
     /// Waits for as long as a majority follows: a second copy would only queue behind the first.

@@ -47,6 +47,23 @@ fn four_seconds_of_any_outage_end_no_leadership() {
 }
 
 #[test]
+fn a_home_that_is_slow_to_answer_after_its_outage_keeps_its_leadership() {
+    for_each_seed(true, |sim| {
+        sim.checker.writing = true;
+        sim.run(500);
+        // A busy node's links lose nothing in an outage of 4 s, but their backlog then delays everything for a while.
+        for left in (0..=40).rev() {
+            sim.net.home_delay = left * 100 + 500;
+            sim.run(100);
+        }
+        sim.run(3000);
+        sim.net.home_delay = 0;
+        sim.run(10_000);
+        sim.expect(sim.checker.leaderships == 1, "the first leadership goes on");
+    });
+}
+
+#[test]
 fn a_keeper_serves_within_five_seconds_and_hands_back() {
     for_each_seed(true, |sim| {
         // A longer path adds two round trips.
