@@ -19,8 +19,8 @@ pub async fn relay(network: Arc<Network>, listener: TcpListener, node: usize) {
 }
 
 async fn carry(network: Arc<Network>, dialler: TcpStream, to: usize) -> Result<()> {
-    let (source, pids) = (dialler.peer_addr()?, network.pids.lock().clone());
-    let from = tokio::task::spawn_blocking(move || Owner::of_stream(source, &pids)).await??.node;
+    let (source, relay, pids) = (dialler.peer_addr()?, dialler.local_addr()?, network.pids.lock().clone());
+    let from = tokio::task::spawn_blocking(move || Owner::of_stream(source, relay, &pids)).await??.node;
     let acceptor = TcpStream::connect(network.address(to).context("it is down")?).await?;
     dialler.set_nodelay(true)?;
     acceptor.set_nodelay(true)?;
