@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use grano::{ErrorKind, Identity};
 
-use super::{LAST_COMMIT, SLACK};
+use super::whereabouts::Move;
 use crate::record::{
     Authority, Entry, Event, Failure, Fault, Id, Origin, PostEvent, Process, Seen, Stamp, TillEvent, Time,
     Traffic,
@@ -28,6 +28,7 @@ pub struct Message {
     pub deliveries: Vec<Delivery>,
     pub answer: Option<(Time, Result<Option<Seen>, Failure>)>,
     pub has_panicked: bool,
+    pub was_refused_on_a_promise: bool,
     pub deadline: Option<Time>,
     pub cancelled: Option<Time>,
     /// A long poll's reply was made no earlier than this.
@@ -135,20 +136,6 @@ pub struct Revocation {
     pub began: Time,
     /// When it was acknowledged or failed.
     pub ended: Option<Time>,
-}
-
-/// One try at moving a tenant.
-pub struct Move {
-    by: Process,
-    to: usize,
-    began: Time,
-    pub ended: Option<(Time, Result<(), Failure>)>,
-}
-
-/// What keeps a gate or a guard open: a revocable reference's maker, or a grant's ledger.
-enum Gatekeeper {
-    Node(usize),
-    Ledger(usize),
 }
 
 pub struct Certificate {
@@ -280,6 +267,9 @@ impl History {
                 self.message_mut(stamp).expect("it was sent").deadline = Some(due)
             }
             Event::Cancelling { stamp } => self.message_mut(stamp).expect("it was sent").cancelled = Some(at),
+            Event::Unsettled { stamp } => {
+                self.message_mut(stamp).expect("it was sent").was_refused_on_a_promise = true
+            }
             Event::Replying { stamp } => self.message_mut(stamp).expect("it was sent").replied = Some(at),
             Event::Listening { stamp } => self.message_mut(stamp).expect("it was sent").is_listening = true,
             Event::Deserted { stamp } => self.message_mut(stamp).expect("it was sent").is_listening = false,
@@ -386,63 +376,6 @@ impl History {
         })
     }
 
-    /// A home and its two keepers.
-    pub fn members(&self, home: usize) -> [usize; 3] {
-        [0, 1, 2].map(|step| (home + step) % self.nodes)
-    }
-
-    /// Whether a fault or a move can have ended one of its gates or guards at `at`.
-    pub fn may_have_lost_a_gate(&self, authority: &Authority, at: Time) -> bool {
-        let mut makers = authority.gates.iter().chain(&authority.guards).map(|gate| gate.maker);
-        makers.any(|maker| self.moves_of(maker, at).any(|(_, end)| at < end + self.time_to_break()))
-            || self.gatekeepers(authority, at).into_iter().any(|keeper| match keeper {
-                Gatekeeper::Node(node) => self.was_disturbed(&[node], at),
-                Gatekeeper::Ledger(home) => {
-                    self.was_disturbed(&self.members(home), at) || self.was_handed_back(home, at)
-                }
-            })
-    }
-
-    /// Whether a keeper's hand-back of that ledger can have ended its gates at `at`.
-    fn was_handed_back(&self, home: usize, at: Time) -> bool {
-        let servers = self.servings.iter().filter(|&&(.., ledger)| ledger == home);
-        servers.clone().zip(servers.skip(1)).any(|(&(_, keeper, _), &(back, next, _))| {
-            (keeper.node != home && next.node == home)
-                && (back.saturating_sub(LAST_COMMIT + SLACK)..back + self.time_to_break()).contains(&at)
-        })
-    }
-
-    /// Where each try at moving a tenant led, and until when, up to `at`. One that fails may have cut it off, or moved it.
-    pub fn moves_of(&self, tenant: Id, at: Time) -> impl Iterator<Item = (usize, Time)> {
-        let end = |it: &Move| it.ended.as_ref().map(|(end, _)| *end).or_else(|| self.death(it.by));
-        let begun = self.moves.get(&tenant).into_iter().flatten().filter(move |it| it.began <= at);
-        begun.map(move |it| (it.to, end(it).unwrap_or(at).min(at)))
-    }
-
-    /// The homes that a tenant may have had between these times.
-    pub fn homes_of(&self, tenant: Id, from: Time, until: Time) -> Vec<usize> {
-        let moves = self.moves.get(&tenant).map_or(&[][..], Vec::as_slice);
-        let is_done = |it: &Move| matches!(it.ended, Some((end, Ok(()))) if end <= from);
-        let last_done = moves.iter().rposition(is_done);
-        let first = self.homes.get(&tenant).copied().filter(|_| last_done.is_none());
-        let later = moves[last_done.unwrap_or(0)..].iter().filter(|it| it.began <= until);
-        first.into_iter().chain(later.map(|it| it.to)).collect()
-    }
-
-    fn gatekeepers(&self, authority: &Authority, at: Time) -> Vec<Gatekeeper> {
-        let mut keepers = Vec::new();
-        for gate in authority.gates.iter().chain(&authority.guards) {
-            let Some(fate) = self.gates.get(&gate.id) else { continue };
-            for home in self.homes_of(gate.maker, at.saturating_sub(self.time_to_break()), at) {
-                keepers.push(match fate.lender {
-                    Some(lender) if lender.node == home => Gatekeeper::Node(home),
-                    _ => Gatekeeper::Ledger(home),
-                });
-            }
-        }
-        keepers
-    }
-
     /// How much of this span some outage of that sort covers.
     pub fn time_out(&self, from: Time, until: Time, counts: impl Fn(&Outage) -> bool) -> Time {
         let mut outages: Vec<_> = self.outages.iter().filter(|outage| counts(outage)).collect();
@@ -466,7 +399,7 @@ impl History {
     }
 
     /// A break is reported within two leases and a heartbeat of the silence that caused it.
-    fn time_to_break(&self) -> Time {
+    pub fn time_to_break(&self) -> Time {
         self.lease * 5 / 2
     }
 

@@ -59,7 +59,8 @@ struct Lane {
 
 impl Ends {
     async fn carry(self: Arc<Self>, mut inbox: mpsc::Receiver<Vec<u8>>) -> Result<()> {
-        let (dialler, relay, pids) = (self.dialler, self.front.local_addr()?, self.network.pids.lock().clone());
+        let (dialler, relay, pids) =
+            (self.dialler, self.front.local_addr()?, self.network.pids.lock().clone());
         let owner = tokio::task::spawn_blocking(move || Owner::of_datagram(dialler, relay, &pids)).await??;
         let lane =
             |direction, is_request, socket| Lane { direction, is_request, socket, carried: 0, held: vec![] };

@@ -36,7 +36,9 @@ impl Owner {
         let socket = PathBuf::from(format!("socket:[{inode}]"));
         let search = |(node, pid): (usize, &u32)| {
             let files = read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
-            files.map(|file| Self { node, descriptor: file.path(), socket: socket.clone() }).find(Self::has_socket)
+            files
+                .map(|file| Self { node, descriptor: file.path(), socket: socket.clone() })
+                .find(Self::has_socket)
         };
         pids.iter().chain([&std::process::id()]).enumerate().find_map(search).context("the sender has gone")
     }

@@ -1,0 +1,102 @@
+//! Where tenants and ledgers were at each time, and which gates their moves can have ended.
+
+use super::SLACK;
+use super::history::History;
+use crate::record::{Authority, Failure, Fault, Id, Process, SECOND, Time};
+
+/// How long after its cut a move hands its ledger over.
+const LAST_COMMIT: Time = 8 * SECOND;
+
+/// One try at moving a tenant.
+pub struct Move {
+    pub by: Process,
+    pub to: usize,
+    pub began: Time,
+    pub ended: Option<(Time, Result<(), Failure>)>,
+}
+
+/// What keeps a gate or a guard open: a revocable reference's maker, or a grant's ledger.
+enum Gatekeeper {
+    Node(usize),
+    Ledger(usize),
+}
+
+impl History {
+    /// A home and its two keepers.
+    pub fn members(&self, home: usize) -> [usize; 3] {
+        [0, 1, 2].map(|step| (home + step) % self.nodes)
+    }
+
+    /// Whether a fault or a move can have ended one of its gates or guards at `at`.
+    pub fn may_have_lost_a_gate(&self, authority: &Authority, at: Time) -> bool {
+        let mut makers = authority.gates.iter().chain(&authority.guards).map(|gate| gate.maker);
+        makers.any(|maker| self.moves_of(maker, at).any(|(_, end)| at < end + self.time_to_break()))
+            || self.gatekeepers(authority, at).into_iter().any(|keeper| match keeper {
+                Gatekeeper::Node(node) => self.was_disturbed(&[node], at),
+                Gatekeeper::Ledger(home) => {
+                    self.was_disturbed(&self.members(home), at) || self.was_handed_back(home, at)
+                }
+            })
+    }
+
+    /// Whether a keeper's hand-back of that ledger can have ended its gates at `at`.
+    fn was_handed_back(&self, home: usize, at: Time) -> bool {
+        let servers = self.servings.iter().filter(|&&(.., ledger)| ledger == home);
+        servers.clone().zip(servers.skip(1)).any(|(&(_, keeper, _), &(back, next, _))| {
+            (keeper.node != home && next.node == home)
+                && (back.saturating_sub(LAST_COMMIT + SLACK)..back + self.time_to_break()).contains(&at)
+        })
+    }
+
+    /// Whether a keeper serves that ledger, and so will hand it back, or has only just done so.
+    fn is_away(&self, home: usize, at: Time) -> bool {
+        let server = |at| self.servings.iter().rfind(|&&(since, _, ledger)| ledger == home && since <= at);
+        [at.saturating_sub(SLACK), at]
+            .into_iter()
+            .filter_map(server)
+            .any(|(_, server, _)| server.node != home)
+    }
+
+    pub fn has_a_gate_away(&self, authority: &Authority, at: Time) -> bool {
+        let is_away = |keeper| matches!(keeper, Gatekeeper::Ledger(home) if self.is_away(home, at));
+        self.gatekeepers(authority, at).into_iter().any(is_away)
+    }
+
+    /// Whether a stop, a hand-back or a tenant's move may be under way.
+    pub fn is_anybody_leaving(&self, at: Time) -> bool {
+        self.outages.iter().any(|it| it.fault == Fault::Stop && (it.from..it.until + SLACK).contains(&at))
+            || (0..self.nodes).any(|home| self.is_away(home, at))
+            || self.moves.keys().any(|&tenant| self.moves_of(tenant, at).any(|(_, end)| at < end + SLACK))
+    }
+
+    /// Where each try at moving a tenant led, and until when, up to `at`. One that fails may have cut it off, or moved it.
+    pub fn moves_of(&self, tenant: Id, at: Time) -> impl Iterator<Item = (usize, Time)> {
+        let end = |it: &Move| it.ended.as_ref().map(|(end, _)| *end).or_else(|| self.death(it.by));
+        let begun = self.moves.get(&tenant).into_iter().flatten().filter(move |it| it.began <= at);
+        begun.map(move |it| (it.to, end(it).unwrap_or(at).min(at)))
+    }
+
+    /// The homes that a tenant may have had between these times.
+    pub fn homes_of(&self, tenant: Id, from: Time, until: Time) -> Vec<usize> {
+        let moves = self.moves.get(&tenant).map_or(&[][..], Vec::as_slice);
+        let is_done = |it: &Move| matches!(it.ended, Some((end, Ok(()))) if end <= from);
+        let last_done = moves.iter().rposition(is_done);
+        let first = self.homes.get(&tenant).copied().filter(|_| last_done.is_none());
+        let later = moves[last_done.unwrap_or(0)..].iter().filter(|it| it.began <= until);
+        first.into_iter().chain(later.map(|it| it.to)).collect()
+    }
+
+    fn gatekeepers(&self, authority: &Authority, at: Time) -> Vec<Gatekeeper> {
+        let mut keepers = Vec::new();
+        for gate in authority.gates.iter().chain(&authority.guards) {
+            let Some(fate) = self.gates.get(&gate.id) else { continue };
+            for home in self.homes_of(gate.maker, at.saturating_sub(self.time_to_break()), at) {
+                keepers.push(match fate.lender {
+                    Some(lender) if lender.node == home => Gatekeeper::Node(home),
+                    _ => Gatekeeper::Ledger(home),
+                });
+            }
+        }
+        keepers
+    }
+}
