@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use grano_proto::{PeerId, SessionId};
 
-use crate::owed::{Reach, Scope};
+use crate::owed::Scope;
 use crate::vat::Tables;
 
 pub(super) struct Blame {
@@ -34,7 +34,7 @@ impl Blame {
         let passed = tables.awake - std::mem::replace(&mut self.observed, tables.awake);
         awaited.for_each(|session| *self.waits.entry(session).or_default() += passed);
         self.at_work.retain(|&peer| {
-            tables.live_peer(peer).is_some_and(|it| it.owed.tokens.count(|it| it.reach != Reach::Promise) > 0)
+            tables.live_peer(peer).is_some_and(|it| it.owed.tokens.count(|it| !it.reach.is_promised()) > 0)
         });
     }
 

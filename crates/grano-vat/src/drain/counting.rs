@@ -7,6 +7,7 @@ use std::time::Duration;
 use grano_proto::PeerId;
 use grano_wire::PublicKey;
 
+use super::losses::is_owed_work;
 use crate::call::{Message, Pending, Promise, Resolver};
 use crate::cap::{Cap, Kind};
 use crate::flat::{self, Section};
@@ -37,6 +38,10 @@ impl Account {
     /// Its node, if that is refusing its one-way messages on promises.
     #[inline]
     pub fn refusing_promised_sends(&self) -> Option<Arc<Vat>> {
+        // To refuse what owed work sends would lose what that stands for.
+        if Arc::strong_count(&self.tokens.rounds.forced_lulls) > 1 && !is_owed_work() {
+            return self.vat.upgrade();
+        }
         let resume = Some(self.promised_sends_resume.load(Relaxed)).filter(|&it| it > 0)?;
         self.vat.upgrade().filter(|vat| vat.now().0 < resume)
     }
@@ -64,8 +69,8 @@ impl Cap {
     pub(crate) fn account(&self, sender: Option<&Arc<Peer>>) -> Option<(Arc<Account>, Reach)> {
         Some(match &self.end().0 {
             Kind::Remote(remote) => (remote.session.local.owed.clone(), Reach::Nobody),
-            Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::Promise),
-            Kind::Promise(promise) => (promise.pending.lock().account.upgrade()?, Reach::Promise),
+            Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::PromisedSend),
+            Kind::Promise(promise) => (promise.pending.lock().account.upgrade()?, Reach::PromisedSend),
             _ => (self.end().hosted()?.1.owed.clone(), Reach::of(self.end())),
         })
     }
@@ -79,7 +84,8 @@ impl Pending {
 
     pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {
         let account = message.is_owed().then(|| self.account_for(message))??;
-        Some((account.tokens.token(Reach::Promise, message.cause), account))
+        let reach = if message.duty.stake.is_unheard() { Reach::PromisedSend } else { Reach::Promise };
+        Some((account.tokens.token(reach, message.cause), account))
     }
 
     /// For a message that is about to wait on this promise.

@@ -104,7 +104,7 @@ impl Tables {
             _ if host.is_some_and(|host| scope.feeders.contains(&host)) => Intake::Refused,
             (Step::Hold, Some(_)) if scope.has_held_long(self.awake) => Intake::Shed,
             (Step::Hold, _) => Intake::Parked,
-            (Step::CatchUp, _) => Intake::Open,
+            (Step::Wait | Step::CatchUp, _) => Intake::Open,
         };
         self.scopes_of(target).map(|(scope, _)| of(scope)).max().unwrap_or(Intake::Open)
     }
@@ -174,7 +174,7 @@ impl Tables {
         self.tenant(host.id).last_send = Some(self.awake);
         // More would keep a hold from ending, or be lost with the cut.
         for scope in &mut self.drains {
-            if scope.step != Step::CatchUp && scope.extent.has(Some(host.id)) {
+            if matches!(scope.step, Step::Hold | Step::Cut) && scope.extent.has(Some(host.id)) {
                 scope.warned.insert(host.id);
             }
         }
@@ -208,7 +208,7 @@ impl Pending {
         if account.as_ref().and_then(|it| it.refusing_promised_sends()).is_some() {
             message.duty.check(Reason::Pace, || {
                 Err(Error::overloaded(
-                    "one-way messages on promises are keeping another node from stopping or moving",
+                    "one-way messages on promises are keeping a stop or a move from ending; `ready` waits",
                 ))
             })?;
         }

@@ -120,9 +120,9 @@ impl Vat {
         move || {
             // Two nodes that linger together must not each wait for messages that the other will never start.
             tenants.iter().for_each(|peer| drop(peer.empty_mailbox()));
-            let has_unsent = guests.iter().any(|guest| {
-                !guest.is_removed() && guest.owed.tokens.count(|it| it.reach == Reach::Promise) > 0
-            });
+            let has_unsent = guests
+                .iter()
+                .any(|guest| !guest.is_removed() && guest.owed.tokens.count(|it| it.reach.is_promised()) > 0);
             let mut state = vat.lock();
             let mut sends = state.sends_of(|peer| ids.contains(&peer), false);
             state.have_started(&mut sends) && !has_unsent || vat.now() >= limit

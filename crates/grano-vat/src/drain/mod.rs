@@ -8,6 +8,7 @@
 //! 3. **Cut**: start nothing more.
 //! 4. **Commit** the last saves, and send their output.
 //!
+//! A move begins those steps, and cuts, only in a `lull`.
 //! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
 //! `blame` says when that may meet a bystander, `order` says which calls a hold lets in, and `leaving` is what a node does after its drain.
 
@@ -16,6 +17,7 @@ mod counting;
 mod intake;
 mod leaving;
 mod losses;
+mod lull;
 mod order;
 mod steps;
 

@@ -1,6 +1,7 @@
 //! The four steps of a drain.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use grano_proto::{GatedSends, PeerId, Resource, SessionId, TICK};
 
 use super::blame::Blame;
+use super::lull::Lull;
 use crate::gate::tenure::Tenure;
 use crate::mailbox::{Delivery, Source};
 use crate::owed::{Account, Count, Extent, PATIENCE, Reach, Scope, Step};
@@ -29,6 +31,8 @@ pub struct Drain {
     first_began: Duration,
     /// It is waiting for the work of earlier rounds than this.
     round: u32,
+    /// The one with which it last began to catch up.
+    first_round: u32,
     /// And for these, which wait at other nodes behind gates that are about to close.
     sends: GatedSends,
     /// When those were listed, if they are all that the work has sent.
@@ -36,6 +40,9 @@ pub struct Drain {
     /// The sessions that have stayed behind take no new one-way messages through this node's gates.
     slow_sessions: BTreeSet<SessionId>,
     blame: Blame,
+    lull: Lull,
+    /// See [`Rounds::forced_lulls`](crate::owed::Rounds::forced_lulls).
+    _forced_lull: Option<Arc<()>>,
     /// The last two rounds that a long stop has begun to see who else stays behind, and when it began the later.
     probes: (u32, u32, Duration),
     /// After a hold has failed, the node serves until then.
@@ -97,12 +104,12 @@ impl Vat {
 impl Drain {
     fn begin(vat: &Arc<Vat>, extent: Extent) -> Drain {
         let (mut state, extent) = (vat.lock_all(), Arc::new(extent));
-        let (now, id) = (state.host.awake, vat.rounds.current.fetch_add(1, SeqCst) + 1);
+        let (now, id) = (state.host.awake, vat.rounds.begin());
         vat.rounds.drains.fetch_add(1, SeqCst);
         state.host.drains.push(Scope {
             id,
             extent: extent.clone(),
-            step: Step::CatchUp,
+            step: Step::Wait,
             since: now,
             began: now,
             first_began: now,
@@ -119,16 +126,19 @@ impl Drain {
             id,
             first_began: now,
             round: id,
+            first_round: id,
             sends: GatedSends::default(),
             all_listed: None,
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
+            lull: Lull::new(now, id),
+            _forced_lull: None,
             probes: (id, id, now),
             next_hold: now,
             abandoned: None,
             outcome: None,
         };
-        drain.list_sends(&mut state);
+        drain.wait(&mut state);
         drain
     }
 
@@ -152,6 +162,11 @@ impl Drain {
         // A ledger that loses its leadership after the cut has nothing left to commit.
         if state.host.drains.iter().all(|it| it.id != self.id) {
             self.outcome.get_or_insert(Progress::Done);
+        } else {
+            let mut lull = self.lull.clone();
+            let has_caught_up = || self.sends.sessions().count() + self.owed(&state, self.round).len() == 0;
+            lull.observe(state.host.awake, &vat, |it| self.has_promised(&state, it), has_caught_up);
+            self.lull = lull;
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
@@ -159,10 +174,13 @@ impl Drain {
                 Step::Cut => self.commit(&mut state),
                 // A stop has done the same work.
                 _ if vat.has_stopped_work() => self.cut(&mut state),
+                Step::Wait => self.wait(&mut state) || self.end_grace(&mut state, &[]),
                 Step::CatchUp => self.catch_up(&mut state),
                 Step::Hold => self.hold(&mut state),
             };
         }
+        let is_forcing = self.lull.is_forced() && self.outcome.is_none() && !self.has_cut();
+        self._forced_lull = is_forcing.then(|| vat.rounds.forced_lulls.clone());
         drop(state);
         if self.round != round {
             notify_all(&vat.stopping.changed);
@@ -185,7 +203,7 @@ impl Drain {
         let mut state = self.vat.lock_all();
         let round = if self.outcome == Some(Progress::GaveUp) { self.round } else { u32::MAX };
         state.have_started(&mut self.sends);
-        let mut behind = self.owed(&state, round);
+        let mut behind = self.unfinished(&state, round, true);
         for peer in
             self.sends.sessions().filter_map(|it| state.owner_of(it).and_then(|it| state.host.live_peer(it)))
         {
@@ -204,23 +222,41 @@ impl Drain {
         state.host.drains.iter_mut().find(|it| it.id == self.id).expect("it lasts while its drain polls")
     }
 
-    /// The work of earlier rounds than this that it must wait for.
+    /// Whether a tenant that stays has work that `is_meant`.
+    fn neighbours_have(&self, state: &Whole<'_>, is_meant: impl Fn(Count) -> bool) -> bool {
+        let has = |account: &Account| !self.extent.has(account.peer) && account.tokens.count(&is_meant) > 0;
+        has(&state.host.owed) || tenants(state).any(|peer| has(&peer.owed))
+    }
+
+    /// Whether one has a one-way message of these rounds on a promise.
+    fn has_promised(&self, state: &Whole<'_>, rounds: Range<u32>) -> bool {
+        self.neighbours_have(state, |it| it.reach == Reach::PromisedSend && rounds.contains(&it.round))
+    }
+
+    fn is_lull(&self, state: &Whole<'_>) -> bool {
+        !self.has_promised(state, 0..u32::MAX)
+    }
+
+    /// The work of earlier rounds than this that keeps a tenant behind.
     fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
-        let peers =
-            state.host.peers().filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer);
+        self.unfinished(state, round, false)
+    }
+
+    fn unfinished(&self, state: &Whole<'_>, round: u32, with_promised: bool) -> Vec<Behind> {
         let of = |peer: Option<Arc<Peer>>| {
             let account = peer.as_ref().map_or(&state.host.owed, |peer| &peer.owed);
             let is_inside = self.extent.has(account.peer);
             let messages = account.tokens.count(|count| match count.reach {
                 _ if is_inside => count.round < round,
-                // A neighbour is never refused, and so may never cease to send those.
+                Reach::PromisedSend => with_promised && count.round < round,
+                // Nothing can refuse a neighbour's, so they may never cease.
                 Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
                 reach => count.round < round && self.extent.is_within(reach),
             });
             (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))
                 .then_some(Behind { peer, messages })
         };
-        peers.map(Some).chain([None]).filter_map(of).collect()
+        tenants(state).map(Some).chain([None]).filter_map(of).collect()
     }
 
     fn list_sends(&mut self, state: &mut Whole<'_>) {
@@ -231,17 +267,22 @@ impl Drain {
     fn enter(&mut self, state: &mut Whole<'_>, step: Step) -> bool {
         let now = state.host.awake;
         let scope = self.scope(state);
-        if std::mem::replace(&mut scope.step, step) == Step::Hold && step == Step::CatchUp {
+        if std::mem::replace(&mut scope.step, step) == Step::Hold && step != Step::Cut {
             state.tables_mut().for_each(Tables::end_cuts);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
-        self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
+        self.round = self.vat.rounds.begin();
         match step {
             Step::CatchUp => {
                 self.blame.end_round(self.scope(state));
                 self.list_sends(state);
             }
             Step::Hold => self.warn_senders(state),
+            Step::Wait => {
+                let scope = self.scope(state);
+                (scope.laggards, scope.feeders, scope.warned, scope.fed) = Default::default();
+                (self.sends, self.slow_sessions) = Default::default();
+            }
             Step::Cut => {}
         }
         true
@@ -300,14 +341,22 @@ impl Drain {
     }
 
     /// Each of these returns whether it has gone on to the next step.
+    fn wait(&mut self, state: &mut Whole<'_>) -> bool {
+        let goes_on = (self.lull.is_forced() || self.is_lull(state)) && self.enter(state, Step::CatchUp);
+        self.first_round = self.round;
+        goes_on
+    }
+
     fn catch_up(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, &mut Scope { since, began, grace, .. }) = (state.host.awake, self.scope(state));
         let (behind, is_slow) = (self.owed(state, self.round), now - since >= PATIENCE);
         if state.have_started(&mut self.sends) && behind.is_empty() {
             let is_clear = self.owed(state, u32::MAX).is_empty();
             // In a later round the senders have been refused, so only a hold could shorten the next.
-            let fits_hold = !is_slow || self.round != self.id && now - since < LONGEST_HOLD;
-            if is_clear || fits_hold && now >= self.next_hold {
+            let fits_hold = !is_slow || self.round != self.first_round && now - since < LONGEST_HOLD;
+            if !self.lull.is_near(now) {
+                return self.enter(state, Step::Wait);
+            } else if (is_clear || fits_hold && now >= self.next_hold) && self.is_lull(state) {
                 return self.enter(state, Step::Hold);
             } else if is_slow && now - began < grace {
                 // Much may have come in meanwhile.
@@ -315,7 +364,7 @@ impl Drain {
             }
         } else if is_slow {
             // The first round may wait long for one tenant, so the others go on as they catch up.
-            if self.round == self.id {
+            if self.round == self.first_round {
                 let scope = self.scope(state);
                 (scope.laggards, scope.warned, self.slow_sessions) = Default::default();
             }
@@ -323,11 +372,16 @@ impl Drain {
             // A stop would drop the backlog that they built up meanwhile.
             if self.extent.is_stop() && now >= self.scope(state).patience_ends() {
                 if now - self.probes.2 >= PATIENCE {
-                    self.probes = (self.probes.1, self.vat.rounds.current.fetch_add(1, SeqCst) + 1, now);
+                    self.probes = (self.probes.1, self.vat.rounds.begin(), now);
                 }
                 self.slow_down(state, &self.owed(state, self.probes.0));
             }
         }
+        self.end_grace(state, &behind)
+    }
+
+    fn end_grace(&mut self, state: &mut Whole<'_>, behind: &[Behind]) -> bool {
+        let (now, &mut Scope { began, grace, .. }) = (state.host.awake, self.scope(state));
         if now - began < grace {
             false
         } else if self.extent.is_stop() {
@@ -335,7 +389,7 @@ impl Drain {
             self.enter(state, Step::Hold)
         } else {
             if behind.is_empty() {
-                self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
+                self.round = self.vat.rounds.begin();
             }
             state.end_drains(|scope| scope.id == self.id);
             (self.outcome, self.slow_sessions) = (Some(Progress::GaveUp), BTreeSet::new());
@@ -345,6 +399,7 @@ impl Drain {
 
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
+        self.next_hold = now + LONGEST_HOLD;
         let mut behind = self.owed(state, u32::MAX);
         let abandoned = self.abandoned.clone().filter(|_| held >= PATIENCE).unwrap_or_default();
         behind.retain(|it| !abandoned.contains(&it.id()));
@@ -357,7 +412,10 @@ impl Drain {
             self.list_sends(state);
         }
         if state.have_started(&mut self.sends) && !is_working {
-            return self.cut(state);
+            return match self.is_lull(state) {
+                true => self.cut(state),
+                false => held >= PATIENCE && self.enter(state, Step::Wait),
+            };
         }
         // A list that is made as the time runs out still gets its round trip.
         let is_up = held >= if behind.is_empty() { LONGEST_HOLD + PATIENCE } else { LONGEST_HOLD };
@@ -365,7 +423,6 @@ impl Drain {
         if self.all_listed.map_or(held, |listed| now - listed) >= PATIENCE {
             self.slow_down(state, &behind);
         }
-        self.next_hold = now + LONGEST_HOLD;
         is_up && if self.abandoned.is_some() { self.cut(state) } else { self.enter(state, Step::CatchUp) }
     }
 
@@ -381,15 +438,12 @@ impl Drain {
                     || waits_for_tasks && (tenant.running > 0 || !tenant.tasks.is_empty())
                     || tenant.mailbox.startable().any(is_ours))
         };
-        // A neighbour's later messages on promises may be for an object that moves too.
+        // A neighbour's later calls on promises may be for an object that moves too.
         let is_promised = |count: Count| {
             count.reach == Reach::Promise && self.extent.is_within(count.reach) && count.round < self.round
         };
-        let has_promised =
-            |account: &Account| !self.extent.has(account.peer) && account.tokens.count(is_promised) > 0;
         self.has_errands()
-            || has_promised(&state.host.owed)
-            || state.host.peers().any(|peer| has_promised(&peer.owed))
+            || self.neighbours_have(state, is_promised)
             || waits_for_tasks && state.tables().any(|tables| !tables.effects.is_empty())
             || state.tenants().any(|it| it.peer.upgrade().is_some_and(|peer| is_busy(it, peer)))
     }
@@ -426,6 +480,11 @@ impl Drain {
         }
         false
     }
+}
+
+/// Without the node's own peer.
+fn tenants(state: &Whole<'_>) -> impl Iterator<Item = Arc<Peer>> {
+    state.host.peers().filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer)
 }
 
 impl Drop for Drain {

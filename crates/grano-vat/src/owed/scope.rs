@@ -55,10 +55,11 @@ impl Extent {
     /// Whether a stranger's work of this reach does.
     pub fn is_within(&self, reach: Reach) -> bool {
         self.tenure().is_some_and(|tenure| match reach {
-            Reach::Nobody => false,
+            // The latter keeps nobody behind. See `drain::lull`.
+            Reach::Nobody | Reach::PromisedSend => false,
             Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
             Reach::Tenures => true,
-            // One tenant's move must not wait for every promise of its neighbours.
+            // One tenant's move must not wait for all its neighbours' calls.
             Reach::Promise => !self.is_one_tenant(),
         })
     }
@@ -70,6 +71,8 @@ impl Extent {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Step {
+    /// For a lull.
+    Wait,
     CatchUp,
     Hold,
     Cut,

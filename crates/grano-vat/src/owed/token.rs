@@ -56,7 +56,9 @@ pub(crate) enum Reach {
     Tenure([usize; 2]),
     /// Or through those of several.
     Tenures,
-    /// It waits on a promise, which may settle on any object.
+    /// It is a one-way message on a promise, which may settle on any object.
+    PromisedSend,
+    /// It is a call on such a promise, or has one as an argument. So a method would hear of its break.
     Promise,
 }
 
@@ -76,6 +78,8 @@ pub(crate) struct Rounds {
     pub lost: Mutex<BTreeMap<Option<PublicKey>, usize>>,
     /// A stop has counted the tokens that its drain has left.
     pub is_counted: AtomicBool,
+    /// Each drain that is forcing a lull has a copy.
+    pub forced_lulls: Arc<()>,
     /// Each [`Promised`] has a copy.
     promised: Arc<()>,
 }
@@ -94,6 +98,10 @@ impl Token {
 }
 
 impl Reach {
+    pub fn is_promised(self) -> bool {
+        matches!(self, Reach::PromisedSend | Reach::Promise)
+    }
+
     /// This, and one more gate on the way to an object of `host`.
     #[inline]
     pub fn through(self, tenure: &Arc<Tenure>, host: grano_proto::PeerId) -> Reach {
@@ -138,6 +146,11 @@ impl Tokens {
 }
 
 impl Rounds {
+    /// Begins the next, and returns it.
+    pub fn begin(&self) -> u32 {
+        self.current.fetch_add(1, SeqCst) + 1
+    }
+
     /// Whether any owed message waits on a promise.
     pub fn has_promised(&self) -> bool {
         Arc::strong_count(&self.promised) > 1

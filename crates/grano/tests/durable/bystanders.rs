@@ -1,42 +1,121 @@
-//! However long a move takes, it refuses no tenant that stays for the sake of another's messages.
+//! A move loses no message of the tenants that stay, and refuses none only because it has taken long.
 
 use std::time::Duration;
 
 use grano::testing::{Network, give};
 use grano::{Bytes, Node, Ref, Result};
 use grano_vat::untyped::AsCap;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::drains::Worker;
 use crate::stopping::{Bank, guest_of};
 
 const GAP: Duration = Duration::from_millis(100);
+const GRACE: Duration = Duration::from_secs(45);
 
 #[tokio::test(start_paused = true)]
-async fn a_neighbour_that_goes_on_sending_on_slow_promises_is_not_refused_and_holds_up_no_move() -> Result<()>
-{
-    for millis in [3000, 6000] {
+async fn a_neighbour_that_goes_on_sending_on_promises_loses_none_and_is_refused_only_briefly() -> Result<()> {
+    for millis in [200, 3000, 6000] {
         let (network, own, moving) = (Network::new(), Worker::default(), Worker::default());
         let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
         let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
         let directory = give(&carol, &carol.host(Worker::default()), &dave).await?;
         let guests = give(&guest, &guest.host(moving.clone()), &dave).await?;
-        let (daves, mut sent) = (dave.host(own.clone()), 0);
+        let (daves, mut sent) = (dave.host(own.clone()), [0; 2]);
         let send = |to: &Ref<Worker>| directory.find(millis, to).oneway().work(0, Bytes::new());
-        send(&guests)?;
+        let (began, promise, mut refused) = (Instant::now(), Duration::from_millis(millis), 0);
         let sending = async {
-            sleep(5 * GAP).await;
-            send(&guests)?;
-            loop {
-                send(&daves)?;
-                sent += 1;
+            for (index, to) in [&guests, &daves].into_iter().enumerate().cycle() {
+                match send(to) {
+                    Ok(()) => sent[index] += 1,
+                    Err(_) => refused += 1,
+                }
                 sleep(GAP).await;
             }
         };
-        tokio::select! { biased; refused = sending => return refused, () = finish_work() => {} }
-        assert_eq!(moving.done(), 2);
-        sleep(Duration::from_millis(millis) + GAP).await;
-        assert_eq!(own.done(), sent);
+        tokio::select! { biased; () = sending => {}, ended = timeout(GRACE, finish_work()) => ended.unwrap() }
+        assert_eq!([moving.done(), own.done()], sent, "after {millis} ms");
+        // It takes three seconds to know a stream, which is then refused until its last promise has settled.
+        assert!(refused * GAP <= promise + 2 * GAP, "{refused} after {millis} ms");
+        assert!(began.elapsed() <= promise.max(30 * GAP) + promise + 10 * GAP, "{:?}", began.elapsed());
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbour_whose_sends_on_promises_leave_gaps_is_never_refused_and_loses_none() -> Result<()> {
+    let (network, moving) = (Network::new(), Worker::default());
+    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
+    let directory = give(&carol, &carol.host(Worker::default()), &dave).await?;
+    let (guests, mut sent) = (give(&guest, &guest.host(moving.clone()), &dave).await?, 0);
+    guest.host(Worker::default()).oneway().work(10_000, Bytes::new())?;
+    let sending = async {
+        loop {
+            directory.find(6000, &guests).oneway().work(0, Bytes::new())?;
+            sent += 1;
+            sleep(65 * GAP).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        refused = sending => return refused,
+        ended = timeout(GRACE / 3, finish_work()) => ended.expect("the move ends"),
+    }
+    assert_eq!(moving.done(), sent);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_drain_loses_no_send_that_a_neighbour_makes_on_a_promise_meanwhile() -> Result<()> {
+    let (bank, jobs) = (Bank::new().await?, Worker::default());
+    let (carol, dave) = (bank.nodes[0].peer("carol").await?, bank.nodes[0].transient_peer());
+    let (own, directory) = (carol.host(jobs.clone()), dave.host(Worker::default()));
+    let carols = dave.open::<Worker>(carol.mint_for(&own, "jobs").outright().await?.ticket()).await?;
+    carol.host(Worker::default()).oneway().work(2000, Bytes::new())?;
+    let sending = dave.spawn(async move {
+        sleep(15 * GAP).await;
+        let found = directory.find(8000, &carols);
+        found.oneway().work(0, Bytes::new())?;
+        found.await.map(drop)
+    });
+    bank.nodes[0].drain().await?;
+    assert_eq!(jobs.done(), 1, "its promise gave {:?}", sending.await);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_neighbours_late_send_on_a_slow_promise_and_refuses_nobody() -> Result<()> {
+    for (is_in_hold, seconds) in [(false, 12), (true, 12), (false, 100), (true, 100)] {
+        let (network, moving) = (Network::new(), Worker::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
+        let directory = give(&alice, &alice.host(Worker::default()), &dave).await?;
+        let guests = give(&guest, &guest.host(moving.clone()), &dave).await?;
+        let (busy, daves) = (guest.host(Worker::default()), dave.host(Worker::default()));
+        let busy = give(&guest, &busy, &alice).await?;
+        // A call keeps the hold going, and a one-way message the step before it.
+        let _call = is_in_hold.then(|| busy.work(2000, Bytes::new()));
+        if !is_in_hold {
+            busy.oneway().work(2000, Bytes::new())?;
+        }
+        sleep(GAP).await;
+        let sending = async {
+            sleep(5 * GAP).await;
+            directory.find(1000 * seconds, &guests).oneway().work(0, Bytes::new())?;
+            sleep(25 * GAP).await;
+            for _ in 0..10 * (seconds - 3) {
+                directory.find(10, &daves).oneway().work(0, Bytes::new())?;
+                busy.oneway().work(0, Bytes::new())?;
+                sleep(GAP).await;
+            }
+            Result::<()>::Ok(())
+        };
+        let outcome = tokio::join!(sending, async {
+            finish_work().await;
+            moving.done()
+        });
+        assert_eq!(outcome, (Ok(()), 1), "in the hold: {is_in_hold}, after {seconds} s");
     }
     Ok(())
 }

@@ -254,14 +254,14 @@ async fn moving_a_busy_tenant_loses_no_accepted_send_and_gives_bystanders_no_err
     let stand_by = async |node: &Node| {
         let dave = node.peer("dave").await?;
         let shelf = it.alice.open::<Shelf>(&shelf_of(&dave).await?).await?;
-        // This is owed for as long as the test lasts.
-        let (promise, _resolver) = Promise::<Note>::pending();
-        dave.spawn(async move { promise.oneway().push(1) }).await??;
         let mut count = 0;
         while !is_done.get() {
+            let (promise, resolver) = Promise::<Note>::pending();
+            dave.spawn(async move { promise.oneway().push(1) }).await??;
             shelf.oneway().bump()?;
             count += 2;
             assert_eq!(shelf.bump().await?, count);
+            drop(resolver);
             assert!(dave.revoke(dave.mint::<Note>("plan").outright().await?.id()).await?);
         }
         Result::<_>::Ok(())
@@ -287,6 +287,22 @@ async fn moving_a_busy_tenant_loses_no_accepted_send_and_gives_bystanders_no_err
     tokio::try_join!(try_join_all(it.nodes.iter().map(stand_by)), sending, moving)?;
     assert!(accepted > 0);
     assert_eq!(it.alice.open::<Shelf>(&carols).count().await?, accepted);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_loses_no_send_that_a_neighbour_has_made_on_a_promise() -> Result<()> {
+    let it = Estate::new(2).await?;
+    let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].peer("dave").await?);
+    let (ticket, (promise, resolver)) = (shelf_of(&carol).await?, Promise::<Shelf>::pending());
+    let shelf = dave.open::<Shelf>(&ticket).await?;
+    dave.spawn(async move { promise.oneway().bump() }).await??;
+    tokio::try_join!(it.send(&carol, 1), async {
+        sleep(Duration::from_secs(20)).await;
+        resolver.resolve(Ok(shelf));
+        Ok(())
+    })?;
+    assert_eq!(it.alice.open::<Shelf>(&ticket).count().await?, 1);
     Ok(())
 }
 
@@ -326,9 +342,8 @@ async fn a_move_waits_for_a_send_through_its_share_and_refuses_that_neighbour_no
     let sheet = it.nodes[0].transient_peer().open::<Clip>(alices.ticket()).sheet().await?;
     grano_vat::untyped::Raw::raw(&dave).throttle(Some(0.0));
     sheet.oneway().write()?;
-    let (promise, _resolver) = Promise::<Note>::pending();
     let sending = dave.spawn(async move {
-        while promise.oneway().push(1).is_ok() {
+        while Promise::<Note>::pending().0.oneway().push(1).is_ok() {
             sleep(Duration::from_millis(100)).await;
         }
     });
