@@ -71,6 +71,14 @@ impl Scope {
         self.step == Step::Hold && now - self.since >= PATIENCE
     }
 
+    /// Whether the peers whose messages on promises still reach this tenant are to send none on any promise.
+    ///
+    /// That meets their messages to bystanders too. So it is only for when the cut is near, or would drop work.
+    fn is_fed(&self, tenant: PeerId, now: Duration) -> bool {
+        let is_late_stop = self.extent.is_stop() && now - self.began >= self.grace - self.grace / 3;
+        self.laggards.contains(&Some(tenant)) && (self.step == Step::Hold || is_late_stop)
+    }
+
     /// Whether it refuses a new message from the running code, which would be work of `tenant`'s.
     ///
     /// `is_shut` says that it takes nothing from outside, not even calls.
@@ -259,7 +267,7 @@ pub(crate) fn tick(state: &mut Whole<'_>) {
     state.end_drains(|scope| scope.step == Step::Cut && scope.extent.has_moved());
     let warned: BTreeSet<_> = state.host.drains.iter().flat_map(|scope| &scope.warned).copied().collect();
     for peer in warned {
-        let is_fed = state.host.drains.iter().any(|scope| scope.fed.contains(&peer));
+        let is_fed = state.host.drains.iter().any(|scope| scope.is_fed(peer, state.host.awake));
         state.warn_off_all(peer, is_fed);
     }
 }

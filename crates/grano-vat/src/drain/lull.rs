@@ -1,78 +1,65 @@
 //! A move needs a *lull*: a moment in which the tenants that stay have no one-way message on a promise.
 //!
 //! Nobody knows where a promise will settle, so each such message may be for an object that moves. The move waits for a
-//! lull while the node serves as usual. Only a *stream*, whose messages always overlap, must be refused to make one.
-//! Slow promises are no stream, however long a fault holds them up.
+//! lull while the node serves as usual. If such messages always overlap, it must *force* one by refusing new ones. It
+//! does so only once the work is seen to turn over quickly, so that the refusal is short and leads to the cut.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use crate::owed::PATIENCE;
-use crate::vat::Vat;
+use crate::owed::{PATIENCE, Rounds};
 
-/// So many spans in a row without a lull of their own show a stream.
-const SPANS: u32 = 3;
+/// How long the work must have turned over quickly, and still left no lull.
+const STEADY: Duration = Duration::from_secs(2);
 
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub(super) struct Lull {
-    /// When there last was one, and the first round after that.
-    last: (Duration, u32),
-    /// When the present span of time began, and the round that began with it.
-    span: (Duration, u32),
-    /// The messages of this span alone have had a lull in its second half.
-    is_span_quiet: bool,
-    busy_spans: u32,
-    refusing_since: Option<Duration>,
+    /// When there last was one that had not been forced.
+    last: Duration,
+    /// The work of earlier rounds than this is being timed, since then.
+    lap: (u32, Duration),
+    /// Every lap since then has been quick.
+    quick_since: Duration,
+    forced_until: Duration,
 }
 
 impl Lull {
     pub fn new(now: Duration, round: u32) -> Lull {
-        let began = (now, round);
-        Lull { last: began, span: began, is_span_quiet: false, busy_spans: 0, refusing_since: None }
+        Lull { last: now, lap: (round, now), quick_since: now, forced_until: now }
     }
 
-    /// Call it at each poll. `has_sends` says whether any message of those rounds is still on its promise, and
-    /// `has_caught_up` whether the drain's other work of earlier rounds is done.
-    pub fn observe(
-        &mut self,
+    /// What follows from one more poll. `is_done` says whether all the work of earlier rounds than that has ended.
+    pub fn observed(
+        mut self,
         now: Duration,
-        vat: &Vat,
-        has_sends: impl Fn(Range<u32>) -> bool,
-        has_caught_up: impl FnOnce() -> bool,
-    ) {
-        let is_now = !has_sends(0..u32::MAX);
-        if let Some(since) = self.refusing_since {
-            // Some promise may never settle.
-            if now - since >= vat.config.grace / 2 {
-                *self = Lull::new(now, vat.rounds.begin());
+        is_lull: bool,
+        rounds: &Rounds,
+        is_done: impl FnOnce(u32) -> bool,
+    ) -> Lull {
+        if self.is_forced(now) {
+            (self.lap, self.quick_since) = ((0, now), now);
+        } else if is_lull {
+            self = Lull::new(now, 0);
+        } else if is_done(self.lap.0) {
+            // The longer the move has waited, the more it may cost.
+            let quick = PATIENCE.max((now - self.last) / 4);
+            if now - self.lap.1 > quick {
+                self.quick_since = now;
+            } else if now - self.quick_since >= STEADY {
+                // One lap to catch up, one for the hold, and one to spare. Some promise may never settle.
+                self.forced_until = now + 3 * quick;
             }
-            return;
-        } else if is_now {
-            return *self = Lull::new(now, self.span.1);
-        } else if self.span.0 == self.last.0 {
-            self.last.1 = vat.rounds.begin();
-            self.span = (now, self.last.1);
+            self.lap = (rounds.begin(), now);
         }
-        // Spans grow, so that a sparse stream of slow promises shows too.
-        let (age, length) = (now - self.span.0, PATIENCE.max((self.span.0 - self.last.0) / SPANS));
-        self.is_span_quiet |= age >= length / 2 && !has_sends(self.span.1..u32::MAX);
-        if age >= length {
-            self.busy_spans = if std::mem::take(&mut self.is_span_quiet) { 0 } else { self.busy_spans + 1 };
-            self.span = (now, vat.rounds.begin());
-        }
-        // While older work is stuck, a refusal would bring the cut no nearer.
-        if self.busy_spans >= SPANS && !self.is_span_quiet && !has_sends(0..self.last.1) && has_caught_up() {
-            self.refusing_since = Some(now);
-        }
+        self
     }
 
     /// Whether the node takes no new one-way messages on promises.
-    pub fn is_forced(&self) -> bool {
-        self.refusing_since.is_some()
+    pub fn is_forced(&self, now: Duration) -> bool {
+        now < self.forced_until
     }
 
     /// Whether the next can be expected soon.
     pub fn is_near(&self, now: Duration) -> bool {
-        self.is_forced() || now - self.last.0 < PATIENCE
+        self.is_forced(now) || now - self.last < PATIENCE
     }
 }

@@ -1,7 +1,6 @@
 //! The four steps of a drain.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -118,7 +117,6 @@ impl Drain {
             feeders: BTreeSet::new(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
-            fed: BTreeSet::new(),
         });
         let mut drain = Drain {
             vat: vat.clone(),
@@ -144,7 +142,7 @@ impl Drain {
 
     /// Says that this is another try at a move that has given up, so that loops have had their time already.
     pub fn follow(&mut self, earlier: &Drain) {
-        self.first_began = earlier.first_began;
+        (self.first_began, self.lull) = (earlier.first_began, earlier.lull);
         self.blame.follow(&earlier.blame);
         self.scope(&mut self.vat.lock_all()).first_began = earlier.first_began;
     }
@@ -154,7 +152,8 @@ impl Drain {
         let vat = self.vat.clone();
         let mut state = vat.lock_all();
         state.obey();
-        self.blame.observe(&state.host, self.sends.sessions());
+        let now = state.host.awake;
+        self.blame.observe(now, self.sends.sessions());
         self.slow_sessions.retain(|&session| {
             let is_leaving = self.extent.has(state.owner_of(session));
             state.hold_back(session, is_leaving)
@@ -163,10 +162,8 @@ impl Drain {
         if state.host.drains.iter().all(|it| it.id != self.id) {
             self.outcome.get_or_insert(Progress::Done);
         } else {
-            let mut lull = self.lull.clone();
-            let has_caught_up = || self.sends.sessions().count() + self.owed(&state, self.round).len() == 0;
-            lull.observe(state.host.awake, &vat, |it| self.has_promised(&state, it), has_caught_up);
-            self.lull = lull;
+            let is_done = |round| self.unfinished(&state, round, true).is_empty();
+            self.lull = self.lull.observed(now, self.is_lull(&state), &vat.rounds, is_done);
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
@@ -179,7 +176,7 @@ impl Drain {
                 Step::Hold => self.hold(&mut state),
             };
         }
-        let is_forcing = self.lull.is_forced() && self.outcome.is_none() && !self.has_cut();
+        let is_forcing = self.lull.is_forced(now) && self.outcome.is_none() && !self.has_cut();
         self._forced_lull = is_forcing.then(|| vat.rounds.forced_lulls.clone());
         drop(state);
         if self.round != round {
@@ -228,13 +225,8 @@ impl Drain {
         has(&state.host.owed) || tenants(state).any(|peer| has(&peer.owed))
     }
 
-    /// Whether one has a one-way message of these rounds on a promise.
-    fn has_promised(&self, state: &Whole<'_>, rounds: Range<u32>) -> bool {
-        self.neighbours_have(state, |it| it.reach == Reach::PromisedSend && rounds.contains(&it.round))
-    }
-
     fn is_lull(&self, state: &Whole<'_>) -> bool {
-        !self.has_promised(state, 0..u32::MAX)
+        !self.neighbours_have(state, |it| it.reach == Reach::PromisedSend)
     }
 
     /// The work of earlier rounds than this that keeps a tenant behind.
@@ -273,14 +265,11 @@ impl Drain {
         (self.scope(state).since, self.all_listed) = (now, None);
         self.round = self.vat.rounds.begin();
         match step {
-            Step::CatchUp => {
-                self.blame.end_round(self.scope(state));
-                self.list_sends(state);
-            }
+            Step::CatchUp => self.list_sends(state),
             Step::Hold => self.warn_senders(state),
             Step::Wait => {
                 let scope = self.scope(state);
-                (scope.laggards, scope.feeders, scope.warned, scope.fed) = Default::default();
+                (scope.laggards, scope.feeders, scope.warned) = Default::default();
                 (self.sends, self.slow_sessions) = Default::default();
             }
             Step::Cut => {}
@@ -342,7 +331,7 @@ impl Drain {
 
     /// Each of these returns whether it has gone on to the next step.
     fn wait(&mut self, state: &mut Whole<'_>) -> bool {
-        let goes_on = (self.lull.is_forced() || self.is_lull(state)) && self.enter(state, Step::CatchUp);
+        let goes_on = (self.lull.is_forced(state.host.awake) || self.is_lull(state)) && self.enter(state, Step::CatchUp);
         self.first_round = self.round;
         goes_on
     }

@@ -98,8 +98,6 @@ pub(crate) struct Scope {
     pub suppliers: BTreeSet<(PeerId, PeerId)>,
     /// The tenants whose senders on other nodes are told to hold off.
     pub warned: BTreeSet<PeerId>,
-    /// Those of them that new messages have kept at work all the same.
-    pub fed: BTreeSet<PeerId>,
 }
 
 impl Scope {
