@@ -139,8 +139,9 @@ pub trait Host: Gatekeeper + Sized {
     ) -> Result<(), (Receipt, Error)>;
     /// Whether this object's reference is behind a gate that the session's other node has made.
     fn is_behind_gate_of(object: &Self::Cap, session: &Self::Session) -> bool;
-    /// The session's own peer keeps a stop or a move from ending, by one-way messages on promises. Refuse more.
-    fn refuse_promised_sends(&mut self, session: &Self::Session, until: Time);
+    /// The session's other peer must catch up for a stop or a move. Refuse one-way messages on its answers, or
+    /// `on_any` promise of the session's own peer.
+    fn refuse_promised_sends(&mut self, session: &Self::Session, until: Time, on_any: bool);
     /// A sender who has a ration, for one object or for all the others, says how many such messages it has yet to send.
     fn waits_at_sender(&mut self, session: &Self::Session, object: Option<ObjectId>, unsent: Unsent);
     /// An object of the peer `host` passes from the first of these hands to the second. If the giver `has_sent`

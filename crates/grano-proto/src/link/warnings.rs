@@ -20,9 +20,16 @@ const STRAGGLERS: u32 = 8;
 pub struct Warning {
     /// The host says that new messages keep it at work.
     pub is_fed: bool,
-    until: Time,
+    pub until: Time,
     /// Messages that have gone in spite of it, since they had been accepted on a promise.
     leaks: u32,
+}
+
+impl Warning {
+    /// Whether such messages keep coming.
+    pub fn is_leaking(&self) -> bool {
+        self.is_fed && self.leaks > STRAGGLERS
+    }
 }
 
 struct Gated {
@@ -71,11 +78,6 @@ impl Warnings {
         if let Some(warning) = self.sessions.get_mut(&session).filter(|it| it.is_fed) {
             warning.leaks = warning.leaks.saturating_add(1);
         }
-    }
-
-    /// If such messages keep coming despite a warning, when that ends.
-    pub fn leaks_until(&self, session: SessionSlot) -> Option<Time> {
-        self.sessions.get(&session).filter(|it| it.leaks > STRAGGLERS).map(|it| it.until)
     }
 
     /// Call it every tick. Returns the sessions in which a warning has ended.

@@ -78,10 +78,15 @@ impl<H: Host> Link<H> {
         let (now, warnings) = (self.host.now(), &mut self.warnings);
         match object {
             Some(object) => warnings.note_gated(Lane { session: s, object }, now),
-            None => warnings.warn(s, now).is_fed = is_fed,
-        }
-        if let Some(until) = warnings.leaks_until(s) {
-            self.host.refuse_promised_sends(&self.sessions[s].shared, until);
+            None => {
+                let warning = warnings.warn(s, now);
+                warning.is_fed = is_fed;
+                self.host.refuse_promised_sends(
+                    &self.sessions[s].shared,
+                    warning.until,
+                    warning.is_leaking(),
+                );
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! A session, as the handles to its imports know it.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
@@ -26,6 +26,8 @@ pub struct Session {
     pub(crate) has_broken_import: AtomicBool,
     /// One of its handles has had an inherited guard.
     pub(crate) has_inherited: AtomicBool,
+    /// Until this [`Time`](crate::Time) its other peer is catching up, and takes no one-way messages on its answers.
+    pub(crate) piped_sends_resume: AtomicU64,
     pub(crate) room: Event,
     /// The bytes of its messages that wait for a save.
     pub(crate) held: AtomicUsize,

@@ -177,10 +177,7 @@ impl Cap {
                 (Kind::Promise(promise), _) if promise.is_congested() => {
                     promise.until(|| promise.resolution().is_some()).await;
                 }
-                (Kind::Promise(_), _)
-                    if let Some(vat) =
-                        cap.account(turn::peer().as_ref()).and_then(|it| it.0.refusing_promised_sends()) =>
-                {
+                (Kind::Promise(promise), _) if let Some(vat) = promise.refusing(turn::peer()) => {
                     vat.timers.until(vat.now() + TICK).await;
                 }
                 (Kind::Remote(remote), _) => {

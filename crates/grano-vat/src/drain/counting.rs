@@ -8,7 +8,7 @@ use grano_proto::PeerId;
 use grano_wire::PublicKey;
 
 use super::losses::is_owed_work;
-use crate::call::{Message, Pending, Promise, Resolver};
+use crate::call::{Message, Pending, Promise, Resolver, Route};
 use crate::cap::{Cap, Kind};
 use crate::flat::{self, Section};
 use crate::owed::{Account, Reach, Rounds, Token, Tokens};
@@ -33,17 +33,6 @@ impl Account {
     pub fn new(vat: Weak<Vat>, peer: Option<(PeerId, PublicKey)>, rounds: Arc<Rounds>) -> Arc<Account> {
         let (peer, key) = peer.unzip();
         Arc::new(Account { vat, peer, key, tokens: Tokens::new(rounds), promised_sends_resume: 0.into() })
-    }
-
-    /// Its node, if that is refusing its one-way messages on promises.
-    #[inline]
-    pub fn refusing_promised_sends(&self) -> Option<Arc<Vat>> {
-        // To refuse what owed work sends would lose what that stands for.
-        if Arc::strong_count(&self.tokens.rounds.forced_lulls) > 1 && !is_owed_work() {
-            return self.vat.upgrade();
-        }
-        let resume = Some(self.promised_sends_resume.load(Relaxed)).filter(|&it| it > 0)?;
-        self.vat.upgrade().filter(|vat| vat.now().0 < resume)
     }
 }
 
@@ -82,6 +71,20 @@ impl Pending {
         message.account_or(&self.account)
     }
 
+    /// The node of `account`, if that takes no one-way message on this promise for now, for another's stop or move.
+    #[inline]
+    pub(crate) fn refusing(&self, account: &Account) -> Option<Arc<Vat>> {
+        // To refuse what owed work sends would lose what that stands for.
+        if Arc::strong_count(&account.tokens.rounds.forced_lulls) > 1 && !is_owed_work() {
+            return account.vat.upgrade();
+        }
+        let mut resume = account.promised_sends_resume.load(Relaxed);
+        if let Some(Route::Question(session, ..)) = &self.route {
+            resume = resume.max(session.piped_sends_resume.load(Relaxed));
+        }
+        (resume > 0).then(|| account.vat.upgrade())?.filter(|vat| vat.now().0 < resume)
+    }
+
     pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {
         let account = message.is_owed().then(|| self.account_for(message))??;
         let reach = if message.duty.stake.is_unheard() { Reach::PromisedSend } else { Reach::Promise };
@@ -112,6 +115,12 @@ impl Pending {
 }
 
 impl Promise {
+    /// See [`Pending::refusing`].
+    pub(crate) fn refusing(&self, sender: Option<Arc<Peer>>) -> Option<Arc<Vat>> {
+        let (_section, pending) = (Section::locked(), self.pending.lock());
+        pending.refusing(&*sender.map(|it| it.owed.clone()).or_else(|| pending.account.upgrade())?)
+    }
+
     pub(crate) fn belong_to(&self, account: &Arc<Account>) {
         let (_section, mut pending) = (Section::locked(), self.pending.lock());
         if self.resolution().is_none() {

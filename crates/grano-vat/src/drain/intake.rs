@@ -213,7 +213,7 @@ impl Pending {
     #[inline]
     pub(crate) fn admit_one_way(&self, message: &Message) -> Result<()> {
         let account = self.account_for(message);
-        if account.as_ref().and_then(|it| it.refusing_promised_sends()).is_some() {
+        if account.as_ref().and_then(|it| self.refusing(it)).is_some() {
             message.duty.check(Reason::Pace, || {
                 Err(Error::overloaded(
                     "one-way messages on promises are keeping a stop or a move from ending; `ready` waits",

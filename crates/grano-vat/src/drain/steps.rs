@@ -331,7 +331,8 @@ impl Drain {
 
     /// Each of these returns whether it has gone on to the next step.
     fn wait(&mut self, state: &mut Whole<'_>) -> bool {
-        let goes_on = (self.lull.is_forced(state.host.awake) || self.is_lull(state)) && self.enter(state, Step::CatchUp);
+        let goes_on = (self.lull.is_forced(state.host.awake) || self.is_lull(state))
+            && self.enter(state, Step::CatchUp);
         self.first_round = self.round;
         goes_on
     }

@@ -145,6 +145,52 @@ async fn a_move_that_waits_for_a_third_node_refuses_no_other_nodes_sends_on_prom
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_tenant_that_stays_behind_gets_no_other_hosts_promises_refused() -> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let (guest, finish_work) = guest_of(&node);
+    let (slow, own) = (give(&guest, &guest.host(Worker::default()), &alice).await?, alice.host(jobs.clone()));
+    let sending = async {
+        for _ in 0..400 {
+            // These overlap, so the guest never comes to rest.
+            own.find(10, &slow).oneway().find(6000, &slow)?;
+            own.find(10, &own).oneway().work(0, Bytes::new())?;
+            sleep(GAP).await;
+        }
+        Ok(())
+    };
+    let (sent, ()): (Result<()>, ()) = tokio::join!(sending, async {
+        sleep(10 * GAP).await;
+        finish_work().await
+    });
+    assert_eq!((sent, jobs.done()), (Ok(()), 400));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_that_stays_behind_takes_no_sends_on_its_own_answers() -> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let ((guest, finish_work), own, mut sent) = (guest_of(&node), alice.host(Worker::default()), 0);
+    let sending = async {
+        loop {
+            let worker = give(&guest, &guest.host(jobs.clone()), &alice).await?;
+            sent += u32::from(worker.find(10, &worker).oneway().work(6000, Bytes::new()).is_ok());
+            own.find(10, &own).oneway().work(0, Bytes::new())?;
+            sleep(GAP).await;
+        }
+    };
+    let moving = async {
+        sleep(10 * GAP).await;
+        // One second until it is refused, and the job that was sent last.
+        timeout(Duration::from_secs(8), finish_work()).await.expect("the move ends");
+    };
+    tokio::select! { biased; refused = sending => return refused, () = moving => {} }
+    assert_eq!(jobs.done(), sent);
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_long_move_refuses_no_neighbour_whose_session_is_slow_for_a_moment() -> Result<()> {
     let (bank, jobs) = (Bank::new().await?, Worker::default());
