@@ -6,13 +6,15 @@
 
 use std::time::Duration;
 
-use crate::owed::{PATIENCE, Rounds};
+use crate::owed::PATIENCE;
+use crate::vat::Vat;
 
 /// How long the work must have turned over quickly, and still left no lull.
 const STEADY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub(super) struct Lull {
+    began: Duration,
     /// When there last was one that had not been forced.
     last: Duration,
     /// The work of earlier rounds than this is being timed, since then.
@@ -24,7 +26,7 @@ pub(super) struct Lull {
 
 impl Lull {
     pub fn new(now: Duration, round: u32) -> Lull {
-        Lull { last: now, lap: (round, now), quick_since: now, forced_until: now }
+        Lull { began: now, last: now, lap: (round, now), quick_since: now, forced_until: now }
     }
 
     /// What follows from one more poll. `is_done` says whether all the work of earlier rounds than that has ended.
@@ -32,23 +34,23 @@ impl Lull {
         mut self,
         now: Duration,
         is_lull: bool,
-        rounds: &Rounds,
+        vat: &Vat,
         is_done: impl FnOnce(u32) -> bool,
     ) -> Lull {
         if self.is_forced(now) {
             (self.lap, self.quick_since) = ((0, now), now);
         } else if is_lull {
-            self = Lull::new(now, 0);
+            self = Lull { began: self.began, ..Lull::new(now, 0) };
         } else if is_done(self.lap.0) {
             // The longer the move has waited, the more it may cost.
-            let quick = PATIENCE.max((now - self.last) / 4);
+            let quick = ((now - self.began) / 2).min(vat.config.grace / 6).max(PATIENCE);
             if now - self.lap.1 > quick {
                 self.quick_since = now;
             } else if now - self.quick_since >= STEADY {
                 // One lap to catch up, one for the hold, and one to spare. Some promise may never settle.
                 self.forced_until = now + 3 * quick;
             }
-            self.lap = (rounds.begin(), now);
+            self.lap = (vat.rounds.begin(), now);
         }
         self
     }

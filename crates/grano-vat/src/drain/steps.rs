@@ -163,7 +163,7 @@ impl Drain {
             self.outcome.get_or_insert(Progress::Done);
         } else {
             let is_done = |round| self.unfinished(&state, round, true).is_empty();
-            self.lull = self.lull.observed(now, self.is_lull(&state), &vat.rounds, is_done);
+            self.lull = self.lull.observed(now, self.is_lull(&state), &vat, is_done);
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
