@@ -129,7 +129,7 @@ impl Drain {
             all_listed: None,
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
-            lull: Lull::new(now, id),
+            lull: Lull::new(now),
             _forced_lull: None,
             probes: (id, id, now),
             next_hold: now,
@@ -142,7 +142,7 @@ impl Drain {
 
     /// Says that this is another try at a move that has given up, so that loops have had their time already.
     pub fn follow(&mut self, earlier: &Drain) {
-        (self.first_began, self.lull) = (earlier.first_began, earlier.lull);
+        self.first_began = earlier.first_began;
         self.blame.follow(&earlier.blame);
         self.scope(&mut self.vat.lock_all()).first_began = earlier.first_began;
     }
@@ -163,7 +163,7 @@ impl Drain {
             self.outcome.get_or_insert(Progress::Done);
         } else {
             let is_done = |round| self.unfinished(&state, round, true).is_empty();
-            self.lull = self.lull.observed(now, self.is_lull(&state), &vat, is_done);
+            self.lull = self.lull.observed(now, &vat, |round| self.has_promised(&state, round), is_done);
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
@@ -225,8 +225,13 @@ impl Drain {
         has(&state.host.owed) || tenants(state).any(|peer| has(&peer.owed))
     }
 
+    /// Whether one has a one-way message on a promise, of this round or a later one.
+    fn has_promised(&self, state: &Whole<'_>, round: u32) -> bool {
+        self.neighbours_have(state, |it| it.reach == Reach::PromisedSend && it.round >= round)
+    }
+
     fn is_lull(&self, state: &Whole<'_>) -> bool {
-        !self.neighbours_have(state, |it| it.reach == Reach::PromisedSend)
+        !self.has_promised(state, 0)
     }
 
     /// The work of earlier rounds than this that keeps a tenant behind.
