@@ -8,7 +8,7 @@
 //! 3. **Cut**: start nothing more.
 //! 4. **Commit** the last saves, and send their output.
 //!
-//! A move begins those steps, and cuts, only in a `lull`.
+//! A move holds and cuts only in a `lull`. While it waits for one, the node serves as usual.
 //! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
 //! `blame` says when that may meet a bystander, `order` says which calls a hold lets in, and `leaving` is what a node does after its drain.
 

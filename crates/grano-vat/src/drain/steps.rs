@@ -1,6 +1,7 @@
 //! The four steps of a drain.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -108,7 +109,7 @@ impl Drain {
         state.host.drains.push(Scope {
             id,
             extent: extent.clone(),
-            step: Step::Wait,
+            step: Step::CatchUp,
             since: now,
             began: now,
             first_began: now,
@@ -129,14 +130,14 @@ impl Drain {
             all_listed: None,
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
-            lull: Lull::new(now),
+            lull: Lull::new(now, id),
             _forced_lull: None,
             probes: (id, id, now),
             next_hold: now,
             abandoned: None,
             outcome: None,
         };
-        drain.wait(&mut state);
+        drain.list_sends(&mut state);
         drain
     }
 
@@ -162,8 +163,7 @@ impl Drain {
         if state.host.drains.iter().all(|it| it.id != self.id) {
             self.outcome.get_or_insert(Progress::Done);
         } else {
-            let is_done = |round| self.unfinished(&state, round, true).is_empty();
-            self.lull = self.lull.observed(now, &vat, |round| self.has_promised(&state, round), is_done);
+            self.lull = self.lull.observed(now, &vat, |round| self.has_promised(&state, round..u32::MAX));
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
@@ -176,7 +176,7 @@ impl Drain {
                 Step::Hold => self.hold(&mut state),
             };
         }
-        let is_forcing = self.lull.is_forced(now) && self.outcome.is_none() && !self.has_cut();
+        let is_forcing = self.lull.is_forced && self.outcome.is_none() && !self.has_cut();
         self._forced_lull = is_forcing.then(|| vat.rounds.forced_lulls.clone());
         drop(state);
         if self.round != round {
@@ -225,13 +225,20 @@ impl Drain {
         has(&state.host.owed) || tenants(state).any(|peer| has(&peer.owed))
     }
 
-    /// Whether one has a one-way message on a promise, of this round or a later one.
-    fn has_promised(&self, state: &Whole<'_>, round: u32) -> bool {
-        self.neighbours_have(state, |it| it.reach == Reach::PromisedSend && it.round >= round)
+    /// Whether one has a one-way message on a promise, of these rounds.
+    fn has_promised(&self, state: &Whole<'_>, rounds: Range<u32>) -> bool {
+        self.neighbours_have(state, |it| it.reach == Reach::PromisedSend && rounds.contains(&it.round))
     }
 
     fn is_lull(&self, state: &Whole<'_>) -> bool {
-        !self.has_promised(state, 0)
+        !self.has_promised(state, 0..u32::MAX)
+    }
+
+    /// For a drain that lacks nothing else. Returns whether a lull is forced.
+    fn force_lull(&mut self, state: &Whole<'_>) -> bool {
+        // While the oldest are stuck, a refusal would make none.
+        self.lull.is_forced |= self.lull.is_stream(state.host.awake) && !self.has_promised(state, 0..self.id);
+        self.lull.is_forced
     }
 
     /// The work of earlier rounds than this that keeps a tenant behind.
@@ -336,8 +343,7 @@ impl Drain {
 
     /// Each of these returns whether it has gone on to the next step.
     fn wait(&mut self, state: &mut Whole<'_>) -> bool {
-        let goes_on = (self.lull.is_forced(state.host.awake) || self.is_lull(state))
-            && self.enter(state, Step::CatchUp);
+        let goes_on = (self.force_lull(state) || self.is_lull(state)) && self.enter(state, Step::CatchUp);
         self.first_round = self.round;
         goes_on
     }
@@ -349,10 +355,11 @@ impl Drain {
             let is_clear = self.owed(state, u32::MAX).is_empty();
             // In a later round the senders have been refused, so only a hold could shorten the next.
             let fits_hold = !is_slow || self.round != self.first_round && now - since < LONGEST_HOLD;
-            if !self.lull.is_near(now) {
-                return self.enter(state, Step::Wait);
-            } else if (is_clear || fits_hold && now >= self.next_hold) && self.is_lull(state) {
+            let is_ready = is_clear || fits_hold && now >= self.next_hold;
+            if is_ready && self.is_lull(state) {
                 return self.enter(state, Step::Hold);
+            } else if is_ready && !self.force_lull(state) && !self.lull.is_near(now) {
+                return self.enter(state, Step::Wait);
             } else if is_slow && now - began < grace {
                 // Much may have come in meanwhile.
                 return self.enter(state, Step::CatchUp);

@@ -71,7 +71,7 @@ impl Extent {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Step {
-    /// For a lull.
+    /// Only a lull is missing, so nobody is refused.
     Wait,
     CatchUp,
     Hold,

@@ -35,13 +35,9 @@ async fn a_neighbour_that_goes_on_sending_on_promises_loses_none_and_is_refused_
         };
         tokio::select! { biased; () = sending => {}, ended = timeout(GRACE, finish_work()) => ended.unwrap() }
         assert_eq!([moving.done(), own.done()], sent, "after {millis} ms");
-        // It is refused for as long as one promise takes, once the move has waited for two, or for two seconds.
+        // It is refused for as long as one promise takes, once the move has waited for one, or for three seconds.
         assert!(refused * GAP <= promise + 2 * GAP, "{refused} after {millis} ms");
-        assert!(
-            began.elapsed() <= (2 * promise + GAP).max(20 * GAP) + promise + 10 * GAP,
-            "{:?}",
-            began.elapsed()
-        );
+        assert!(began.elapsed() <= promise.max(30 * GAP) + promise + 10 * GAP, "{:?}", began.elapsed());
     }
     Ok(())
 }
