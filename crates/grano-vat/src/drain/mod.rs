@@ -12,6 +12,7 @@
 //! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
 //! `blame` says when that may meet a bystander, `order` says which calls a hold lets in, and `leaving` is what a node does after its drain.
 
+mod awaited;
 mod blame;
 mod counting;
 mod intake;

@@ -1,20 +1,17 @@
 //! The four steps of a drain.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::{GatedSends, PeerId, Resource, SessionId, TICK};
+use grano_proto::{GatedSends, PeerId, SessionId};
 
 use super::blame::Blame;
 use super::lull::Lull;
 use crate::gate::tenure::Tenure;
-use crate::mailbox::{Delivery, Source};
-use crate::owed::{Account, Count, Extent, PATIENCE, Reach, Scope, Step};
+use crate::owed::{Extent, PATIENCE, Scope, Step};
 use crate::peer::Peer;
-use crate::run::Tenant;
 use crate::vat::{State, Tables, Vat};
 use crate::wait::notify_all;
 use crate::workers::Whole;
@@ -25,14 +22,14 @@ const LONGEST_COMMIT: Duration = Duration::from_secs(8);
 /// A stop, or a move of one ledger. [Poll](Self::poll) it now and then. Dropping it before its cut calls it off.
 pub struct Drain {
     vat: Arc<Vat>,
-    extent: Arc<Extent>,
+    pub(super) extent: Arc<Extent>,
     /// That of its [`Scope`].
-    id: u32,
+    pub(super) id: u32,
     first_began: Duration,
-    /// It is waiting for the work of earlier rounds than this.
-    round: u32,
-    /// The one with which it last began to catch up.
+    /// The round with which it last began to catch up.
     first_round: u32,
+    /// It is waiting for the work of earlier rounds than this.
+    pub(super) round: u32,
     /// And for these, which wait at other nodes behind gates that are about to close.
     sends: GatedSends,
     /// When those were listed, if they are all that the work has sent.
@@ -219,48 +216,11 @@ impl Drain {
         state.host.drains.iter_mut().find(|it| it.id == self.id).expect("it lasts while its drain polls")
     }
 
-    /// Whether a tenant that stays has work that `is_meant`.
-    fn neighbours_have(&self, state: &Whole<'_>, is_meant: impl Fn(Count) -> bool) -> bool {
-        let has = |account: &Account| !self.extent.has(account.peer) && account.tokens.count(&is_meant) > 0;
-        has(&state.host.owed) || tenants(state).any(|peer| has(&peer.owed))
-    }
-
-    /// Whether one has a one-way message on a promise, of these rounds.
-    fn has_promised(&self, state: &Whole<'_>, rounds: Range<u32>) -> bool {
-        self.neighbours_have(state, |it| it.reach == Reach::PromisedSend && rounds.contains(&it.round))
-    }
-
-    fn is_lull(&self, state: &Whole<'_>) -> bool {
-        !self.has_promised(state, 0..u32::MAX)
-    }
-
     /// For a drain that lacks nothing else. Returns whether a lull is forced.
     fn force_lull(&mut self, state: &Whole<'_>) -> bool {
         // While the oldest are stuck, a refusal would make none.
         self.lull.is_forced |= self.lull.is_stream(state.host.awake) && !self.has_promised(state, 0..self.id);
         self.lull.is_forced
-    }
-
-    /// The work of earlier rounds than this that keeps a tenant behind.
-    fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
-        self.unfinished(state, round, false)
-    }
-
-    fn unfinished(&self, state: &Whole<'_>, round: u32, with_promised: bool) -> Vec<Behind> {
-        let of = |peer: Option<Arc<Peer>>| {
-            let account = peer.as_ref().map_or(&state.host.owed, |peer| &peer.owed);
-            let is_inside = self.extent.has(account.peer);
-            let messages = account.tokens.count(|count| match count.reach {
-                _ if is_inside => count.round < round,
-                Reach::PromisedSend => with_promised && count.round < round,
-                // Nothing can refuse a neighbour's, so they may never cease.
-                Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
-                reach => count.round < round && self.extent.is_within(reach),
-            });
-            (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))
-                .then_some(Behind { peer, messages })
-        };
-        tenants(state).map(Some).chain([None]).filter_map(of).collect()
     }
 
     fn list_sends(&mut self, state: &mut Whole<'_>) {
@@ -299,20 +259,6 @@ impl Drain {
                 state.warn_off_all(peer, false);
             }
         }
-    }
-
-    /// Whether more may be on its way to a tenant whose senders have been told that.
-    ///
-    /// Some never fall silent: what they have accepted on a promise, or have held for a save, is sent regardless.
-    fn expects_more(&self, state: &Whole<'_>, peer: PeerId) -> bool {
-        let now = state.host.awake;
-        let listens = |scope: &Scope| {
-            scope.id == self.id
-                && scope.step == Step::Hold
-                && now - scope.since < PATIENCE
-                && scope.warned.contains(&peer)
-        };
-        state.since_last_send(peer).is_some_and(|it| it < TICK) && state.host.drains.iter().any(listens)
     }
 
     /// These have stayed behind, and so have the sessions that it waits for, and the tenants that add to either.
@@ -402,7 +348,8 @@ impl Drain {
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         self.next_hold = now + LONGEST_HOLD;
-        let mut behind = self.owed(state, u32::MAX);
+        // In this order, since a message that leaves its promise becomes other work.
+        let (is_lull, mut behind) = (self.is_lull(state), self.owed(state, u32::MAX));
         let abandoned = self.abandoned.clone().filter(|_| held >= PATIENCE).unwrap_or_default();
         behind.retain(|it| !abandoned.contains(&it.id()));
         let is_working = !behind.is_empty() || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
@@ -414,7 +361,7 @@ impl Drain {
             self.list_sends(state);
         }
         if state.have_started(&mut self.sends) && !is_working {
-            return match self.is_lull(state) {
+            return match is_lull {
                 true => self.cut(state),
                 false => held >= PATIENCE && self.enter(state, Step::Wait),
             };
@@ -428,29 +375,7 @@ impl Drain {
         is_up && if self.abandoned.is_some() { self.cut(state) } else { self.enter(state, Step::CatchUp) }
     }
 
-    /// Whether there is work that somebody waits for: calls, saves, and for a stop's first moment tasks.
-    fn is_busy(&self, state: &Whole<'_>, held: Duration, abandoned: &BTreeSet<Option<PeerId>>) -> bool {
-        let waits_for_tasks = self.extent.is_stop() && held < PATIENCE;
-        let is_busy = |tenant: &Tenant, peer: Arc<Peer>| {
-            let is_ours =
-                |it: &Delivery| matches!(it.source, Source::Local { .. }) && self.extent.ends(&it.target);
-            self.extent.has(Some(peer.id))
-                && !abandoned.contains(&Some(peer.id))
-                && (tenant.starting + state.accounts.used(peer.id, Resource::RunningMethods) > 0
-                    || waits_for_tasks && (tenant.running > 0 || !tenant.tasks.is_empty())
-                    || tenant.mailbox.startable().any(is_ours))
-        };
-        // A neighbour's later calls on promises may be for an object that moves too.
-        let is_promised = |count: Count| {
-            count.reach == Reach::Promise && self.extent.is_within(count.reach) && count.round < self.round
-        };
-        self.has_errands()
-            || self.neighbours_have(state, is_promised)
-            || waits_for_tasks && state.tables().any(|tables| !tables.effects.is_empty())
-            || state.tenants().any(|it| it.peer.upgrade().is_some_and(|peer| is_busy(it, peer)))
-    }
-
-    fn has_errands(&self) -> bool {
+    pub(super) fn has_errands(&self) -> bool {
         self.extent.tenure().map_or_else(|| self.vat.has_errands(), |tenure| tenure.has_errands())
     }
 
@@ -484,11 +409,6 @@ impl Drain {
     }
 }
 
-/// Without the node's own peer.
-fn tenants(state: &Whole<'_>) -> impl Iterator<Item = Arc<Peer>> {
-    state.host.peers().filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer)
-}
-
 impl Drop for Drain {
     fn drop(&mut self) {
         self.vat.lock_all().end_drains(|scope| scope.id == self.id && scope.step != Step::Cut);
@@ -506,7 +426,7 @@ impl Whole<'_> {
     }
 
     /// How long ago a one-way message last came for a peer from another node.
-    fn since_last_send(&self, peer: PeerId) -> Option<Duration> {
+    pub(super) fn since_last_send(&self, peer: PeerId) -> Option<Duration> {
         let last = self.parts_of(peer).filter_map(|tenant| tenant.last_send).max()?;
         Some(self.host.awake.saturating_sub(last))
     }

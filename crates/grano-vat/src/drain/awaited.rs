@@ -1,0 +1,100 @@
+//! What a drain is still waiting for.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano_proto::{PeerId, Resource, TICK};
+
+use super::steps::{Behind, Drain};
+use crate::mailbox::{Delivery, Source};
+use crate::owed::{Account, Count, PATIENCE, Reach, Scope, Step};
+use crate::peer::Peer;
+use crate::run::Tenant;
+use crate::workers::Whole;
+
+impl Drain {
+    /// Whether a tenant that stays has work that `is_meant`.
+    fn neighbours_have(&self, state: &Whole<'_>, is_meant: impl Fn(Count) -> bool) -> bool {
+        let has = |account: &Account| !self.extent.has(account.peer) && account.tokens.count(&is_meant) > 0;
+        has(&state.host.owed) || tenants(state).any(|peer| has(&peer.owed))
+    }
+
+    /// Whether one has a one-way message on a promise, of these rounds.
+    pub(super) fn has_promised(&self, state: &Whole<'_>, rounds: Range<u32>) -> bool {
+        self.neighbours_have(state, |it| it.reach == Reach::PromisedSend && rounds.contains(&it.round))
+    }
+
+    pub(super) fn is_lull(&self, state: &Whole<'_>) -> bool {
+        !self.has_promised(state, 0..u32::MAX)
+    }
+
+    /// The work of earlier rounds than this that keeps a tenant behind.
+    pub(super) fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
+        self.unfinished(state, round, false)
+    }
+
+    pub(super) fn unfinished(&self, state: &Whole<'_>, round: u32, with_promised: bool) -> Vec<Behind> {
+        let of = |peer: Option<Arc<Peer>>| {
+            let account = peer.as_ref().map_or(&state.host.owed, |peer| &peer.owed);
+            let is_inside = self.extent.has(account.peer);
+            let messages = account.tokens.count(|count| match count.reach {
+                _ if is_inside => count.round < round,
+                Reach::PromisedSend => with_promised && count.round < round,
+                // Nothing can refuse a neighbour's, so they may never cease.
+                Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
+                reach => count.round < round && self.extent.is_within(reach),
+            });
+            (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))
+                .then_some(Behind { peer, messages })
+        };
+        tenants(state).map(Some).chain([None]).filter_map(of).collect()
+    }
+
+    /// Whether more may be on its way to a tenant whose senders have been told that.
+    ///
+    /// Some never fall silent: what they have accepted on a promise, or have held for a save, is sent regardless.
+    fn expects_more(&self, state: &Whole<'_>, peer: PeerId) -> bool {
+        let now = state.host.awake;
+        let listens = |scope: &Scope| {
+            scope.id == self.id
+                && scope.step == Step::Hold
+                && now - scope.since < PATIENCE
+                && scope.warned.contains(&peer)
+        };
+        state.since_last_send(peer).is_some_and(|it| it < TICK) && state.host.drains.iter().any(listens)
+    }
+
+    /// Whether there is work that somebody waits for: calls, saves, and for a stop's first moment tasks.
+    pub(super) fn is_busy(
+        &self,
+        state: &Whole<'_>,
+        held: Duration,
+        abandoned: &BTreeSet<Option<PeerId>>,
+    ) -> bool {
+        let waits_for_tasks = self.extent.is_stop() && held < PATIENCE;
+        let is_busy = |tenant: &Tenant, peer: Arc<Peer>| {
+            let is_ours =
+                |it: &Delivery| matches!(it.source, Source::Local { .. }) && self.extent.ends(&it.target);
+            self.extent.has(Some(peer.id))
+                && !abandoned.contains(&Some(peer.id))
+                && (tenant.starting + state.accounts.used(peer.id, Resource::RunningMethods) > 0
+                    || waits_for_tasks && (tenant.running > 0 || !tenant.tasks.is_empty())
+                    || tenant.mailbox.startable().any(is_ours))
+        };
+        // A neighbour's later calls on promises may be for an object that moves too.
+        let is_promised = |count: Count| {
+            count.reach == Reach::Promise && self.extent.is_within(count.reach) && count.round < self.round
+        };
+        self.has_errands()
+            || self.neighbours_have(state, is_promised)
+            || waits_for_tasks && state.tables().any(|tables| !tables.effects.is_empty())
+            || state.tenants().any(|it| it.peer.upgrade().is_some_and(|peer| is_busy(it, peer)))
+    }
+}
+
+/// Without the node's own peer.
+fn tenants(state: &Whole<'_>) -> impl Iterator<Item = Arc<Peer>> {
+    state.host.peers().filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer)
+}
