@@ -74,6 +74,10 @@ impl Pending {
     /// The node of `account`, if that takes no one-way message on this promise for now, for another's stop or move.
     #[inline]
     pub(crate) fn refusing(&self, account: &Account) -> Option<Arc<Vat>> {
+        // Its target is known, and may have answered earlier calls already.
+        if self.is_resolving {
+            return None;
+        }
         // To refuse what owed work sends would lose what that stands for.
         if Arc::strong_count(&account.tokens.rounds.forced_lulls) > 1 && !is_owed_work() {
             return account.vat.upgrade();
