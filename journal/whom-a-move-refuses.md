@@ -70,7 +70,7 @@ Both rest on one record each. The checker has been left as it is.
 
 That first cost broke a guarantee: a move drops no one-way message that its node has accepted. Nor was it so before, since the hold used to count every such message.
 We staged it with a real ledger. A neighbour sent one message 1.5 s into a drain, on a promise that took 8 s. The drain reported success, and the message never ran.
-One tenant's move loses even a message that was sent before it began. The rule below cures that too, but such a move also promises its neighbours no error, so it is still open as 4.54. `6e27ba3e` has that form.
+One tenant's move loses even a message that was sent before it began. The rule below cures that too, but such a move also promises its neighbours no error, so it stayed open as 4.54. `6e27ba3e` has that form.
 
 Nobody knows where a promise will settle. So beside a neighbour whose promises always overlap, a move must lose a message, refuse one, or never end.
 
@@ -87,5 +87,5 @@ So under such a load bystanders are refused again. To spare them, a promise woul
 
 Calls that a neighbour's one-way methods make on promises, and pending arguments, keep the shorter rule. Every share is one, so a busy node has no moment without any, and refusing them would break sessions. Their method hears of the break.
 
-**That rule is not in the product.** With it the short audit failed: one ledger was still moving 11 s after its first unexcused refusal, and then broke references. That was one run, and we did not prove that the rule was the cause.
-`606806e4` has the rule and its tests. So 4.54 is open for a ledger's move too. This place has now been changed four times, and each form loses, refuses or waits. The root is that a promise cannot say where it may settle.
+**That rule was taken back.** With it the short audit failed in 2 runs of 4, one of them in CI, on a hand-back that took over 25 s. Without it, 7 of 7 were clean.
+`606806e4` has the rule and its tests. That left 4.54 open for a ledger's move too, after four changes to this place. [A move waits for a lull](a-move-waits-for-a-lull.md) goes on from here, and has today's rule.

@@ -9,7 +9,6 @@ mod cases {
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
-    pub mod move_loses_promised_send;
     pub mod revoked_looks_broken;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
@@ -28,7 +27,6 @@ fn main() -> Fallible<()> {
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
-        "move_loses_promised_send" => finish(virtual_time()?, move_loses_promised_send::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),

@@ -75,14 +75,3 @@ pub async fn home_with(builder: NodeBuilder) -> Result<(Node, Peer)> {
 pub async fn offer<O: Object>(host: &Peer, object: O, holder: &Peer) -> Result<Ref<O::Interface>> {
     grano::testing::give(host, &host.host(object), holder).await
 }
-
-/// An object that is easily overloaded.
-pub struct Worker;
-
-#[grano::object]
-impl Worker {
-    pub fn work(&self) {
-        let began = std::time::Instant::now();
-        while began.elapsed() < Duration::from_micros(200) {}
-    }
-}
