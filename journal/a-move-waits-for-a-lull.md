@@ -28,15 +28,16 @@ The question left is when to *force* one, by refusing the node's new sends on pr
 
 | Force it | Short audit | Outside check's refusals for a move |
 |---|---|---|
-| Never | Both hand-backs gave up at 45 s. | |
+| Never | Two of two hand-backs gave up at 45 s. | |
 | After 3 s of overlap, for half the grace at most | Clean alone. Two at once failed: one refused for 22 s, and let go before the tenants had caught up. | |
 | Once all work turns over quickly, so that the refusal is short | Six of six failed. On an overloaded keeper nothing gets quick, and that one needs its move most. | |
 | The same, or after 15 s of overlap | Clean when optimised, and failed when not | 2,996 |
 | The same, or after 4.5 s | | 5,127 |
-| **After 3 s of overlap, once the leaving tenants have caught up** | Optimised, two at once: five of six clean, and one needless refusal. Hand-backs took 5 to 16 s. |  |
+| **After 3 s of overlap, once the leaving tenants have caught up** | Optimised, two at once: five of six clean, and one needless refusal. Hand-backs took 5 to 16 s. | 459, all within 12 s at one keeper |
 
 The fourth and fifth rows repeated the old mistake of going by age. Their refusals lasted up to 40 s, in tries that a slow tenant had made futile.
-The last asks what else is in the way. It is also the least code of those that force.
+The last asks what else is in the way. The outside check still fails with it: in one try the tenants caught up for a moment, and then fell behind again.
+The audit's one refusal met a promise through which a call had been answered 25 ms before. By reading, another thread was still resolving it, so such a promise is now exempt. No test stages that.
 
 A wrong guess cost us time. We blamed each rule for its failed audits, but an unoptimised audit overloads four cores by itself, and then promises take longer each second.
 With the wait for a lull switched off, it failed in the same way: a hand-back gave up, and overloaded hosts refused 86 references. So the first three rows say little about a machine that keeps up.
