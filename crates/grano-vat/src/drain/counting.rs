@@ -7,7 +7,8 @@ use std::time::Duration;
 use grano_proto::PeerId;
 use grano_wire::PublicKey;
 
-use crate::call::{Message, Pending, Promise, Resolver};
+use super::losses::is_owed_work;
+use crate::call::{Message, Pending, Promise, Resolver, Route};
 use crate::cap::{Cap, Kind};
 use crate::flat::{self, Section};
 use crate::owed::{Account, Reach, Rounds, Token, Tokens};
@@ -33,13 +34,6 @@ impl Account {
         let (peer, key) = peer.unzip();
         Arc::new(Account { vat, peer, key, tokens: Tokens::new(rounds), promised_sends_resume: 0.into() })
     }
-
-    /// Its node, if that is refusing its one-way messages on promises.
-    #[inline]
-    pub fn refusing_promised_sends(&self) -> Option<Arc<Vat>> {
-        let resume = Some(self.promised_sends_resume.load(Relaxed)).filter(|&it| it > 0)?;
-        self.vat.upgrade().filter(|vat| vat.now().0 < resume)
-    }
 }
 
 impl Message {
@@ -64,8 +58,8 @@ impl Cap {
     pub(crate) fn account(&self, sender: Option<&Arc<Peer>>) -> Option<(Arc<Account>, Reach)> {
         Some(match &self.end().0 {
             Kind::Remote(remote) => (remote.session.local.owed.clone(), Reach::Nobody),
-            Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::Promise),
-            Kind::Promise(promise) => (promise.pending.lock().account.upgrade()?, Reach::Promise),
+            Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::PromisedSend),
+            Kind::Promise(promise) => (promise.pending.lock().account.upgrade()?, Reach::PromisedSend),
             _ => (self.end().hosted()?.1.owed.clone(), Reach::of(self.end())),
         })
     }
@@ -77,9 +71,28 @@ impl Pending {
         message.account_or(&self.account)
     }
 
+    /// The node of `account`, if that takes no one-way message on this promise for now, for another's stop or move.
+    #[inline]
+    pub(crate) fn refusing(&self, account: &Account) -> Option<Arc<Vat>> {
+        // Its target is known, and may have answered earlier calls already.
+        if self.is_resolving {
+            return None;
+        }
+        // To refuse what owed work sends would lose what that stands for.
+        if Arc::strong_count(&account.tokens.rounds.forced_lulls) > 1 && !is_owed_work() {
+            return account.vat.upgrade();
+        }
+        let mut resume = account.promised_sends_resume.load(Relaxed);
+        if let Some(Route::Question(session, ..)) = &self.route {
+            resume = resume.max(session.piped_sends_resume.load(Relaxed));
+        }
+        (resume > 0).then(|| account.vat.upgrade())?.filter(|vat| vat.now().0 < resume)
+    }
+
     pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {
         let account = message.is_owed().then(|| self.account_for(message))??;
-        Some((account.tokens.token(Reach::Promise, message.cause), account))
+        let reach = if message.duty.stake.is_unheard() { Reach::PromisedSend } else { Reach::Promise };
+        Some((account.tokens.token(reach, message.cause), account))
     }
 
     /// For a message that is about to wait on this promise.
@@ -106,6 +119,12 @@ impl Pending {
 }
 
 impl Promise {
+    /// See [`Pending::refusing`].
+    pub(crate) fn refusing(&self, sender: Option<Arc<Peer>>) -> Option<Arc<Vat>> {
+        let (_section, pending) = (Section::locked(), self.pending.lock());
+        pending.refusing(&*sender.map(|it| it.owed.clone()).or_else(|| pending.account.upgrade())?)
+    }
+
     pub(crate) fn belong_to(&self, account: &Arc<Account>) {
         let (_section, mut pending) = (Section::locked(), self.pending.lock());
         if self.resolution().is_none() {

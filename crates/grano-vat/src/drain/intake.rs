@@ -71,6 +71,14 @@ impl Scope {
         self.step == Step::Hold && now - self.since >= PATIENCE
     }
 
+    /// Whether the peers whose messages on promises still reach this tenant are to send none on any promise.
+    ///
+    /// That meets their messages to bystanders too. So it is only for when the cut is near, or would drop work.
+    fn is_fed(&self, tenant: PeerId, now: Duration) -> bool {
+        let is_late_stop = self.extent.is_stop() && now - self.began >= self.grace - self.grace / 3;
+        self.laggards.contains(&Some(tenant)) && (self.step == Step::Hold || is_late_stop)
+    }
+
     /// Whether it refuses a new message from the running code, which would be work of `tenant`'s.
     ///
     /// `is_shut` says that it takes nothing from outside, not even calls.
@@ -104,7 +112,7 @@ impl Tables {
             _ if host.is_some_and(|host| scope.feeders.contains(&host)) => Intake::Refused,
             (Step::Hold, Some(_)) if scope.has_held_long(self.awake) => Intake::Shed,
             (Step::Hold, _) => Intake::Parked,
-            (Step::CatchUp, _) => Intake::Open,
+            (Step::Wait | Step::CatchUp, _) => Intake::Open,
         };
         self.scopes_of(target).map(|(scope, _)| of(scope)).max().unwrap_or(Intake::Open)
     }
@@ -174,7 +182,7 @@ impl Tables {
         self.tenant(host.id).last_send = Some(self.awake);
         // More would keep a hold from ending, or be lost with the cut.
         for scope in &mut self.drains {
-            if scope.step != Step::CatchUp && scope.extent.has(Some(host.id)) {
+            if matches!(scope.step, Step::Hold | Step::Cut) && scope.extent.has(Some(host.id)) {
                 scope.warned.insert(host.id);
             }
         }
@@ -205,10 +213,10 @@ impl Pending {
     #[inline]
     pub(crate) fn admit_one_way(&self, message: &Message) -> Result<()> {
         let account = self.account_for(message);
-        if account.as_ref().and_then(|it| it.refusing_promised_sends()).is_some() {
+        if account.as_ref().and_then(|it| self.refusing(it)).is_some() {
             message.duty.check(Reason::Pace, || {
                 Err(Error::overloaded(
-                    "one-way messages on promises are keeping another node from stopping or moving",
+                    "one-way messages on promises are keeping a stop or a move from ending; `ready` waits",
                 ))
             })?;
         }
@@ -259,7 +267,7 @@ pub(crate) fn tick(state: &mut Whole<'_>) {
     state.end_drains(|scope| scope.step == Step::Cut && scope.extent.has_moved());
     let warned: BTreeSet<_> = state.host.drains.iter().flat_map(|scope| &scope.warned).copied().collect();
     for peer in warned {
-        let is_fed = state.host.drains.iter().any(|scope| scope.fed.contains(&peer));
+        let is_fed = state.host.drains.iter().any(|scope| scope.is_fed(peer, state.host.awake));
         state.warn_off_all(peer, is_fed);
     }
 }

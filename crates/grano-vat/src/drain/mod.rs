@@ -8,14 +8,17 @@
 //! 3. **Cut**: start nothing more.
 //! 4. **Commit** the last saves, and send their output.
 //!
+//! A move holds and cuts only in a `lull`. While it waits for one, the node serves as usual.
 //! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
 //! `blame` says when that may meet a bystander, `order` says which calls a hold lets in, and `leaving` is what a node does after its drain.
 
+mod awaited;
 mod blame;
 mod counting;
 mod intake;
 mod leaving;
 mod losses;
+mod lull;
 mod order;
 mod steps;
 

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::{GatedSends, PeerId, Resource, SessionId, TICK};
+use grano_proto::{GatedSends, PeerId, SessionId};
 
 use super::blame::Blame;
+use super::lull::Lull;
 use crate::gate::tenure::Tenure;
-use crate::mailbox::{Delivery, Source};
-use crate::owed::{Account, Count, Extent, PATIENCE, Reach, Scope, Step};
+use crate::owed::{Extent, PATIENCE, Scope, Step};
 use crate::peer::Peer;
-use crate::run::Tenant;
 use crate::vat::{State, Tables, Vat};
 use crate::wait::notify_all;
 use crate::workers::Whole;
@@ -23,12 +22,14 @@ const LONGEST_COMMIT: Duration = Duration::from_secs(8);
 /// A stop, or a move of one ledger. [Poll](Self::poll) it now and then. Dropping it before its cut calls it off.
 pub struct Drain {
     vat: Arc<Vat>,
-    extent: Arc<Extent>,
+    pub(super) extent: Arc<Extent>,
     /// That of its [`Scope`].
-    id: u32,
+    pub(super) id: u32,
     first_began: Duration,
+    /// The round with which it last began to catch up.
+    first_round: u32,
     /// It is waiting for the work of earlier rounds than this.
-    round: u32,
+    pub(super) round: u32,
     /// And for these, which wait at other nodes behind gates that are about to close.
     sends: GatedSends,
     /// When those were listed, if they are all that the work has sent.
@@ -36,6 +37,9 @@ pub struct Drain {
     /// The sessions that have stayed behind take no new one-way messages through this node's gates.
     slow_sessions: BTreeSet<SessionId>,
     blame: Blame,
+    lull: Lull,
+    /// See [`Rounds::forced_lulls`](crate::owed::Rounds::forced_lulls).
+    _forced_lull: Option<Arc<()>>,
     /// The last two rounds that a long stop has begun to see who else stays behind, and when it began the later.
     probes: (u32, u32, Duration),
     /// After a hold has failed, the node serves until then.
@@ -97,7 +101,7 @@ impl Vat {
 impl Drain {
     fn begin(vat: &Arc<Vat>, extent: Extent) -> Drain {
         let (mut state, extent) = (vat.lock_all(), Arc::new(extent));
-        let (now, id) = (state.host.awake, vat.rounds.current.fetch_add(1, SeqCst) + 1);
+        let (now, id) = (state.host.awake, vat.rounds.begin());
         vat.rounds.drains.fetch_add(1, SeqCst);
         state.host.drains.push(Scope {
             id,
@@ -111,7 +115,6 @@ impl Drain {
             feeders: BTreeSet::new(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
-            fed: BTreeSet::new(),
         });
         let mut drain = Drain {
             vat: vat.clone(),
@@ -119,10 +122,13 @@ impl Drain {
             id,
             first_began: now,
             round: id,
+            first_round: id,
             sends: GatedSends::default(),
             all_listed: None,
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
+            lull: Lull::new(now, id),
+            _forced_lull: None,
             probes: (id, id, now),
             next_hold: now,
             abandoned: None,
@@ -144,7 +150,8 @@ impl Drain {
         let vat = self.vat.clone();
         let mut state = vat.lock_all();
         state.obey();
-        self.blame.observe(&state.host, self.sends.sessions());
+        let now = state.host.awake;
+        self.blame.observe(now, self.sends.sessions());
         self.slow_sessions.retain(|&session| {
             let is_leaving = self.extent.has(state.owner_of(session));
             state.hold_back(session, is_leaving)
@@ -152,6 +159,8 @@ impl Drain {
         // A ledger that loses its leadership after the cut has nothing left to commit.
         if state.host.drains.iter().all(|it| it.id != self.id) {
             self.outcome.get_or_insert(Progress::Done);
+        } else {
+            self.lull = self.lull.observed(now, &vat, |round| self.has_promised(&state, round..u32::MAX));
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
@@ -159,10 +168,13 @@ impl Drain {
                 Step::Cut => self.commit(&mut state),
                 // A stop has done the same work.
                 _ if vat.has_stopped_work() => self.cut(&mut state),
+                Step::Wait => self.wait(&mut state) || self.end_grace(&mut state, &[]),
                 Step::CatchUp => self.catch_up(&mut state),
                 Step::Hold => self.hold(&mut state),
             };
         }
+        let is_forcing = self.lull.is_forced && self.outcome.is_none() && !self.has_cut();
+        self._forced_lull = is_forcing.then(|| vat.rounds.forced_lulls.clone());
         drop(state);
         if self.round != round {
             notify_all(&vat.stopping.changed);
@@ -185,7 +197,7 @@ impl Drain {
         let mut state = self.vat.lock_all();
         let round = if self.outcome == Some(Progress::GaveUp) { self.round } else { u32::MAX };
         state.have_started(&mut self.sends);
-        let mut behind = self.owed(&state, round);
+        let mut behind = self.unfinished(&state, round, true);
         for peer in
             self.sends.sessions().filter_map(|it| state.owner_of(it).and_then(|it| state.host.live_peer(it)))
         {
@@ -204,23 +216,11 @@ impl Drain {
         state.host.drains.iter_mut().find(|it| it.id == self.id).expect("it lasts while its drain polls")
     }
 
-    /// The work of earlier rounds than this that it must wait for.
-    fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
-        let peers =
-            state.host.peers().filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer);
-        let of = |peer: Option<Arc<Peer>>| {
-            let account = peer.as_ref().map_or(&state.host.owed, |peer| &peer.owed);
-            let is_inside = self.extent.has(account.peer);
-            let messages = account.tokens.count(|count| match count.reach {
-                _ if is_inside => count.round < round,
-                // A neighbour is never refused, and so may never cease to send those.
-                Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
-                reach => count.round < round && self.extent.is_within(reach),
-            });
-            (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))
-                .then_some(Behind { peer, messages })
-        };
-        peers.map(Some).chain([None]).filter_map(of).collect()
+    /// For a drain that lacks nothing else. Returns whether a lull is forced.
+    fn force_lull(&mut self, state: &Whole<'_>) -> bool {
+        // While the oldest are stuck, a refusal would make none.
+        self.lull.is_forced |= self.lull.is_stream(state.host.awake) && !self.has_promised(state, 0..self.id);
+        self.lull.is_forced
     }
 
     fn list_sends(&mut self, state: &mut Whole<'_>) {
@@ -231,17 +231,19 @@ impl Drain {
     fn enter(&mut self, state: &mut Whole<'_>, step: Step) -> bool {
         let now = state.host.awake;
         let scope = self.scope(state);
-        if std::mem::replace(&mut scope.step, step) == Step::Hold && step == Step::CatchUp {
+        if std::mem::replace(&mut scope.step, step) == Step::Hold && step != Step::Cut {
             state.tables_mut().for_each(Tables::end_cuts);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
-        self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
+        self.round = self.vat.rounds.begin();
         match step {
-            Step::CatchUp => {
-                self.blame.end_round(self.scope(state));
-                self.list_sends(state);
-            }
+            Step::CatchUp => self.list_sends(state),
             Step::Hold => self.warn_senders(state),
+            Step::Wait => {
+                let scope = self.scope(state);
+                (scope.laggards, scope.feeders, scope.warned) = Default::default();
+                (self.sends, self.slow_sessions) = Default::default();
+            }
             Step::Cut => {}
         }
         true
@@ -257,20 +259,6 @@ impl Drain {
                 state.warn_off_all(peer, false);
             }
         }
-    }
-
-    /// Whether more may be on its way to a tenant whose senders have been told that.
-    ///
-    /// Some never fall silent: what they have accepted on a promise, or have held for a save, is sent regardless.
-    fn expects_more(&self, state: &Whole<'_>, peer: PeerId) -> bool {
-        let now = state.host.awake;
-        let listens = |scope: &Scope| {
-            scope.id == self.id
-                && scope.step == Step::Hold
-                && now - scope.since < PATIENCE
-                && scope.warned.contains(&peer)
-        };
-        state.since_last_send(peer).is_some_and(|it| it < TICK) && state.host.drains.iter().any(listens)
     }
 
     /// These have stayed behind, and so have the sessions that it waits for, and the tenants that add to either.
@@ -300,22 +288,31 @@ impl Drain {
     }
 
     /// Each of these returns whether it has gone on to the next step.
+    fn wait(&mut self, state: &mut Whole<'_>) -> bool {
+        let goes_on = (self.force_lull(state) || self.is_lull(state)) && self.enter(state, Step::CatchUp);
+        self.first_round = self.round;
+        goes_on
+    }
+
     fn catch_up(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, &mut Scope { since, began, grace, .. }) = (state.host.awake, self.scope(state));
         let (behind, is_slow) = (self.owed(state, self.round), now - since >= PATIENCE);
         if state.have_started(&mut self.sends) && behind.is_empty() {
             let is_clear = self.owed(state, u32::MAX).is_empty();
             // In a later round the senders have been refused, so only a hold could shorten the next.
-            let fits_hold = !is_slow || self.round != self.id && now - since < LONGEST_HOLD;
-            if is_clear || fits_hold && now >= self.next_hold {
+            let fits_hold = !is_slow || self.round != self.first_round && now - since < LONGEST_HOLD;
+            let is_ready = is_clear || fits_hold && now >= self.next_hold;
+            if is_ready && self.is_lull(state) {
                 return self.enter(state, Step::Hold);
+            } else if is_ready && !self.force_lull(state) && !self.lull.is_near(now) {
+                return self.enter(state, Step::Wait);
             } else if is_slow && now - began < grace {
                 // Much may have come in meanwhile.
                 return self.enter(state, Step::CatchUp);
             }
         } else if is_slow {
             // The first round may wait long for one tenant, so the others go on as they catch up.
-            if self.round == self.id {
+            if self.round == self.first_round {
                 let scope = self.scope(state);
                 (scope.laggards, scope.warned, self.slow_sessions) = Default::default();
             }
@@ -323,11 +320,16 @@ impl Drain {
             // A stop would drop the backlog that they built up meanwhile.
             if self.extent.is_stop() && now >= self.scope(state).patience_ends() {
                 if now - self.probes.2 >= PATIENCE {
-                    self.probes = (self.probes.1, self.vat.rounds.current.fetch_add(1, SeqCst) + 1, now);
+                    self.probes = (self.probes.1, self.vat.rounds.begin(), now);
                 }
                 self.slow_down(state, &self.owed(state, self.probes.0));
             }
         }
+        self.end_grace(state, &behind)
+    }
+
+    fn end_grace(&mut self, state: &mut Whole<'_>, behind: &[Behind]) -> bool {
+        let (now, &mut Scope { began, grace, .. }) = (state.host.awake, self.scope(state));
         if now - began < grace {
             false
         } else if self.extent.is_stop() {
@@ -335,7 +337,7 @@ impl Drain {
             self.enter(state, Step::Hold)
         } else {
             if behind.is_empty() {
-                self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
+                self.round = self.vat.rounds.begin();
             }
             state.end_drains(|scope| scope.id == self.id);
             (self.outcome, self.slow_sessions) = (Some(Progress::GaveUp), BTreeSet::new());
@@ -345,7 +347,9 @@ impl Drain {
 
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
-        let mut behind = self.owed(state, u32::MAX);
+        self.next_hold = now + LONGEST_HOLD;
+        // In this order, since a message that leaves its promise becomes other work.
+        let (is_lull, mut behind) = (self.is_lull(state), self.owed(state, u32::MAX));
         let abandoned = self.abandoned.clone().filter(|_| held >= PATIENCE).unwrap_or_default();
         behind.retain(|it| !abandoned.contains(&it.id()));
         let is_working = !behind.is_empty() || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
@@ -357,7 +361,10 @@ impl Drain {
             self.list_sends(state);
         }
         if state.have_started(&mut self.sends) && !is_working {
-            return self.cut(state);
+            return match is_lull {
+                true => self.cut(state),
+                false => held >= PATIENCE && self.enter(state, Step::Wait),
+            };
         }
         // A list that is made as the time runs out still gets its round trip.
         let is_up = held >= if behind.is_empty() { LONGEST_HOLD + PATIENCE } else { LONGEST_HOLD };
@@ -365,36 +372,10 @@ impl Drain {
         if self.all_listed.map_or(held, |listed| now - listed) >= PATIENCE {
             self.slow_down(state, &behind);
         }
-        self.next_hold = now + LONGEST_HOLD;
         is_up && if self.abandoned.is_some() { self.cut(state) } else { self.enter(state, Step::CatchUp) }
     }
 
-    /// Whether there is work that somebody waits for: calls, saves, and for a stop's first moment tasks.
-    fn is_busy(&self, state: &Whole<'_>, held: Duration, abandoned: &BTreeSet<Option<PeerId>>) -> bool {
-        let waits_for_tasks = self.extent.is_stop() && held < PATIENCE;
-        let is_busy = |tenant: &Tenant, peer: Arc<Peer>| {
-            let is_ours =
-                |it: &Delivery| matches!(it.source, Source::Local { .. }) && self.extent.ends(&it.target);
-            self.extent.has(Some(peer.id))
-                && !abandoned.contains(&Some(peer.id))
-                && (tenant.starting + state.accounts.used(peer.id, Resource::RunningMethods) > 0
-                    || waits_for_tasks && (tenant.running > 0 || !tenant.tasks.is_empty())
-                    || tenant.mailbox.startable().any(is_ours))
-        };
-        // A neighbour's later messages on promises may be for an object that moves too.
-        let is_promised = |count: Count| {
-            count.reach == Reach::Promise && self.extent.is_within(count.reach) && count.round < self.round
-        };
-        let has_promised =
-            |account: &Account| !self.extent.has(account.peer) && account.tokens.count(is_promised) > 0;
-        self.has_errands()
-            || has_promised(&state.host.owed)
-            || state.host.peers().any(|peer| has_promised(&peer.owed))
-            || waits_for_tasks && state.tables().any(|tables| !tables.effects.is_empty())
-            || state.tenants().any(|it| it.peer.upgrade().is_some_and(|peer| is_busy(it, peer)))
-    }
-
-    fn has_errands(&self) -> bool {
+    pub(super) fn has_errands(&self) -> bool {
         self.extent.tenure().map_or_else(|| self.vat.has_errands(), |tenure| tenure.has_errands())
     }
 
@@ -445,7 +426,7 @@ impl Whole<'_> {
     }
 
     /// How long ago a one-way message last came for a peer from another node.
-    fn since_last_send(&self, peer: PeerId) -> Option<Duration> {
+    pub(super) fn since_last_send(&self, peer: PeerId) -> Option<Duration> {
         let last = self.parts_of(peer).filter_map(|tenant| tenant.last_send).max()?;
         Some(self.host.awake.saturating_sub(last))
     }

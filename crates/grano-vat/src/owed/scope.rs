@@ -55,10 +55,11 @@ impl Extent {
     /// Whether a stranger's work of this reach does.
     pub fn is_within(&self, reach: Reach) -> bool {
         self.tenure().is_some_and(|tenure| match reach {
-            Reach::Nobody => false,
+            // The latter keeps nobody behind. See `drain::lull`.
+            Reach::Nobody | Reach::PromisedSend => false,
             Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
             Reach::Tenures => true,
-            // One tenant's move must not wait for every promise of its neighbours.
+            // One tenant's move must not wait for all its neighbours' calls.
             Reach::Promise => !self.is_one_tenant(),
         })
     }
@@ -70,6 +71,8 @@ impl Extent {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Step {
+    /// Only a lull is missing, so nobody is refused.
+    Wait,
     CatchUp,
     Hold,
     Cut,
@@ -95,8 +98,6 @@ pub(crate) struct Scope {
     pub suppliers: BTreeSet<(PeerId, PeerId)>,
     /// The tenants whose senders on other nodes are told to hold off.
     pub warned: BTreeSet<PeerId>,
-    /// Those of them that new messages have kept at work all the same.
-    pub fed: BTreeSet<PeerId>,
 }
 
 impl Scope {
