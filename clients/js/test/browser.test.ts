@@ -7,7 +7,8 @@ import https from 'node:https';
 import { type AddressInfo, connect } from 'node:net';
 import { type Duplex, pipeline } from 'node:stream';
 import { test } from 'node:test';
-import { type Browser, chromium, type Page } from 'playwright-core';
+import type { Browser, Page } from 'playwright-core';
+import { launch } from './chromium.js';
 import { startCluster, startClusterWithRelays } from './cluster.js';
 import type * as Scenario from './scenario.js';
 import { checks, type RelayedSite, type Site, startGuest } from './scenario.js';
@@ -56,9 +57,7 @@ async function visit(browser: Browser, scheme: string, server: http.Server): Pro
 }
 
 test('in Chromium', { concurrency: true }, async (all) => {
-  const executablePath = execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim();
-  const args = ['--js-flags=--expose-gc', '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*'];
-  await using browser = await chromium.launch({ executablePath, args });
+  await using browser = await launch();
   await using site = await startCluster();
   const plainPage = () => visit(browser, 'http', http.createServer(serveFile).listen(0, '127.0.0.1'));
   const check = (page: Page, name: string) =>
