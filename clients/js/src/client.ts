@@ -17,7 +17,8 @@ export interface Client extends AsyncDisposable {
   host<T extends object>(object: T): Ref<Omit<T, `_${string}`>>;
   /**
    * Delivers the one-way messages, and then breaks all references to and from this client. It rejects if a one-way
-   * message may not have started.
+   * message may not have started, and waits up to 45 s for a reference that one needs. Unlike `flush`, it does not
+   * report what an earlier break or a revocation has lost.
    */
   close(): Promise<void>;
 }
@@ -31,7 +32,10 @@ export interface Reconnecting<T> extends Disposable {
 }
 
 export interface CommonOptions {
-  /** The tickets of relays, through which any node can reach this client's objects. With two, either may fail. */
+  /**
+   * The tickets of relays, through which any node can reach this client's objects. With two, either may fail. A page
+   * dials a node itself only if its relays refuse to, or have not reached it in 1.5 s.
+   */
   readonly relays?: readonly string[];
 }
 

@@ -28,7 +28,10 @@ type Calls<T> = typeof methods extends keyof T
 /** The permission to call one object, wherever it is. `T` lists the object's methods. */
 export type Ref<T = Any> = Reference<T> & Calls<T>;
 
-/** A call that is under way. If its result is a reference, it can be called or passed on at once. */
+/**
+ * A call that is under way. If its result is a reference, it can be called or passed on at once. That saves a round
+ * trip if only calls have come between, and no `await`.
+ */
 export type Reply<T> = Promise<T> & ([T] extends [Reference<infer Methods>] ? Ref<Methods> : unknown);
 
 /** A reference's methods, under options. */

@@ -147,7 +147,7 @@ test("the workspace's page shares a live document with a bot, outlasts its host,
   await fits(dave, 'saving');
   for (const page of [dave, carol, reader]) await shows(page, lines);
   await says(dave, 'Live');
-  assert.deepEqual([...new Set(await statuses.jsonValue())], ['Reconnecting…', 'Live']);
+  assert.deepEqual(new Set(await statuses.jsonValue()), new Set(['Reconnecting…', 'Live']));
 
   await revoke(dave, 'Bot');
   await demo.says(/The bot's access has ended/);

@@ -63,7 +63,8 @@ class Client:
     async def close(self) -> None:
         """Delivers the one-way messages, and then breaks all references to and from this client.
 
-        It raises `OutcomeUnknown` if a one-way message may not have started.
+        It raises `OutcomeUnknown` if a one-way message may not have started, and waits up to 45 s for a
+        reference that one needs. Unlike `flush`, it does not report what a break or a revocation has lost.
         """
         self._closing = self._closing or asyncio.create_task(self._close())
         await asyncio.shield(self._closing)

@@ -28,7 +28,12 @@ export interface Doc {
   unshare(grant: GrantId): boolean;
 }
 
+interface Description {
+  methods: { name: string }[];
+}
+
 export interface Follower {
+  /** It hears this every few seconds, with the methods that its ticket's role has. */
   live(methods: string[]): void;
   reconnecting(): void;
   add(line: string): void;
@@ -38,8 +43,9 @@ export interface Follower {
 
 const PASSING = ['NotDelivered', 'OutcomeUnknown', 'Overloaded'];
 const PAUSE_MS = 250;
+const WATCH_MS = 2000;
 
-export const sleep = (ms: number) => new Promise((wake) => setTimeout(wake, ms));
+const sleep = (ms: number) => new Promise((wake) => setTimeout(wake, ms));
 
 export class OpenDoc {
   readonly #kept: Reconnecting<Doc>;
@@ -55,14 +61,13 @@ export class OpenDoc {
   }
 
   /** Tries again after each break, so `use` must be safe to repeat. */
-  async insist<T>(use: (doc: Ref<Doc>) => Promise<T>, onBreak?: () => void): Promise<T> {
+  async insist<T>(use: (doc: Ref<Doc>) => Promise<T>): Promise<T> {
     for (;;) {
       try {
         return await this.once(use);
       } catch (error) {
         if (!(error instanceof GranoError && PASSING.includes(error.name))) throw error;
       }
-      onBreak?.();
       await sleep(PAUSE_MS);
     }
   }
@@ -73,23 +78,39 @@ export class OpenDoc {
     await this.insist((doc) => doc.append(key, line));
   }
 
-  /** Passes on each line once, in order. It throws when access has ended. */
-  async follow(follower: Follower): Promise<never> {
+  /** Passes on each line once, in order, and says whether the host answers. It throws when access has ended. */
+  follow(follower: Follower): Promise<unknown> {
+    const end = new AbortController();
+    return Promise.race([this.#read(follower), this.#watch(follower, end.signal)]).finally(() => end.abort());
+  }
+
+  async #read(follower: Follower): Promise<never> {
     let last: string | 0 = 0;
-    const read = async (doc: Ref<Doc>) => {
-      const { methods } = (await call(doc, '$describe')) as { methods: { name: string }[] };
-      follower.live(methods.map(({ name }) => name));
+    for (;;) {
       try {
-        for await (const [position, line] of items(doc.follow(last))) {
-          last = position;
-          follower.add(line);
-        }
+        await this.insist(async (doc) => {
+          for await (const [position, line] of items(doc.follow(last))) {
+            last = position;
+            follower.add(line);
+          }
+        });
       } catch (error) {
         if (!(error instanceof Invalid && last)) throw error;
         last = 0;
         follower.clear();
       }
-    };
-    for (;;) await this.insist(read, follower.reconnecting);
+    }
+  }
+
+  /** A reference breaks only once its host has been silent for 10 s, and a person wants to know sooner. */
+  async #watch(follower: Follower, end: AbortSignal): Promise<void> {
+    for (;;) {
+      const overdue = setTimeout(() => end.aborted || follower.reconnecting(), WATCH_MS);
+      const { methods } = (await this.insist((doc) => call(doc, '$describe'))) as Description;
+      clearTimeout(overdue);
+      if (end.aborted) return;
+      follower.live(methods.map(({ name }) => name));
+      await sleep(WATCH_MS);
+    }
   }
 }

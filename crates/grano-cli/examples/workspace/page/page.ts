@@ -1,10 +1,8 @@
 // Shows the document whose ticket follows the `#` of the page's address. Browsers never send that part to a server.
 import { connect, Refused, Revoked } from 'grano';
-import { type Holder, OpenDoc, sleep } from './doc.js';
+import { type Holder, OpenDoc } from './doc.js';
 
 const ROLES: Record<string, string> = { Doc: 'Owner', Editor: 'Can edit', Viewer: 'Can read' };
-/** Editors invite people too, so the list of holders can change at any time. */
-const REFRESH_MS = 3000;
 
 const part = (id: string) => document.getElementById(id) as HTMLElement;
 const input = (id: string) => part(id) as HTMLInputElement;
@@ -18,6 +16,8 @@ function element(tag: keyof HTMLElementTagNameMap, ...content: (string | Node)[]
 }
 
 function showStatus(state: 'live' | 'waiting' | 'ended', text: string): void {
+  // A screen reader would say it again.
+  if (part('status').textContent === text) return;
   Object.assign(part('status'), { className: state, textContent: text });
 }
 
@@ -103,25 +103,17 @@ async function listHolders(doc: OpenDoc): Promise<void> {
   }
 }
 
-async function keepListing(doc: OpenDoc): Promise<never> {
-  for (;;) {
-    await listHolders(doc).catch(report('list who has access'));
-    await sleep(REFRESH_MS);
-  }
-}
-
-async function show(ticket: string): Promise<never> {
+async function show(ticket: string): Promise<void> {
   if (!ticket) throw new Error('this link has no ticket. Ask for an invitation.');
   const doc = new OpenDoc(await connect(), ticket);
   onSubmit('write', () => write(doc));
   onSubmit('invite', () => invite(doc).catch(report('invite')));
-  let isListing = false;
-  return doc.follow({
+  await doc.follow({
     live(methods) {
       offer(methods);
       showStatus('live', methods.includes('append') ? 'Live' : 'Live, read-only');
-      if (!isListing) keepListing(doc);
-      isListing = true;
+      // Editors invite people too, so the list can change at any time.
+      listHolders(doc).catch(report('list who has access'));
     },
     reconnecting: () => showStatus('waiting', 'Reconnecting…'),
     add: (line) => part('lines').append(element('li', line)),
