@@ -108,6 +108,8 @@ pub struct Transport {
     shared: Shared,
     buffer: Vec<u8>,
     switchboard: Arc<Mutex<Switchboard>>,
+    /// When it next has something to forward.
+    switchboard_due: Time,
     /// The nodes that may be this one's relays.
     relays: Vec<PublicKey>,
 }
@@ -137,6 +139,7 @@ impl Transport {
             shared: Shared::new(random),
             buffer: Vec::new(),
             switchboard: Arc::new(Switchboard::new(random).into()),
+            switchboard_due: Time::NEVER,
             relays: Vec::new(),
         }
     }
@@ -322,20 +325,30 @@ impl Transport {
 
     #[inline(never)]
     fn forward(
-        &self,
+        &mut self,
         socket: &mut dyn Socket,
         now: Time,
         from: Address,
         label: Label,
         envelope: &mut [u8],
     ) -> Option<LinkId> {
+        self.switch(socket, now, |switchboard, context| switchboard.forward(context, from, label, envelope))
+    }
+
+    /// Gives the switchboard a turn. What has waited goes first.
+    fn switch<T>(
+        &mut self,
+        socket: &mut dyn Socket,
+        now: Time,
+        act: impl FnOnce(&mut Switchboard, &mut relay::Context<'_>) -> T,
+    ) -> T {
         let (identity, address_of) = (&self.handshakes.identity, &|link| self.address_of(link));
-        self.switchboard.lock().forward(
-            &mut relay::Context { now, socket, identity, address_of },
-            from,
-            label,
-            envelope,
-        )
+        let context = &mut relay::Context { now, socket, identity, address_of };
+        let mut switchboard = self.switchboard.lock();
+        switchboard.forward_due(context);
+        let result = act(&mut switchboard, context);
+        self.switchboard_due = switchboard.deadline();
+        result
     }
 
     fn receive_sealed(
@@ -493,7 +506,7 @@ impl Transport {
             }
         }
         self.handshakes.beacons.review(&self.vat, now);
-        self.switchboard.lock().locate(|link| self.address_of(link));
+        self.switch(socket, now, |switchboard, context| switchboard.locate(context.address_of));
         self.tidy_if_due(socket, now);
     }
 
@@ -526,7 +539,7 @@ impl Transport {
 
     /// When to call [`Self::send`] next. It must also be called at least once a second.
     pub fn deadline(&mut self) -> Time {
-        self.first_timer().min(self.handshakes.admission.deadline())
+        self.first_timer().min(self.handshakes.admission.deadline()).min(self.switchboard_due)
     }
 
     /// Most timers become needless before they are due, and are put back only when they come to the top.

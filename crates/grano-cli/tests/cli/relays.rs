@@ -56,3 +56,30 @@ fn a_guest_needs_no_address_of_its_own_and_its_id_names_its_relay() {
     eventually("it has attached", || guests(&server, 0));
     home.run("call plan.ticket append Relayed.").text();
 }
+
+#[test]
+fn a_guest_is_ready_only_while_a_relay_has_it_attached() {
+    let (mut server, mut home) = (Site::running(1), Site::running(1));
+    server.run("tenant add ops").text();
+    let ticket = server.run("ticket mint ops relay default").text();
+    std::fs::write(home.path("node0/relay.ticket"), &ticket).unwrap();
+    server.stop(0, Signal::TERM);
+    home.stop(0, Signal::TERM);
+    home.set(0, "relays", r#"["relay.ticket"]"#);
+    home.start(0);
+    let await_unready = || {
+        eventually("it says that it has no relay", || {
+            get(&home.metrics_address(0), "/readyz")
+                .is_some_and(|(code, text)| code == 503 && text.contains("cannot attach to a relay"))
+        });
+    };
+    await_unready();
+
+    server.start(0);
+    home.await_ready(0);
+    assert!(guests(&server, 0));
+
+    server.run(&format!("ticket revoke ops {ticket}")).text();
+    await_unready();
+    assert!(String::from_utf8_lossy(&home.run("status").stdout).contains("cannot attach to a relay"));
+}

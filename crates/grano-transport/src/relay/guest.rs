@@ -8,13 +8,18 @@ use std::time::Duration;
 use foldhash::HashMap;
 use grano_vat::{Gates, LinkId, Peer, Time};
 
-use super::limits::{Bucket, Limits};
+use super::limits::{Bucket, Limits, time_for};
 use crate::datagram::BASE_SIZE;
 use crate::socket::Address;
 use crate::target::Label;
 
 /// A small datagram costs the relay nearly as much as a large one.
 const LEAST_CHARGE: usize = 256;
+/// The most that Ethernet carries.
+const FULL_SIZE: usize = 1500;
+/// What may wait for the quota each way. That is two of the largest datagrams.
+const WAITING_BYTES: usize = 128 << 10;
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const DIAL_BURST: Duration = Duration::from_secs(10);
 
 /// The right by which a guest is attached.
@@ -61,15 +66,29 @@ impl Guest {
         self.passes.iter().find(|(pass, _)| pass.gates.failure(now).is_none()).map(|(pass, _)| pass.limits)
     }
 
-    pub fn may_carry(&mut self, now: Time, limits: Limits, direction: Direction, bytes: usize) -> bool {
+    /// Counts a datagram against the quota, and returns how long it must wait. One that would wait too long is refused.
+    pub fn charge(
+        &mut self,
+        now: Time,
+        limits: Limits,
+        direction: Direction,
+        bytes: usize,
+        may_wait: bool,
+    ) -> Option<Duration> {
         // A second's worth may come at once, and always a handshake.
         let rate = limits.bytes_per_second;
-        let burst = Duration::from_secs(1).max(Duration::from_secs(4 * BASE_SIZE as u64) / rate.get());
-        self.bytes[direction as usize].take(now, bytes.max(LEAST_CHARGE), rate, burst)
+        let burst = Duration::from_secs(1).max(time_for(4 * BASE_SIZE, rate));
+        let longest_wait =
+            if may_wait { time_for(WAITING_BYTES, rate).min(LONGEST_WAIT) } else { Duration::ZERO };
+        let charge = bytes.max(LEAST_CHARGE);
+        // Each needs room for a full one. Small ones would otherwise take all room as it came, and starve a transfer.
+        let most = burst + longest_wait - time_for(FULL_SIZE.saturating_sub(charge), rate);
+        let ahead = self.bytes[direction as usize].take(now, charge, rate, most)?;
+        Some(ahead.saturating_sub(burst))
     }
 
     pub fn may_dial(&mut self, now: Time, limits: Limits) -> bool {
-        self.dials.take(now, 1, limits.dials_per_second, DIAL_BURST)
+        self.dials.take(now, 1, limits.dials_per_second, DIAL_BURST).is_some()
     }
 
     /// A host that dials in gets another path only while it has fewer than are still free.

@@ -68,10 +68,22 @@ impl Limits {
 pub struct Bucket(Time);
 
 impl Bucket {
-    pub fn take(&mut self, now: Time, amount: usize, per_second: NonZeroU32, burst: Duration) -> bool {
-        let until = self.0.max(now) + Duration::from_secs(amount as u64) / per_second.get();
-        let is_allowed = until <= now + burst;
-        self.0 = if is_allowed { until } else { self.0 };
-        is_allowed
+    /// Refuses to get more than `most` ahead of the rate. Returns how far ahead it then is.
+    pub fn take(
+        &mut self,
+        now: Time,
+        amount: usize,
+        per_second: NonZeroU32,
+        most: Duration,
+    ) -> Option<Duration> {
+        let until = self.0.max(now) + time_for(amount, per_second);
+        (until <= now + most).then(|| {
+            self.0 = until;
+            until - now
+        })
     }
+}
+
+pub fn time_for(amount: usize, per_second: NonZeroU32) -> Duration {
+    Duration::from_secs(amount as u64) / per_second.get()
 }

@@ -3,11 +3,12 @@
 //! A guest is wherever its own link to the relay has proved it to be, so that link's heartbeats keep a NAT open, and
 //! its challenges follow a change of address.
 
+mod backlog;
 mod guest;
 mod limits;
 mod path;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use grano_vat::wire::crypto::equal;
 use grano_vat::wire::encode;
 use grano_vat::{Error, LinkId, PublicKey, Result, Time};
 
+use self::backlog::{Backlog, Waiting};
 pub use self::guest::Pass;
 use self::guest::{Direction, Guest};
 pub use self::limits::Limits;
@@ -51,6 +53,7 @@ pub struct Switchboard {
     guests_by_ticket: HashMap<String, u32>,
     /// Guests whose addresses the transport is to look up in its next turn.
     sought: Vec<Label>,
+    backlog: Backlog,
     totals: Totals,
 }
 
@@ -62,11 +65,20 @@ pub(crate) struct Context<'a> {
     pub address_of: &'a dyn Fn(LinkId) -> Option<Address>,
 }
 
+/// Where a datagram came from, and is going.
+#[derive(Clone, Copy)]
+struct Trip {
+    from: Address,
+    guest: Label,
+    direction: Direction,
+    path: Label,
+}
+
 impl Switchboard {
     pub(crate) fn new(random: [u8; 32]) -> Self {
         let secret = Secret::new(blake3::derive_key("grano relay", &random));
-        let (guests, paths, probes, guests_by_ticket, totals) = Default::default();
-        Self { secret, guests, paths, probes, guests_by_ticket, sought: Vec::new(), totals }
+        let (guests, paths, probes, guests_by_ticket, backlog, totals) = Default::default();
+        Self { secret, guests, paths, probes, guests_by_ticket, sought: Vec::new(), backlog, totals }
     }
 
     pub fn totals(&self) -> Totals {
@@ -162,48 +174,72 @@ impl Switchboard {
         label: Label,
         envelope: &mut [u8],
     ) -> Option<LinkId> {
-        let path = match self.paths.contains_key(&label) {
-            true => self.forward_from_guest(context, label, envelope).map(|()| label),
-            false => self.forward_to_guest(context, from, label, envelope),
+        let (name, direction, path) = match self.paths.get(&label) {
+            Some(path) => (path.guest, Direction::FromGuest, label),
+            None => (label, Direction::ToGuest, self.label(label, from)),
         };
-        self.totals.dropped += u64::from(path.is_none());
-        let path = &self.paths[&path?];
-        self.totals.bytes += envelope.len() as u64;
-        path.is_proved().then(|| self.guests[&path.guest].link)
+        let now = context.now;
+        let Some((limits, guest)) = self.guests.get_mut(&name).and_then(|it| Some((it.limits(now)?, it)))
+        else {
+            if let Direction::ToGuest = direction {
+                turn_away(context.socket, from, &envelope[ENVELOPE..]);
+            }
+            self.totals.dropped += 1;
+            return None;
+        };
+        let (link, trip) = (guest.link, Trip { from, guest: name, direction, path });
+        match guest.charge(now, limits, direction, envelope.len(), self.backlog.has_room()) {
+            Some(Duration::ZERO) => self.carry(context, trip, envelope),
+            Some(wait) => self.backlog.push(now + wait, Waiting { trip, envelope: envelope.to_vec() }),
+            None => self.totals.dropped += 1,
+        }
+        self.paths.get(&path)?.is_proved().then_some(link)
     }
 
-    fn forward_from_guest(
+    /// Forwards what has waited long enough.
+    pub(crate) fn forward_due(&mut self, context: &mut Context<'_>) {
+        while let Some(Waiting { trip, mut envelope }) = self.backlog.pop_due(context.now) {
+            self.carry(context, trip, &mut envelope);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.backlog.deadline()
+    }
+
+    fn carry(&mut self, context: &mut Context<'_>, trip: Trip, envelope: &mut [u8]) {
+        let carried = match trip.direction {
+            Direction::FromGuest => self.carry_from_guest(context, trip.path, envelope),
+            Direction::ToGuest => self.carry_to_guest(context, trip, envelope),
+        };
+        match carried {
+            Some(()) => self.totals.bytes += envelope.len() as u64,
+            None => self.totals.dropped += 1,
+        }
+    }
+
+    fn carry_from_guest(
         &mut self,
         context: &mut Context<'_>,
         label: Label,
         envelope: &mut [u8],
     ) -> Option<()> {
         let (path, now) = (self.paths.get_mut(&label)?, context.now);
-        let guest = self.guests.get_mut(&path.guest)?;
-        guest.may_carry(now, guest.limits(now)?, Direction::FromGuest, envelope.len()).then_some(())?;
+        self.guests.get(&path.guest)?.limits(now)?;
         relabel(envelope, path.guest);
         let is_sent = path.send(context.socket, envelope);
         is_sent.then_some(()).or_else(|| path.probe(context.socket, context.identity, envelope))
     }
 
-    /// Returns the label of the path.
-    fn forward_to_guest(
-        &mut self,
-        context: &mut Context<'_>,
-        from: Address,
-        name: Label,
-        envelope: &mut [u8],
-    ) -> Option<Label> {
-        let (label, now) = (self.label(name, from), context.now);
-        let guest = self.guests.get_mut(&name).and_then(|guest| {
-            guest.address = (context.address_of)(guest.link).or(guest.address);
-            Some((guest.limits(now)?, guest.address?, guest))
-        });
-        let Some((limits, to, guest)) = guest else {
+    fn carry_to_guest(&mut self, context: &mut Context<'_>, trip: Trip, envelope: &mut [u8]) -> Option<()> {
+        let (Trip { from, guest: name, path: label, .. }, now) = (trip, context.now);
+        let guest = self.guests.get_mut(&name)?;
+        guest.address = (context.address_of)(guest.link).or(guest.address);
+        let limits = guest.limits(now)?;
+        let Some(to) = guest.address else {
             turn_away(context.socket, from, &envelope[ENVELOPE..]);
             return None;
         };
-        guest.may_carry(now, limits, Direction::ToGuest, envelope.len()).then_some(())?;
         if !self.paths.contains_key(&label) {
             self.admit(label, Path::new(now, name, from), limits)?;
         }
@@ -213,7 +249,7 @@ impl Switchboard {
         token.map(|token| path.send(context.socket, &encode(&Datagram::Knock { guest: name, token })));
         relabel(envelope, label);
         context.socket.send(to, envelope, envelope.len());
-        Some(label)
+        Some(())
     }
 
     /// Adds a path from an address that may be forged, so such paths give way to each other.

@@ -3,6 +3,7 @@ use std::sync::Weak;
 use grano_vat::{Gates, SecretKey};
 
 use super::*;
+use crate::tests::nodes::Nodes;
 use crate::tests::some_link;
 
 const GUEST: u8 = 1;
@@ -32,15 +33,15 @@ fn key(number: u8) -> SecretKey {
 }
 
 /// A relay with one guest.
-struct Rig {
-    board: Switchboard,
+pub struct Rig {
+    pub board: Switchboard,
     identity: Identity,
-    guest: PublicKey,
+    pub guest: PublicKey,
     now: Time,
 }
 
 impl Rig {
-    fn new(limits: &str) -> Self {
+    pub fn new(limits: &str) -> Self {
         let (mut board, guest, now) = (Switchboard::new([0; 32]), key(GUEST).public(), Time(1));
         let (limits, gates) = (limits.parse().unwrap(), Gates::default());
         let pass = Pass { ticket: "ticket".into(), limits, gates, host: Weak::new() };
@@ -48,17 +49,39 @@ impl Rig {
         Self { board, identity: Identity::new(&key(0)), guest, now }
     }
 
-    fn send(&mut self, from: Address, label: Label, size: usize) -> Sent {
-        let (mut sent, mut envelope) = (Sent::default(), encode(&Datagram::ToRelay(label)));
-        envelope.resize(size, 0xff);
+    fn take(&mut self, from: Address, datagrams: Vec<Vec<u8>>) -> Sent {
         let (now, identity, address_of) = (self.now, &self.identity, &|_| Some(at(GUEST, 1)));
-        self.board.forward(
-            &mut Context { now, socket: &mut sent, identity, address_of },
-            from,
-            label,
-            &mut envelope,
-        );
+        let mut sent = Sent::default();
+        let context = &mut Context { now, socket: &mut sent, identity, address_of };
+        self.board.forward_due(context);
+        for mut bytes in datagrams {
+            match split(&bytes).unwrap().0 {
+                Datagram::ToRelay(label) => _ = self.board.forward(context, from, label, &mut bytes),
+                Datagram::Echo { guest, token } => {
+                    self.board.take_echo(context.socket, now, from, guest, token)
+                }
+                _ => panic!("that is not for a relay"),
+            }
+        }
         sent
+    }
+
+    fn send(&mut self, from: Address, label: Label, size: usize) -> Sent {
+        let mut envelope = encode(&Datagram::ToRelay(label));
+        envelope.resize(size, 0xff);
+        self.take(from, vec![envelope])
+    }
+
+    fn wait(&mut self, millis: u64) -> Sent {
+        self.now = self.now + Duration::from_millis(millis);
+        self.take(at(0, 0), Vec::new())
+    }
+
+    /// Takes the output of a dialler, which is end 0, or of the guest. Returns its own, each with the end that it is for.
+    pub fn turn(&mut self, now: Time, end: usize, datagrams: Vec<Vec<u8>>) -> Vec<(usize, Vec<u8>)> {
+        self.now = now;
+        let Sent(sent) = self.take([at(2, 1), at(GUEST, 1)][end], datagrams);
+        sent.into_iter().map(|(to, bytes)| (usize::from(to == at(GUEST, 1)), bytes)).collect()
     }
 
     /// Returns the label that the guest sees, and the token in the relay's knock.
@@ -144,8 +167,52 @@ fn each_direction_has_its_own_quota_of_bytes() {
     let (label, guest) = (rig.connect(at(2, 1)).unwrap(), Label::of_guest(rig.guest));
     assert_eq!((0..100).map(|_| rig.send(at(2, 1), guest, FULL).0.len()).sum::<usize>(), 9);
     assert_eq!(rig.flood(label, at(2, 1)), 10);
-    rig.now = rig.now + Duration::from_millis(500);
+    // A second's worth has waited, and the rest was dropped.
+    for passed in [5, 5, 0] {
+        let sent = rig.wait(500);
+        assert_eq!([at(2, 1), at(GUEST, 1)].map(|to| sent.to(to).len()), [passed; 2]);
+    }
     assert_eq!(rig.flood(label, at(2, 1)), 5);
+}
+
+#[test]
+fn small_datagrams_do_not_starve_full_ones() {
+    let mut rig = Rig::new("bytes_per_second=5000");
+    let (label, mut full) = (rig.connect(at(2, 1)).unwrap(), 0);
+    for size in [100, FULL].repeat(1000) {
+        let sent = [rig.wait(10), rig.send(at(GUEST, 1), label, size)];
+        full += sent.iter().flat_map(|it| &it.0).filter(|(_, bytes)| bytes.len() == FULL).count();
+    }
+    assert!(full * FULL > 20 * 5000 / 2, "{full} passed");
+}
+
+#[test]
+fn what_waits_for_the_quota_is_dropped_once_the_ticket_has_ended() {
+    let mut rig = Rig::new(&format!("bytes_per_second={}", 10 * FULL));
+    let (label, guest) = (rig.connect(at(2, 1)).unwrap(), Label::of_guest(rig.guest));
+    (0..100).for_each(|_| drop(rig.send(at(2, 1), guest, FULL)));
+    rig.flood(label, at(2, 1));
+    rig.board.guests.get_mut(&guest).unwrap().passes.clear();
+    assert!(rig.wait(1000).0.is_empty());
+}
+
+#[test]
+fn a_transfer_on_a_short_path_uses_four_fifths_of_any_quota() {
+    let mut outcomes = Vec::new();
+    for (quota, mtu) in [2_000, 5_000, 10_000, 20_000, 50_000, 200_000, 1_000_000]
+        .into_iter()
+        .flat_map(|it| [(it, 1472), (it, 65_000)])
+    {
+        let mut nodes = Nodes::relayed(&format!("bytes_per_second={quota}"));
+        nodes.mtu = mtu;
+        let took = nodes.wait_for(nodes.call(20 * quota));
+        let Totals { bytes, dropped, .. } = nodes.relay_totals().unwrap();
+        println!(
+            "{quota} bytes a second, MTU {mtu}: {took:?}, {bytes} bytes carried, {dropped} datagrams dropped"
+        );
+        outcomes.push(!nodes.links_broken() && (17..25).contains(&took.as_secs()));
+    }
+    assert!(!outcomes.contains(&false), "{outcomes:?}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 mod changes;
 mod copies;
 mod lifetimes;
-mod nodes;
+pub mod nodes;
 mod path;
 mod quiet;
 

@@ -8,12 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
-use grano_vat::{Cap, Config, Cursor, Env, Payload, Peer, SecretKey, TICK, Time, Vat};
+use grano_vat::{Cap, Config, Cursor, Env, Payload, Peer, PublicKey, SecretKey, TICK, Time, Vat};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::ms;
-use crate::{Address, Transport};
+use crate::relay::Totals;
+use crate::relay::tests::Rig as Relay;
+use crate::{Address, Label, Target, Transport};
 
 struct Clock {
     began: Instant,
@@ -60,6 +62,7 @@ pub struct Nodes {
     pub mtu: usize,
     /// A connection beside the datagrams, as over TCP, which carries the link at once.
     pub stream: Option<[Cursor; 2]>,
+    relay: Option<Relay>,
     clock: Arc<Clock>,
     /// By arrival, each with the node that it is for.
     travelling: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
@@ -99,12 +102,26 @@ impl Nodes {
             is_policed: false,
             mtu: 1472,
             stream: None,
+            relay: None,
             clock,
             travelling: BTreeMap::new(),
             sent: 0,
             random: StdRng::seed_from_u64(1),
             target,
         }
+    }
+
+    /// Makes the second node the guest of a relay, which is halfway along a short and wide path.
+    pub fn relayed(quotas: &str) -> Self {
+        let nodes = Self::new(1 << 30);
+        let ends = nodes
+            .ends
+            .map(|end| Node { transport: end.transport.with_relays(vec![PublicKey([9; 32])]), ..end });
+        Self { ends, delay: ms(0), relay: Some(Relay::new(quotas)), ..nodes }
+    }
+
+    pub fn relay_totals(&self) -> Option<Totals> {
+        self.relay.as_ref().map(|relay| relay.board.totals())
     }
 
     /// Makes a call with this many bytes. Its answer is that there is no such method.
@@ -164,12 +181,18 @@ impl Nodes {
         let links = if is_tick && end == 0 { vat.links().link_ids() } else { Vec::new() };
         for link in links {
             if transport.proven(link).is_none() {
-                transport.dial(socket, now, link, remote);
+                let label = self.relay.as_ref().map(|relay| Label::of_guest(relay.guest));
+                transport.dial(socket, now, link, Target { address: remote, label });
             }
         }
         transport.send(socket, now);
         while transport.next_changed().is_some() {}
-        for datagram in socket.drain(..).filter(|datagram| datagram.len() <= self.mtu) {
+        socket.retain(|datagram| datagram.len() <= self.mtu);
+        for datagram in self.relay.iter_mut().flat_map(|relay| relay.turn(now, end, std::mem::take(socket))) {
+            self.sent += 1;
+            self.travelling.insert((now, self.sent), datagram);
+        }
+        for datagram in socket.drain(..) {
             if *busy_until <= now + self.queue && !self.random.random_bool(self.loss) {
                 *busy_until = now.max(*busy_until)
                     + Duration::from_nanos(datagram.len() as u64 * 1_000_000_000 / self.rate);

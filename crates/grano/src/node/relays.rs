@@ -49,4 +49,9 @@ impl Node {
     pub async fn relayed(&self) -> Result<()> {
         self.0.relays.clone().any().await
     }
+
+    /// Why none of the node's relays has it attached now. It is `None` if one has, or if the node has no relays.
+    pub fn relay_trouble(&self) -> Option<crate::Error> {
+        self.0.relays.trouble()
+    }
 }

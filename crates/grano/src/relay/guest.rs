@@ -67,18 +67,17 @@ impl Relays {
 
     /// Waits until one relay has attached the node, and fails if all have failed to.
     pub async fn any(mut self) -> Result<()> {
-        let is_attached = |state: &State| matches!(state, Some(Ok(_)));
-        let is_known =
-            |states: &Vec<State>| states.iter().any(is_attached) || states.iter().all(State::is_some);
-        let states =
-            self.0.wait_for(is_known).await.map_err(|_| Error::not_delivered("the node has stopped"))?;
-        match states.first() {
-            _ if states.iter().any(is_attached) => Ok(()),
-            Some(Some(Err(error))) => {
-                Err(Error::new(error.kind(), format_args!("cannot attach to a relay: {}", error.message())))
-            }
-            _ => Err(Error::new(ErrorKind::Invalid, "this node has no relay's ticket")),
-        }
+        let states = self.0.wait_for(|states| verdict(states).is_some()).await;
+        states
+            .ok()
+            .and_then(|states| verdict(&states))
+            .unwrap_or_else(|| Err(Error::not_delivered("the node has stopped")))
+    }
+
+    /// Why the node is attached to none, if it has any.
+    pub fn trouble(&self) -> Option<Error> {
+        let states = Some(self.0.borrow()).filter(|states| !states.is_empty())?;
+        verdict(&states).map_or_else(|| Some(Error::not_delivered("attaching to a relay")), Result::err)
     }
 
     /// Those that it is attached to now, each with its node's key.
@@ -86,6 +85,18 @@ impl Relays {
     pub fn attached(&self) -> Vec<(Cap, PublicKey)> {
         self.0.borrow().iter().flatten().flatten().cloned().collect()
     }
+}
+
+/// Whether any relay has attached the node, once that is known.
+fn verdict(states: &[State]) -> Option<Result<()>> {
+    Some(match states.first() {
+        _ if states.iter().flatten().any(Result::is_ok) => Ok(()),
+        _ if states.iter().any(State::is_none) => return None,
+        Some(Some(Err(error))) => {
+            Err(Error::new(error.kind(), format_args!("cannot attach to a relay: {}", error.message())))
+        }
+        _ => Err(Error::new(ErrorKind::Invalid, "this node has no relay's ticket")),
+    })
 }
 
 async fn stay(peer: Peer, ticket: Ticket, publish: impl Fn(State)) {
