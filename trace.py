@@ -20,6 +20,14 @@ def show(name, kind, f, keep=lambda r: True):
 most = lambda k: lambda rs: max(r[k] for r in rs)
 rate = lambda k: lambda rs: sum(r[k] for r in rs) / STEP
 over = lambda n: lambda rs: 1000 * sum(r[f'h{i}'] for r in rs for i in range(n, 5)) / max(1, sum(r[f'h{i}'] for r in rs for i in range(5)))
+if len(sys.argv) > 3:
+    for a, b in (map(int, it.split('-')) for it in sys.argv[3:]):
+        of = lambda kind, n=0: [r for r in rows[kind] if a < r['at'] - t0 - .3 <= b and n in (None, node.get(r['pid']))]
+        total = lambda k, kind='N': sum(r[k] for r in of(kind)) / (b - a)
+        top = lambda k, kind: max([r[k] for r in of(kind)] + [0])
+        print(f' {a}:', '/'.join(f'{over(n)(of("N", None)):.0f}' for n in (1, 2, 3)), f"cpu{total('cpu'):.0f} late{top('late', 'N'):.0f} us{total('h6') / 10 / max(1, total('h5')):.1f} hw{total('h7') / 1e5:.0f} spin{total('spin'):.0f} to{total('takeovers'):.0f} w{len({r['id'] for r in of('W') if r['busy'] > 10})} b{top('busy', 'W'):.0f} so{total('sock', 'W'):.0f} m{top('mail', 'M'):.0f} t{top('tasks', 'M'):.0f} c{total('cuts', 'T'):.0f}")
+    if errors: print(errors.most_common(1))
+    sys.exit()
 for n, name in enumerate(['>5', '>10', '>50', '>500'], 1): show(name + '‰', 'N', over(n))
 for name, keep in ('0', lambda r: node.get(r['pid']) == 0), ('x', lambda r: node.get(r['pid']) != 0):
     print(f'-- node {name}')

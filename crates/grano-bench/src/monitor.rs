@@ -12,7 +12,7 @@ const PERIOD: Nanos = SECOND / 10;
 
 pub static LATE: std::sync::atomic::AtomicI64 = std::sync::atomic::AtomicI64::new(0);
 
-pub static SLOW: [std::sync::atomic::AtomicU32; 5] = [const { std::sync::atomic::AtomicU32::new(0) }; 5];
+pub static SLOW: [std::sync::atomic::AtomicU32; 8] = [const { std::sync::atomic::AtomicU32::new(0) }; 8];
 pub struct Memory {
     pub resident_bytes: u64,
     pub peak_bytes: u64,
@@ -59,7 +59,7 @@ pub fn watch(run: &Run) {
             if let Some(memory) = &memory {
                 records.board.peak_rss_bytes.fetch_max(memory.peak_bytes, Relaxed);
             }
-            eprint!("{}", format!("@ {} {:.2} N node={} s={} cpu={} late={} takeovers={} moved={} unacked={} waiting={} {}\n", std::process::id(), std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64(), run.index, tick / SECOND, (cpu - std::mem::replace(&mut second_cpu, cpu)) / 10_000_000, LATE.swap(0, Relaxed) / 1_000_000, net.takeovers - last_net.takeovers, net.links_moved - last_net.links_moved, run.node.raw().link_stats().iter().map(|it| it.unacknowledged_bytes >> 10).max().unwrap_or(0), run.waiting() >> 10, (0..5).map(|it| format!("h{it}={}", SLOW[it].swap(0, Relaxed))).collect::<Vec<_>>().join(" ")));
+            eprint!("{}", format!("@ {} {:.2} N node={} s={} cpu={} late={} takeovers={} moved={} unacked={} waiting={} spin={} {}\n", std::process::id(), std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64(), run.index, tick / SECOND, (cpu - std::mem::replace(&mut second_cpu, cpu)) / 10_000_000, LATE.swap(0, Relaxed) / 1_000_000, net.takeovers - last_net.takeovers, net.links_moved - last_net.links_moved, run.node.raw().link_stats().iter().map(|it| it.unacknowledged_bytes >> 10).max().unwrap_or(0), run.waiting() >> 10, grano_vat::SPUN.swap(0, Relaxed) / 10_000_000, (0..8).map(|it| format!("h{it}={}", SLOW[it].swap(0, Relaxed))).collect::<Vec<_>>().join(" ")));
             if in_load {
                 for ((count, total), last) in totals.into_iter().zip(last_totals) {
                     records.add(count, (total - last) as u64);

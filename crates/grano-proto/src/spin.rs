@@ -17,5 +17,10 @@ pub fn wait<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
         std::hint::spin_loop();
         mutex.try_lock()
     };
-    (0..SPINS).find_map(attempt).unwrap_or_else(|| mutex.lock())
+    let began = std::time::Instant::now();
+    let guard = (0..SPINS).find_map(attempt).unwrap_or_else(|| mutex.lock());
+    SPUN.fetch_add(began.elapsed().as_nanos() as u64, std::sync::atomic::Ordering::Relaxed);
+    guard
 }
+
+pub static SPUN: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

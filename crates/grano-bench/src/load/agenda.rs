@@ -122,7 +122,7 @@ impl Run {
 
     /// Does a batch of the chores that are due, and says whether that was all of them.
     fn do_chores(&'static self, now: Nanos) -> bool {
-        for _ in 0..BATCH {
+        for _ in 0..grano_vat::knob!("CHORES", BATCH as f64) as usize {
             let Some(Row { peer, place, chore, .. }) = self.agenda.pop_due(now) else { return true };
             let (tenant, place) = (self.tenant(peer), place as usize);
             let mut holdings = tenant.holdings.lock();

@@ -119,6 +119,16 @@ impl Run {
         let Some((place, held)) = place.and_then(|place| Some((place, holdings.get(place)?))) else {
             return false;
         };
+        // Only to measure: the checker loses track of the order.
+        let mut copy;
+        let held = if grano_vat::knob!("UNLOCK", 0.) > 0. && Ref::failure(&held.reference).is_none() {
+            copy = Held { reference: held.reference.clone(), label: held.label };
+            copy.label.previous = 0;
+            drop(holdings);
+            &mut copy
+        } else {
+            held
+        };
         let peers = [tenant.index, held.label.host, held.label.host];
         let stale = self.is_stale(tenant.index, &held.label, scheduled);
         let kind =

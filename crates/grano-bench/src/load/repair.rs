@@ -70,7 +70,8 @@ impl Run {
         places: Range<usize>,
         mut visit: impl FnMut(&mut Holdings, usize),
     ) {
-        const SLICE: usize = 512;
+        #[allow(non_snake_case)]
+        let SLICE = grano_vat::knob!("SLICE", 512.) as usize;
         let end = places.end.min(tenant.holdings.lock().place_count());
         for start in (places.start..end).step_by(SLICE) {
             if start > places.start {
