@@ -205,6 +205,9 @@ impl Lane {
                 down += u64::from(schedule.life(run.index, due) == run.life);
                 continue;
             }
+            if scheduled == 0 {
+                crate::monitor::LATE.fetch_max(now - due, std::sync::atomic::Ordering::Relaxed);
+            }
             scheduled += 1;
             if due < oldest {
                 continue;
