@@ -119,6 +119,31 @@ fn a_lossy_path_that_gets_longer_is_not_taken_for_a_queue() {
     }
 }
 
+/// Its ends get busy, and so read their sockets later.
+#[test]
+fn a_short_lossy_path_carries_a_surge() {
+    for (seed, later) in (0..3).flat_map(|seed| [(seed, ms(1)), (seed, ms(3))]) {
+        let mut pair = Pair::new(seed, Conditions { rtt: ms(2), ..LOSSY });
+        for step in 0..3000 {
+            let is_surge = step >= 1000;
+            pair.conditions.rtt = if is_surge && step % 100 < 90 { ms(2) + later } else { ms(2) };
+            pair.offer(0, if is_surge { 20_000 } else { 10_000 }, false);
+            pair.run(ms(1));
+        }
+        let slowest = pair.finish().into_iter().max().unwrap();
+        assert!(slowest < ms(50), "with seed {seed} and {later:?}, a batch took {slowest:?}");
+    }
+}
+
+#[test]
+fn a_shallow_queue_on_a_short_path_is_not_flooded() {
+    let mut pair = Pair::new(1, Conditions { rtt: ms(2), rate: Some((25_000_000, ms(2))), ..CLEAN });
+    (0..1000).for_each(|_| pair.offer(0, 48_000, false));
+    let slowest = pair.finish().into_iter().max().unwrap();
+    assert!(slowest < ms(2400), "48 MB took {slowest:?}");
+    assert!(pair.dropped * 20 < pair.sent, "{} of {} were dropped", pair.dropped, pair.sent);
+}
+
 #[test]
 fn a_bottleneck_is_filled_without_parity_and_hand_offs_pass_the_backlog() {
     let mut pair = Pair::new(1, NARROW);
