@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use grano::{Error, Ref};
 
 use super::objects::mint_desk;
@@ -16,6 +16,8 @@ use crate::clock::{MILLISECOND, SECOND, from_seconds};
 /// How many steps of setup a node has under way at once.
 const WINDOW: usize = 256;
 const CREATE_BATCH: usize = 256;
+/// For one contact. A large tenant can have 400,000 slots at one far host.
+const BATCHES_AT_ONCE: usize = 8;
 /// How long a node waits in setup for others to start.
 const PATIENCE_S: i64 = 300;
 
@@ -110,8 +112,12 @@ impl Run {
             let contact = &tenant.holdings.lock().contacts[contact];
             (contact.peer, contact.slots.clone(), contact.desk.clone().expect("just opened").0)
         };
-        for start in slots.clone().step_by(CREATE_BATCH) {
-            let mut created = desk.create_many(CREATE_BATCH.min(slots.end - start) as u32).await;
+        let create = |start: usize| {
+            desk.create_many(CREATE_BATCH.min(slots.end - start) as u32).map(move |created| (start, created))
+        };
+        let mut batches =
+            stream::iter(slots.clone().step_by(CREATE_BATCH)).map(create).buffered(BATCHES_AT_ONCE);
+        while let Some((start, mut created)) = batches.next().await {
             if start > slots.start && self.strikes(Plant::RoughSetup) {
                 created = Err(Error::overloaded("planted"));
             }
