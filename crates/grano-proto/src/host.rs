@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use grano_wire::{
     CallOptions, Error, ExportId, Identity, Note, ObjectId, PartyId, Payload, Probe, PublicKey, Result,
-    Signature, Time,
+    Signature, Time, Unsent,
 };
 
 use crate::duty::Duty;
@@ -142,7 +142,7 @@ pub trait Host: Gatekeeper + Sized {
     /// The session's own peer keeps a stop or a move from ending, by one-way messages on promises. Refuse more.
     fn refuse_promised_sends(&mut self, session: &Self::Session, until: Time);
     /// A sender who has a ration, for one object or for all the others, says how many such messages it has yet to send.
-    fn waits_at_sender(&mut self, session: &Self::Session, object: Option<ObjectId>, messages: u32);
+    fn waits_at_sender(&mut self, session: &Self::Session, object: Option<ObjectId>, unsent: Unsent);
     /// An object of the peer `host` passes from the first of these hands to the second. If the giver `has_sent`
     /// messages that have yet to start, one of them may get [`Verdict::Hold`](crate::Verdict).
     fn handed(&mut self, host: PeerId, object: ObjectId, hands: [Hand; 2], has_sent: bool);

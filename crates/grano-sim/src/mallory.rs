@@ -6,7 +6,8 @@ use fastrand::Rng;
 use grano_vat::wire::{
     Acknowledgement, After, Asked, Barrier, Batch, Beacon, Body, Bytes, CallOptions, Certificate, Content,
     Crossing, Descriptor, ExportId, Fault, Features, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, Marks,
-    NamedGate, Note, ObjectId, Packet, Pair, Ration, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
+    NamedGate, Note, ObjectId, Packet, Pair, Ration, Redemption, Target, Unsent, VOUCH_DOMAIN, decode,
+    encode, put,
 };
 use grano_vat::{Config, Cursor, ErrorKind, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
@@ -297,7 +298,12 @@ impl Mallory {
             31 => Frame::Cut { party, is_last: rng.bool() },
             32 => Frame::Deaf { party },
             26 if rng.bool() => {
-                Frame::Waiting { session, object: rng.bool().then_some(object), messages: rng.u32(..) }
+                let (object, messages) = (rng.bool().then_some(object), rng.u32(..));
+                Frame::Waiting {
+                    session,
+                    object,
+                    unsent: Unsent { messages, is_after_outage: messages % 2 == 0 },
+                }
             }
             26 => {
                 let ration = Ration {

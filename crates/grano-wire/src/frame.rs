@@ -106,8 +106,17 @@ pub enum Frame<'a> {
     Stuck { session: Pair, object: ObjectId, probe: Probe },
     /// The sender's newest beacon, to pass on with certificates for its objects.
     Beacon { beacon: Beacon },
-    /// Answers a Pace: this many of those messages still wait at their sender.
-    Waiting { session: Pair, object: Option<ObjectId>, messages: u32 },
+    /// Answers a Pace.
+    Waiting { session: Pair, object: Option<ObjectId>, unsent: Unsent },
+}
+
+/// What a host cannot see of a sender's backlog.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsent {
+    /// This many still wait at the sender.
+    pub messages: u32,
+    /// It has waited out an outage, and so reaches the host bit by bit, like a load that lasts.
+    pub is_after_outage: bool,
 }
 
 /// What a sender may add to its backlog until it gets the next of these, a tick later.

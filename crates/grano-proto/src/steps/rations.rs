@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use grano_wire::{Frame, ObjectId, Payload, Ration, Result, Time};
+use grano_wire::{Frame, ObjectId, Payload, Ration, Result, Time, Unsent};
 
 use crate::allowance::{Allowance, Claim, Room};
 use crate::host::{Described, Host};
@@ -61,8 +61,8 @@ impl<H: Host> Link<H> {
         let (key, until) = ((self.sessions.id(s), object), self.host.now() + LAPSE);
         self.host.has_room(&self.sessions[s].shared);
         let Some(mut ration) = ration else { return drop(self.allowances.remove(&key)) };
-        // What an outage has held up reaches the host bit by bit, like a load that lasts.
-        ration.is_firm &= !self.log.pace.rounds.is_after_outage();
+        let is_after_outage = self.log.pace.rounds.is_after_outage();
+        ration.is_firm &= !is_after_outage;
         if let Some((allowance, end)) = self.allowances.get_mut(&key) {
             allowance.renew(ration);
             *end = until;
@@ -78,11 +78,12 @@ impl<H: Host> Link<H> {
             self.sessions[s].waiters.saturating_sub(own.map(in_lane).sum())
         };
         let messages = object.map_or_else(in_session, in_lane) as u32;
-        if messages > 0 {
+        let unsent = Unsent { messages, is_after_outage };
+        if unsent != Unsent::default() {
             self.write_about(parties, Some(Urgency::Normal), |session| Frame::Waiting {
                 session,
                 object,
-                messages,
+                unsent,
             });
         }
     }
@@ -110,9 +111,9 @@ impl<H: Host> Link<H> {
         self.write_about(parties, Some(Urgency::Normal), |session| Frame::Pace { session, object, ration });
     }
 
-    pub(crate) fn on_waiting(&mut self, parties: Parties, object: Option<ObjectId>, messages: u32) {
+    pub(crate) fn on_waiting(&mut self, parties: Parties, object: Option<ObjectId>, unsent: Unsent) {
         if let Some(s) = self.named_session(parties) {
-            self.host.waits_at_sender(&self.sessions[s].shared, object, messages);
+            self.host.waits_at_sender(&self.sessions[s].shared, object, unsent);
         }
     }
 }

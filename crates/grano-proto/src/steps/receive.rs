@@ -374,9 +374,7 @@ impl<H: Host> Link<H> {
             Frame::Close { hold, fault } => self.on_close(hold, fault.into()),
             Frame::Unhold { hold } => self.on_unhold(hold),
             Frame::Pace { session, object, ration } => self.on_pace(parties(session)?, object, ration),
-            Frame::Waiting { session, object, messages } => {
-                self.on_waiting(parties(session)?, object, messages)
-            }
+            Frame::Waiting { session, object, unsent } => self.on_waiting(parties(session)?, object, unsent),
             Frame::Flush { session } => self.on_flush(parties(session)?),
             Frame::Flushed { session } => self.on_flushed(parties(session)?),
             Frame::Idle { through } => self.on_idle(through),

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use grano_proto::{Allowance, JAM_DEPTH, TICK, WINDOW};
-use grano_wire::Ration;
+use grano_wire::{Ration, Unsent};
 
 use crate::overload::fullness::Fullness;
 
@@ -149,8 +149,11 @@ impl Meter {
         }
     }
 
-    pub fn note_unsent(&mut self, messages: u32) {
+    pub fn note_unsent(&mut self, Unsent { messages, is_after_outage }: Unsent) {
         self.unsent = (messages, 0);
+        if is_after_outage {
+            (self.growth, self.standing) = (Growth::default(), self.standing.min(Standing::Rationed));
+        }
     }
 
     pub fn is_unused(&self) -> bool {

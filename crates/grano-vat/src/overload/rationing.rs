@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use grano_proto::{Allowance, Claim, Duty, PeerId, Reason, Room, SessionId};
-use grano_wire::{ObjectId, Ration, Result};
+use grano_wire::{ObjectId, Ration, Result, Unsent};
 
 use crate::mailbox::{Backlogs, Delivery, Line, Sender, Source};
 use crate::overload::fullness::{Fullness, Reading};
@@ -99,11 +99,11 @@ impl Backlogs {
         }
     }
 
-    pub fn note_unsent(&mut self, session: SessionId, object: Option<ObjectId>, messages: u32) {
+    pub fn note_unsent(&mut self, session: SessionId, object: Option<ObjectId>, unsent: Unsent) {
         let Some(line) = self.lines.get_mut(&Sender::Remote(session)) else { return };
         let meter =
             object.map_or(Some(&mut line.meter), |it| line.at_objects.get_mut(&it).map(|it| &mut it.1));
-        meter.into_iter().for_each(|meter| meter.note_unsent(messages));
+        meter.into_iter().for_each(|meter| meter.note_unsent(unsent));
     }
 
     /// What a sender on this node draws on for a message to this object.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crossbeam_queue::SegQueue;
 use grano_proto::{Hand, PeerId, SessionId, WorkerId};
-use grano_wire::ObjectId;
+use grano_wire::{ObjectId, Unsent};
 use parking_lot::Mutex;
 
 use crate::env::Env;
@@ -40,7 +40,7 @@ pub(crate) enum Mail {
     Unsent {
         session: SessionId,
         object: Option<ObjectId>,
-        messages: u32,
+        unsent: Unsent,
     },
     Resume,
 }
@@ -130,8 +130,8 @@ impl Tables {
                 }
             }
             Mail::Given { object, number } => self.tenant(peer).mailbox.note_given(object, number),
-            Mail::Unsent { session, object, messages } => {
-                self.tenant(peer).mailbox.backlogs.note_unsent(session, object, messages);
+            Mail::Unsent { session, object, unsent } => {
+                self.tenant(peer).mailbox.backlogs.note_unsent(session, object, unsent);
             }
             Mail::Resume => self.wake_tenant(peer),
         }

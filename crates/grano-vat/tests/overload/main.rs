@@ -160,6 +160,22 @@ fn the_backlog_after_an_outage_of_four_seconds_is_no_overload() {
     assert_served(&calls, 8000);
 }
 
+/// A host that has been paused has its own work to catch up on, so the backlog grows for a while longer.
+#[test]
+fn after_an_outage_only_a_backlog_that_goes_on_growing_is_an_overload() {
+    for (times, is_refused) in [(0.7, false), (2., true)] {
+        let mut stage = Stage::new(10);
+        let mut calls = stage.callers(GATEWAY, 20, 3, Manner::Call);
+        for (seconds, cut_off, stolen) in [(1., None, 0.), (4., Some(HOST), 0.), (1., None, 0.8)] {
+            (stage.cut_off, stage.stolen) = (cut_off, stolen);
+            stage.run(seconds, &mut [(&mut calls, 0.7)]);
+        }
+        stage.stolen = 0.;
+        stage.run(if is_refused { 5. } else { 15. }, &mut [(&mut calls, times)]);
+        assert_eq!(calls.refused() > 0, is_refused, "{} were refused", calls.refused());
+    }
+}
+
 #[test]
 fn a_fixed_number_of_calls_in_flight_is_no_overload() {
     let mut stage = Stage::new(3);

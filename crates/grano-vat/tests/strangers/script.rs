@@ -9,7 +9,8 @@ use arbitrary::Arbitrary;
 use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
     After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
-    ExportId, Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Ration, Target, encode,
+    ExportId, Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Ration, Target, Unsent,
+    encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
@@ -593,9 +594,11 @@ impl Play<'_> {
             },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
-            Step::Waiting(session, own, messages) => {
-                Frame::Waiting { session: session.pair(), object: own.map(Own::object), messages }
-            }
+            Step::Waiting(session, own, messages) => Frame::Waiting {
+                session: session.pair(),
+                object: own.map(Own::object),
+                unsent: Unsent { messages, is_after_outage: messages % 2 == 0 },
+            },
             Step::Chunk { upload, first, method, repeat } => {
                 bytes = call(method).repeat(usize::from(repeat) << 4);
                 Frame::Chunk { upload: upload % 4, first, bytes: bytes[..].into() }
