@@ -14,7 +14,7 @@ use super::tenant::Tenant;
 use crate::clock::{MILLISECOND, NEVER, Nanos};
 
 /// Chores in one job. Arrivals and replies wait for a whole job.
-const BATCH: usize = 64;
+const BATCH: usize = 16;
 /// Chores are done at multiples of this, so that those which fall due together share a wake-up.
 const STEP: Nanos = 5 * MILLISECOND;
 
@@ -124,17 +124,17 @@ impl Run {
     fn do_chores(&'static self, now: Nanos) -> bool {
         for _ in 0..BATCH {
             let Some(Row { peer, place, chore, .. }) = self.agenda.pop_due(now) else { return true };
-            let (tenant, place) = (self.tenant(peer), place as usize);
-            let mut holdings = tenant.holdings.lock();
-            let label = holdings.get(place).map(|held| held.label);
+            let tenant = self.tenant(peer);
+            let mut place = tenant.places.lock(place as usize);
+            let label = place.get().map(|held| held.label);
             let holds = |serial| label.filter(|label| label.object().serial == serial);
             match chore {
-                Chore::Refill => self.refill(tenant, &holdings, place),
+                Chore::Refill => self.refill(tenant, place.number),
                 Chore::Expire(serial) if holds(serial).is_some() => {
-                    holdings.take(place).into_iter().for_each(|held| self.release(peer, held));
+                    tenant.take(&mut place).into_iter().for_each(|held| self.release(peer, held));
                 }
                 Chore::Repair(serial) if holds(serial).is_some_and(|label| label.is_condemned()) => {
-                    self.repair(tenant, &mut holdings, place);
+                    self.repair(tenant, place);
                 }
                 Chore::Expire(_) | Chore::Repair(_) => {}
             }

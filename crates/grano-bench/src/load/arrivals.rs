@@ -9,13 +9,14 @@ use crate::check::Count;
 use crate::clock::{NEVER, Nanos, SECOND, from_seconds};
 use crate::workload::{Burst, Weighted, Workload};
 
-/// The generator lets the node's other work run after this many arrivals. With far fewer, a loaded node
-/// slows down its own load. With far more, a late generator takes the core and leaves no time to serve.
-pub const BATCH: u64 = 512;
+/// A generator lets the node's other work run after this many arrivals. A far longer job would count as a slow
+/// method, and get a thread that contends with its worker's.
+const BATCH: u64 = 32;
 /// Arrivals still unissued this long after the load's end are missed.
 const GRACE: Nanos = SECOND / 4;
-/// A node with more arrivals a second than this runs several generators.
-const LANE_RATE: f64 = 60_000.0;
+/// A node runs a generator for each this many arrivals a second at its peak. With far fewer, a loaded node would
+/// slow down its own load.
+const LANE_RATE: f64 = 10_000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Source {
@@ -145,7 +146,8 @@ impl Run {
     pub async fn generate(&'static self) {
         let (workload, graph) = (&self.plan.workload, &self.plan.graph);
         let weight = graph.weight_of_node(workload, self.index);
-        let total: f64 = Source::ALL.iter().map(|source| source.rate(workload, weight)).sum();
+        let peak = |source: Source| workload.bursts.iter().map(|it| source.factor(it)).fold(1.0, f64::max);
+        let total: f64 = Source::ALL.map(|source| source.rate(workload, weight) * peak(source)).iter().sum();
         let lanes = if self.is_busy_host(self.index) {
             0
         } else {
@@ -235,10 +237,14 @@ impl Lane {
             is_hot.then(|| self.hot_objects.draw(random))
         };
         match source {
-            Source::Share => run.root_share(tenant(random), hot(random), due),
-            Source::Train => {
-                run.send_train(tenant(random), &workload.msg_mix[self.rows.draw(random)], hot(random), due)
-            }
+            Source::Share => run.root_share(tenant(random), hot(random), due, random),
+            Source::Train => run.send_train(
+                tenant(random),
+                &workload.msg_mix[self.rows.draw(random)],
+                hot(random),
+                due,
+                random,
+            ),
             Source::Reexport => run.reexport(tenant(random), due),
             Source::Mint => run.mint(tenant(random), due),
             Source::Enliven => run.enliven(tenant(random), due),

@@ -34,8 +34,8 @@ impl Run {
         self.wait_for(self.now() + 2 * SECOND, calls_ended).await;
         let release_all = async move {
             for tenant in self.all_tenants() {
-                self.visit_places(tenant, ALL, |holdings, place| {
-                    holdings.take(place).into_iter().for_each(|held| self.release(tenant.index, held));
+                self.visit_places(tenant, ALL, |mut place| {
+                    tenant.take(&mut place).into_iter().for_each(|held| self.release(tenant.index, held));
                 })
                 .await;
             }

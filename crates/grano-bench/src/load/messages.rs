@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use fastrand::Rng;
 use grano::{Error, ErrorKind, Ref, Result};
 use serde_json::json;
 
@@ -113,10 +114,11 @@ impl Run {
         row: &MessageRow,
         hot: Option<usize>,
         scheduled: Nanos,
+        random: &mut Rng,
     ) -> bool {
-        let mut holdings = tenant.holdings.lock();
-        let place = hot.filter(|&place| holdings.get(place).is_some()).or_else(|| holdings.pick_target());
-        let Some((place, held)) = place.and_then(|place| Some((place, holdings.get(place)?))) else {
+        let mut place =
+            hot.and_then(|hot| tenant.places.filled(hot)).or_else(|| tenant.places.pick_target(random));
+        let Some((place, held)) = place.as_mut().and_then(|place| Some((place.number, place.get()?))) else {
             return false;
         };
         let peers = [tenant.index, held.label.host, held.label.host];
@@ -143,7 +145,7 @@ impl Run {
                 self.end(&operation, kind, result.as_ref().err(), self.now());
                 match result {
                     Ok(()) => self.records.count(Count::MessagesDone),
-                    // A call that fails at once gets here with the holdings still locked.
+                    // A call that fails at once gets here with its place still locked.
                     Err(_) => _ = self.repairers.next().spawn(self.inspect(tenant, place..place + 1)),
                 }
                 drop(pending);
@@ -154,10 +156,10 @@ impl Run {
 
     /// Sends `self` on a slot and drops it. The returned reference refills the slot.
     pub(super) fn reexport(&'static self, tenant: &'static Tenant, scheduled: Nanos) -> bool {
-        let mut holdings = tenant.holdings.lock();
-        let Some(place) = holdings.pick_slot() else { return false };
-        let Some(mut held) = holdings.take(place) else { return false };
-        drop(holdings);
+        let slot = tenant.places.pick_slot(&mut tenant.random());
+        let Some((place, mut held)) = slot.and_then(|mut it| Some((it.number, tenant.take(&mut it)?))) else {
+            return false;
+        };
         let holder = tenant.index;
         let stale = self.is_stale(holder, &held.label, scheduled);
         let operation =
@@ -180,7 +182,7 @@ impl Run {
                         self.count_broken_handle(holder, &label, now);
                     }
                     self.claim(Claim::on_object(ClaimKind::Abandoned, label.object(), now));
-                    self.refill(tenant, &tenant.holdings.lock(), place);
+                    self.refill(tenant, place);
                 }
             }
         });

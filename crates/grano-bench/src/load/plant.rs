@@ -48,10 +48,7 @@ impl Run {
 
     pub(super) async fn plant_violation(&'static self) {
         let Some(tenant) = self.residents().next() else { return };
-        let take_slot = || {
-            let mut holdings = tenant.holdings.lock();
-            holdings.pick_slot().and_then(|place| holdings.take(place))
-        };
+        let take_slot = || tenant.take(&mut tenant.places.pick_slot(&mut tenant.random())?);
         let (Some(mut held), Some(mut other)) = (take_slot(), take_slot()) else { return };
         match self.rig.plant {
             Some(Plant::P1) => {

@@ -6,7 +6,8 @@ use grano::{Ref, Result};
 
 use super::agenda::Chore;
 use super::objects::{Desk, Thing};
-use super::tenant::{Held, Holdings, Label, Tenant};
+use super::places::Place;
+use super::tenant::{Held, Label, Tenant};
 use super::{Run, Work};
 use crate::check::{Kind, ObjectId};
 use crate::clock::{Nanos, SECOND};
@@ -38,8 +39,9 @@ impl Run {
 
     /// Looks for broken references in those places.
     pub(super) async fn inspect(&self, tenant: &Tenant, places: Range<usize>) {
-        self.visit_places(tenant, places, |holdings, place| {
-            holdings.get(place).into_iter().for_each(|held| self.condemn_if_broken(tenant, place, held));
+        self.visit_places(tenant, places, |mut place| {
+            let number = place.number;
+            place.get().into_iter().for_each(|held| self.condemn_if_broken(tenant, number, held));
         })
         .await;
     }
@@ -53,9 +55,10 @@ impl Run {
             self.plan.workload.node_of(label.host) == node && !of_new_life && !label.is_condemned()
         };
         for tenant in self.all_tenants() {
-            self.visit_places(tenant, ALL, |holdings, place| {
-                if let Some(held) = holdings.get(place).filter(|held| is_lost(&held.label)) {
-                    self.condemn(tenant, place, held);
+            self.visit_places(tenant, ALL, |mut place| {
+                let number = place.number;
+                if let Some(held) = place.get().filter(|held| is_lost(&held.label)) {
+                    self.condemn(tenant, number, held);
                 }
             })
             .await;
@@ -68,21 +71,20 @@ impl Run {
         &self,
         tenant: &Tenant,
         places: Range<usize>,
-        mut visit: impl FnMut(&mut Holdings, usize),
+        mut visit: impl FnMut(Place<Held>),
     ) {
-        const SLICE: usize = 512;
-        let end = places.end.min(tenant.holdings.lock().place_count());
+        const SLICE: usize = 128;
+        let end = places.end.min(tenant.places.len());
         for start in (places.start..end).step_by(SLICE) {
             if start > places.start {
                 futures_lite::future::yield_now().await;
             }
-            let mut holdings = tenant.holdings.lock();
-            (start..end.min(start + SLICE)).for_each(|place| visit(&mut holdings, place));
+            (start..end.min(start + SLICE)).for_each(|place| visit(tenant.places.lock(place)));
         }
     }
 
-    pub(super) fn repair(&'static self, tenant: &'static Tenant, holdings: &mut Holdings, place: usize) {
-        let Some(mut old) = holdings.take(place) else { return };
+    pub(super) fn repair(&'static self, tenant: &'static Tenant, mut place: Place<Held>) {
+        let Some(mut old) = tenant.take(&mut place) else { return };
         let peers = [tenant.index, old.label.host, old.label.host];
         let operation = self.begin(Kind::Upkeep, self.now(), peers, true);
         let reply = self.small_call(tenant.index, &mut old, None);
@@ -91,33 +93,36 @@ impl Run {
             let result = reply.await;
             self.end(&operation, Kind::Upkeep, result.as_ref().err(), self.now());
         });
-        if holdings.is_slot(place) || holdings.is_hot(place) {
-            self.refill(tenant, holdings, place);
+        if !place.is_for_received() {
+            self.refill(tenant, place.number);
         }
     }
 
     /// After a restart, each of the peer's slots and hot references is refilled at its own time.
     pub(super) async fn schedule_rebuild(&self, tenant: &Tenant) {
-        self.visit_places(tenant, ALL, |holdings, place| {
-            if holdings.is_slot(place) || (holdings.is_hot(place) && place != tenant.index as usize) {
-                self.schedule_chore(self.repair_time(), tenant, place, Chore::Refill);
+        self.visit_places(tenant, 0..tenant.places.slots.end, |place| {
+            if place.is_slot() || place.number != tenant.index as usize {
+                self.schedule_chore(self.repair_time(), tenant, place.number, Chore::Refill);
             }
         })
         .await;
     }
 
     /// Starts to fill an empty slot or hot place, and keeps trying.
-    pub(super) fn refill(&'static self, tenant: &'static Tenant, holdings: &Holdings, place: usize) {
-        let (now, host) = (self.now(), holdings.host_for(place));
+    pub(super) fn refill(&'static self, tenant: &'static Tenant, place: usize) {
+        let now = self.now();
         if self.is_draining(now) {
             return;
         }
-        if holdings.is_hot(place) {
+        if place < tenant.places.slots.start {
+            let host = place as u32;
             return self.await_refill(tenant, place, host, false, self.fetch_hot(tenant, host));
         }
-        match holdings.desk_of(host).filter(|(desk, _)| Ref::failure(desk).is_none()) {
+        let contact = &tenant.contacts[tenant.contacts.partition_point(|it| it.slots.end <= place)];
+        let host = contact.peer;
+        match contact.desk().filter(|(desk, _)| Ref::failure(desk).is_none()) {
             Some((desk, era)) => {
-                self.await_refill(tenant, place, host, self.is_stale_desk(host, *era, now), desk.create());
+                self.await_refill(tenant, place, host, self.is_stale_desk(host, era, now), desk.create());
             }
             None => self.schedule_chore(now + RETRY, tenant, place, Chore::Refill),
         }
@@ -147,12 +152,12 @@ impl Run {
     }
 
     pub(super) fn fill(&self, tenant: &Tenant, place: usize, held: Held) {
-        let mut holdings = tenant.holdings.lock();
-        // The drain empties each peer under this lock, so the clock must be read under it too.
+        let mut place = tenant.places.lock(place);
+        // The drain empties it under this lock, so the clock must be read under it too.
         if self.is_draining(self.now()) {
             self.release(tenant.index, held);
         } else {
-            holdings.put(place, held);
+            tenant.put(&mut place, held);
         }
     }
 
@@ -163,26 +168,20 @@ impl Run {
 
     /// Opens the desk of one of the peer's contacts, in place of any that it held.
     pub(super) async fn open_desk(&self, tenant: &Tenant, contact: usize) -> Result<()> {
-        let host = tenant.holdings.lock().contacts[contact].peer;
+        let host = tenant.contacts[contact].peer;
         let era = self.plan.schedule.era(self.now());
         let ticket = self.harness.desk_ticket(host).await?;
         let desk = tenant.peer().open::<Desk>(&ticket).await?;
-        tenant.holdings.lock().contacts[contact].desk = Some((desk, era));
+        let _old = tenant.contacts[contact].desk.lock().replace((desk, era));
         Ok(())
     }
 
     /// Opens the desk again whenever it breaks or its node restarts, until the load ends.
     pub(super) async fn tend_desk(&'static self, tenant: &'static Tenant, contact: usize) {
-        let (host, slots) = {
-            let contact = &tenant.holdings.lock().contacts[contact];
-            (contact.peer, contact.slots.clone())
-        };
+        let (host, slots) = (tenant.contacts[contact].peer, &tenant.contacts[contact].slots);
         let mut restarts = self.harness.restarts_of(self.plan.workload.node_of(host));
         loop {
-            let watch = tenant.holdings.lock().contacts[contact]
-                .desk
-                .as_ref()
-                .map(|(desk, era)| (Box::pin(desk.broken()), *era));
+            let watch = tenant.contacts[contact].desk().map(|(desk, era)| (Box::pin(desk.broken()), era));
             if let Some((broken, era)) = watch {
                 let is_suspect =
                     || self.plan.schedule.blame(&[tenant.index, host], era, self.now()).is_some();

@@ -62,10 +62,7 @@ impl Run {
     }
 
     fn all_contacts(&'static self) -> impl Iterator<Item = (&'static Tenant, usize)> {
-        self.residents().flat_map(|tenant| {
-            let count = tenant.holdings.lock().contacts.len();
-            (0..count).map(move |contact| (tenant, contact))
-        })
+        self.residents().flat_map(|tenant| (0..tenant.contacts.len()).map(move |contact| (tenant, contact)))
     }
 
     pub async fn set_up(&'static self) -> Result<()> {
@@ -108,10 +105,8 @@ impl Run {
     /// If a try fails, the next replaces its references, and its error is reported like any other.
     async fn set_up_contact(&'static self, tenant: &'static Tenant, contact: usize) -> grano::Result<()> {
         self.open_desk(tenant, contact).await?;
-        let (host, slots, desk) = {
-            let contact = &tenant.holdings.lock().contacts[contact];
-            (contact.peer, contact.slots.clone(), contact.desk.clone().expect("just opened").0)
-        };
+        let contact = &tenant.contacts[contact];
+        let (host, slots, desk) = (contact.peer, &contact.slots, contact.desk().expect("just opened").0);
         let create = |start: usize| {
             desk.create_many(CREATE_BATCH.min(slots.end - start) as u32).map(move |created| (start, created))
         };
@@ -126,10 +121,10 @@ impl Run {
                     true => self.count_broken([tenant.index, host], 0, self.now()),
                     false => self.records.count(Count::BystanderErrors),
                 })?;
-            let mut holdings = tenant.holdings.lock();
             for (place, (reference, object)) in (start..).zip(created) {
-                holdings.take(place).into_iter().for_each(|old| self.release(tenant.index, old));
-                holdings.put(place, Held { reference, label: Label::new(host, object, 0) });
+                let place = &mut tenant.places.lock(place);
+                tenant.take(place).into_iter().for_each(|old| self.release(tenant.index, old));
+                tenant.put(place, Held { reference, label: Label::new(host, object, 0) });
             }
         }
         Ok(())

@@ -84,18 +84,19 @@ impl Run {
         alice: &'static Tenant,
         hot: Option<usize>,
         scheduled: Nanos,
+        random: &mut Rng,
     ) -> bool {
-        let mut holdings = alice.holdings.lock();
-        let place = hot.filter(|&place| holdings.get(place).is_some()).or_else(|| holdings.pick_slot());
-        let Some(place) = place else { return false };
-        let Some((held, bob, random)) = holdings.pick_share(place) else { return false };
+        let place = hot.and_then(|hot| alice.places.filled(hot)).or_else(|| alice.places.pick_slot(random));
+        let Some(mut place) = place else { return false };
+        let Some(held) = place.get() else { return false };
+        let Some(bob) = alice.pick_recipient(held.label.host, random) else { return false };
         self.give(alice.index, held, bob, Generation::ROOT, scheduled, random);
-        if holdings.is_slot(place)
-            && holdings.random.f64() < self.plan.workload.give_away_prob
-            && let Some(held) = holdings.take(place)
+        if place.is_slot()
+            && random.f64() < self.plan.workload.give_away_prob
+            && let Some(held) = alice.take(&mut place)
         {
             self.release(alice.index, held);
-            self.refill(alice, &holdings, place);
+            self.refill(alice, place.number);
         }
         true
     }
@@ -109,12 +110,12 @@ impl Run {
         scheduled: Nanos,
         random: &mut Rng,
     ) {
-        let Some((desk, desk_era)) = &bob.desk else { return };
+        let Some((desk, desk_era)) = bob.desk() else { return };
         let (workload, object) = (&self.plan.workload, held.label.object());
         let peers = [alice, bob.peer, held.label.host];
         let kind = generation.kind(workload, peers);
-        let stale = self.is_stale(alice, &held.label, scheduled)
-            || self.is_stale_desk(bob.peer, *desk_era, scheduled);
+        let stale =
+            self.is_stale(alice, &held.label, scheduled) || self.is_stale_desk(bob.peer, desk_era, scheduled);
         let operation = self.begin(kind, scheduled, peers, stale);
         let writes = workload.write_first_prob > 0.0
             && kind != Kind::Upkeep
@@ -186,18 +187,11 @@ impl Run {
         generation: Generation,
         scheduled: Nanos,
     ) {
-        let holdings = &mut *tenant.holdings.lock();
+        let random = &mut tenant.random();
         if !self.is_draining(scheduled)
-            && let Some(bob) = holdings.pick_recipient(held.label.host)
+            && let Some(bob) = tenant.pick_recipient(held.label.host, random)
         {
-            self.give(
-                tenant.index,
-                held,
-                &holdings.contacts[bob],
-                generation,
-                scheduled,
-                &mut holdings.random,
-            );
+            self.give(tenant.index, held, bob, generation, scheduled, random);
         }
     }
 
@@ -228,8 +222,8 @@ impl Run {
 
         let now = self.now();
         self.date_certificate(&gift, now);
-        let mut holdings = bob.holdings.lock();
-        let mean_s = workload.lifetime_mix[self.lifetimes.draw(&mut holdings.random)].mean_s;
+        let random = &mut bob.random();
+        let mean_s = workload.lifetime_mix[self.lifetimes.draw(random)].mean_s;
         if mean_s < 0.0 && gift.generation.cascade == 0 {
             self.excuse(&operation, kind, now);
             return self.drop_on_arrival(bob, held, &gift, now);
@@ -237,15 +231,14 @@ impl Run {
         let (scheduled, stale) = (operation.scheduled, operation.is_stale().into());
         let write = (gift.write != 0).then_some(Write { scheduled, alice, host, number: gift.write, stale });
         let reply = self.small_call(bob.index, &mut held, write);
-        let has_desk = holdings.desk_of(host).is_some_and(|(desk, _)| Ref::failure(desk).is_none());
+        let has_desk = bob.desk_of(host).is_some_and(|(desk, _)| Ref::failure(&desk).is_none());
         let arrival = Arrival {
             gift,
             at: now,
-            warm: holdings.meet_host(host) || has_desk,
+            warm: bob.meet_host(host) || has_desk,
             linked: self.linked[gift.object.node as usize].load(Relaxed),
-            lifetime: from_seconds(mean_s.max(0.0) * exponential(&mut holdings.random)),
+            lifetime: from_seconds(mean_s.max(0.0) * exponential(random)),
         };
-        drop(holdings);
         self.work(Work::FirstCall, async move {
             let mut result = reply.await;
             if self.strikes(Plant::RefusedHandOff) {
@@ -335,7 +328,7 @@ impl Run {
         {
             self.claim_pinned(gift, now);
         }
-        bob.holdings.lock().forget_host(held.label.host);
+        bob.forget_host(held.label.host);
         self.disown(bob.index, &held.label, false, now);
     }
 
@@ -347,22 +340,23 @@ impl Run {
             return self.work(Work::Call, self.pass_on_cascade(bob, held, cascade, generation, drop_at));
         }
         let reshare = &workload.reshare;
-        if generation.depth < reshare.max_depth && bob.holdings.lock().random.f64() < reshare.prob {
+        if generation.depth < reshare.max_depth && bob.random().f64() < reshare.prob {
             (0..reshare.fanout).for_each(|_| self.give_onward(bob, &mut held, generation.next(), now));
         }
         self.keep_until(bob, held, drop_at, now);
     }
 
     fn keep_until(&self, bob: &Tenant, held: Held, drop_at: Nanos, now: Nanos) {
-        let mut holdings = bob.holdings.lock();
-        holdings.forget_host(held.label.host);
-        // The drain empties each peer under this lock, so the clock must be read under it too.
-        if drop_at <= now || self.is_draining(self.now()) {
+        // The drain empties the place under its lock, so the clock must be read under that too.
+        let place = (drop_at > now).then(|| bob.places.spare()).filter(|_| !self.is_draining(self.now()));
+        let Some(mut place) = place else {
+            bob.forget_host(held.label.host);
             return self.release(bob.index, held);
-        }
+        };
         let object = held.label.object();
-        let place = holdings.keep(held);
-        self.schedule_chore(drop_at, bob, place, Chore::Expire(object.serial));
+        // Its host has been counted since it arrived.
+        place.put(held);
+        self.schedule_chore(drop_at, bob, place.number, Chore::Expire(object.serial));
     }
 
     async fn pass_on_cascade(
@@ -374,7 +368,7 @@ impl Run {
         drop_at: Nanos,
     ) {
         let (start, fanout) = (self.now(), if generation.depth < cascade.depth { cascade.fanout } else { 0 });
-        let gap = |_| from_seconds(cascade.gap_ms / 1e3 * exponential(&mut bob.holdings.lock().random));
+        let gap = |_| from_seconds(cascade.gap_ms / 1e3 * exponential(&mut bob.random()));
         let mut gaps: Vec<Nanos> = (0..fanout).map(gap).collect();
         gaps.sort_unstable();
         for at in gaps.into_iter().map(|gap| start + gap).take_while(|&at| !self.is_draining(at)) {
@@ -400,15 +394,14 @@ impl Run {
                 let (reference, object) = Thing::hosted_by(host.peer());
                 let mut held =
                     Held { reference, label: Label::new(host.index, object, self.plan.schedule.era(at)) };
-                let holdings = &mut *host.holdings.lock();
-                if let Some(first) = holdings.find_contact(self.plan.graph.contacts[host.index as usize][0]) {
+                if let Some(first) = host.find_contact(self.plan.graph.contacts[host.index as usize][0]) {
                     self.give(
                         host.index,
                         &mut held,
-                        &holdings.contacts[first],
+                        &host.contacts[first],
                         Generation { depth: 0, cascade: number },
                         at,
-                        &mut holdings.random,
+                        &mut host.random(),
                     );
                 }
                 self.release(host.index, held);

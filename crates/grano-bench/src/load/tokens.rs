@@ -130,7 +130,7 @@ impl Run {
         for (token, _) in
             self.tokens.read(self.index)?.into_iter().filter(|entry| entry.1 == Standing::Listed)
         {
-            self.tenant(token.holder).holdings.lock().tokens.push(token);
+            self.tenant(token.holder).tokens.lock().push(token);
         }
         Ok(())
     }
@@ -141,9 +141,8 @@ impl Run {
         tenant: &'static Tenant,
         scheduled: Nanos,
     ) -> Option<(impl Future<Output = Result<()>> + use<>, u32, bool)> {
-        let mut holdings = tenant.holdings.lock();
-        let place = holdings.pick_slot()?;
-        let held = holdings.get(place)?;
+        let mut place = tenant.places.pick_slot(&mut tenant.random())?;
+        let held = place.get()?;
         let (stamp, holder, host) = (self.stamp(tenant.index, held), tenant.index, held.label.host);
         let reply = held.reference.mint(Request::small(stamp));
         let listed = async move {
@@ -161,7 +160,7 @@ impl Run {
                 json!({"event": "token", "grant": token.ticket.grant_id().to_string(), "standing": Standing::Listed,
                     "peer": holder, "host": host, "object": token.object.to_string()})
             });
-            tenant.holdings.lock().tokens.push(token);
+            tenant.tokens.lock().push(token);
             Ok(())
         };
         Some((listed, host, self.is_stale(holder, &held.label, scheduled)))
@@ -240,8 +239,7 @@ impl Run {
     }
 
     pub(super) fn enliven(&'static self, tenant: &'static Tenant, scheduled: Nanos) -> bool {
-        let holdings = &mut *tenant.holdings.lock();
-        let Some(token) = holdings.random.choice(&holdings.tokens).cloned() else { return false };
+        let Some(token) = tenant.random().choice(&*tenant.tokens.lock()).cloned() else { return false };
         let operation = self.begin_open(&token, scheduled);
         self.work(Work::Call, async move {
             let result = self.open_and_call(tenant.peer(), &token, false).await;
@@ -251,21 +249,22 @@ impl Run {
     }
 
     pub(super) fn revoke(&'static self, tenant: &'static Tenant, scheduled: Nanos) -> bool {
-        let holdings = &mut *tenant.holdings.lock();
-        let Some(index) = holdings.random.choice(0..holdings.tokens.len()) else { return false };
-        let token = holdings.tokens.swap_remove(index);
+        let mut tokens = tenant.tokens.lock();
+        let Some(index) = tenant.random().choice(0..tokens.len()) else { return false };
+        let token = tokens.swap_remove(index);
+        drop(tokens);
         let operation = self.begin_open(&token, scheduled);
         self.work(Work::Call, async move {
             let _held = (self.stall(token.host, token.object), Opening::begin(self, &token));
             let opened = tenant.peer().open::<Thing>(&token.ticket).await;
-            let desk = tenant.holdings.lock().desk_of(token.host).cloned();
+            let desk = tenant.desk_of(token.host);
             match (opened, desk) {
                 (Ok(live), Some(desk)) => {
                     return self.revoke_live(tenant, &token, live, desk, operation).await;
                 }
                 (opened, _) => self.end_open(&operation, &token, &opened.map(drop)),
             }
-            tenant.holdings.lock().tokens.push(token.clone());
+            tenant.tokens.lock().push(token.clone());
         });
         true
     }

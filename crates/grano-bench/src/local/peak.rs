@@ -17,6 +17,8 @@ use crate::plan::Plan;
 use crate::workload::{WARM_UP_S, Workload};
 
 pub const NODES: usize = 4;
+/// How many arrivals a generator issues in one job, by default.
+pub const BATCH: u64 = 512;
 /// The rates are the main job's for this many nodes. Bursts scale them.
 const MESSAGES_PER_S: f64 = 120_000.0;
 const MIX: &str = "
