@@ -1,9 +1,34 @@
-//! Waiting for a lock that another core holds for microseconds.
+//! Waiting for a lock that another core holds for microseconds. Nothing in the protocol depends on these times.
+
+use std::cell::Cell;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
-/// About 0.1 ms, which is longer than most batches take. A thread that sleeps instead loses several times that.
-const SPINS: usize = 4096;
+/// Longer than most batches take. After it the thread offers its core to others between tries.
+const LONG: Duration = Duration::from_micros(100);
+/// After this it sleeps. A sleeper is handed the lock, and holds it while it wakes. If that sent the next waiter to
+/// sleep too, all would go on so.
+const LONGEST_AWAKE: Duration = Duration::from_millis(2);
+const TRIES_PER_READING: usize = 32;
+
+static LONG_WAITS: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// A count that changes while any thread of the process has waited long.
+pub fn long_waits() -> usize {
+    LONG_WAITS.load(Relaxed)
+}
+
+/// How long this thread has waited in all.
+pub fn waited() -> Duration {
+    WAITED.get()
+}
 
 #[inline(always)]
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -17,5 +42,19 @@ pub fn wait<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
         std::hint::spin_loop();
         mutex.try_lock()
     };
-    (0..SPINS).find_map(attempt).unwrap_or_else(|| mutex.lock())
+    let began = Instant::now();
+    let guard = loop {
+        if let Some(guard) = (0..TRIES_PER_READING).find_map(attempt) {
+            break guard;
+        }
+        let waited = began.elapsed();
+        if waited > LONGEST_AWAKE {
+            break mutex.lock();
+        } else if waited > LONG {
+            LONG_WAITS.fetch_add(1, Relaxed);
+            std::thread::yield_now();
+        }
+    };
+    WAITED.set(WAITED.get() + began.elapsed());
+    guard
 }
