@@ -3,12 +3,16 @@
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
+use grano_vat::untyped::Raw;
 use crate::check::{Count, Sample};
 use crate::clock::{Nanos, SECOND, cpu_time};
 use crate::load::Run;
 
 const PERIOD: Nanos = SECOND / 10;
 
+pub static LATE: std::sync::atomic::AtomicI64 = std::sync::atomic::AtomicI64::new(0);
+
+pub static SLOW: [std::sync::atomic::AtomicU32; 8] = [const { std::sync::atomic::AtomicU32::new(0) }; 8];
 pub struct Memory {
     pub resident_bytes: u64,
     pub peak_bytes: u64,
@@ -39,6 +43,7 @@ pub fn watch(run: &Run) {
     let (records, end) = (run.records, run.plan.load_end());
     let (mut last_tick, mut last_cpu, mut last_totals) = (if run.life == 0 { -PERIOD } else { 0 }, 0, [0; 4]);
     let (mut last_sleeps, mut last_net) = (0, grano::NetStats::default());
+    let mut second_cpu = 0;
     loop {
         let tick = (run.now().div_euclid(PERIOD) + 1) * PERIOD;
         // In setup the clock may yet be set, so no sleep is long.
@@ -53,6 +58,12 @@ pub fn watch(run: &Run) {
             let memory = run.must("reading the memory in use", memory());
             if let Some(memory) = &memory {
                 records.board.peak_rss_bytes.fetch_max(memory.peak_bytes, Relaxed);
+            }
+            eprint!("{}", format!("@ {} {:.2} N node={} s={} cpu={} late={} takeovers={} moved={} unacked={} waiting={} spin={} {}\n", std::process::id(), std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64(), run.index, tick / SECOND, (cpu - std::mem::replace(&mut second_cpu, cpu)) / 10_000_000, LATE.swap(0, Relaxed) / 1_000_000, net.takeovers - last_net.takeovers, net.links_moved - last_net.links_moved, run.node.raw().link_stats().iter().map(|it| it.unacknowledged_bytes >> 10).max().unwrap_or(0), run.waiting() >> 10, grano_vat::SPUN.swap(0, Relaxed) / 10_000_000, (0..8).map(|it| format!("h{it}={}", SLOW[it].swap(0, Relaxed))).collect::<Vec<_>>().join(" ")));
+            for (name, time) in grano_vat::SUMS.lock().iter().flat_map(|it| std::mem::take(&mut *it.lock()).into_values()) {
+                let name = name.split("::{{closure}}").next().unwrap().rsplit("::").next().unwrap();
+                let name: String = name.chars().filter(|it| it.is_alphabetic()).take(10).collect();
+                grano_vat::say!("P {name}={:.2}", time.as_secs_f32() * 100.);
             }
             if in_load {
                 for ((count, total), last) in totals.into_iter().zip(last_totals) {

@@ -114,6 +114,9 @@ impl Launch<'_> {
             .advertise(&roster.contacts[index].hints[0])
             .data_dir(self.data)
             .cert_ttl(duration(from_seconds(workload.cert_ttl_s)));
+        if let Ok(threads) = std::env::var("THREADS") {
+            builder = builder.threads(threads.parse()?);
+        }
         if let Some(keepers) = workload.keepers_of(index) {
             builder = builder.keepers(keepers.map(contact));
         }

@@ -58,3 +58,25 @@ pub fn wait<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     WAITED.set(WAITED.get() + began.elapsed());
     guard
 }
+pub static SPUN: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+
+type Sums = std::collections::BTreeMap<usize, (&'static str, std::time::Duration)>;
+pub static SUMS: Mutex<Vec<std::sync::Arc<Mutex<Sums>>>> = Mutex::new(Vec::new());
+thread_local! {
+    static OWN: std::sync::Arc<Mutex<Sums>> = { let own = std::sync::Arc::default(); SUMS.lock().push(std::sync::Arc::clone(&own)); own };
+    static DRAW: std::cell::Cell<u64> = const { std::cell::Cell::new(1) };
+}
+pub fn note(name: &'static str, time: std::time::Duration) {
+    OWN.with(|own| own.lock().entry(name.as_ptr().addr()).or_insert((name, Default::default())).1 += time);
+}
+pub struct Sample(&'static str, std::time::Instant);
+#[inline]
+pub fn sample(name: &'static str) -> Option<Sample> {
+    DRAW.set(DRAW.get().wrapping_mul(6364136223846793005).wrapping_add(1));
+    (DRAW.get() >> 58 == 0).then(|| Sample(name, std::time::Instant::now()))
+}
+impl Drop for Sample {
+    fn drop(&mut self) {
+        note(self.0, 64 * self.1.elapsed());
+    }
+}

@@ -86,6 +86,9 @@ impl Operation {
             records.sample(second, Sample::Errors).fetch_add(1, Relaxed);
             if self.must_succeed(plan, now) {
                 records.count(Count::BystanderErrors);
+                if fastrand::u8(..16) == 0 {
+                    eprint!("{}", format!("ERR {:?} {error}\n", &self.peers.map(|it| plan.workload.node_of(it))[..2]));
+                }
                 records.board.error_notes.add(|| {
                     let (from, to) = (to_seconds(self.scheduled), to_seconds(now));
                     format!("{kind:?} among peers {:?}, from {from:.3} s to {to:.3} s: {error}", self.peers)

@@ -151,7 +151,7 @@ impl Run {
         let lanes = if self.is_busy_host(self.index) {
             0
         } else {
-            (total / LANE_RATE).ceil().clamp(1.0, 64.0) as u64
+            (total / grano_vat::knob!("LANE", LANE_RATE)).ceil().clamp(1.0, 64.0) as u64
         };
         let lane = |number| {
             let process = |source: Source| {
@@ -200,12 +200,15 @@ impl Lane {
         let (run, schedule) = (self.run, &self.run.plan.schedule);
         let (mut scheduled, mut issued, mut idle, mut down) = (0, 0, 0, 0);
         let mut oldest = if too_late { NEVER } else { run.oldest_worth_issuing() };
-        while issued + idle < run.rig.impatient_batch.unwrap_or(BATCH)
+        while issued + idle < run.rig.impatient_batch.unwrap_or(grano_vat::knob!("BATCH", BATCH as f64) as u64)
             && let Some(Arrival { source, due, mut random }) = self.timetable.pop_due(now)
         {
             if due < self.running_since || schedule.is_stopped(run.index, due) {
                 down += u64::from(schedule.life(run.index, due) == run.life);
                 continue;
+            }
+            if scheduled == 0 {
+                crate::monitor::LATE.fetch_max(now - due, std::sync::atomic::Ordering::Relaxed);
             }
             scheduled += 1;
             if due < oldest {
@@ -217,6 +220,8 @@ impl Lane {
             }
             oldest = run.oldest_worth_issuing();
         }
+        crate::monitor::SLOW[5].fetch_add(issued as u32, std::sync::atomic::Ordering::Relaxed);
+        crate::monitor::SLOW[6].fetch_add(((run.now() - now) / 100) as u32, std::sync::atomic::Ordering::Relaxed);
         for (count, amount) in [
             (Count::Scheduled, scheduled),
             (Count::Issued, issued),

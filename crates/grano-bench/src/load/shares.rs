@@ -297,6 +297,7 @@ impl Run {
             after_write: (arrival.gift.write != 0).into(),
         });
         let excess = answered.map(|share| share.excess());
+        crate::monitor::SLOW[[5, 10, 50, 500].partition_point(|&ms| ms * 1_000_000 < excess.unwrap_or(NEVER))].fetch_add(1, Relaxed);
         let (warm, linked) = arrival.map_or((false, true), |arrival| (arrival.warm, arrival.linked));
         let second = self.plan.second_of(operation.scheduled);
         self.records.seconds[second].excess[usize::from(!warm)].record(excess);

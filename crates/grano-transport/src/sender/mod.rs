@@ -124,6 +124,7 @@ pub struct Sender {
     last_burst: Time,
     /// The last datagram that is known to have arrived, and when it was sent.
     pub proven: (u32, Time),
+    probe: (Time, usize, Duration, Option<Time>),
 }
 
 impl Sender {
@@ -153,6 +154,7 @@ impl Sender {
             gap: (4 * PARITY_DELAY, now),
             last_burst: Time(0),
             proven: (0, Time(0)),
+            probe: Default::default(),
         }
     }
 
@@ -366,6 +368,13 @@ impl Sender {
         // Output that was waiting for company takes the acknowledgement along.
         self.has_more |= turn.received.ack_due <= now;
         let bytes = self.write_batches(link, turn);
+        self.probe.1 += bytes;
+        self.probe.2 += self.probe.3.map_or(Duration::ZERO, |it| now - it);
+        self.probe.3 = ((self.has_more || self.outbox.bytes > 0) && !self.congestion.may_send(now, self.mtu.size, &self.rtt)).then_some(now);
+        if now > self.probe.0 {
+            grano_vat::say!("T least={} rtt={} win={} cuts={} kb={} blocked={} mtu={}", self.rtt.least().as_millis().min(999), self.rtt.smoothed.as_millis(), self.congestion.window() >> 10, std::mem::take(&mut self.congestion.cuts), self.probe.1 >> 10, self.probe.2.as_millis(), self.mtu.size);
+            self.probe = (now + Duration::from_secs(1), 0, Duration::ZERO, self.probe.3);
+        }
         if turn.received.ack_due <= now || self.notice.is_some() {
             self.write_notice(turn, 0, Kind::Data);
         }

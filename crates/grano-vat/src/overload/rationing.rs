@@ -46,6 +46,10 @@ pub(crate) fn tick(vat: &Vat, state: &mut Whole<'_>) {
             }
         }
     }
+    if state.host.last_seen.0 / 100_000_000 % 5 == 0 {
+        let all = || state.tables().flat_map(|it| it.tenants.iter().flatten());
+        crate::say!("M backlog={} full={} mail={} tasks={} effects={} rations={} object={}", review.node.backlog, fullness.is_full() as u8, all().map(|it| it.mailbox.len()).sum::<usize>(), all().map(|it| it.tasks.len()).sum::<usize>(), state.tables().map(|it| it.effects.len()).sum::<usize>(), review.words.len(), all().flat_map(|it| it.mailbox.backlogs.objects.values().take(200)).map(|it| it.messages.len()).max().unwrap_or(0));
+    }
     fullness.note(&review.node, state.host.last_seen, queue_delay);
     for ((session, object), ration) in review.words {
         state.give_ration(session, object, ration);
