@@ -52,10 +52,16 @@ pub fn wait<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
             break mutex.lock();
         } else if waited > LONG {
             LONG_WAITS.fetch_add(1, Relaxed);
+            static SLEEP: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("SLEEP").is_some());
+            if *SLEEP {
+                break mutex.lock();
+            }
             std::thread::yield_now();
         }
     };
-    WAITED.set(WAITED.get() + began.elapsed());
+    let waited = began.elapsed();
+    SPUN.fetch_add(waited.as_nanos() as u64, Relaxed);
+    WAITED.set(WAITED.get() + waited);
     guard
 }
 pub static SPUN: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

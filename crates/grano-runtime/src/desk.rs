@@ -85,7 +85,7 @@ pub(crate) struct Gauge {
     since: Instant,
     idle: Duration,
     /// The thread that had the sockets then, and its CPU time.
-    thread: Option<(ThreadId, Duration)>,
+    thread: Option<(ThreadId, Duration, Duration)>,
     /// It has had a core for most of its working time. More workers would not help one that waits for a core.
     has_core: bool,
 }
@@ -102,14 +102,15 @@ impl Gauge {
         if span < SPAN {
             return;
         }
-        let (thread, cpu_time, worked) =
+        let (thread, cpu_time, mut worked) =
             (thread::current().id(), thread_cpu_time(), span.saturating_sub(self.idle));
-        if let Some((_, before)) = self.thread.filter(|it| it.0 == thread) {
+        if let Some((_, before, waited)) = self.thread.filter(|it| it.0 == thread) {
             self.has_core = cpu_time - before >= worked.mul_f32(ENOUGH_CPU);
+            worked = worked.saturating_sub((grano_vat::spin::waited() - waited).mul_f64(grano_vat::knob!("GAUGE", 0.)));
         }
         let load = worked.div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
         let kept = 0.5_f32.powf(span.div_duration_f32(SPAN));
         desk.load.store((kept * desk.load() + (1. - kept) * load).to_bits(), Relaxed);
-        (self.since, self.idle, self.thread) = (now, Duration::ZERO, Some((thread, cpu_time)));
+        (self.since, self.idle, self.thread) = (now, Duration::ZERO, Some((thread, cpu_time, grano_vat::spin::waited())));
     }
 }

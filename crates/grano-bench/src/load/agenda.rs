@@ -52,7 +52,6 @@ pub struct Agenda {
 
 impl Agenda {
     fn push(&self, row: Row) {
-        let _sample = grano_vat::sample("AGENDA");
         let mut rows = self.rows.lock();
         let is_first = rows.peek().is_none_or(|first| row.due_ms < first.0.due_ms);
         rows.push(Reverse(row));
@@ -67,7 +66,6 @@ impl Agenda {
     }
 
     fn pop_due(&self, now: Nanos) -> Option<Row> {
-        let _sample = grano_vat::sample("AGENDA");
         let mut rows = self.rows.lock();
         let first = rows.peek_mut().filter(|first| first.0.due() <= now)?;
         Some(PeekMut::pop(first).0)
@@ -124,7 +122,6 @@ impl Run {
 
     /// Does a batch of the chores that are due, and says whether that was all of them.
     fn do_chores(&'static self, now: Nanos) -> bool {
-        let _sample = grano_vat::sample("CHORES");
         for _ in 0..BATCH {
             let Some(Row { peer, place, chore, .. }) = self.agenda.pop_due(now) else { return true };
             let tenant = self.tenant(peer);

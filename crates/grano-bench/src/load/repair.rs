@@ -79,7 +79,6 @@ impl Run {
             if start > places.start {
                 futures_lite::future::yield_now().await;
             }
-            let _sample = grano_vat::sample("VISIT");
             (start..end.min(start + SLICE)).for_each(|place| visit(tenant.places.lock(place)));
         }
     }

@@ -86,7 +86,6 @@ impl<H: Host> Endpoint<H> {
     pub(super) fn with<R>(&mut self, key: LinkKey, step: impl FnOnce(Option<&mut Link<H>>) -> R) -> R {
         self.pass_interlude();
         let mut slot = self.links.lock(key);
-        let _sample = crate::spin::sample(std::any::type_name_of_val(&step));
         let mut loan = slot
             .as_deref_mut()
             .filter(|link| link.id.key == key)
@@ -95,7 +94,7 @@ impl<H: Host> Endpoint<H> {
         if loan.is_some_and(|loan| loan.link.end_step()) {
             let dismantled =
                 take_leavings(&mut slot, &mut self.agenda, &mut self.errands, || self.host.wake(self.worker));
-            drop((slot, _sample));
+            drop(slot);
             dismantled.into_iter().for_each(|link| self.forget(&link));
             self.carry_errands();
         }

@@ -115,13 +115,6 @@ impl Vat {
             let job = if goes_on(done, now) { next(&mut state, now) } else { return done };
             let Some(job) = job.or(has_more.then_some(Job::Done)) else { return done };
             done += if matches!(job, Job::Slice | Job::Check(_)) { 1 + HEAVY_JOB } else { 1 };
-            let _sample = crate::sample(match job {
-                Job::Tenant(_, Work::Turn { .. }) => "TURN",
-                Job::Tenant(_, Work::Task) => "TASK",
-                Job::Tenant(..) => "FREE",
-                Job::Effects => "EFFECT",
-                _ => "CHECK",
-            });
             match job {
                 Job::Done | Job::Slice => state.unlocked(|| ()),
                 Job::Tenant(peer, Work::Turn { is_urgent }) => self.run_turn(&mut state, peer, is_urgent),
