@@ -14,6 +14,7 @@ const LONG: Duration = Duration::from_micros(100);
 const LONGEST_AWAKE: Duration = Duration::from_millis(2);
 const TRIES_PER_READING: usize = 32;
 
+static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("OLD").is_some());
 static LONG_WAITS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
@@ -27,7 +28,7 @@ pub fn long_waits() -> usize {
 
 /// How long this thread has waited in all.
 pub fn waited() -> Duration {
-    WAITED.get()
+    if *OLD { Duration::ZERO } else { WAITED.get() }
 }
 
 #[inline(always)]
@@ -51,6 +52,9 @@ pub fn wait<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
         if waited > LONGEST_AWAKE {
             break mutex.lock();
         } else if waited > LONG {
+            if *OLD {
+                break mutex.lock();
+            }
             LONG_WAITS.fetch_add(1, Relaxed);
             std::thread::yield_now();
         }
