@@ -9,6 +9,8 @@ use crate::link::rounds::Rounds;
 
 /// Even a link that has been quiet takes this much at once.
 const LEAST_MESSAGES: usize = 64 << 10;
+/// One that has stayed full for two ticks has a backlog, and may take as little as this.
+const LEAST_IN_BACKLOG: usize = 8 << 10;
 /// Replies get this many times the room of messages, since holding their calls back costs more.
 const REPLY_FACTOR: usize = 4;
 
@@ -24,6 +26,10 @@ pub struct Pace {
     unsealed: Load,
     /// About what was sealed in the last four ticks.
     recent: usize,
+    /// What was sealed in this tick, and in the two before.
+    sealed: [usize; 3],
+    /// For how many ticks in a row it has been full of messages.
+    streak: u8,
     /// Only sealing ends either of these, so that is when to look at what waits.
     pub is_full_of_messages: bool,
     pub is_full_of_replies: bool,
@@ -33,8 +39,14 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// The path's buffers take the start of a burst at once, so only a pace that has lasted counts.
     fn room(&self) -> usize {
-        self.recent.max(LEAST_MESSAGES)
+        let least = if self.streak >= 2 { LEAST_IN_BACKLOG } else { LEAST_MESSAGES };
+        least.max(2 * self.sealed[1].min(self.sealed[2]))
+    }
+
+    fn reply_room(&self) -> usize {
+        REPLY_FACTOR * self.recent.max(LEAST_MESSAGES)
     }
 
     pub fn is_quiet(&self) -> bool {
@@ -53,7 +65,7 @@ impl Pace {
             Frame::Return { .. } => {
                 load.replies += bytes;
                 self.unsealed.replies += bytes;
-                self.is_full_of_replies |= self.unsealed.replies >= REPLY_FACTOR * self.room();
+                self.is_full_of_replies |= self.unsealed.replies >= self.reply_room();
             }
             _ => {}
         }
@@ -73,14 +85,17 @@ impl Pace {
     /// A batch of this many `bytes` has been sealed.
     pub fn seal(&mut self, load: Load, bytes: usize) {
         self.recent += bytes;
+        self.sealed[0] += bytes;
         self.unsealed.messages -= load.messages;
         self.unsealed.replies -= load.replies;
         self.is_full_of_messages &= self.unsealed.messages >= self.room();
-        self.is_full_of_replies &= self.unsealed.replies >= REPLY_FACTOR * self.room();
+        self.is_full_of_replies &= self.unsealed.replies >= self.reply_room();
     }
 
     pub fn tick(&mut self) {
         self.recent -= self.recent / 4;
+        self.sealed = [0, self.sealed[0], self.sealed[1]];
+        self.streak = if self.is_full_of_messages { self.streak.saturating_add(1) } else { 0 };
         self.full_ticks = self.full_ticks.wrapping_add(self.is_full_of_messages.into());
     }
 }

@@ -86,6 +86,25 @@ fn an_object_whose_last_message_is_sent_beside_a_backlog_is_freed_in_time() {
     });
 }
 
+/// The path takes 1.6 s over one turn of the busy session.
+#[test]
+fn a_neighbour_s_call_waits_for_one_turn_of_a_backlog_and_little_more() {
+    slow_path(0, |s, _| {
+        let neighbours = s.open(Tenant(ALICE.0, 1), Tenant(CAROL.0, 1));
+        let (object, manner) =
+            (s.object, Manner { wants: Wants::Nothing, padding: 2000, ..Manner::default() });
+        let last = (0..400).map(|_| s.post(object, Op::Echo, &[], manner).0).last().unwrap();
+        s.wait(10.0);
+        for _ in 0..8 {
+            let call = s.echo(neighbours);
+            s.wait(3.0);
+            assert_eq!(s.outcome(call), Some(Ok(())));
+        }
+        assert!(!s.delivered(last));
+        s.wait(30.0);
+    });
+}
+
 #[test]
 fn a_certificate_does_not_expire_behind_a_backlog() {
     slow_path(0, |s, _| {
