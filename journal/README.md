@@ -109,6 +109,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 ### Threads and speed
 
 - [Workers: one node on several cores](workers.md)
+- [When a second worker joins](when-workers-join.md)
 - [One owner for the sockets](one-owner-for-sockets.md)
 - [Keeping computing methods to `threads`](computing-methods.md)
 - [One rule for output](output-rule.md)
