@@ -70,7 +70,7 @@ impl Balance {
         }
         let is_lone = workers[1..].iter().all(|other| other.links.is_empty());
         self.full = if is_lone && workers[0].load >= FULL { self.full.saturating_add(1) } else { 0 };
-        if grano_vat::wire::knob!("WAS", 0) & 1 == 0 && is_lone && self.full < LONE_REVIEWS {
+        if grano_vat::wire::knob!("WAS", 0) & 1 == 0 && is_lone && u64::from(self.full) < grano_vat::wire::knob!("LONE", LONE_REVIEWS.into()) {
             return Vec::new();
         }
         let mut moves = relieve(&mut workers);
