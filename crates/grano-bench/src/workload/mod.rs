@@ -177,7 +177,7 @@ impl Fault {
 const BRIEF_S: f64 = 4.0;
 
 /// The load phase's first seconds count for correctness but not for latency.
-pub const WARM_UP_S: usize = 10;
+pub const WARM_UP_S: usize = 5;
 
 impl Workload {
     pub fn node_of(&self, peer: u32) -> usize {

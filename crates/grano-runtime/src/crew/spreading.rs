@@ -192,6 +192,16 @@ impl Spreading {
             }
             place.worker != FIRST || place.lately > 0
         });
+        if now.0 / 1_000_000_000 != (now.0 - 10_000_000 * u64::from(reviews)) / 1_000_000_000 {
+            let at_work = 1 + self.given.iter().filter(|&&it| it > 0).count();
+            let line = format!("XW {} {} {at_work} {:.2} {}\n", std::process::id(), now.0 / 1_000_000_000, workers[0].load, self.crew.stats().takeovers);
+            if let Ok(path) = std::env::var("X_LOG") {
+                let _ = std::io::Write::write_all(&mut std::fs::File::options().append(true).create(true).open(path).unwrap(), line.as_bytes());
+            }
+        }
+        if grano_vat::wire::knob!("ONE", 0) == 1 {
+            return;
+        }
         let moves =
             if self.is_restless { at_random(&workers) } else { self.balance.review(workers, reviews) };
         for step in moves {

@@ -50,7 +50,7 @@ impl Vat {
     /// The same until about `end`. A thread that is short of CPU still runs one.
     pub fn run_until(&self, end: Time) -> usize {
         let latest = end + OVERRUN;
-        self.run_jobs(|done, now| done == 0 || now < end || done < FEW_JOBS && now < latest, next_job)
+        self.run_jobs(|done, now| done == 0 || now < end || (done as u64) < grano_wire::knob!("FEW", FEW_JOBS as u64) && now < latest, next_job)
     }
 
     /// Like [`Vat::run`], but only for the protocol's own work, which keeps links alive and cannot block.
