@@ -70,12 +70,12 @@ impl Balance {
         }
         let is_lone = workers[1..].iter().all(|other| other.links.is_empty());
         self.full = if is_lone && workers[0].load >= FULL { self.full.saturating_add(1) } else { 0 };
-        if is_lone && self.full < LONE_REVIEWS {
+        if grano_vat::wire::knob!("WAS", 0) & 1 == 0 && is_lone && self.full < LONE_REVIEWS {
             return Vec::new();
         }
         let mut moves = relieve(&mut workers);
         // Two loads that would have fitted say nothing about the limit: more has come since.
-        if !moves.is_empty() && std::mem::take(&mut self.trial.1) > 0 && self.trial.0 >= FULL {
+        if !moves.is_empty() && std::mem::take(&mut self.trial.1) > 0 && (self.trial.0 >= FULL || grano_vat::wire::knob!("WAS", 0) & 2 > 0) {
             self.caution = LIGHT - SURELY_LIGHT.max(AFTER_FAILURE * self.trial.0);
         }
         let at_work = at_work(&workers);
@@ -93,14 +93,13 @@ impl Balance {
             {
                 self.light += reviews;
                 if self.light >= LIGHT_REVIEWS {
-                    self.light = 0;
                     let (to, from) = (one.min(other), one.max(other));
                     self.trial = (workers[to].load + workers[from].load, LIGHT_REVIEWS);
                     moves.extend(workers[from].links.iter().map(|&(link, _)| Move::Link { link, to }));
                 }
             }
             // A short burst only puts it off.
-            _ => self.light = self.light.saturating_sub(HEAVY_REVIEW * reviews),
+            _ => self.light = self.light.saturating_sub(HEAVY_REVIEW * reviews + (grano_vat::wire::knob!("WAS", 0) as u32 & 2) * 1000),
         }
         self.settling = if moves.is_empty() { 0 } else { SETTLING_REVIEWS };
         moves
@@ -232,7 +231,7 @@ mod tests {
     #[test]
     fn an_overload_moves_nothing_once_all_are_full() {
         let mut node = Node::default();
-        assert_eq!(node.run(&[1.; 8], 10).1, [1.; 4]);
+        assert_eq!(node.run(&[1.; 8], LONE_REVIEWS as usize + 9).1, [1.; 4]);
         assert_eq!(node.run(&[1.; 8], 1000).0, 0);
     }
 

@@ -49,7 +49,12 @@ impl Vat {
 
     /// The same until about `end`. A thread that is short of CPU still runs one.
     pub fn run_until(&self, end: Time) -> usize {
-        let latest = end + OVERRUN;
+        self.run_slice(end, true)
+    }
+
+    /// A switch.
+    pub fn run_slice(&self, end: Time, may_overrun: bool) -> usize {
+        let latest = if may_overrun { end + OVERRUN } else { end };
         self.run_jobs(|done, now| done == 0 || now < end || (done as u64) < grano_wire::knob!("FEW", FEW_JOBS as u64) && now < latest, next_job)
     }
 
