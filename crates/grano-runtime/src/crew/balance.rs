@@ -7,12 +7,16 @@ use std::cmp::Reverse;
 
 /// A worker that uses this part of a core is nearly full.
 pub(super) const FULL: f32 = 0.88;
+/// A lone worker must stay so for this many reviews. It works off a pause or a burst sooner than a second would pay.
+const LONE_REVIEWS: u32 = 8;
 /// A smaller difference between two loads is not worth a move.
 const UNEVEN: f32 = 0.15;
 /// Two workers become one once their loads have added up to less than this for so many reviews. It is more than a core,
 /// since much of a light load is wake-ups and small packets, which they then share.
 const LIGHT: f32 = 1.3;
 const LIGHT_REVIEWS: u32 = 50;
+/// A review at which they are not light undoes this many.
+const HEAVY_REVIEW: u32 = 4;
 /// If the one is full again as soon, the next try waits for this part of that sum. The limit then creeps back up.
 const AFTER_FAILURE: f32 = 0.8;
 const RECOVERY_PER_REVIEW: f32 = 0.00005;
@@ -42,6 +46,8 @@ pub(super) enum Move<Link> {
 #[derive(Default)]
 pub(super) struct Balance {
     settling: u32,
+    /// For how many reviews a lone worker has been full. A pause counts as one.
+    full: u32,
     light: u32,
     /// How far the limit is below [`LIGHT`].
     caution: f32,
@@ -62,8 +68,14 @@ impl Balance {
         if self.settling > 0 {
             return Vec::new();
         }
+        let is_lone = workers[1..].iter().all(|other| other.links.is_empty());
+        self.full = if is_lone && workers[0].load >= FULL { self.full.saturating_add(1) } else { 0 };
+        if is_lone && self.full < LONE_REVIEWS {
+            return Vec::new();
+        }
         let mut moves = relieve(&mut workers);
-        if !moves.is_empty() && std::mem::take(&mut self.trial.1) > 0 {
+        // Two loads that would have fitted say nothing about the limit: more has come since.
+        if !moves.is_empty() && std::mem::take(&mut self.trial.1) > 0 && self.trial.0 >= FULL {
             self.caution = LIGHT - SURELY_LIGHT.max(AFTER_FAILURE * self.trial.0);
         }
         let at_work = at_work(&workers);
@@ -86,7 +98,8 @@ impl Balance {
                     moves.extend(workers[from].links.iter().map(|&(link, _)| Move::Link { link, to }));
                 }
             }
-            _ => self.light = 0,
+            // A short burst only puts it off.
+            _ => self.light = self.light.saturating_sub(HEAVY_REVIEW * reviews),
         }
         self.settling = if moves.is_empty() { 0 } else { SETTLING_REVIEWS };
         moves
@@ -167,6 +180,34 @@ mod tests {
     }
 
     #[test]
+    fn so_does_one_with_short_bursts() {
+        let mut node = Node::default();
+        for _ in 0..20 {
+            assert_eq!(node.run(&[0.2; 8], 5).0 + node.run(&[0.07; 8], 25).0, 0);
+        }
+    }
+
+    #[test]
+    fn short_bursts_do_not_keep_two_workers_apart() {
+        let mut node = Node::default();
+        node.run(&[0.8; 2], 100);
+        for _ in 0..10 {
+            node.run(&[0.8; 2], 3);
+            node.run(&[0.3; 2], 27);
+        }
+        assert_eq!(node.places, [0; 2]);
+    }
+
+    #[test]
+    fn nor_does_a_surge_that_had_a_lull() {
+        let mut node = Node::default();
+        for (need, reviews) in [(0.8, 100), (0.1, 60), (0.8, 100), (0.42, 60)] {
+            node.run(&[need; 2], reviews);
+        }
+        assert_eq!(node.places, [0; 2]);
+    }
+
+    #[test]
     fn a_lone_link_is_not_passed_around() {
         assert_eq!(Node::default().run(&[3.], 1000).0, 0);
     }
@@ -174,7 +215,7 @@ mod tests {
     #[test]
     fn a_surge_is_spread_in_a_few_reviews_and_then_stays_put() {
         let mut node = Node::default();
-        let (_, loads) = node.run(&[0.2; 16], 7);
+        let (_, loads) = node.run(&[0.2; 16], LONE_REVIEWS as usize + 6);
         assert!(loads.iter().all(|&load| load < FULL), "{loads:?}");
         assert_eq!(node.run(&[0.2; 16], 1000).0, 0);
     }
@@ -190,7 +231,7 @@ mod tests {
     #[test]
     fn an_overload_moves_nothing_once_all_are_full() {
         let mut node = Node::default();
-        assert_eq!(node.run(&[1.; 8], 10).1, [1.; 4]);
+        assert_eq!(node.run(&[1.; 8], LONE_REVIEWS as usize + 9).1, [1.; 4]);
         assert_eq!(node.run(&[1.; 8], 1000).0, 0);
     }
 
