@@ -576,3 +576,91 @@ async fn a_tenants_backup_is_of_one_instant_and_a_later_program_restores_it() ->
     assert_eq!(carol.key(), it.nodes[0].peer("carol").await?.key());
     Ok(())
 }
+
+#[derive(grano::Trace)]
+struct Via(Ref<Shelf>);
+#[grano::object]
+impl Via {
+    pub fn fwd(&self) -> grano::Forward<u32> { self.0.forward().bump() }
+    pub fn relay(&self) -> Result<()> { self.0.oneway().bump() }
+    pub fn dropped(&self) { drop(self.0.bump()) }
+    pub async fn call(&self) -> Result<u32> { self.0.bump().await }
+    pub async fn busy(&mut self, ms: u64) { sleep(Duration::from_millis(ms)).await }
+    pub async fn find(&self, ms: u64) -> Ref<Shelf> { sleep(Duration::from_millis(ms)).await; self.0.clone() }
+    pub async fn me(&self, ms: u64) -> Ref<Via> { sleep(Duration::from_millis(ms)).await; grano::this::<Self>() }
+}
+
+async fn probe(op: &str, way: &'static str, remote: bool, late: bool, ms: u64) -> Result<String> {
+    let (network, sites) = (Network::new(), [(); 3].map(|()| Site::new()));
+    let (mut nodes, est) = (Vec::new(), if op == "move" { Some(Estate::new(2).await?) } else { None });
+    let alice = match &est {
+        Some(it) => { nodes = it.nodes.clone(); it.alice.clone() }
+        None => {
+            for (index, site) in sites.iter().enumerate() {
+                nodes.push(network.node(match index {
+                    0 => site.builder().keepers(sites[1..].iter().map(Site::contact)),
+                    _ => site.builder().keeps_for([sites[0].contact()]),
+                }).await?);
+            }
+            network.peer().await
+        }
+    };
+    let carol = nodes[0].peer("carol").await?;
+    let dave = if op == "move" { nodes[0].peer("dave").await? } else { nodes[0].transient_peer() };
+    let ticket = shelf_of(&carol).await?;
+    if op != "move" { eventually("in step", async || nodes.iter().all(|n| n.ledger_status().iter().all(|it| it.is_in_step))).await; }
+    let shelf = dave.open::<Shelf>(&ticket).await?;
+    let sender = if remote { alice.clone() } else { nodes[0].transient_peer() };
+    let via = give(&dave, &dave.host(Via(shelf.clone())), &sender).await?;
+    let (promise, resolver) = dave.spawn(async { let (p, r) = Promise::<Shelf>::pending(); (Ref::clone(&p), r) }).await?;
+    let lazy = give(&dave, &dave.host(Via(promise)), &sender).await?;
+    carol.host(Via(shelf.clone())).oneway().busy(2000)?;
+    let sending = sender.spawn(async move {
+        if late { sleep(Duration::from_millis(900)).await; }
+        match way {
+            "answer" => via.find(ms).oneway().bump()?,
+            "answer2" => via.me(ms / 2).find(ms / 2).oneway().bump()?,
+            "answer-fwd" => via.me(ms).oneway().fwd()?,
+            "answer-relay" => via.me(ms).oneway().relay()?,
+            "lazy-fwd" => lazy.oneway().fwd()?,
+            "lazy-relay" => lazy.oneway().relay()?,
+            "lazy-call" => lazy.oneway().call()?,
+            "lazy-dropped" => lazy.oneway().dropped()?,
+            "queued-fwd" => { via.oneway().busy(ms)?; via.oneway().fwd()? }
+            _ => via.oneway().fwd()?,
+        }
+        Result::Ok((via, lazy))
+    });
+    let began = Instant::now();
+    let (outcome, ()) = tokio::join!(async {
+        sleep(Duration::from_millis(400)).await;
+        let o = match op {
+            "move" => format!("{:?}", est.as_ref().unwrap().try_moving(&carol, 1).await),
+            "drain" => format!("{:?}", nodes[0].drain().await),
+            _ => format!("{:?}", Vec::from_iter(nodes[0].shutdown().await.iter().map(|it| it.to_string()))),
+        };
+        (o, began.elapsed())
+    }, async { sleep(Duration::from_millis(ms)).await; resolver.resolve(Ok(shelf)); });
+    let sent: Result<_> = sending.await?;
+    sleep(Duration::from_secs(3)).await;
+    let count = alice.open::<Shelf>(&ticket).count().await?;
+    let broke = sent.map(|(a, b)| Ref::failure(&a).or(Ref::failure(&b)).map(|e| e.kind()));
+    Ok(format!("{} count={count} {outcome:?} sender={broke:?}", if broke.is_ok() && count == 0 { "LOST" } else { "fine" }))
+}
+
+async fn probes(op: &str) {
+    let mut all = Vec::new();
+    for way in ["plain", "answer", "answer2", "answer-fwd", "answer-relay", "lazy-fwd", "lazy-relay", "lazy-call", "lazy-dropped", "queued-fwd"] {
+        for remote in [false, true] { for late in [false, true] {
+            all.push(async move { println!("{op} {way} remote={remote} late={late}: {:?}", Box::pin(probe(op, way, remote, late, 10_000)).await) });
+        } }
+    }
+    use futures_util::StreamExt;
+    futures_util::stream::iter(all).buffered(if op == "move" { 1 } else { 20 }).count().await;
+}
+#[tokio::test(start_paused = true)]
+async fn zz_move() { probes("move").await }
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn zz_drain() { probes("drain").await }
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn zz_stop() { probes("stop").await }
