@@ -111,6 +111,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Workers: one node on several cores](workers.md)
 - [When a second worker joins](when-workers-join.md)
+- [Experiments that are only in the history](last-experiments.md)
 - [One owner for the sockets](one-owner-for-sockets.md)
 - [Keeping computing methods to `threads`](computing-methods.md)
 - [One rule for output](output-rule.md)
