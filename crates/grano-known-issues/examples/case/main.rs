@@ -10,9 +10,11 @@ mod cases {
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
+    pub mod move_loses_forward;
     pub mod revoked_looks_broken;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
+    pub mod stop_loses_piped_send;
     pub mod task_mints_for_good;
 }
 
@@ -29,9 +31,11 @@ fn main() -> Fallible<()> {
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
+        "move_loses_forward" => finish(virtual_time()?, move_loses_forward::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
+        "stop_loses_piped_send" => finish(virtual_time()?, stop_loses_piped_send::run()),
         "task_mints_for_good" => finish(real_time()?, task_mints_for_good::run()),
         other => Err(format!("no case is called {other}").into()),
     }
