@@ -87,6 +87,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Turns and rations on a full node](rations.md)
 - [The backlog of an overload's first moments](the-first-backlog.md)
+- [What was full in `rush-hour`](rush-hour.md)
 - [One table for what a message is owed](duty.md)
 - [One budget for the node](memory-budget.md)
 - [Pacing calls that are answered late](late-answers.md)
@@ -109,6 +110,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 ### Threads and speed
 
 - [Workers: one node on several cores](workers.md)
+- [When a second worker joins](when-workers-join.md)
+- [Experiments that are only in the history](last-experiments.md)
 - [One owner for the sockets](one-owner-for-sockets.md)
 - [Keeping computing methods to `threads`](computing-methods.md)
 - [One rule for output](output-rule.md)
@@ -205,6 +208,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [The port and the rations, measured together](the-port-measured.md)
 - [Where the port misses its goals](the-ports-misses.md)
 - [Link locks and workers, measured](workers-measured.md)
+- [0.4.0, measured](the-release-measured.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
 
 ## Faults that were traced

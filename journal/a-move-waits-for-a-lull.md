@@ -37,7 +37,10 @@ The question left is when to *force* one, by refusing the node's new sends on pr
 
 The fourth and fifth rows repeated the old mistake of going by age. Their refusals lasted up to 40 s, in tries that a slow tenant had made futile.
 The last asks what else is in the way. The outside check still fails with it: in one try the tenants caught up for a moment, and then fell behind again.
-The audit's one refusal met a promise through which a call had been answered 25 ms before. By reading, another thread was still resolving it, so such a promise is now exempt. No test stages that.
+
+The audit's one refusal met a promise through which a call had been answered 25 ms before. We guessed that another thread was still resolving it, and exempted such promises. Three of the next six runs had the same refusal.
+In fact a piped call's reply can come before the lost answer that it was piped on. A simulator test stages that, and such a promise is now exempt too.
+Six more runs were clean, but they do not show the cure: by then the audit allowed a move's refusals on unsettled promises.
 
 A wrong guess cost us time. We blamed each rule for its failed audits, but an unoptimised audit overloads four cores by itself, and then promises take longer each second.
 With the wait for a lull switched off, it failed in the same way: a hand-back gave up, and overloaded hosts refused 86 references. So the first three rows say little about a machine that keeps up.
@@ -58,4 +61,4 @@ In that check one-way messages wait up to 15 s behind long polls, and the rule d
 - A move gives up if another node keeps feeding methods of over 4 s through a third party's promises. It used to refuse that sender. So it does if a neighbour's one-way methods make the stream, since those are never refused.
 - A neighbour's *call* on a promise still gets only until the end of the hold. Its method hears of the break.
 
-**Tests.** `tests/durable/bystanders.rs`, and `a_move_loses_no_send_that_a_neighbour_has_made_on_a_promise`.
+**Tests.** `tests/durable/bystanders.rs`, `a_forced_lull_spares_a_promise`, and `a_move_loses_no_send_that_a_neighbour_has_made_on_a_promise`.

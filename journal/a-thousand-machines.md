@@ -9,7 +9,7 @@ Fewer machines have fewer links and strangers: 90 passed with a build whose succ
 
 Twelve machines come first, only to rehearse the scripts.
 
-Only 500 machines could be had, so that question stays open. They can answer a smaller one: does each machine's part of that load hold among hundreds of quiet links, also through faults, and does the whole load fit on half the machines?
+Only 500 machines could be had, then and again before the release, so that question stays open. They can answer a smaller one: does each machine's part of that load hold among hundreds of quiet links, also through faults, and does the whole load fit on half the machines?
 
 ## What 500 showed
 

@@ -85,3 +85,23 @@ The relays now ask the kernel for the one socket. The nodes' load, faults and we
 | The one-way messages that [a move may refuse](../docs/stopping.md) | Excused unless a call on that reference had already succeeded: 1 to 17 a run. | Also then, if on a promise or behind a gate of a ledger that is away. |
 
 `Overloaded` from a host that is not keeping up is still a violation, though the manual allows it. In each case that we traced the host had seconds of work waiting and no core to do it.
+
+## Every run
+
+None was clean. Each was a release build without LTO, on four cores of a loaded machine, and used all four. Only 9602 had a wrong order, which was [7.35](bugs/7.35-recipient-passes-shed-call.md).
+
+| Seed | Build | Process seconds short of cores | Violations |
+|---|---|---|---|
+| 9601 | 630e5029 | 994 | 802 from the checker's view of a stop; 3 refusals in a move |
+| 9602 | 630e5029 | 1,075 | 6,773: most followed one takeover, and 930 a stop |
+| 9603 | 628041f3 | 1,264 | 141 refusals by a host that was behind; 1 in a move |
+| 9604 | 628041f3 | 1,555 | 561 and 17 of those; 6 slow revocations; 1 refused certificate; a hand-back put off |
+| 9604 | With the keeper's fix, and early lulls | 1,190 | 502 and 4; 7 late frees; 1 late message |
+| 9605 | With all of this page | 1,356 | 12 and 1; a hand-back put off |
+| 9606 | 7579a618, restless workers | 1,297 | 121 and 0; a hand-back put off |
+| 9607 | 7579a618 | 1,087 | 1,448 from a home that gave its ledger up; 3 from a lapsed link; 50 late or lost one-way messages; 11 refusals |
+
+Three causes are left. Hosts that lack cores refuse. A hand-back gives up while its keeper's neighbours keep sending, and those messages take seconds.
+And in 9607 a home had no lease 6.5 s after its isolation had ended, which was not traced further.
+
+The short audit with restless workers was clean 6 times of 6 on 7579a618, so CI now runs that too.

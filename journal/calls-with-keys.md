@@ -35,6 +35,9 @@ That left one-way messages, posts and tasks (5.42), where two callers' payments 
 Text cannot be passed for a `CallKey`, so a facet that would lose the owner does not compile. Another tenant's facet now tells its own guests apart too.
 A facet can still merge its callers on purpose, with `CallKey::new`. And a holder who came through no ticket can spell a key with any grant in front.
 
+A folder runs no method on the way, so its guests still shared keys at another tenant's object (5.44). Naming them needs a lasting name on every lent gate, which changes the protocol, and is not built.
+Instead the host takes only a key with a UUID in it from a caller whom it cannot name. A grant's id counts as one, so a facet's guests need none. Two guests who both hash the same words would still meet.
+
 A receipt holds no reference. One that did would lack the gates of whoever repeated the call.
 
 ## Retrying

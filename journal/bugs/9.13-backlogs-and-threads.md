@@ -13,3 +13,7 @@ Models writing programs as users, and stressing a node, found these. Two are men
 - A neighbour's call still waits for what the log and the transport hold. That is 2.3 s at 1 Mbit/s, just after the path has narrowed.
 - Dropping 150,000 shares at once, or a flood of redemptions, delayed a bystander by some tenths of a second.
 - A method that computes for over 2 ms looks like one that blocks, and gets a stand-in. Without one, it would hold up other tenants.
+
+**Tried since** (`02811b11`): size the room in unsealed batches by a pace that has lasted for two ticks, and let it fall to 8 KiB under a backlog. The expected failure's call took 1.3 to 1.8 s in eight runs, where it took 2.2 to 3.2.
+But an overloaded path then refused messages sooner than `a_steady_overload_of_the_path` allows, and at 20 kB/s a neighbour still waited for over 3 s. It was left out.
+Letting a quiet session write into an early batch, as the ledger does, is untried.
