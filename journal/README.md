@@ -208,6 +208,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [The port and the rations, measured together](the-port-measured.md)
 - [Where the port misses its goals](the-ports-misses.md)
 - [Link locks and workers, measured](workers-measured.md)
+- [0.4.0, measured](the-release-measured.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
 
 ## Faults that were traced
