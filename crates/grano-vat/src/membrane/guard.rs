@@ -24,7 +24,7 @@ impl Membrane {
     /// `cap` behind this guard too.
     pub fn guard(&self, cap: &Cap) -> Cap {
         let (cap, earlier) = match &cap.without_mark().0 {
-            kind if self.gates.is_empty() || matches!(kind, Kind::Broken(_)) => {
+            _ if self.gates.is_empty() || matches!(cap.end().0, Kind::Broken(_)) => {
                 return cap.without_mark().clone();
             }
             Kind::Wrapped(wrapped) if let Role::Guard { membrane, .. } = &wrapped.role => {

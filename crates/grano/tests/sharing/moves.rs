@@ -238,3 +238,26 @@ async fn a_job_goes_round_two_shared_stages_thousands_of_times() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_broken_document_that_is_moved_keeps_its_error() -> Result<()> {
+    for (is_alice_near, has_failed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let it = Scene::new(Way::Revocable, Place::OwnNode, is_alice_near).await?;
+        let carols = it.folder.get("draft").await?;
+        it.network.isolate(&it.other_node);
+        carols.broken().await;
+
+        let (folder, share) = it.share().await?;
+        let taken = folder.take("draft").into_ref();
+        if has_failed {
+            taken.broken().await;
+        }
+        folder.put("final", &taken, false).await?;
+        let error = async || it.folder.get("final").read().await.unwrap_err();
+        let before = error().await;
+        share.revoke().await;
+        assert!(before.is_broken(), "{before}");
+        assert_eq!(error().await, before, "{is_alice_near} {has_failed}");
+    }
+    Ok(())
+}

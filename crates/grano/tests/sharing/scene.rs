@@ -77,7 +77,7 @@ pub struct Scene {
     pub way: Way,
     pub carols_node: Node,
     pub alices_node: Node,
-    other_node: Node,
+    pub other_node: Node,
     pub alice: Peer,
     pub carol: Peer,
     pub dave: Peer,
