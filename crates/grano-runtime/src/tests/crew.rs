@@ -48,7 +48,9 @@ async fn calls_keep_their_order_while_both_ends_move() {
 
 #[tokio::test]
 async fn a_node_that_restarts_is_heard_though_another_worker_had_its_address() {
-    let (carol, alice) = (Node::with(restless()), Node::start());
+    // Her crash below ends only her first worker.
+    let alice = Node::with(NetConfig { has_restless_workers: false, ..NetConfig::default() });
+    let carol = Node::with(restless());
     let (workers, root) = (watch(&carol), alice.reach(&carol));
     call_until(&root, || workers.lock().last() > Some(&FIRST)).await;
     // It says no goodbye.
