@@ -97,3 +97,22 @@ fn a_transfer_that_is_cut_off_changes_nothing() {
     site.run("upload films.ticket film node0").fails(1, "directory");
     site.sh("cmp first copy && test ! -e none && grep -q grano1 files.ticket");
 }
+
+#[test]
+fn an_endless_upload_does_not_fill_the_disk() {
+    let site = tempfile::tempdir().unwrap();
+    let script = r#"
+        mount -t tmpfs -o size=200m none small && cd small && ip link set lo up
+        "$0" init node -a 127.0.0.1:7100 && cd node
+        "$0" node >log 2>&1 &
+        until "$0" tenant add carol; do kill -0 $!; sleep 0.2; done
+        "$0" object create carol share files
+        "$0" ticket mint carol share files --out ticket
+        "$0" upload ticket film /dev/zero 2>&1 | grep 'of disk left'
+        "$0" call ticket put note text"#;
+    fs::create_dir(site.path().join("small")).unwrap();
+    let mut apart = Command::new("unshare");
+    apart.args(["--map-root-user", "--mount", "--net", "--pid", "--kill-child", "sh", "-ec", script]);
+    let output = apart.arg(env!("CARGO_BIN_EXE_grano")).current_dir(site.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}

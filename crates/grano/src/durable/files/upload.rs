@@ -11,12 +11,14 @@ use tokio::time::Instant;
 use super::quota::{Charge, cost};
 use super::{CHUNK, Handle, SavedFile};
 use crate::Stream;
+use crate::durable::disk::check_room;
 use crate::durable::group::Tenant;
 use crate::durable::{records, task_error};
 
 pub(super) async fn run(tenant: Arc<Tenant>, mut bytes: Stream<Bytes>) -> Result<SavedFile> {
     let services = tenant.services();
     services.check_may_save()?;
+    check_room(services)?;
     let term = tenant.serving().await?;
     let mut charge = Charge::none(&tenant, &term).await?;
     charge.add(cost(0))?;
@@ -25,6 +27,7 @@ pub(super) async fn run(tenant: Arc<Tenant>, mut bytes: Stream<Bytes>) -> Result
     while let Some(mut piece) = bytes.next().await? {
         charge.add(piece.len() as u64)?;
         while chunk.len() + piece.len() > CHUNK {
+            check_room(services)?;
             chunk.extend_from_slice(&piece.split_to(CHUNK - chunk.len()));
             if number == 0 {
                 charge = services.finish(write_row(handle.clone(), 0, Batch::new(), charge)).await?;

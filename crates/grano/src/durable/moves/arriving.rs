@@ -8,10 +8,10 @@ use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::fitness::check_room;
 use super::rows::{self, Arrival, Gone, Ready, Tail};
 use super::{Attempt, Moves, Offer, Page, Step, traces};
 use crate::Peer;
+use crate::durable::disk::check_room;
 use crate::durable::fleet::requests::Request;
 use crate::durable::group::{Group, Groups, Tenant};
 use crate::durable::records::{self, Space, to_bytes};
