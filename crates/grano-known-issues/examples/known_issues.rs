@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use grano_known_issues::list::{self, Test};
+use grano_known_issues::list::{self, Kind, Test};
 use grano_known_issues::sandbox::{Outcome, Sandbox};
 
 /// One run that shows a bug proves that it is open, so a strict test that a busy machine upset may run again.
@@ -17,9 +17,9 @@ const STRICT_TRIES: usize = 3;
 /// Runs the expected failure of each known issue, and fails if a strict one no longer shows its bug.
 #[derive(Parser)]
 struct Options {
-    /// The issues to run, such as 13.5 [default: all]
+    /// The issues to run, such as 13.5 [default: all but the heavy ones]
     ids: Vec<String>,
-    /// Tests at once [default: one for each core]
+    /// Tests at once [default: one for every two cores]
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
 }
@@ -34,6 +34,9 @@ fn main() -> Result<()> {
     let mut tests = Vec::new();
     for issue in issues.iter().filter(|issue| options.ids.is_empty() || options.ids.contains(&issue.id)) {
         match &issue.test {
+            Ok(test) if test.kind == Kind::Heavy && options.ids.is_empty() => {
+                println!("{:6} needs the whole machine: name it to run it", issue.id);
+            }
             Ok(test) => tests.push((&*issue.id, test)),
             Err(why) => println!("{:6} has no test: {why}", issue.id),
         }
@@ -42,9 +45,10 @@ fn main() -> Result<()> {
 
     let program = std::env::current_exe()?;
     let sandbox = Sandbox { built: program.ancestors().nth(2).context("not in a target folder")?.into() };
-    let jobs = options.jobs.map_or_else(thread::available_parallelism, Ok)?;
+    // Most tests start several nodes, and CI runs its other real-time tests beside them.
+    let jobs = options.jobs.map_or(thread::available_parallelism()?.get().div_ceil(2), NonZero::get);
     let (mut strict, races): (Vec<_>, Vec<_>) =
-        not_shown(&sandbox, &tests, jobs)?.into_iter().partition(|(_, test)| test.is_strict);
+        not_shown(&sandbox, &tests, jobs)?.into_iter().partition(|(_, test)| test.kind == Kind::Strict);
     for _ in 1..STRICT_TRIES {
         strict = not_shown(&sandbox, &strict, jobs)?;
     }
@@ -63,7 +67,7 @@ fn main() -> Result<()> {
 }
 
 /// Runs each test once, in order, and returns those that did not show their bug.
-fn not_shown<'a>(sandbox: &Sandbox, tests: &[Named<'a>], jobs: NonZero<usize>) -> Result<Vec<Named<'a>>> {
+fn not_shown<'a>(sandbox: &Sandbox, tests: &[Named<'a>], jobs: usize) -> Result<Vec<Named<'a>>> {
     let queue = Mutex::new(tests.iter());
     let next = || queue.lock().unwrap().next();
     let work = || {
@@ -79,7 +83,7 @@ fn not_shown<'a>(sandbox: &Sandbox, tests: &[Named<'a>], jobs: NonZero<usize>) -
         Ok(missed)
     };
     thread::scope(|scope| {
-        let workers: Vec<_> = (0..jobs.get()).map(|_| scope.spawn(work)).collect();
+        let workers: Vec<_> = (0..jobs).map(|_| scope.spawn(work)).collect();
         let missed = workers.into_iter().map(|worker| worker.join().unwrap());
         Ok(missed.collect::<Result<Vec<_>>>()?.concat())
     })

@@ -7,7 +7,8 @@ from pathlib import Path
 from rig import CONTROL, GRANO, bug, soon
 from rig.machines import ring_of_machines
 
-(home, *_), (machine, *_) = ring_of_machines()
+nodes, machines = ring_of_machines()
+home, machine = nodes[0], machines[0]
 share = home.make("share", "files")
 Path("file").write_bytes(os.urandom(7_000_000))
 machine.shell(
@@ -15,7 +16,7 @@ machine.shell(
 )
 
 
-def sent():
+def sent() -> int:
     return int(machine.shell("tc -s qdisc show dev eth0").split("Sent ")[1].split()[0])
 
 

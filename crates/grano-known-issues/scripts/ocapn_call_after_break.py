@@ -1,13 +1,12 @@
 """Over OCapN too, a call that has not started when its caller sees a break never runs."""
 
 import asyncio
-import subprocess
 
-from rig import CONTROL, PROBE, bug, lone
+from rig import CONTROL, PROBE, bug, drop_packets, lone
 from rig.ocapn import Client
 
 
-async def main():
+async def main() -> None:
     node = lone(program=PROBE, ocapn=True)
     ticket, client, watcher = node.mint("probe", "0"), await Client.dial(node), await Client.dial(node)
     probe, same = await client.fetch(ticket), await watcher.fetch(ticket)
@@ -16,8 +15,7 @@ async def main():
     if not CONTROL:
         # The node does not hear that the connection has gone.
         port = client.w.get_extra_info("sockname")[1]
-        rule = f"type filter hook input priority 0; tcp sport {port} drop;"
-        subprocess.run(["nft", f"table inet cut {{ chain in {{ {rule} }}; }}"], check=True)
+        drop_packets(f"tcp sport {port}")
     client.w.transport.abort()
     print(await calls)
     if await watcher.call(same, "nap", 0) == 2:

@@ -1,8 +1,8 @@
 """A ticket survives its host's reboot, also while one of the two keepers is dead."""
 
-from rig import CONTROL, bug, call, must, ring, soon
+from rig import CONTROL, bug, call, fleet, must, soon
 
-home, keeper, _ = ring()
+home, keeper, _ = fleet()
 plan = home.make("document", "plan")
 if not CONTROL:
     keeper.kill()

@@ -13,5 +13,5 @@ if CONTROL:
 workload = Path(__file__).parents[3] / "workloads/rush-hour.toml"
 report = grano("bench", "run", workload, *[f"--set={setting}" for setting in settings]).said
 print(report)
-if broken := int(re.search(r"(\d+) broken references", report)[1]):
+if broken := int(re.findall(r"(\d+) broken references", report)[0]):
     bug(f"{broken} references broke with no fault")

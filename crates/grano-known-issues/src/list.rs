@@ -15,10 +15,21 @@ pub struct Issue {
     pub test: Result<Test, String>,
 }
 
+/// What CI makes of a test.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// It shows its bug every time, so that not showing it is an error.
+    Strict,
+    /// It may not show its bug.
+    Race,
+    /// It needs a large machine to itself for minutes, and so runs only if it is named.
+    Heavy,
+}
+
 /// A program that fails for as long as its bug is open.
 pub struct Test {
-    /// Whether it shows its bug every time, so that not showing it is an error.
-    pub is_strict: bool,
+    /// When it runs, and whether it must show its bug.
+    pub kind: Kind,
     /// When it is killed.
     pub seconds: u32,
     /// A script's file, or a case's name and `.rs`.
@@ -33,11 +44,17 @@ impl FromStr for Issue {
     fn from_str(line: &str) -> Result<Self> {
         let (id, test) = match *line.split('|').map(str::trim).collect::<Vec<_>>() {
             [id, "untested", why] => (id, Err(why.to_owned())),
-            [id, kind @ ("strict" | "race"), seconds, file, reason] if !reason.is_empty() => {
+            [id, kind, seconds, file, reason] if !reason.is_empty() => {
+                let kind = match kind {
+                    "strict" => Kind::Strict,
+                    "race" => Kind::Race,
+                    "heavy" => Kind::Heavy,
+                    _ => bail!("a test is `strict`, `race` or `heavy`"),
+                };
                 let (file, reason) = (file.to_owned(), reason.to_owned());
-                (id, Ok(Test { is_strict: kind == "strict", seconds: seconds.parse()?, file, reason }))
+                (id, Ok(Test { kind, seconds: seconds.parse()?, file, reason }))
             }
-            _ => bail!("expected `ID | strict or race | SECONDS | FILE | REASON`, or `ID | untested | WHY`"),
+            _ => bail!("expected `ID | KIND | SECONDS | FILE | REASON`, or `ID | untested | WHY`"),
         };
         Ok(Self { id: id.to_owned(), test })
     }

@@ -43,13 +43,15 @@ impl Sandbox {
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]);
         command.args(["timeout", "--foreground", "--signal=KILL", &test.seconds.to_string()]);
-        command.args(["sh", "-c", r#"ip link set lo up && exec "$@""#, "sh"]);
+        // A node that is killed leaves files in /dev/shm.
+        command.args(["sh", "-ec", r#"ip link set lo up; mount -t tmpfs none /dev/shm; exec "$@""#, "sh"]);
         match test.file.strip_suffix(".rs") {
             Some(case) => command.arg(self.built.join("examples/case")).arg(case),
             None => command.args(["python3", "-Bu"]).arg(source("scripts").join(&test.file)),
         };
         command.env("GRANO", self.built.join("grano")).env("PROBE", self.built.join("examples/probe"));
-        command.env_remove("GRANO_CONFIG").env_remove("GRANO_ADMIN");
+        command.env("AUDIT", self.built.join("examples/audit"));
+        command.env_remove("GRANO_CONFIG").env_remove("GRANO_ADMIN").env_remove("GRANO_LOG");
         command.current_dir(&folder).env("TMPDIR", folder.path());
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
         let status = command.status().context("cannot run `unshare`")?;

@@ -1,21 +1,44 @@
 //! The expected failures that use the library: `case NAME`. Each exits with 0 if the right behaviour holds.
 
+mod forwards;
+mod pages;
 mod stage;
 
 mod cases {
+    pub mod alarm_ends_with_outage;
+    pub mod cancelled_call_keeps_arguments;
+    pub mod cycle_outlives_dropped_node;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
+    pub mod forward_passes_lost_message;
+    pub mod forward_waits_for_later_call;
+    pub mod forwards_fill_budget;
+    pub mod forwards_starve_ready;
+    pub mod holders_omits_unopened_facet;
     pub mod keys_shared_by_guests;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod light_tenant_refused;
     pub mod listener_hears_late;
+    pub mod move_hides_own_ancestors;
     pub mod move_loses_forward;
+    pub mod outages_break_quiet_link;
+    pub mod parked_forward_holds_everybody;
+    pub mod ration_drops_piped_sends;
+    pub mod ready_never_wakes;
+    pub mod refused_forward_is_hidden;
+    pub mod removed_tenant_still_holds;
+    pub mod rename_ties_entry_to_mover;
+    pub mod resuming_ends_behind_facet;
     pub mod revoked_looks_broken;
+    pub mod save_across_takeover;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod stop_loses_piped_send;
+    pub mod target_overtakes_giver;
     pub mod task_mints_for_good;
+    pub mod undone_trim_ends_reader;
 }
 
 use cases::*;
@@ -24,19 +47,40 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
+        "alarm_ends_with_outage" => finish(virtual_time()?, alarm_ends_with_outage::run()),
+        "cancelled_call_keeps_arguments" => finish(virtual_time()?, cancelled_call_keeps_arguments::run()),
+        "cycle_outlives_dropped_node" => finish(virtual_time()?, cycle_outlives_dropped_node::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
+        "forward_passes_lost_message" => finish(virtual_time()?, forward_passes_lost_message::run()),
+        "forward_waits_for_later_call" => finish(virtual_time()?, forward_waits_for_later_call::run()),
+        "forwards_fill_budget" => finish(virtual_time()?, forwards_fill_budget::run()),
+        "forwards_starve_ready" => finish(virtual_time()?, forwards_starve_ready::run()),
+        "holders_omits_unopened_facet" => finish(virtual_time()?, holders_omits_unopened_facet::run()),
         "keys_shared_by_guests" => finish(virtual_time()?, keys_shared_by_guests::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
+        "light_tenant_refused" => finish(real_time()?, light_tenant_refused::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
+        "move_hides_own_ancestors" => finish(virtual_time()?, move_hides_own_ancestors::run()),
         "move_loses_forward" => finish(virtual_time()?, move_loses_forward::run()),
+        "outages_break_quiet_link" => outages_break_quiet_link::run(),
+        "parked_forward_holds_everybody" => finish(virtual_time()?, parked_forward_holds_everybody::run()),
+        "ration_drops_piped_sends" => finish(virtual_time()?, ration_drops_piped_sends::run()),
+        "ready_never_wakes" => finish(real_time()?, ready_never_wakes::run()),
+        "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
+        "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
+        "rename_ties_entry_to_mover" => finish(virtual_time()?, rename_ties_entry_to_mover::run()),
+        "resuming_ends_behind_facet" => finish(virtual_time()?, resuming_ends_behind_facet::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
-        "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
+        "save_across_takeover" => finish(virtual_time()?, save_across_takeover::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
+        "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "stop_loses_piped_send" => finish(virtual_time()?, stop_loses_piped_send::run()),
+        "target_overtakes_giver" => finish(virtual_time()?, target_overtakes_giver::run()),
         "task_mints_for_good" => finish(real_time()?, task_mints_for_good::run()),
+        "undone_trim_ends_reader" => finish(virtual_time()?, undone_trim_ends_reader::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

@@ -9,7 +9,7 @@ from . import Node, must, run, shell, soon
 class Machine:
     """It has the address 10.0.N.2."""
 
-    def __init__(self, number):
+    def __init__(self, number: int) -> None:
         pid = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
         assert soon(lambda: os.readlink(f"/proc/{pid}/ns/net") != os.readlink("/proc/self/ns/net"))
         self.enter, net = ["nsenter", "--target", str(pid), "--net"], f"10.0.{number}"
@@ -19,23 +19,23 @@ class Machine:
         self.shell(f"""ip link set lo up
             ip address add {net}.2/24 dev eth0; ip link set eth0 up; ip route add default via {net}.1""")
 
-    def shell(self, command):
+    def shell(self, command: str) -> str:
         return must(run(*self.enter, "sh", "-ec", command))
 
-    def node(self, name, host):
+    def node(self, name: str, host: str) -> Node:
         """Starts a node here."""
-        node = Node(name, host=host)
+        node = Node.init(name, host=host)
         node.prefix = self.enter
         node.start()
         assert soon(lambda: node.run("tenant", "add", "carol").returncode == 0)
         return node
 
 
-def ring_of_machines(**settings):
+def ring_of_machines() -> tuple[list[Node], list[Machine]]:
     """A ring with each node on a machine of its own. Returns the nodes and the machines."""
     machines = [Machine(number) for number in (1, 2, 3)]
-    nodes = [Node(f"node{number}", host=f"10.0.{number}.2", **settings) for number in (1, 2, 3)]
-    for node, machine in zip(nodes, machines):
+    nodes = [Node.init(f"node{number}", host=f"10.0.{number}.2") for number in (1, 2, 3)]
+    for node, machine in zip(nodes, machines, strict=True):
         others = [other for other in nodes if other is not node]
         node.set(keepers=others, keeps_for=others)
         node.prefix = machine.enter

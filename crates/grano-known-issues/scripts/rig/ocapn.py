@@ -5,6 +5,7 @@ import base64
 import hashlib
 import os
 import struct
+from typing import Any, Protocol, Self
 
 from .syrup import Rec, Sym, dec, enc
 
@@ -17,7 +18,10 @@ _X, _Y = (
 )
 
 
-def _add(p, q):
+_Point = tuple[int, int, int, int]
+
+
+def _add(p: _Point, q: _Point) -> _Point:
     a, b, c, d = (
         (p[1] - p[0]) * (q[1] - q[0]),
         (p[1] + p[0]) * (q[1] + q[0]),
@@ -28,7 +32,7 @@ def _add(p, q):
     return e * f % _P, g * h % _P, f * g % _P, e * h % _P
 
 
-def _times_base(n):
+def _times_base(n: int) -> bytes:
     total, point = (0, 1, 1, 0), (_X, _Y, 1, _X * _Y % _P)
     while n:
         total, point, n = _add(total, point) if n & 1 else total, _add(point, point), n >> 1
@@ -37,7 +41,7 @@ def _times_base(n):
 
 
 class Key:
-    def __init__(self):
+    def __init__(self) -> None:
         self.a = int.from_bytes(os.urandom(32), "little") % _L
         self.q = _times_base(self.a)
         self.syrup = [
@@ -46,7 +50,7 @@ class Key:
         ]
         self.designator = base64.b32encode(self.q).decode().strip("=").lower()
 
-    def sign(self, value):
+    def sign(self, value: object) -> list[object]:
         r = int.from_bytes(os.urandom(64), "little") % _L
         big = _times_base(r)
         s = (r + int.from_bytes(hashlib.sha512(big + self.q + enc(value)).digest(), "little") * self.a) % _L
@@ -57,19 +61,28 @@ class Broken(Exception):
     pass
 
 
-def theirs(ref):
+def theirs(ref: Rec) -> Rec:
     """How to name, in a message to the node, a reference that came from it."""
     return Rec("desc:export", *ref.fields) if ref.label.startswith("desc:import") else ref
+
+
+class Listener(Protocol):
+    ocapn_port: int
 
 
 class Client:
     """One OCapN session over WebSocket."""
 
+    task: asyncio.Task[None]
+
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self.r, self.w, self.key, self.next = reader, writer, Key(), 1
+        self.objects: dict[int, asyncio.Future[Any]] = {}
+        self.ended: str | None = None
+
     @classmethod
-    async def dial(cls, node):
-        self = cls()
-        self.objects, self.next, self.ended = {}, 1, None
-        self.r, self.w = await asyncio.open_connection("127.0.0.1", node.ocapn_port)
+    async def dial(cls, node: Listener) -> Self:
+        self = cls(*await asyncio.open_connection("127.0.0.1", node.ocapn_port))
         self.w.write(
             b"GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
             b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: "
@@ -79,16 +92,15 @@ class Client:
         await self.r.readuntil(b"\r\n\r\n")
         self.op(Rec("init:peer-auth", os.urandom(32)))
         await self.message()
-        self.key = Key()
         where = Rec("ocapn-peer", Sym("websocket"), self.key.designator, False)
         self.op(
             Rec("op:start-session", "1.0", self.key.syrup, where, self.key.sign(Rec("my-location", where)))
         )
-        _, self.their_key, _, _ = (await self.message()).fields
+        await self.message()
         self.task = asyncio.create_task(self.serve())
         return self
 
-    def frame(self, opcode, data):
+    def frame(self, opcode: int, data: bytes) -> None:
         n = len(data)
         size = (
             bytes([128 | n])
@@ -100,10 +112,10 @@ class Client:
         if not self.w.is_closing():
             self.w.write(bytes([128 | opcode]) + size + bytes(4) + data)
 
-    def op(self, value):
+    def op(self, value: Rec) -> None:
         self.frame(2, enc(value))
 
-    async def message(self):
+    async def message(self) -> Rec:
         parts = []
         while True:
             first, n = await self.r.readexactly(2)
@@ -117,9 +129,10 @@ class Client:
             elif first & 15 != 10:
                 parts.append(data)
                 if first & 128:
-                    return dec(b"".join(parts))[0]
+                    message: Rec = dec(b"".join(parts))[0]
+                    return message
 
-    async def serve(self):
+    async def serve(self) -> None:
         try:
             while True:
                 m = await self.message()
@@ -138,17 +151,17 @@ class Client:
                 if not target.done():
                     target.set_exception(Broken("the session ended: " + self.ended))
 
-    def host(self, target):
+    def host(self, target: asyncio.Future[Any]) -> Rec:
         self.next += 1
         self.objects[self.next] = target
         return Rec("desc:import-object", self.next)
 
-    def call(self, to, method, *args):
+    def call(self, to: Rec, method: str, *args: object) -> asyncio.Future[Any]:
         result = asyncio.get_running_loop().create_future()
         if self.ended:
             result.set_exception(Broken("the session ended: " + self.ended))
         self.op(Rec("op:deliver", theirs(to), [Sym(method), *args], False, self.host(result)))
         return result
 
-    def fetch(self, ticket):
+    def fetch(self, ticket: str) -> asyncio.Future[Rec]:
         return self.call(Rec("desc:export", 0), "fetch", ticket.encode())

@@ -1,9 +1,13 @@
-//! The `grano` command with a further kind of object, which takes its time.
+//! The `grano` command with the further kinds of object that the scripts need.
+
+mod account;
+mod releases;
 
 use std::time::Duration;
 
-use grano::{Peer, Ref, Result, Ticket};
+use grano::{Peer, Result, Value};
 
+/// It takes its time.
 struct Probe {
     naps: u32,
 }
@@ -23,12 +27,12 @@ impl Probe {
         self.naps - 1
     }
 
-    /// The probe behind a ticket, on whichever node.
-    pub async fn open(&self, ticket: String) -> Result<Ref<Probe>> {
-        Peer::current().expect("a method has a peer").open(&ticket.parse::<Ticket>()?).await
+    pub fn map_of(&self, keys: Vec<Value>) -> Value {
+        Value::Map(keys.into_iter().map(|key| (key.clone(), key)).collect())
     }
 }
 
 fn main() -> std::process::ExitCode {
-    grano_cli::App::new().restored("probe", Probe::restore).run()
+    let app = grano_cli::App::new().restored("probe", Probe::restore);
+    releases::add_to(app.saved::<account::Account>("account").allow_saved_refs("account")).run()
 }

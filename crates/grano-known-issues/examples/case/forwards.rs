@@ -1,0 +1,73 @@
+//! Live objects for the cases about forwards and overload.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use grano::{Bytes, Forward, Ref, Result, Trace};
+
+use crate::stage::pause;
+
+static LINES: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+
+/// Every line that any document has taken, in order.
+pub fn lines() -> Vec<u64> {
+    LINES.lock().unwrap().clone()
+}
+
+pub struct Doc;
+
+#[grano::object]
+impl Doc {
+    /// Waits as for a disk, and uses no CPU.
+    pub async fn append(&mut self, line: u64, millis: u64) {
+        LINES.lock().unwrap().push(line);
+        pause(millis).await;
+    }
+
+    /// Appends a line of its own, by the reference that it is given.
+    pub fn append_through(&self, facet: Ref<Doc>, line: u64) -> Result<()> {
+        facet.oneway().append(line, 0)
+    }
+
+    /// Holds its thread.
+    pub fn compute(&self, micros: u64) {
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_micros(micros) {}
+    }
+
+    pub fn attach(&self, _file: Bytes) {}
+}
+
+/// Callers may hold it as a `Ref<Doc>`.
+#[derive(Trace)]
+pub struct Facet(pub Ref<Doc>);
+
+#[grano::object]
+impl Facet {
+    pub fn append(&self, line: u64, millis: u64) -> Forward<()> {
+        self.0.forward().append(line, millis)
+    }
+
+    /// The document has no such method, and so refuses this.
+    pub fn print(&self) -> Forward<()> {
+        self.0.clone().cast::<Self>().forward().print()
+    }
+}
+
+#[derive(Trace)]
+pub struct Folder(pub Vec<Ref<Doc>>);
+
+#[grano::object]
+impl Folder {
+    pub fn get(&self, index: usize) -> Ref<Doc> {
+        self.0[index].clone()
+    }
+
+    pub fn copy(&self) -> Ref<Folder> {
+        Ref::new(Self(self.0.clone()))
+    }
+
+    pub fn append_to(&self, index: usize, line: u64) -> Forward<()> {
+        self.0[index].forward().append(line, 0)
+    }
+}

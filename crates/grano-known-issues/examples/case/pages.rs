@@ -1,0 +1,112 @@
+//! One saved type for the cases about tickets, logs and takeovers, and nodes that serve it.
+
+use std::time::Duration;
+
+use grano::testing::Network;
+use grano::{
+    Contact, Forward, GrantId, Log, Node, NodeBuilder, Peer, Position, Promise, Ref, Result, SavedRef,
+    SecretKey, Stream, Table, This, Ticket,
+};
+
+use crate::stage::{is_control, pause};
+
+/// A document that is a folder too.
+#[derive(Default, grano::Data)]
+pub struct Page {
+    lines: Log<String>,
+    entries: Table<String, SavedRef<Page>>,
+}
+
+#[grano::object]
+impl Page {
+    pub fn add(&mut self, line: String) {
+        self.lines.push(line);
+    }
+
+    /// The alarm ends with its caller's access.
+    pub fn add_later(&mut self, line: String, seconds: u64) -> Result<()> {
+        grano::post::<Self>().add(line).after(Duration::from_secs(seconds)).send()
+    }
+
+    pub fn read(&self) -> Vec<String> {
+        self.lines.iter().map(|(_, line)| line.clone()).collect()
+    }
+
+    pub fn follow(&self, after: Position) -> Stream<(Position, String)> {
+        self.lines.follow(after)
+    }
+
+    pub fn trim_and_panic(&mut self, before: u64) {
+        self.lines.forget_before(before);
+        panic!("as asked");
+    }
+
+    /// The entry outlasts the caller's access to this page.
+    pub async fn put(this: &This<Self>, name: String, item: Ref<Page>) -> Result<()> {
+        Self::lend(this, name, Ref::outright(&item)).await
+    }
+
+    /// The entry ends with the caller's access to this page.
+    pub async fn lend(this: &This<Self>, name: String, item: Ref<Page>) -> Result<()> {
+        let item = Ref::save(&item).await?;
+        this.update(|page| _ = page.entries.insert(name, item)).await
+    }
+
+    pub fn get(&self, name: String) -> Promise<Page> {
+        self.entries.get(&name).expect("an entry's name").get()
+    }
+
+    pub fn add_to(&self, name: String, line: String) -> Forward<()> {
+        self.get(name).forward().add(line)
+    }
+
+    pub fn follow_entry(&self, name: String, after: Position) -> Forward<Stream<(Position, String)>> {
+        self.get(name).forward().follow(after)
+    }
+
+    /// A re-share, which ends with the caller's access.
+    pub async fn invite(_: &This<Self>) -> Result<(Ticket, GrantId)> {
+        let key = grano::key().expect("a page is saved");
+        let grant = host().mint::<Self>(&key).under(&grano::access()?).await?;
+        Ok((grant.ticket().clone(), grant.id()))
+    }
+
+    pub async fn unshare(_: &This<Self>, grant: GrantId) -> Result<bool> {
+        host().revoke_under(&grano::access()?, grant).await
+    }
+}
+
+fn host() -> Peer {
+    Peer::current().expect("a method is running")
+}
+
+pub fn builder() -> NodeBuilder {
+    Node::builder().temporary().saved::<Page>().allow_saved_refs::<Page>().show_holders::<Page>()
+}
+
+/// Makes an empty page, and returns a ticket for it.
+pub async fn make(host: &Peer, key: &str) -> Result<Ticket> {
+    host.create(key, Page::default()).await?;
+    Ok(host.mint::<Page>(key).outright().await?.into_ticket())
+}
+
+/// Three nodes that keep each other's ledgers. They hold the clock to real time.
+pub async fn ring(network: &Network) -> Result<Vec<Node>> {
+    let keys = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+    let contact = |key: &SecretKey| Contact { key: key.public(), hints: vec!["127.0.0.1:7100".into()] };
+    let (contacts, mut nodes) = (keys.each_ref().map(contact), Vec::new());
+    for (index, key) in keys.into_iter().enumerate() {
+        let others = [1, 2].map(|step| contacts[(index + step) % 3].clone());
+        let own = builder().key(key).data_dir(format!("node{index}"));
+        nodes.push(network.node(own.keepers(others.clone()).keeps_for(others)).await?);
+    }
+    for node in &nodes {
+        node.peers().await?;
+    }
+    Ok(nodes)
+}
+
+/// Waits for long enough that a keeper replaces a paused home, or in the control for too short a time.
+pub async fn await_takeover() {
+    pause(if is_control() { 2_000 } else { 6_500 }).await;
+}

@@ -1,0 +1,84 @@
+//! An account that pays others by posts.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures_util::stream::poll_fn;
+use grano::{CallKey, Forward, Peer, Ref, Result, SavedRef, Stream, This, Ticket, Unsaved};
+use tokio::sync::mpsc;
+
+#[derive(Default, grano::Data)]
+pub struct Account {
+    balance: u64,
+    payee: Option<SavedRef<Account>>,
+    cheques: Option<RangeInclusive<u64>>,
+    billed: Unsaved<BTreeSet<String>>,
+    #[trace(skip)]
+    watchers: Unsaved<Vec<mpsc::Sender<Result<u64>>>>,
+}
+
+#[grano::object]
+impl Account {
+    pub fn balance(&self) -> u64 {
+        self.balance
+    }
+
+    pub fn deposit(&mut self, amount: u64) {
+        self.balance += amount;
+        self.watchers.retain(|watcher| watcher.try_send(Ok(self.balance)).is_ok());
+    }
+
+    pub fn deposit_once(&mut self, #[once] _key: CallKey, amount: u64) {
+        self.deposit(amount);
+    }
+
+    /// Each new balance.
+    pub fn watch(&mut self) -> Stream<u64> {
+        let (sender, mut receiver) = mpsc::channel(100);
+        self.watchers.push(sender);
+        Stream::new(poll_fn(move |context| receiver.poll_recv(context)))
+    }
+
+    /// Takes an order's first instalment, once. It panics if there are none.
+    pub fn bill(&mut self, order: String, amount: u64, instalments: u64) {
+        if self.billed.insert(order) {
+            self.deposit(amount / instalments);
+        }
+    }
+
+    pub fn order_cheques(&mut self, first: u64, last: u64) {
+        self.cheques = Some(first..=last);
+    }
+
+    pub fn next_cheque(&mut self) -> Option<u64> {
+        self.cheques.as_mut()?.next()
+    }
+
+    pub async fn set_payee(this: &This<Self>, payee: Ref<Account>) -> Result<()> {
+        let payee = Ref::save(&Ref::outright(&payee)).await?;
+        this.update(|account| account.payee = Some(payee)).await
+    }
+
+    fn payee(&self) -> &SavedRef<Account> {
+        self.payee.as_ref().expect("a payee has been set")
+    }
+
+    pub fn pay(&mut self, amount: u64) -> Result<()> {
+        self.payee().post().deposit(amount).send()
+    }
+
+    pub fn pay_later(&mut self, amount: u64, seconds: u64) -> Result<()> {
+        grano::post::<Self>().pay(amount).after(Duration::from_secs(seconds)).outright().send()
+    }
+
+    /// A ticket that ends with the caller's access.
+    pub async fn share(_: &This<Self>) -> Result<Ticket> {
+        let (host, key) = (Peer::current().expect("a method has a peer"), grano::key().expect("it is saved"));
+        Ok(host.mint::<Self>(&key).under(&grano::access()?).await?.into_ticket())
+    }
+
+    pub fn share_payee(&self) -> Forward<Ticket> {
+        self.payee().get().forward().share()
+    }
+}
