@@ -11,6 +11,8 @@ const READ_BYTES: usize = 512 << 10;
 
 impl Stream<Bytes> {
     /// All that `reader` gives, such as a `tokio::fs::File`. If it fails, so does the stream.
+    ///
+    /// A pipe ends alike whether its writer finished or died. Feed a child's output through a channel, and end that by its exit status.
     pub fn from_reader(reader: impl AsyncRead + Send + 'static) -> Self {
         Self::new(futures_util::stream::try_unfold(Box::pin(reader), async |mut reader| {
             let mut bytes = BytesMut::with_capacity(READ_BYTES);

@@ -1,5 +1,6 @@
 //! Items that their reader pulls. A stream travels as a reference to its [source], whose one method gives the next batch.
 
+mod channel;
 mod io;
 mod remote;
 mod source;
@@ -12,7 +13,6 @@ use std::task::{Context, Poll, ready};
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 
 use self::remote::Remote;
 use crate::data::shape::Shape;
@@ -54,7 +54,7 @@ const NEXT: &str = "next";
 /// - It travels as a reference, and breaks or is revoked as one. One that a method sends also ends with its caller's access.
 /// - It has one reader, and cannot be passed on once it has been read from, except inside a [new](Self::new) one.
 /// - Dropping it drops whatever makes its items.
-/// - It is a `futures` stream of `Result<T>` too.
+/// - It is a `futures` stream of `Result<T>` too. As is usual for those, that gives an error once and then ends.
 #[must_use = "a stream makes its items only when it is read"]
 pub struct Stream<T>(Mutex<State<T>>);
 
@@ -63,11 +63,18 @@ enum State<T> {
     Local(BoxStream<'static, Result<T>>),
     Remote(Remote<T>),
     Ended(Option<Error>),
+    /// It has given this error as a `futures` stream. To repeat it there would make `collect` and its like endless.
+    Told(Error),
 }
 
 impl<T: Send + 'static> Stream<T> {
     /// The items of a `futures` stream, up to its first error. It is polled only when the reader asks for more.
     pub fn new(items: impl futures_util::Stream<Item = Result<T>> + Send + 'static) -> Self {
+        if let Some(Self(state)) = (&items as &dyn std::any::Any).downcast_ref()
+            && let State::Told(error) = &*state.lock()
+        {
+            return Self(State::Ended(Some(error.clone())).into());
+        }
         Self(State::Local(items.boxed()).into())
     }
 
@@ -94,18 +101,12 @@ impl<T: OwnedData> Stream<T> {
             State::Local(items) => ready!(items.poll_next_unpin(context)).transpose(),
             State::Remote(remote) => ready!(remote.poll(context)),
             State::Ended(error) => error.clone().map_or(Ok(None), Err),
+            State::Told(error) => Err(error.clone()),
         };
         if !matches!(item, Ok(Some(_))) {
             *state = State::Ended(item.as_ref().err().cloned());
         }
         Poll::Ready(item)
-    }
-}
-
-/// It ends once all senders are dropped. They wait while the channel is full, and fail when the reader has gone.
-impl<T: Send + 'static> From<mpsc::Receiver<T>> for Stream<T> {
-    fn from(mut items: mpsc::Receiver<T>) -> Self {
-        Self::new(stream::poll_fn(move |context| items.poll_recv(context)).map(Ok))
     }
 }
 
@@ -115,10 +116,14 @@ impl<T: OwnedData> futures_util::Stream for Stream<T> {
     type Item = Result<T>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Result<T>>> {
-        match self.0.get_mut() {
-            State::Ended(_) => Poll::Ready(None),
-            _ => self.get_mut().poll(context).map(Result::transpose),
+        if let State::Told(_) = self.0.get_mut() {
+            return Poll::Ready(None);
         }
+        let item = ready!(self.poll(context));
+        if let Err(error) = &item {
+            *self.0.get_mut() = State::Told(error.clone());
+        }
+        Poll::Ready(item.transpose())
     }
 }
 
@@ -137,6 +142,7 @@ impl<T: Data + 'static> Data for Stream<T> {
         let remote = match std::mem::replace(&mut *state, State::Ended(None)) {
             State::Local(items) => Remote::new(source::host(items)),
             State::Ended(error) => Remote::new(source::host::<T>(stream::iter(error).map(Err).boxed())),
+            State::Told(error) => Remote::new(source::host::<T>(stream::iter([error]).map(Err).boxed())),
             State::Remote(remote) => remote,
         };
         let written = match remote.is_begun {

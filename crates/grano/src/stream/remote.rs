@@ -6,8 +6,10 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 
 use super::NEXT;
+use crate::data::shape::Shape;
+use crate::data::{self, Head, Read, Reader, Writer};
 use crate::glue::{Outgoing, Target};
-use crate::{Any, CallOptions, Canceller, Error, ErrorKind, OwnedData, Ref, Reply, Result};
+use crate::{Any, CallOptions, Canceller, Data, Error, ErrorKind, OwnedData, Ref, Reply, Result};
 
 pub(super) struct Remote<T> {
     pub source: Ref<Any>,
@@ -15,20 +17,61 @@ pub(super) struct Remote<T> {
     /// How many items have come.
     seen: u64,
     items: std::vec::IntoIter<T>,
-    asking: Option<(Reply<Option<Vec<T>>>, Canceller)>,
+    /// Why the item after those cannot be read.
+    unreadable: Option<Error>,
+    asking: Option<(Reply<Option<Batch<T>>>, Canceller)>,
     /// The wait after a refusal.
     room: Option<BoxFuture<'static, ()>>,
     /// A call that is revoked while it waits has only `Failed`. One more call tells whether that is why.
     failure: Option<Error>,
 }
 
+/// A list that is read up to its first unreadable item, since the reader is owed those before it.
+struct Batch<T> {
+    items: Vec<T>,
+    unreadable: Option<Error>,
+}
+
+impl<T: Data> Data for Batch<T> {
+    const SHAPE: &'static Shape = Vec::<T>::SHAPE;
+
+    fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        Data::write(&this.items, to)
+    }
+}
+
+impl<'de, T: Read<'de>> Read<'de> for Batch<T> {
+    fn read(from: &mut Reader<'de>) -> data::Result<Self> {
+        let Head::List(count) = from.peek()? else {
+            return Ok(Self { items: Vec::read(from)?, unreadable: None });
+        };
+        let mut items = Vec::new();
+        let read = from.tuple(count, |from| {
+            from.take_room(count, size_of::<T>())?;
+            items.reserve_exact(count);
+            (0..count).try_for_each(|_| T::read(from).map(|item| items.push(item)))
+        });
+        let unreadable = read.err().map(|fault| Error::failed(format!("an item cannot be read: {fault}")));
+        Ok(Self { items, unreadable })
+    }
+}
+
 impl<T> Remote<T> {
     pub fn new(source: grano_vat::Cap) -> Self {
-        let (items, asking, room, failure) = Default::default();
-        Self { source: Ref::from_cap(source), is_begun: false, seen: 0, items, asking, room, failure }
+        let (items, unreadable, asking, room, failure) = Default::default();
+        Self {
+            source: Ref::from_cap(source),
+            is_begun: false,
+            seen: 0,
+            items,
+            unreadable,
+            asking,
+            room,
+            failure,
+        }
     }
 
-    fn ask(&mut self) -> &mut Reply<Option<Vec<T>>> {
+    fn ask(&mut self) -> &mut Reply<Option<Batch<T>>> {
         self.is_begun = true;
         let call = || Outgoing::new(NEXT, 1).arg::<u64>(&self.seen).call(Target::of(self.source.as_cap()));
         &mut self.asking.get_or_insert_with(|| CallOptions::new().cancellable(call)).0
@@ -40,6 +83,8 @@ impl<T: OwnedData> Remote<T> {
         loop {
             if let Some(item) = self.items.next() {
                 return Poll::Ready(Ok(Some(item)));
+            } else if let Some(error) = &self.unreadable {
+                return Poll::Ready(Err(error.clone()));
             } else if let Some(room) = &mut self.room {
                 ready!(room.poll_unpin(context));
                 self.room = None;
@@ -52,10 +97,13 @@ impl<T: OwnedData> Remote<T> {
                 }
                 (_, Some(failure)) => return Poll::Ready(Err(failure)),
                 (Ok(None), None) => return Poll::Ready(Ok(None)),
-                (Ok(Some(items)), None) => {
+                (Ok(Some(Batch { items, unreadable })), None) => {
                     self.seen += items.len() as u64;
                     self.items = items.into_iter();
-                    self.ask();
+                    self.unreadable = unreadable;
+                    if self.unreadable.is_none() {
+                        self.ask();
+                    }
                 }
                 (Err(error), None) => match error.kind() {
                     ErrorKind::Failed => self.failure = Some(error),

@@ -1,6 +1,7 @@
 //! The object that stands for a stream at its maker.
 
 use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -56,7 +57,7 @@ pub(super) fn pass_on(source: &Cap) -> Cap {
 impl<T: Data + 'static> Source<T> {
     /// A reference can be copied, so only its count tells a reader that she has missed items.
     async fn next(&self, seen: Option<u64>) -> Result<Payload> {
-        let busy = Error::failed("this stream has another reader, or its code has panicked");
+        let busy = Error::failed("this stream has another reader");
         let mut rest = {
             let Rest { ref mut items, given } = *self.0.lock();
             if seen.is_some_and(|seen| seen != given) {
@@ -94,22 +95,13 @@ fn take<T: Data + 'static>(rest: &mut Rest<T>, context: &mut Context<'_>) -> Pol
     let (mut batch, mut count) = (Payload::default(), 0);
     while batch.bytes.len() < BATCH_BYTES && count < BATCH_ITEMS && batch.caps.len() < BATCH_REFERENCES {
         let before = (batch.bytes.len(), batch.caps.len());
-        let write = |item| Writer::for_call(&mut batch).deeper(true, |to| T::write(&item, to));
-        match rest.as_mut().map(|items| items.poll_next_unpin(context)) {
-            Ok(Poll::Ready(Some(item))) => {
-                match item.map(write).and_then(|it| it.map_err(data::Fault::not_encoded)) {
-                    Ok(()) => count += 1,
-                    Err(error) => {
-                        batch.bytes.truncate(before.0);
-                        batch.caps.truncate(before.1);
-                        // A reader would take that kind for a refusal of its call, and ask for ever.
-                        *rest = Err(if error.kind() == ErrorKind::Overloaded {
-                            error.for_started()
-                        } else {
-                            error
-                        });
-                    }
-                }
+        match rest.as_mut().map(|items| write_next(items, &mut batch, context)) {
+            Ok(Poll::Ready(Some(Ok(())))) => count += 1,
+            Ok(Poll::Ready(Some(Err(error)))) => {
+                batch.bytes.truncate(before.0);
+                batch.caps.truncate(before.1);
+                // A reader would take that kind for a refusal of its call, and ask for ever.
+                *rest = Err(if error.kind() == ErrorKind::Overloaded { error.for_started() } else { error });
             }
             Ok(Poll::Ready(None)) => {
                 *rest = Ok(stream::poll_fn(|_| Poll::Ready(None)).boxed());
@@ -128,6 +120,20 @@ fn take<T: Data + 'static>(rest: &mut Rest<T>, context: &mut Context<'_>) -> Pol
     Head::List(count).write(&mut head);
     // It may wait for a slow reader, so it keeps no spare room.
     Poll::Ready(Ok(Payload { bytes: [head, batch.bytes].concat(), caps: batch.caps }))
+}
+
+/// Adds one item to the batch. A panic of the program's code is the stream's error, and spares the items before it.
+fn write_next<T: Data>(
+    items: &mut Items<T>,
+    batch: &mut Payload,
+    context: &mut Context<'_>,
+) -> Poll<Option<Result<()>>> {
+    let write = |item| {
+        Writer::for_call(batch).deeper(true, |to| T::write(&item, to)).map_err(data::Fault::not_encoded)
+    };
+    let next = || items.poll_next_unpin(context).map(|item| Some(item?.and_then(write)));
+    catch_unwind(AssertUnwindSafe(next))
+        .unwrap_or_else(|_| Poll::Ready(Some(Err(Error::failed("the stream's code panicked")))))
 }
 
 impl<T: Data + 'static> Servant for Source<T> {

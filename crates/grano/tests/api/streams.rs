@@ -19,7 +19,7 @@ struct Spring {
     #[trace(skip)]
     made: Arc<AtomicU64>,
     #[trace(skip)]
-    taps: Vec<mpsc::Sender<u64>>,
+    taps: Vec<mpsc::Sender<Result<Option<u64>>>>,
     kept: Option<Stream<u64>>,
 }
 
@@ -48,7 +48,7 @@ impl Spring {
 
     /// Returns how many taps are open.
     pub fn pour(&mut self, item: u64) -> usize {
-        self.taps.iter().filter(|tap| tap.try_send(item).is_ok()).count()
+        self.taps.iter().filter(|tap| tap.try_send(Ok(Some(item))).is_ok()).count()
     }
 
     pub fn go_wrong(&self, panics: bool) -> Stream<u64> {
@@ -154,9 +154,8 @@ async fn a_failure_is_never_taken_for_the_end() -> Result<()> {
     let network = Network::new();
     let alice = network.peer().await;
     let (spring, _, _, carol) = &shared(&network, &alice).await?;
-    let mut failing = spring.go_wrong(false).await?;
-    assert_eq!((failing.next().await?, failing.next().await?), (Some(0), Some(1)));
-    for mut failing in [failing, spring.go_wrong(true).await?] {
+    for mut failing in [spring.go_wrong(false).await?, spring.go_wrong(true).await?] {
+        assert_eq!((failing.next().await?, failing.next().await?), (Some(0), Some(1)));
         for _ in 0..2 {
             assert_eq!(failing.next().await.unwrap_err().kind(), ErrorKind::Failed);
         }
@@ -239,5 +238,64 @@ async fn a_second_reader_fails_and_takes_nothing_from_the_first() -> Result<()> 
     assert_eq!(download.next().await?, Some(0));
     assert_eq!(copy.next().await.unwrap_err().kind(), ErrorKind::Invalid);
     assert!(download.try_collect::<Vec<_>>().await?.into_iter().eq(1..100_000));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_stream_that_is_passed_on_fails_again() -> Result<()> {
+    let network = Network::new();
+    let (spring, ..) = &shared(&network, &network.peer().await).await?;
+    let failing = || Stream::<u64>::new(stream::iter([Err(Error::failed("bad sector"))]));
+    let (mut read, mut tried, mut adapted) = (failing(), failing(), failing());
+    read.next().await.unwrap_err();
+    tried.try_next().await.unwrap_err();
+    adapted.next().await.unwrap_err();
+    for rest in [Stream::new(read), Stream::new(tried), Stream::new(adapted.map_ok(|item| 2 * item))] {
+        assert_eq!(spring.sum(rest).await.unwrap_err().message(), "bad sector");
+    }
+    // A loop that passes over errors must still end.
+    assert_eq!(futures_util::StreamExt::count(failing()).await, 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_item_is_missing_before_a_panic() -> Result<()> {
+    let network = Network::new();
+    let (spring, ..) = &shared(&network, &network.peer().await).await?;
+    let mut panicking = spring.go_wrong(true).await?;
+    assert_eq!((panicking.next().await, panicking.next().await), (Ok(Some(0)), Ok(Some(1))));
+    assert!(panicking.next().await.unwrap_err().message().contains("panicked"));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_item_is_missing_before_an_unreadable_one() -> Result<()> {
+    let network = Network::new();
+    let (spring, ..) = &shared(&network, &network.peer().await).await?;
+    let mut narrow: Stream<u8> = Value::of(&spring.count(300).await?)?.to()?;
+    for item in 0..=u8::MAX {
+        assert_eq!(narrow.next().await, Ok(Some(item)));
+    }
+    for _ in 0..2 {
+        assert_eq!(narrow.next().await.unwrap_err().kind(), ErrorKind::Failed);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_ends_only_when_its_producer_says_so() -> Result<()> {
+    let network = Network::new();
+    let (spring, ..) = &shared(&network, &network.peer().await).await?;
+    let sum_until = |end: Option<Result<Option<u64>>>| {
+        let (producer, items) = mpsc::channel(1);
+        tokio::spawn(async move {
+            producer.send(Ok(Some(7))).await.unwrap();
+            producer.send(end.expect("the producer dies")).await.unwrap();
+        });
+        spring.sum(Stream::from(items))
+    };
+    assert_eq!(sum_until(Some(Ok(None))).await?, 7);
+    assert_eq!(sum_until(Some(Err(Error::failed("bad sector")))).await.unwrap_err().message(), "bad sector");
+    assert!(sum_until(None).await.unwrap_err().message().contains("dropped before its end"));
     Ok(())
 }

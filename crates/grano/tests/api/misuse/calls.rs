@@ -32,3 +32,11 @@ fn nor_be_a_key(doc: Ref<Doc>) {
 pub fn the_old_deadline(when: std::time::Instant) -> grano::CallOptions {
     grano::CallOptions::new().deadline(when) //~ write `start_by(instant)`
 }
+
+pub fn a_channel_with_no_end(lines: grano::tokio::sync::mpsc::Receiver<String>) -> grano::Stream<String> {
+    grano::Stream::from(lines) //~ and then `Ok(None)`
+}
+
+pub fn nor_by_into(lines: grano::tokio::sync::mpsc::Receiver<String>) -> grano::Stream<String> {
+    lines.into() //~ and then `Ok(None)`
+}

@@ -1,0 +1,22 @@
+# 14.1 A producer's panic stored a cut file over the whole one
+
+**Found by** a model testing saved state. A task fed `Stream::from(receiver)` and panicked at its fourth line of ten. The upload succeeded, and replaced a whole file by three lines.
+A model that reviewed the find saw that `Stream::new(stream)` of a stream that had failed stored an empty file.
+
+**Cause.** Both took absence for the end: dropped senders, and a `futures` stream with nothing more to give.
+
+**Fix.** The channel carries `Result<Option<T>>`. Only `Ok(None)` ends it, and dropped senders are `Failed`. A channel of plain items no longer compiles, and the error says what to send.
+A failed stream gives its error again when it is passed on, wrapped in `Stream::new`, or first read as a `futures` stream.
+
+| Option | Why not |
+|---|---|
+| Keep the plain channel, and ask whether the thread is panicking | The receiver cannot see that, and `?` or an aborted task drops a sender too. |
+| A sender type with `finish` and `fail` | A new public name, and the unsafe `From` would still have to go. |
+| Repeat the error for ever as a `futures` stream | `collect`, `select_all` and any loop that logs an error and goes on would never end. |
+
+So one case rests with the program: if it takes the error as a `futures` stream, and then passes on an *adapter* of what is left, that adapter is an empty stream.
+A pipe, or a plain channel inside `Stream::new`, ends with no sign of why.
+
+**Cost.** Programs that use `Stream::from(receiver)` must be edited.
+
+**Tests.** In `api/streams.rs`, `a_channel_ends_only_when_its_producer_says_so` and `a_failed_stream_that_is_passed_on_fails_again`. `misuse/calls.rs` has the compile error.
