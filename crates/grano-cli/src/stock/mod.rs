@@ -6,6 +6,7 @@ mod pace;
 mod paths;
 mod room;
 mod share;
+mod underway;
 
 pub use self::bot::Bot;
 pub use self::document::{Document, Reader};

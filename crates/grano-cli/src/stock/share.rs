@@ -10,6 +10,7 @@ use super::for_caller;
 use super::pace::Pace;
 use super::paths::{self, check_new, checked};
 use super::room::{Room, check_write};
+use super::underway::{Place, Underway};
 
 /// Files under paths such as `reports/may.txt`, saved in the ledger.
 #[derive(Default, Data)]
@@ -22,6 +23,8 @@ pub struct Share {
     /// What a listing of every file takes. It is added up again when the share is loaded.
     listing_bytes: Unsaved<Option<usize>>,
     family: Unsaved<Family>,
+    file_writes: Unsaved<Underway>,
+    link_writes: Unsaved<Underway>,
 }
 
 #[derive(Clone, Data)]
@@ -102,24 +105,30 @@ impl Share {
 
     /// Stores a file, in place of any under that path.
     pub fn put(&mut self, path: String, content: Bytes) -> Result<()> {
-        self.store(path, Content::Put(content))
+        self.store(self.begin(&path)?, Content::Put(content))
     }
 
-    /// Like `put`, for a file of any size.
+    /// Like `put`, for a file of any size. It fails if a later write to that path ends first.
     pub async fn upload(this: &This<Self>, path: String, bytes: Stream<Bytes>) -> Result<()> {
         check_new(checked(&path)?)?;
+        let place = this.read(|share| share.begin(&path)).await??;
         let file = SavedFile::write(bytes).await?;
-        this.update(|share| share.store(path, Content::Uploaded(file))).await?
+        this.update(|share| share.store(place, Content::Uploaded(file))).await?
     }
 
-    fn store(&mut self, path: String, content: Content) -> Result<()> {
-        let path = match self.find(&path)? {
+    fn begin(&self, path: &str) -> Result<Place> {
+        Ok(self.file_writes.begin(match self.find(path)? {
             Some(stored) => stored,
-            None => check_new(checked(&path)?).and(checked(&path))?.to_owned(),
-        };
-        self.make_room(&path, &path, &content)?;
-        self.files.insert(path, content);
-        Ok(())
+            None => check_new(checked(path)?).and(checked(path))?.to_owned(),
+        }))
+    }
+
+    fn store(&mut self, place: Place, content: Content) -> Result<()> {
+        self.file_writes.0.clone().finish(place, |path| {
+            self.make_room(&path, &path, &content)?;
+            self.files.insert(path, content);
+            Ok(())
+        })
     }
 
     /// Moves a file to a path that is free. That is one step, so no revocation or crash can lose the file.
@@ -131,10 +140,12 @@ impl Share {
         let (to, content) = (checked(&to)?, self.files.get(&from).expect("just found").clone());
         check_new(to)?;
         check_write(from.len() + size(to, &content))?;
-        self.make_room(&from, to, &content)?;
-        self.files.remove(&from);
-        self.files.insert(to.to_owned(), content);
-        Ok(())
+        self.file_writes.0.clone().finish(self.file_writes.begin(to.to_owned()), |to| {
+            self.make_room(&from, &to, &content)?;
+            self.files.remove(&from);
+            self.files.insert(to, content);
+            Ok(())
+        })
     }
 
     /// Counts a file at `path`, in place of any at `old_path`. If that fails, nothing has changed.
@@ -207,13 +218,16 @@ impl Share {
     /// It outlasts restarts and the caller's access to this share, and ends with her access to the object.
     pub async fn link(this: &This<Self>, path: String, object: Ref<Any>) -> Result<()> {
         let path = check_new(checked(&path)?).and(checked(&path))?.to_owned();
+        let place = this.read(|share| share.link_writes.begin(path)).await?;
         let object = Ref::save(&Ref::outright(&object)).await?;
         this.update(|share| {
-            if share.links.len() >= MAX_LINKS && share.links.get(&path).is_none() {
-                return Err(Error::failed(format!("a share can have {MAX_LINKS} links")));
-            }
-            share.links.insert(path, object);
-            Ok(())
+            share.link_writes.0.clone().finish(place, |path| {
+                if share.links.len() >= MAX_LINKS && share.links.get(&path).is_none() {
+                    return Err(Error::failed(format!("a share can have {MAX_LINKS} links")));
+                }
+                share.links.insert(path, object);
+                Ok(())
+            })
         })
         .await?
     }

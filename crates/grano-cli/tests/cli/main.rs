@@ -10,6 +10,7 @@ mod deadlines;
 mod files;
 mod fleet;
 mod keepers;
+mod late_writes;
 mod links;
 mod listings;
 mod logs;
