@@ -10,7 +10,7 @@ use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::json;
 
 use super::arguments::BYTES_KEY;
-use crate::failure::Outcome;
+use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{self, Output};
 
 pub(super) fn show(value: Value, output: Output) -> Outcome {
@@ -32,8 +32,13 @@ pub(super) fn show(value: Value, output: Output) -> Outcome {
 
 /// Text and bytes are shown as a result is, and anything else as a line of JSON.
 pub(super) async fn show_each(mut items: Stream<Value>, output: Output) -> Outcome {
+    // The method that made the stream has run, so no exit code may invite a repeat.
+    let cut = |error: grano::Error| match Failure::from(error) {
+        Failure { exit: Exit::NotDelivered, message } => Failure { exit: Exit::OutcomeUnknown, message },
+        other => other,
+    };
     while !output::reader_has_gone()
-        && let Some(item) = items.next().await?
+        && let Some(item) = items.next().await.map_err(cut)?
     {
         let json = output.json || !matches!(item, Value::Text(_) | Value::Bytes(_));
         show(item, Output { json })?;

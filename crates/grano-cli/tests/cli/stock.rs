@@ -214,6 +214,18 @@ fn a_call_prints_a_streams_items_as_they_come_until_it_is_revoked() {
     assert_eq!(follow.wait().unwrap().code(), Some(77));
 }
 
+#[test]
+fn a_call_whose_stream_breaks_does_not_say_that_its_method_never_ran() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("call plan.ticket append one").text();
+    let mut follow = site.command("call plan.ticket follow").spawn().unwrap();
+    let mut printed = BufReader::new(follow.stdout.take().unwrap()).lines();
+    printed.next().unwrap().unwrap();
+    site.stop(0, Signal::TERM);
+    assert_eq!(follow.wait().unwrap().code(), Some(76));
+}
+
 #[tokio::test]
 async fn a_reader_breaks_with_the_first_contact_ticket_that_it_came_from() -> Result<()> {
     let site = Site::running(1);
