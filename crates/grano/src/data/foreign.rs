@@ -83,10 +83,11 @@ enum End<T> {
 
 /// Each is written as one of the two types above.
 macro_rules! ranges {
-    ($($ty:ident as $form:ident, |$it:ident| $written:expr, |$read:pat_param| $made:expr;)*) => {$(
+    ($($ty:ident as $form:ident, |$it:ident| $written:expr, |$read:pat_param| $made:expr $(, $check:ident)?;)*) => {$(
         impl<T: Data> Data for $ty<T> {
             const SHAPE: &'static Shape = $form::<T>::SHAPE;
             fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                $($check(this)?;)?
                 let $it = this;
                 Data::write(&$written, to)
             }
@@ -104,9 +105,19 @@ macro_rules! ranges {
     )*};
 }
 
+/// One that has been iterated to its end keeps that in a private flag, which only its bound shows and nothing can set.
+fn check_unspent<T>(range: &RangeInclusive<T>) -> Result<()> {
+    match std::ops::RangeBounds::end_bound(range) {
+        Bound::Excluded(_) => Err(Fault::new(
+            "a `start..=end` that has given its last item would give it again: use `start..end`",
+        )),
+        _ => Ok(()),
+    }
+}
+
 ranges! {
     Range as Ends, |it| Ends { start: &it.start, end: &it.end }, |Ends { start, end }| start..end;
-    RangeInclusive as Ends, |it| Ends { start: it.start(), end: it.end() }, |Ends { start, end }| start..=end;
+    RangeInclusive as Ends, |it| Ends { start: it.start(), end: it.end() }, |Ends { start, end }| start..=end, check_unspent;
     Bound as End,
     |it| match it {
         Bound::Unbounded => End::Unbounded,

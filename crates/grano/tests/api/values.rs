@@ -203,3 +203,12 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_spent_range_is_refused_since_it_would_come_back_with_its_last_item() {
+    let mut numbers = 102..=103u8;
+    numbers.next();
+    assert_eq!(Value::of(&numbers).and_then(|value| value.to()), Ok(103..=103u8));
+    numbers.next();
+    assert!(Value::of(&numbers).unwrap_err().message().contains("`start..end`"));
+}
