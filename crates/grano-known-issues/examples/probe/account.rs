@@ -1,7 +1,6 @@
 //! An account that pays others by posts.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::stream::poll_fn;
@@ -12,7 +11,6 @@ use tokio::sync::mpsc;
 pub struct Account {
     balance: u64,
     payee: Option<SavedRef<Account>>,
-    cheques: Option<RangeInclusive<u64>>,
     billed: Unsaved<BTreeSet<String>>,
     #[trace(skip)]
     watchers: Unsaved<Vec<mpsc::Sender<Result<u64>>>>,
@@ -45,14 +43,6 @@ impl Account {
         if self.billed.insert(order) {
             self.deposit(amount / instalments);
         }
-    }
-
-    pub fn order_cheques(&mut self, first: u64, last: u64) {
-        self.cheques = Some(first..=last);
-    }
-
-    pub fn next_cheque(&mut self) -> Option<u64> {
-        self.cheques.as_mut()?.next()
     }
 
     pub async fn set_payee(this: &This<Self>, payee: Ref<Account>) -> Result<()> {

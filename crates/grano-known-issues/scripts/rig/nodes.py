@@ -37,8 +37,11 @@ class Node:
 
     @classmethod
     def init(cls, folder: str, program: str = GRANO, host: str = "127.0.0.1") -> Self:
-        must(grano("init", folder, "-a", new_address(host)))
-        return cls(folder, program)
+        address = new_address(host)
+        must(grano("init", folder, "-a", address))
+        node = cls(folder, program)
+        node.set(listen=address)
+        return node
 
     def set(self, **settings: object) -> None:
         """Edits grano.toml. `a__b` stands for `a.b`, a list of nodes for their ids, and `None` for no entry."""
