@@ -100,9 +100,9 @@ async fn left(peer: &Peer) -> Result<[usize; 3]> {
 }
 
 /// An upload that has sent three chunks and a little, and waits for more.
-async fn unfinished() -> (mpsc::Sender<Bytes>, Stream<Bytes>) {
+async fn unfinished() -> (mpsc::Sender<Result<Option<Bytes>>>, Stream<Bytes>) {
     let (sender, receiver) = mpsc::channel(1);
-    sender.send(random(3 * CHUNK + 1)).await.unwrap();
+    sender.send(Ok(Some(random(3 * CHUNK + 1)))).await.unwrap();
     (sender, receiver.into())
 }
 
