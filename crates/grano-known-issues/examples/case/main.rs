@@ -23,6 +23,7 @@ mod cases {
     pub mod listener_hears_late;
     pub mod move_hides_own_ancestors;
     pub mod move_loses_forward;
+    pub mod old_forward_lands_late;
     pub mod outages_break_quiet_link;
     pub mod parked_forward_holds_everybody;
     pub mod ration_drops_piped_sends;
@@ -65,6 +66,7 @@ fn main() -> Fallible<()> {
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "move_hides_own_ancestors" => finish(virtual_time()?, move_hides_own_ancestors::run()),
         "move_loses_forward" => finish(virtual_time()?, move_loses_forward::run()),
+        "old_forward_lands_late" => finish(virtual_time()?, old_forward_lands_late::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "parked_forward_holds_everybody" => finish(virtual_time()?, parked_forward_holds_everybody::run()),
         "ration_drops_piped_sends" => finish(virtual_time()?, ration_drops_piped_sends::run()),

@@ -1,6 +1,7 @@
 //! The `grano` command with the further kinds of object that the scripts need.
 
 mod account;
+mod board;
 mod releases;
 
 use std::time::Duration;
@@ -33,6 +34,7 @@ impl Probe {
 }
 
 fn main() -> std::process::ExitCode {
-    let app = grano_cli::App::new().restored("probe", Probe::restore);
+    let app =
+        grano_cli::App::new().restored("probe", Probe::restore).restored("board", board::Board::restore);
     releases::add_to(app.saved::<account::Account>("account").allow_saved_refs("account")).run()
 }

@@ -65,3 +65,10 @@ def drop_packets(matching: str) -> None:
             "nft", f"table inet cut {{ chain in {{ type filter hook input priority 0; {matching} drop; }}; }}"
         )
     )
+
+
+def javascript(body: str, *args: object) -> str:
+    """What Node prints. The code has the package as `grano`, a client as `me`, and `args` as text."""
+    os.symlink(os.environ["NODE_MODULES"], "node_modules")
+    start = "import * as grano from 'grano'; const me = await grano.connect(), args = process.argv.slice(1);"
+    return must(run("node", "--input-type=module", "--eval", f"{start} {body} await me.close();", *args))

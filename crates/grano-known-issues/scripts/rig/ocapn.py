@@ -66,23 +66,28 @@ def theirs(ref: Rec) -> Rec:
     return Rec("desc:export", *ref.fields) if ref.label.startswith("desc:import") else ref
 
 
-class Listener(Protocol):
+class Server(Protocol):
     ocapn_port: int
 
 
 class Client:
     """One OCapN session over WebSocket."""
 
+    LISTENER = Rec("desc:import-object", 1)
+    """An object of the client's own, whose messages count as `notes`."""
+
     task: asyncio.Task[None]
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self.r, self.w, self.key, self.next = reader, writer, Key(), 1
+        self.r, self.w, self.key, self.next, self.notes = reader, writer, Key(), 1, 0
         self.objects: dict[int, asyncio.Future[Any]] = {}
         self.ended: str | None = None
 
     @classmethod
-    async def dial(cls, node: Listener) -> Self:
-        self = cls(*await asyncio.open_connection("127.0.0.1", node.ocapn_port))
+    async def dial(cls, node: Server) -> Self:
+        return await cls(*await asyncio.open_connection("127.0.0.1", node.ocapn_port)).start()
+
+    async def start(self, own_url: str | None = None) -> Self:
         self.w.write(
             b"GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
             b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: "
@@ -92,7 +97,9 @@ class Client:
         await self.r.readuntil(b"\r\n\r\n")
         self.op(Rec("init:peer-auth", os.urandom(32)))
         await self.message()
-        where = Rec("ocapn-peer", Sym("websocket"), self.key.designator, False)
+        where = Rec(
+            "ocapn-peer", Sym("websocket"), self.key.designator, {"url": own_url} if own_url else False
+        )
         self.op(
             Rec("op:start-session", "1.0", self.key.syrup, where, self.key.sign(Rec("my-location", where)))
         )
@@ -138,7 +145,9 @@ class Client:
                 m = await self.message()
                 if m.label == "op:abort":
                     raise EOFError("op:abort: " + m.fields[0])
-                if m.label == "op:deliver":
+                if m.label.startswith("op:deliver") and m.fields[0].fields == self.LISTENER.fields:
+                    self.notes += 1
+                elif m.label == "op:deliver":
                     to, (how, value), _, _ = m.fields
                     result = self.objects.pop(to.fields[0])
                     if how == "fulfill":
@@ -150,6 +159,11 @@ class Client:
             for target in self.objects.values():
                 if not target.done():
                     target.set_exception(Broken("the session ended: " + self.ended))
+
+    async def await_notes(self, count: int) -> None:
+        """Waits for so many, or for the session's end."""
+        while self.notes < count and not self.task.done():
+            await asyncio.sleep(0.1)
 
     def host(self, target: asyncio.Future[Any]) -> Rec:
         self.next += 1
