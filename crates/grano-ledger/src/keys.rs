@@ -30,6 +30,11 @@ pub(crate) fn doubt(home: MemberId) -> Vec<u8> {
     [b"d", &home.0[..]].concat()
 }
 
+/// Present if a group's records came from a backup that may lack values which the other members have.
+pub(crate) fn holes(home: MemberId) -> Vec<u8> {
+    [b"b", &home.0[..]].concat()
+}
+
 /// The id of the last log entry that was compacted away.
 pub(crate) fn purged(home: MemberId) -> Vec<u8> {
     [b"p", &home.0[..]].concat()

@@ -41,8 +41,10 @@ impl Contents {
     pub(super) fn find_trash(&mut self, view: &dyn Read, list: &[u8]) -> io::Result<()> {
         for records in &self.records {
             let list = [records, list].concat();
-            view.scan(&list, &keys::end_of(&list), &mut |key, _| {
-                self.trash.insert([records, &key[list.len()..]].concat());
+            view.scan(&list, &keys::end_of(&list), &mut |key, value| {
+                if value.is_empty() {
+                    self.trash.insert([records, &key[list.len()..]].concat());
+                }
                 true
             })?;
         }

@@ -4,6 +4,7 @@ mod contents;
 mod files;
 
 use std::{
+    collections::BTreeSet,
     ffi::{OsStr, OsString},
     fs::{self, File},
     io::{self, BufReader, Read as _, Seek, Write},
@@ -28,6 +29,8 @@ const MAGIC: &[u8; 12] = b"grano backup";
 const PIECE_BYTES: usize = 1 << 20;
 /// What a backup leaves free on its disk, unless that is over a tenth of the disk.
 const SPARE_BYTES: u64 = 256 << 20;
+/// Its backups left out the values of a tenant that was arriving, which no replay of the log brings back.
+const FORMAT_WITH_HOLES: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 enum Piece {
@@ -64,10 +67,11 @@ impl Backup {
         Ok(Self { view, header, files, contents, has_ended: false, checksum: 0 })
     }
 
-    /// Leaves out the values of records that are waiting to be deleted. A record whose key is `list`
+    /// Leaves out the values of records that are waiting to be deleted. An empty record whose key is `list`
     /// and then a prefix says that every key with that prefix is.
     ///
-    /// Their keys stay, so that a restored node still deletes them from its keepers.
+    /// Their keys stay, so that a restored node still deletes them from its keepers. It catches up by replaying
+    /// their log, so give a mark a value if it may be taken off before its records are gone.
     pub fn without_trash(mut self, list: &[u8]) -> Result<Self> {
         self.contents.find_trash(&*self.view, list).map_err(unreadable)?;
         Ok(self)
@@ -182,7 +186,7 @@ pub fn restore(backup: &Path, folder: &Path) -> Result<()> {
     let failed = |error: io::Error| {
         Error::Folder(format!("cannot restore {} into {}: {error}", backup.display(), folder.display()))
     };
-    read_pieces(backup, |_| Ok(())).map_err(failed)?;
+    let format = read_pieces(backup, |_| Ok(())).map_err(failed)?;
     // A new disk comes with the first, and a start that failed early leaves the others.
     let holds_nothing = |name: OsString| ["lost+found", "FORMAT", "LOCK"].iter().any(|it| name == *it);
     if !fs::read_dir(folder).into_iter().flatten().flatten().all(|entry| holds_nothing(entry.file_name())) {
@@ -209,17 +213,29 @@ pub fn restore(backup: &Path, folder: &Path) -> Result<()> {
         Piece::Rows(rows) => store.write_blocking(
             rows.into_iter().map(|(key, value)| (key.into_vec(), Some(value.into_vec()))).collect(),
         ),
-        Piece::End => store.write_blocking(doubt_every_group(store)?),
+        Piece::End => {
+            let mut puts = doubt_every_group(store)?;
+            if format == FORMAT_WITH_HOLES {
+                puts.extend(
+                    every_group(store)?.into_iter().map(|home| (keys::holes(home), Some(Vec::new()))),
+                );
+            }
+            store.write_blocking(puts)
+        }
     });
     store.close();
     filled
-        .and_then(|()| fs::remove_file(&unfinished))
+        .and_then(|_| fs::remove_file(&unfinished))
         .and_then(|()| folder::sync_parent(&unfinished))
         .map_err(failed)
 }
 
 pub(crate) fn doubt_every_group(store: &dyn Read) -> io::Result<Vec<Put>> {
-    let mut homes = std::collections::BTreeSet::new();
+    Ok(every_group(store)?.into_iter().map(|home| Doubt::record(home, Some(Doubt::Copied))).collect())
+}
+
+fn every_group(store: &dyn Read) -> io::Result<BTreeSet<MemberId>> {
+    let mut homes = BTreeSet::new();
     // A keeper that has only been invited has a history and no vote. Earlier formats have only the vote.
     for prefix in [keys::VOTES, keys::HISTORIES] {
         store.scan(prefix, &keys::end_of(prefix), &mut |key, _| {
@@ -227,10 +243,11 @@ pub(crate) fn doubt_every_group(store: &dyn Read) -> io::Result<Vec<Put>> {
             true
         })?;
     }
-    Ok(homes.into_iter().map(|home| Doubt::record(home, Some(Doubt::Copied))).collect())
+    Ok(homes)
 }
 
-fn read_pieces(backup: &Path, mut visit: impl FnMut(Piece) -> io::Result<()>) -> io::Result<()> {
+/// Returns the backup's format.
+fn read_pieces(backup: &Path, mut visit: impl FnMut(Piece) -> io::Result<()>) -> io::Result<u32> {
     let mut file = BufReader::new(File::open(backup)?);
     let twice = "it is checked first, and a pipe cannot be read twice; save it to a file";
     file.rewind().map_err(|_| io::Error::other(twice))?;
@@ -238,7 +255,8 @@ fn read_pieces(backup: &Path, mut visit: impl FnMut(Piece) -> io::Result<()>) ->
     if file.read_exact(&mut magic).and_then(|()| file.read_exact(&mut version)).is_err() || &magic != MAGIC {
         return Err(io::Error::other("it is not a grano backup"));
     }
-    folder::check_format(u32::from_be_bytes(version)).map_err(io::Error::other)?;
+    let format = u32::from_be_bytes(version);
+    folder::check_format(format).map_err(io::Error::other)?;
     let mut previous = 0;
     loop {
         let mut header = [[0; 8]; 2];
@@ -251,7 +269,7 @@ fn read_pieces(backup: &Path, mut visit: impl FnMut(Piece) -> io::Result<()>) ->
         }
         previous = checksum;
         match codec::decode(&bytes)? {
-            Piece::End => return visit(Piece::End),
+            Piece::End => return visit(Piece::End).map(|()| format),
             piece => visit(piece)?,
         }
     }

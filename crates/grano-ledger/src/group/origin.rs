@@ -10,6 +10,7 @@ use crate::{
     raft::{Command, Entry, LogId, Vote},
     rule::Rule,
     store::{Put, Until},
+    wire::Report,
 };
 
 /// Holds the vote of a term in which this member may already have voted. No candidate has this id.
@@ -135,6 +136,14 @@ impl Group {
         self.relabel(history, None).await
     }
 
+    /// Whether its restored records may lack values, and another member has all of its log to copy instead.
+    pub(super) fn needs_full_copy(&self, reports: &Reports, history: &History) -> Result<bool> {
+        let has_all = |other: &Report| other.vouches_for(history) && other.last_log >= self.last_log();
+        Ok(self.doubt() == Some(Doubt::Copied)
+            && reports.values().any(has_all)
+            && self.host.store.get(&keys::holes(self.home))?.is_some())
+    }
+
     /// Moves this group's records to a backup in the data folder, and leaves the member empty.
     pub(super) async fn set_aside(&self, doubt: Option<Doubt>) -> Result<()> {
         let mut incoming = self.incoming.lock().await;
@@ -150,7 +159,11 @@ impl Group {
                 .map_err(|_| Error::shut_down())??;
             tracing::warn!(home = %self.home, ?file, "set aside records that the ledger's other members have not");
         }
-        let mut puts = vec![(keys::history(self.home), None), Doubt::record(self.home, doubt)];
+        let mut puts = vec![
+            (keys::history(self.home), None),
+            (keys::holes(self.home), None),
+            Doubt::record(self.home, doubt),
+        ];
         puts.extend(self.log.erasure());
         self.machine.start_afresh(self.host.random(), puts).await?;
         self.log.forget_all();

@@ -210,7 +210,11 @@ impl Group {
         let is_excused = is_forced || start.has_run;
         self.state.lock().spares.unheard.retain(|_| !is_excused);
         let spares = spares::awaited(self.home, members, &reports);
-        let (phase, answer) = match hearing.verdict(members, is_excused) {
+        let verdict = match hearing.verdict(members, is_excused) {
+            Verdict::Join { history, .. } if self.needs_full_copy(&reports, &history)? => Verdict::SetAside,
+            verdict => verdict,
+        };
+        let (phase, answer) = match verdict {
             verdict if gives_way && (verdict == Verdict::Clash || is_opposed) => {
                 let outcome = self.set_aside(Some(Doubt::Refilling(None))).await;
                 start.answer(outcome);

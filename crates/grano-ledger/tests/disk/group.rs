@@ -30,6 +30,29 @@ async fn keepers_bring_a_restored_home_up_to_date() {
 }
 
 #[tokio::test]
+async fn a_value_that_a_backup_of_format_5_left_out_comes_back_from_the_keepers() {
+    let (cluster, leadership) = Cluster::of_three().await;
+    leadership.write(put("trash/carol", "")).await.unwrap();
+    leadership.write(put("carol/plan", "arriving")).await.unwrap();
+    let backup = cluster.ledger(0).begin_backup().unwrap().without_trash(b"trash/").unwrap();
+    let mut backup = Vec::from_iter(backup.flat_map(Result::unwrap));
+    backup[12..16].copy_from_slice(&5u32.to_be_bytes());
+    std::fs::write(cluster.path("backup"), backup).unwrap();
+    let mut arrival = Batch::new();
+    arrival.delete(b"trash/carol");
+    leadership.write(arrival).await.unwrap();
+
+    cluster.wipe(0).await;
+    restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
+    cluster.start(0);
+    let leadership = cluster.leadership(0).await;
+    assert_eq!(
+        (get(&leadership, "carol/plan").unwrap(), leadership.may_be_stale()),
+        ("arriving".into(), false)
+    );
+}
+
+#[tokio::test]
 async fn a_node_gains_keepers_when_its_configuration_names_them() {
     let mut cluster = Cluster::new(&[]);
     cluster.start(0);

@@ -18,7 +18,7 @@
 //! | `v` type | its [`Versions`](super::versions::Versions) |
 //! | `t` peer's public key | nothing: that peer was removed |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
-//! | `x` prefix | nothing: every key under that prefix is yet to be deleted |
+//! | `x` prefix | every key under that prefix is yet to be deleted: nothing, or `coming` if a tenant may yet arrive there |
 //! | `f` peer's public key, [`ObjectName`] | nothing: that object was deleted, and its facets' grants are yet to be revoked |
 //! | `i` | `None` once every grant is indexed, and until then the key of the last that is |
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |

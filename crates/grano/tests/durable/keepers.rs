@@ -272,6 +272,23 @@ async fn no_member_backs_up_what_has_been_removed() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_has_the_values_of_a_tenant_that_is_arriving() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let (carol, backup) = (cluster.carol().await, cluster.sites[0].scratch.path().join("backup"));
+    carol.create("payroll", Shelf::default()).await?.put("pay", "Carol's salaries").await?;
+    let hers = carol.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
+    assert!(cluster.node(0).remove_peer("carol").await?);
+
+    // A member that is restored from here replays the arrival, and nothing writes these rows again.
+    let arriving = cluster.node(0).restore_peer().append(&hers).await?;
+    for index in 0..3 {
+        cluster.node(index).backup(&backup).await?;
+        assert!(String::from_utf8_lossy(&std::fs::read(&backup).unwrap()).contains("Carol's salaries"));
+    }
+    arriving.finish().await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_ticket_finds_a_keeper_that_came_after_it() -> Result<()> {
     let mut cluster = Cluster::on_sockets().await;
     let facts = Facts::establish(&cluster).await?;

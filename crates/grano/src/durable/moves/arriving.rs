@@ -106,7 +106,7 @@ pub(super) async fn make_room(
     }
     // It may have been here before, or been copied in part.
     until(|| !moves.swept.lock().iter().any(|prefix| belongs_to(tenant, prefix))).await;
-    own.services.patiently(term.write(rows::discarding(tenant))?).await?;
+    own.services.patiently(term.write(rows::reserving(tenant))?).await?;
     let marks = Vec::from_iter(rows::trash_marks(tenant));
     for prefix in records::belongings(tenant) {
         let marks = marks.clone();

@@ -161,6 +161,13 @@ pub(super) fn discarding(tenant: &PublicKey) -> Batch {
     batch
 }
 
+/// The same marks for a copy that is coming. They may be taken off, so they have a value, and backups keep its records whole.
+pub(super) fn reserving(tenant: &PublicKey) -> Batch {
+    let mut batch = Batch::new();
+    trash_marks(tenant).for_each(|mark| batch.put(&mark, b"coming"));
+    batch
+}
+
 impl LeaderTerm {
     pub fn arrival(&self, tenant: &PublicKey) -> Result<Arrival> {
         Ok(self.read(&arrival_key(tenant))?.unwrap_or_default())
