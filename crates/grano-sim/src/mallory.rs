@@ -175,7 +175,7 @@ impl Mallory {
 
     fn note(&self, rng: &mut Rng) -> Option<Note> {
         rng.bool().then(|| Note {
-            guard: rng.bool().then(|| self.gate(rng)),
+            guard: Vec::from_iter(rng.bool().then(|| self.gate(rng))),
             inherited: self.some_gates(rng),
             seal: [rng.u8(..2); 16],
         })

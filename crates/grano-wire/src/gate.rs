@@ -9,7 +9,7 @@ use crate::keys::PublicKey;
 pub const MAX_NAMED_GATES: usize = 64;
 /// The most bytes of hints for one gate's maker.
 pub const MAX_MAKER_HINTS: usize = 256;
-/// The longest that [`Note::inherited`] can be, so that a redemption stays inline.
+/// The most that [`Note::gate_bytes`] can be, so that a redemption stays inline.
 pub const MAX_NOTED_BYTES: usize = 8192;
 
 /// The random number that a node gives one of its gates. It grants nothing.
@@ -36,7 +36,7 @@ pub struct NamedGate<'a> {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Note {
     /// What guarded the reference then.
-    pub guard: Option<GateName>,
+    pub guard: Vec<GateName>,
     /// A run of [`NamedGate`]s: the guards that it had inherited then.
     #[serde(with = "serde_bytes")]
     pub inherited: Vec<u8>,
@@ -46,7 +46,12 @@ pub struct Note {
 impl Note {
     /// As much as tells a recipient whether it may be his own.
     pub fn advice(&self) -> Note {
-        Note { inherited: Vec::new(), ..*self }
+        Note { seal: self.seal, ..Note::default() }
+    }
+
+    /// What the gates that it names take.
+    pub fn gate_bytes(&self) -> usize {
+        size_of_val(&self.guard[..]) + self.inherited.len()
     }
 }
 
@@ -59,7 +64,7 @@ pub enum KeptNote {
 
 impl KeptNote {
     pub fn new(note: Note) -> Self {
-        match note.guard.is_none() && note.inherited.is_empty() {
+        match note.gate_bytes() == 0 {
             true => Self::Seal(note.seal),
             false => Self::Whole(Box::new(note)),
         }
@@ -76,7 +81,7 @@ impl KeptNote {
     pub fn extra_bytes(&self) -> usize {
         match self {
             Self::Seal(_) => 0,
-            Self::Whole(note) => size_of::<Note>() + note.inherited.len(),
+            Self::Whole(note) => size_of::<Note>() + note.gate_bytes(),
         }
     }
 }

@@ -276,7 +276,7 @@ mod tests {
     }
 
     const KEY: PublicKey = PublicKey([7; 32]);
-    const NOTE: Option<Note> = Some(Note { guard: None, inherited: Vec::new(), seal: [9; 16] });
+    const NOTE: Option<Note> = Some(Note { guard: Vec::new(), inherited: Vec::new(), seal: [9; 16] });
     const SESSION: Pair = Pair { from: u32::MAX, to: 128 };
 
     #[test]

@@ -90,7 +90,7 @@ impl<H: Host> Link<H> {
             {
                 return Ok(None);
             }
-            Crossing::Out { note: Some(note), .. } if note.inherited.len() > MAX_NOTED_BYTES => {
+            Crossing::Out { note: Some(note), .. } if note.gate_bytes() > MAX_NOTED_BYTES => {
                 return Err(Error::refused("a hand-off's note is too long"));
             }
             Crossing::Out { gates, note, is_echo } => Change::Out(Outward {

@@ -398,7 +398,7 @@ impl<H: Host> Link<H> {
     }
 
     fn keep_note(&mut self, s: SessionSlot, export: ExportId, note: Note) -> Result<(), Malformed> {
-        let (session, bytes) = (&self.sessions[s], note.inherited.len());
+        let (session, bytes) = (&self.sessions[s], note.gate_bytes());
         if bytes > MAX_NOTED_BYTES {
             return Err(Malformed("a note that no giver would write"));
         }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use grano_proto::rules::mark;
 use grano_proto::{Change, Named, Outward};
-use grano_wire::{Error, GateId, GateName, MAX_NAMED_GATES, Result};
+use grano_wire::{Error, GateId, GateName, MAX_NAMED_GATES, MAX_NOTED_BYTES, Result};
 
 use crate::call::{Awaits, Promise, Resolver};
 use crate::cap::{Cap, Kind};
@@ -42,7 +42,14 @@ impl Membrane {
                 "another node's object can go out through {MAX_NAMED_GATES} unrelated grants at most at once"
             )));
         }
-        let outward = Outward { gates: named, note: self.note_for(import, guard), is_echo };
+        let note = self.note_for(import, guard);
+        // With no note it would come back as its holder's own, and end with her access.
+        if note.as_ref().is_some_and(|note| note.gate_bytes() > MAX_NOTED_BYTES) {
+            return Err(Error::overloaded(
+                "another node's object has come through too many shares to go out through one more",
+            ));
+        }
+        let outward = Outward { gates: named, note, is_echo };
         let offer = Offer { import: import.clone(), gates, outward, guards, is_taken: false.into() };
         Ok(Cap(Kind::Promise(Promise::new(Awaits::Offer(Box::new(offer))))))
     }

@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Change, Charge, Tab};
-use grano_wire::{
-    Error, GateName, Identity, KeptNote, MAX_NOTED_BYTES, Note, ObjectId, PublicKey, Result, encode,
-};
+use grano_wire::{Error, GateName, Identity, KeptNote, Note, ObjectId, PublicKey, Result, encode};
 
 use crate::call::{Awaits, Promise};
 use crate::cap::{Cap, Kind, Object};
@@ -166,24 +164,19 @@ impl Membrane {
         let (mut seal, by) = ([0; 16], self.object.filter(|_| Rule::RestoreToGiverOnly.holds()));
         let (of_membrane, of_all) = seal.split_at_mut(MEMBRANE_SEAL);
         hasher.update(&encode(&(names, object))).finalize_xof().fill(of_membrane);
-        hasher.update(&encode(&(by, note.guard, &note.inherited))).finalize_xof().fill(of_all);
+        hasher.update(&encode(&(by, &note.guard, &note.inherited))).finalize_xof().fill(of_all);
         Some(seal)
     }
 
     /// For an import that is going out from behind `guard`.
     pub fn note_for(&self, import: &Cap, guard: &Gates) -> Option<Note> {
-        let guard = match guard.innermost()[..] {
-            [] => None,
-            [gate] => Some(self.peer.vat.name(gate)),
-            _ => return None,
-        };
+        let guard = guard.innermost().into_iter().map(|gate| self.peer.vat.name(gate)).collect();
         self.gates.innermost().into_iter().for_each(|gate| _ = self.peer.vat.name(gate));
         let vat = &self.peer.vat;
         let inherited = import.inherited().map(|it| vat.name_all(&it.guard.gates));
         let inherited = inherited.map(|it| vat.lock().note_guards(&it)).unwrap_or_default();
         let note = Note { guard, inherited, seal: [0; 16] };
-        let seal = self.seal(import.identity()?, &note)?;
-        (note.inherited.len() <= MAX_NOTED_BYTES).then_some(Note { seal, ..note })
+        Some(Note { seal: self.seal(import.identity()?, &note)?, ..note })
     }
 
     /// The seal that a note would have if this membrane's object had written it, if the note is this membrane's.
@@ -193,9 +186,10 @@ impl Membrane {
 
     /// The guard that a note names.
     fn noted_guard(&self, note: &Note) -> Option<Gates> {
-        let Some(name) = note.guard else { return Some(Gates::default()) };
         // The name of a held gate that has closed may stand for a new hold, which only looks open.
-        Gates::NONE.with(&self.peer.vat.gate_named(name).filter(|it| it.is_answered())?).ok()
+        note.guard.iter().try_fold(Gates::default(), |guard, &name| {
+            guard.with(&self.peer.vat.gate_named(name).filter(|it| it.is_answered())?).ok()
+        })
     }
 
     /// Whether a promise is known to bring nothing that went out through this membrane.

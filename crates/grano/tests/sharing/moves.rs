@@ -261,3 +261,38 @@ async fn a_broken_document_that_is_moved_keeps_its_error() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_document_that_came_in_through_two_shares_is_not_tied_to_its_mover() -> Result<()> {
+    for (is_outer_revoked, is_taken) in [(false, false), (true, false), (false, true), (true, true)] {
+        let it = Scene::apart().await?;
+        let (erin, bob) = (it.network.peer().await, it.network.peer().await);
+        let (alices, inner) = it.share().await?;
+        let home = it.alice.host(Folder::default());
+        home.put("team", alices.cast::<Doc>(), false).await?;
+        let (lent, outer) = home.revocable()?;
+        let doc = give(&it.dave, &it.doc, &erin).await?;
+        give(&it.alice, &lent, &erin)
+            .await?
+            .get("team")
+            .await?
+            .cast::<Folder>()
+            .put("old", doc, false)
+            .await?;
+
+        let (bobs, share) = it.share_of(&it.folder, "folder", &bob).await?;
+        let doc = if is_taken { bobs.take("old") } else { bobs.get("old") }.await?;
+        // By then nothing else needs the gates of one that was taken.
+        tokio::time::sleep(120 * SECOND).await;
+        bobs.put("new", doc, false).await?;
+        share.revoke().await;
+        assert!(works(&it.folder.get("new")).await, "{is_taken}");
+        if is_outer_revoked {
+            outer.revoke().await
+        } else {
+            inner.revoke().await
+        }
+        assert!(!works(&it.folder.get("new")).await);
+    }
+    Ok(())
+}
