@@ -18,7 +18,8 @@ use crate::{
 /// Earlier formats read as they are, but their programs would misread later ones. From format 2 a grant does not name
 /// all its ancestors. From 3, records name their history. From 4, a seal lists the histories that its group has left,
 /// and a saved value can hold a parked default. From 5, there are kinds of record that earlier programs do not know.
-pub(crate) const FORMAT_VERSION: u32 = 5;
+/// From 6, each tenant has its own record of which grants its restores have closed.
+pub(crate) const FORMAT_VERSION: u32 = 6;
 const FORMAT: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "grano data folder, format ";
 const LOCK: &str = "LOCK";

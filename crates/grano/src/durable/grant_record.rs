@@ -6,6 +6,7 @@ use grano_ledger::Batch;
 use grano_vat::PublicKey;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::closings::Stamp;
 use super::grants::{Parents, RemoteParent, Root, SavedAccess};
 use super::records::{self, ObjectName, Space};
 use crate::tickets::GrantId;
@@ -41,8 +42,7 @@ pub(super) struct GrantRecord {
     pub expires: Option<u64>,
     /// The grants of the same peer that it was minted under. The first release listed every ancestor.
     pub own_parents: Vec<[u8; 16]>,
-    /// The grant is closed unless this is the ledger's [`GENERATION`](records::GENERATION).
-    pub generation: u64,
+    pub stamp: Stamp,
     /// Set if it was minted for an object that cannot be rebuilt: it opens that one and no other.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub instance: Option<u128>,
@@ -77,7 +77,7 @@ pub(super) struct Hidden {
 }
 
 /// postcard cannot tell that a record has ended, except by failing to read more.
-fn absent_in_old_records<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+pub(super) fn absent_in_old_records<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
     rest: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(rest).unwrap_or_default())
@@ -85,20 +85,14 @@ fn absent_in_old_records<'de, T: Deserialize<'de> + Default, D: Deserializer<'de
 
 impl GrantRecord {
     /// A grant of `host` with no options.
-    pub fn new(
-        proof: [u8; 16],
-        object: ObjectName,
-        generation: u64,
-        host: PublicKey,
-        parents: Parents,
-    ) -> Self {
+    pub fn new(proof: [u8; 16], object: ObjectName, stamp: Stamp, host: PublicKey, parents: Parents) -> Self {
         let (own, foreign): (Vec<_>, Vec<_>) = parents.local.into_iter().partition(|it| it.host == host);
         Self {
             proof,
             object,
             expires: None,
             own_parents: own.iter().map(|parent| parent.id.0).collect(),
-            generation,
+            stamp,
             instance: None,
             first_contact: false,
             label: String::new(),
@@ -108,13 +102,6 @@ impl GrantRecord {
             root: None,
             hidden: None,
         }
-    }
-
-    /// Whether a restore has closed it. Nobody can name a hidden one to reopen it, so that follows its parents here.
-    pub fn is_closed(&self, generation: u64) -> bool {
-        let follows =
-            self.hidden.is_some() && !(self.own_parents.is_empty() && self.foreign_parents.is_empty());
-        self.generation != generation && !follows
     }
 
     /// What a hidden grant of `host` opens through.

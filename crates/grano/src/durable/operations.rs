@@ -174,7 +174,11 @@ impl Durable {
     pub async fn reopen_grants(&self) -> Result<usize> {
         let mut reopened = 0;
         for peer in self.peers().await? {
-            reopened += peer.reopen_all().await.map_err(|error| error.for_started())?;
+            let reopening = async {
+                let is_due = self.own.serving().await?.may_reopen(peer.key())?;
+                if is_due { peer.reopen_all().await } else { Ok(0) }
+            };
+            reopened += reopening.await.map_err(|error| error.for_started())?;
         }
         Ok(reopened)
     }

@@ -7,6 +7,7 @@
 //! | `d` peer `i` type `\0` key `\xff` grant id | nothing: that grant is for that object |
 //! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
+//! | `d` peer `C` | its latest [`Closing`](super::closings::Closing) |
 //! | `d` peer `h` id | a [saved reference](super::saved_refs) that the peer holds |
 //! | `d` peer `F` id | the size of a [file](super::files), or 0 while it is being written |
 //! | `d` peer `P` that id, a number | one of its chunks |
@@ -28,7 +29,7 @@
 //! | `A` or `M` and a peer's public key, `G` or `R` and a name, `E` | what [moves](super::moves) leave |
 //! | `U` | nothing: the ledger was restored, and has yet to ask the fleet which of its peers have moved since |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
-//! | `c` | [`Closing`]: which grants the latest closing closed |
+//! | `c` | [`LedgerClosing`](super::closings::LedgerClosing) |
 
 use grano_vat::{Error, ErrorKind, PublicKey, Result};
 use serde::de::DeserializeOwned;
@@ -51,14 +52,6 @@ pub(super) const NOTICES: &[u8] = b"W";
 pub(super) const UNASKED: &[u8] = b"U";
 pub(super) const GENERATION: &[u8] = b"n";
 pub(super) const CLOSING: &[u8] = b"c";
-
-/// Closings with no grant minted or reopened between them count as one.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Closing {
-    /// Grants of generations before this one had been left closed after an earlier closing.
-    pub from: u64,
-    pub has_granted: bool,
-}
 
 /// No text has this byte.
 const END_OF_KEY: u8 = 0xff;
@@ -117,6 +110,10 @@ impl Space {
 
     pub fn grants(&self) -> Vec<u8> {
         [self.all(), b"g"].concat()
+    }
+
+    pub fn closing(&self) -> Vec<u8> {
+        [self.all(), b"C"].concat()
     }
 
     /// The indexes that can be made from the grants' records.

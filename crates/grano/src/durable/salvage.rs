@@ -9,6 +9,7 @@ use bytes::Bytes;
 use grano_ledger::{Batch, LOST, lost_range};
 use grano_vat::{PublicKey, Result, SecretKey};
 
+use super::closings::Closing;
 use super::grant_record::{GrantKey, GrantRecord};
 use super::records::{self, Encoded, ObjectName, ObjectRecord, Space};
 use super::term::LeaderTerm;
@@ -69,9 +70,17 @@ pub(super) async fn settle_ranges(term: &LeaderTerm, mut ranges: Vec<Range<Vec<u
         tenants.push(host);
     }
     // Only now, since one tenant's index has the children that are another's.
-    for host in tenants {
-        generation =
-            generation.max(loss.settle_grants(host).await? + term.arrival(&host)?.ledgers_generation);
+    for host in &tenants {
+        let arrival = term.arrival(host)?;
+        let restores = loss.settle_grants(*host).await?.saturating_sub(arrival.generation);
+        generation = generation.max(arrival.ledgers_generation + restores);
+    }
+    for host in &tenants {
+        let key = Space::of(host).closing();
+        if loss.touches(&key) && term.read::<()>(&key)?.is_none() {
+            Closing::lost(term.arrival(host)?.generation_at(generation)).put(host, &mut loss.batch);
+            loss.make_room().await?;
+        }
     }
     loss.batch.put(records::GENERATION, &records::to_bytes(&generation));
     Ok(loss.batch)
@@ -89,15 +98,16 @@ impl Loss<'_> {
     }
 
     /// A grant that an index lacks could outlive its parent or its object. So this indexes it again, or drops it if
-    /// its record is not enough for that. Returns the grants' latest generation.
+    /// its record is not enough for that. Returns the host's latest known generation.
     async fn settle_grants(&mut self, host: PublicKey) -> Result<u64> {
-        let (space, mut latest) = (Space::of(&host), 0);
+        let space = Space::of(&host);
+        let mut latest = self.term.read::<Closing>(&space.closing())?.map_or(0, |it| it.generation);
         let (is_touched, has_lost_facets) = (self.touches_grants(space), self.touches(&space.facets()));
         for grant in self.term.scan(space.grants()) {
             let (id, record) = grant?;
             let key = GrantKey { host, id: records::grant_id(&id)? };
             let record: GrantRecord = records::from_bytes(&record)?;
-            latest = record.generation.max(latest);
+            latest = record.stamp.raise(latest);
             let object = space.object(&record.object);
             // A lost object's name is free, and its grant would open the next to take it.
             let is_adrift = (has_lost_facets || self.touches(&object))

@@ -116,14 +116,4 @@ impl LeaderTerm {
     pub fn is_over(&self) -> bool {
         self.is_sealed() && self.is_ended()
     }
-
-    /// The first of the generations whose grants the latest restore closed.
-    pub fn latest_closed(&self) -> u64 {
-        let from = self.latest_closing().map_or(0, |closing| closing.from);
-        match self.tenancy.as_ref().map(|it| it.arrival) {
-            Some(arrival) if arrival.generation == self.generation => arrival.latest_closed,
-            Some(arrival) => arrival.generation_at(from),
-            None => from,
-        }
-    }
 }

@@ -26,7 +26,7 @@ use super::migration::Verdicts;
 use super::moves::Moves;
 use super::objects::Loaded;
 use super::posts::{Office, Ringers};
-use super::records::{self, Closing, Space};
+use super::records::{self, Space};
 use super::saved_refs::SavedRefs;
 use super::slots::Slots;
 use super::tenancy::Tenancy;
@@ -44,7 +44,7 @@ pub(super) type Commit = BoxFuture<'static, Result<()>>;
 /// Each tenant works under a [term of its own](super::tenancy), which also ends if that tenant moves.
 pub(super) struct LeaderTerm {
     common: Arc<Common>,
-    /// Grants of any other generation are closed.
+    /// See [`super::closings`].
     pub generation: u64,
     pub tenure: Arc<Tenure>,
     /// Drawn at random for each tenant's term.
@@ -67,8 +67,6 @@ impl std::ops::Deref for LeaderTerm {
 pub(super) struct Common {
     pub leadership: Leadership,
     pub core: Arc<Vat>,
-    /// As it was when this term began.
-    pub closing: Option<Closing>,
     pub began: Instant,
     /// Present if other nodes may hold gates of an earlier leadership, over links with this lease.
     pub old_lease: Option<Duration>,
@@ -150,7 +148,6 @@ impl LeaderTerm {
         let common = Common {
             leadership,
             core: core.clone(),
-            closing: None,
             began: Instant::now(),
             old_lease: None,
             was_kept: false,
@@ -172,8 +169,7 @@ impl LeaderTerm {
             Self { common: Arc::new(common), generation: 0, tenure, mark: 0, tenancy: None, still: None };
         super::salvage::settle(&term).await?;
         term.generation = term.read(records::GENERATION)?.unwrap_or(0);
-        let (mut closing, mut old_lease) =
-            (term.read::<Closing>(records::CLOSING)?, term.read(records::LENT)?);
+        let mut old_lease = term.read(records::LENT)?;
         let mut was_kept = term.read::<()>(records::KEPT)?.is_some();
         // A force may have dropped both keepers.
         let has_dropped =
@@ -184,12 +180,7 @@ impl LeaderTerm {
             term.write(batch)?.await?;
         }
         if term.leadership.may_be_stale() {
-            closing.take_if(|closing| closing.has_granted);
-            let closing = closing.get_or_insert(Closing { from: term.generation, has_granted: false });
-            term.generation += 1;
-            let mut batch = Batch::new();
-            batch.put(records::GENERATION, &records::to_bytes(&term.generation));
-            batch.put(records::CLOSING, &records::to_bytes(closing));
+            let mut batch = term.close_grants().await?;
             // The records may be from before the mark was made.
             batch.put(records::LENT, &records::to_bytes(old_lease.get_or_insert(core.config().lease)));
             if has_dropped {
@@ -200,7 +191,7 @@ impl LeaderTerm {
             term.write(batch)?.await?;
         }
         let it = Arc::get_mut(&mut term.common).expect("it has no tenant yet");
-        (it.closing, it.old_lease, it.was_kept, it.has_dropped) = (closing, old_lease, was_kept, has_dropped);
+        (it.old_lease, it.was_kept, it.has_dropped) = (old_lease, was_kept, has_dropped);
         Ok(term)
     }
 
@@ -221,19 +212,6 @@ impl LeaderTerm {
     pub fn still(&self, settled: Shared<Commit>) -> Option<Arc<Self>> {
         let still = Some(Still { version: self.leadership.version()?, settled });
         Some(Arc::new(Self { still, ..self.copy() }))
-    }
-
-    /// An earlier release did not record its closings, nor what was granted between them.
-    pub fn latest_closing(&self) -> Option<Closing> {
-        let generation = self.tenancy.as_ref().map_or(self.generation, |it| it.ledgers.generation);
-        self.closing.or(generation.checked_sub(1).map(|from| Closing { from, has_granted: false }))
-    }
-
-    /// For a batch that mints or reopens a grant.
-    pub fn note_granting(&self, batch: &mut Batch) {
-        if let Some(closing) = self.latest_closing().filter(|closing| !closing.has_granted) {
-            batch.put(records::CLOSING, &records::to_bytes(&Closing { has_granted: true, ..closing }));
-        }
     }
 
     pub fn is_ended(&self) -> bool {

@@ -168,6 +168,9 @@ impl Node {
     /// [Reopens](Peer::reopen) every grant of this node's peers that the latest restore closed, and returns how many.
     ///
     /// That includes any that was revoked after the backup was made, so revoke those again first.
+    ///
+    /// A peer that was restored by itself, or has moved here since this node's restore, is left out once it has minted
+    /// or reopened a grant. Use [`Peer::reopen_all`] for that.
     pub async fn reopen_grants(&self) -> Result<usize> {
         self.durable().reopen_grants().await
     }

@@ -30,6 +30,7 @@ mod peers;
 mod posts;
 mod rehoming;
 mod resolutions;
+mod restores;
 mod saved;
 mod saved_refs;
 mod sites;

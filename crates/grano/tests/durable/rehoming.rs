@@ -16,15 +16,15 @@ use crate::sites::Site;
 use crate::tickets::assert_refused;
 
 /// Nodes with no keepers, of which only the first is a seed.
-struct Estate {
+pub struct Estate {
     network: Network,
     sites: Vec<Site>,
-    nodes: Vec<Node>,
-    alice: Peer,
+    pub nodes: Vec<Node>,
+    pub alice: Peer,
 }
 
 impl Estate {
-    async fn new(size: usize) -> Result<Self> {
+    pub async fn new(size: usize) -> Result<Self> {
         Self::with(size, |_, builder| builder).await
     }
 
@@ -56,13 +56,13 @@ impl Estate {
         from.move_peer(peer, self.nodes[to].key()).await
     }
 
-    async fn send(&self, peer: &Peer, to: usize) -> Result<Peer> {
+    pub async fn send(&self, peer: &Peer, to: usize) -> Result<Peer> {
         self.try_moving(peer, to).await?;
         self.nodes[to].peer(peer.name().unwrap()).await
     }
 
     /// Closes its grants.
-    async fn restart_from_a_copy(&mut self, index: usize) -> Result<()> {
+    pub async fn restart_from_a_copy(&mut self, index: usize) -> Result<()> {
         self.nodes[index].close().await;
         let _ = std::fs::remove_dir_all(self.sites[index].scratch.path().join("copy"));
         self.sites[index].copy_aside();

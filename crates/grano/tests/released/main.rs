@@ -2,7 +2,9 @@
 //!
 //! `write.rs` made the fixtures, and says what is in them.
 
+mod neighbours;
 mod objects;
+mod restored;
 mod sharing;
 mod sites;
 
@@ -64,6 +66,7 @@ versions! {
     from_041c74f: Version { commit: "041c74f", has_sharing: true, ends_with_desk: true },
     from_493204e: Version { commit: "493204e", has_sharing: true, ends_with_desk: true },
     from_d110e4e: Version { commit: "d110e4e", has_sharing: true, ends_with_desk: true },
+    from_5236d93: Version { commit: "5236d93", has_sharing: true, ends_with_desk: true },
 }
 
 /// An unpacked fixture, and a client that holds its tickets.
@@ -81,21 +84,7 @@ struct Release {
 
 impl Release {
     async fn unpack(version: Version, name: &str, host: &str) -> Result<Self> {
-        let folder = TempDir::new().unwrap();
-        let archive =
-            Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released").join(version.commit).join(name);
-        let mut tar = Command::new("tar");
-        tar.args(["--no-same-owner", "-xzf"]).arg(archive).arg("-C").arg(folder.path());
-        assert!(tar.status().unwrap().success());
-        for data in fs::read_dir(folder.path()).unwrap() {
-            pass_for_the_original(&data.unwrap().path().join("ledger.seal"));
-        }
-
-        let texts: BTreeMap<String, String> =
-            serde_json::from_slice(&fs::read(folder.path().join("tickets.json")).unwrap()).unwrap();
-        let tickets =
-            texts.into_iter().map(|(name, text)| Ok((name, text.parse()?))).collect::<Result<_>>()?;
-
+        let (folder, tickets) = unpack(version.commit, name)?;
         let deadline = Instant::now() + Duration::from_secs(600);
         let turn = loop {
             match TcpListener::bind((host, 7399)) {
@@ -231,6 +220,23 @@ impl Release {
     }
 }
 
+/// A fixture's files, and its tickets by name.
+fn unpack(commit: &str, name: &str) -> Result<(TempDir, BTreeMap<String, Ticket>)> {
+    let folder = TempDir::new().unwrap();
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released").join(commit).join(name);
+    let mut tar = Command::new("tar");
+    tar.args(["--no-same-owner", "-xzf"]).arg(archive).arg("-C").arg(folder.path());
+    assert!(tar.status().unwrap().success());
+    for data in fs::read_dir(folder.path()).unwrap() {
+        pass_for_the_original(&data.unwrap().path().join("ledger.seal"));
+    }
+
+    let texts: BTreeMap<String, String> =
+        serde_json::from_slice(&fs::read(folder.path().join("tickets.json")).unwrap()).unwrap();
+    let tickets = texts.into_iter().map(|(name, text)| Ok((name, text.parse()?))).collect::<Result<_>>()?;
+    Ok((folder, tickets))
+}
+
 /// A seal ends with its file's time of birth, which shows up a copy. An upgrade meets the original folder.
 fn pass_for_the_original(seal: &Path) {
     let Ok(mut bytes) = fs::read(seal) else { return };
@@ -260,7 +266,7 @@ async fn a_killed_nodes_folder_opens_whole_and_takes_changes(version: Version) -
     node.peers().await?;
     assert_eq!(
         fs::read_to_string(release.path().join("data/FORMAT")).unwrap(),
-        "grano data folder, format 5\n"
+        "grano data folder, format 6\n"
     );
     release.check_tickets().await?;
     release.check_that_revoking_reaches_descendants(&node).await?;

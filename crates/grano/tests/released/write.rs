@@ -4,6 +4,7 @@
 //! cargo run --example write_release -- crates/grano/tests/released/COMMIT
 //! ```
 
+mod neighbours;
 mod objects;
 mod sites;
 
@@ -16,6 +17,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use grano::{Bytes, Node, Peer, Ticket};
 
+use crate::neighbours::{Drawer, Paper};
 use crate::objects::{
     Clicker, Counter, Desk, Exact, Fields, Fleeting, Keyring, Note, Peephole, Tables, anything,
 };
@@ -25,7 +27,8 @@ async fn main() -> Result<()> {
     let out = PathBuf::from(std::env::args().nth(1).context("name a folder for the fixtures")?);
     fs::create_dir_all(&out)?;
     write_lone(&out.join("lone.tar.gz")).await?;
-    write_group(&out.join("group.tar.gz")).await
+    write_group(&out.join("group.tar.gz")).await?;
+    write_restored(&out.join("restored.tar.gz")).await
 }
 
 /// It has been restored once before, and is archived while it runs, which is what a kill leaves.
@@ -59,6 +62,56 @@ async fn write_group(archive: &Path) -> Result<()> {
         node.close().await;
     }
     pack(scratch.path(), archive)
+}
+
+/// Carol's paper is in Dave's drawer. It is re-shared through his tickets, and Alice has saved it through one. Their
+/// node has been restored twice since, and then Dave was rolled back to before a revocation.
+async fn write_restored(archive: &Path) -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let folder = scratch.path();
+    let restore = async |node: Node| {
+        node.backup(folder.join("backup")).await?;
+        node.shutdown().await;
+        neighbours::start_restored(folder).await
+    };
+    let node = neighbours::start(folder).await?;
+    let carol = node.peer("carol").await?;
+    carol.create("paper", Paper("plan".into())).await?;
+    let mut tickets =
+        BTreeMap::from([("left closed", carol.mint::<Paper>("paper").outright().await?.into_ticket())]);
+
+    let mut node = restore(node).await?;
+    let (alice, carol, dave) =
+        (node.peer("alice").await?, node.peer("carol").await?, node.peer("dave").await?);
+    tickets.insert("paper", carol.mint::<Paper>("paper").outright().await?.into_ticket());
+    let paper = grano::testing::give(&carol, &carol.load::<Paper>("paper").await?, &dave).await?;
+    dave.create("drawer", Drawer::default()).await?.put(&paper).await?;
+    for (parent, child) in [("dave's drawer", "re-share"), ("revoked", "re-share of revoked")] {
+        let ticket = dave.mint::<Drawer>("drawer").outright().await?.into_ticket();
+        tickets.insert(child, alice.open::<Drawer>(&ticket).paper().share().await?);
+        tickets.insert(parent, ticket);
+    }
+    let paper = alice.open::<Drawer>(&tickets["dave's drawer"]).paper().await?;
+    alice.create("drawer", Drawer::default()).await?.put(&paper).await?;
+    tickets.insert("alice's drawer", alice.mint::<Drawer>("drawer").outright().await?.into_ticket());
+    for _ in 0..2 {
+        node = restore(node).await?;
+        node.reopen_grants().await?;
+    }
+
+    let back_up =
+        async |name| node.peer(name).await?.begin_backup().await?.collect::<grano::Result<Vec<_>>>();
+    let earlier = back_up("dave").await?.concat();
+    node.peer("dave").await?.revoke(tickets["revoked"].grant_id()).await?;
+    neighbours::roll_back(&node, "dave", &earlier).await?.reopen(tickets["dave's drawer"].grant_id()).await?;
+
+    for name in ["carol", "dave"] {
+        fs::write(folder.join(name).with_extension("backup"), back_up(name).await?.concat())?;
+    }
+    node.backup(folder.join("backup")).await?;
+    fs::write(folder.join("tickets.json"), serde_json::to_string_pretty(&tickets)?)?;
+    node.shutdown().await;
+    pack(folder, archive)
 }
 
 /// Fills a node, and leaves `tickets.json` and `backup` in `folder`.

@@ -85,7 +85,7 @@ impl Tenant {
     /// The reference that a hidden grant's secret stands for.
     pub async fn reopen_saved(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
         let (key, record) = self.check_hidden(term, secret)?;
-        if record.is_closed(term.generation) {
+        if record.is_closed() {
             return Err(Error::refused(CLOSED));
         }
         let gates = self.gates_as_saved(term, &record.access(key.host)).await?;
@@ -144,7 +144,7 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
     let record = GrantRecord {
         root: Some(place.root),
         hidden: Some(Hidden { through, holder }),
-        ..GrantRecord::new(proof, object, term.generation, tenant.key, parents)
+        ..GrantRecord::new(proof, object, term.stamp(), tenant.key, parents)
     };
     let mut batch = Batch::new();
     record.put(tenant.grant_key(id), &mut batch);

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::remote::RemoteParent;
+use crate::durable::closings::Judged;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::group::Tenant;
 use crate::durable::kinds::Kind;
@@ -154,7 +155,7 @@ impl<T: Send + 'static> Listing<T> {
     }
 }
 
-pub(in crate::durable) type Stored = (GrantKey, GrantRecord);
+pub(in crate::durable) type Stored = (GrantKey, Judged);
 
 pub(super) fn read(term: &LeaderTerm, key: GrantKey) -> Result<Option<Stored>> {
     Ok(term.grant(key)?.map(|record| (key, record)))
@@ -173,7 +174,7 @@ impl Tenant {
             let (id, record) = record?;
             Ok((
                 GrantKey { host, id: records::grant_id(&id)? },
-                term.locate_parents(records::from_bytes(&record)?)?,
+                term.judge(host, records::from_bytes(&record)?)?,
             ))
         })
     }
@@ -234,6 +235,10 @@ struct Life {
 }
 
 impl Life {
+    fn of(grant: &Judged) -> Self {
+        Self { expires: grant.expiry(), closed: grant.is_closed(), remote: grant.remote_parents[..].into() }
+    }
+
     fn under(self, parent: &Self) -> Self {
         let inherited = parent.remote.iter().filter(|it| !self.remote.contains(it));
         Self {
@@ -279,7 +284,7 @@ impl Standing {
         let (GrantKey { host, id }, record) = grant;
         let parents = record.parents(host).map(|parent| parent.id);
         let parents = parents.chain(record.remote_parents.iter().map(RemoteParent::id)).collect();
-        let GrantRecord { object: ObjectName { type_name, key }, label, first_contact, .. } = record;
+        let GrantRecord { object: ObjectName { type_name, key }, label, first_contact, .. } = record.record;
         Ok(Some((GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }, remote)))
     }
 
@@ -293,7 +298,7 @@ impl Standing {
     }
 
     fn life(&mut self, (key, record): &Stored) -> Result<Option<Life>> {
-        let mut life = self.own_life(record);
+        let mut life = Life::of(record);
         for parent in record.parents(key.host) {
             let Some(parents) = self.life_of_ancestor(parent)? else { return Ok(None) };
             life = life.under(&parents);
@@ -306,14 +311,6 @@ impl Standing {
 
     fn has_expired(&self, record: &GrantRecord) -> bool {
         record.is_expired(self.tenant.services().core.date())
-    }
-
-    fn own_life(&self, record: &GrantRecord) -> Life {
-        Life {
-            expires: record.expiry(),
-            closed: record.is_closed(self.term.generation),
-            remote: record.remote_parents[..].into(),
-        }
     }
 
     /// A removed peer's records are deleted only later.
@@ -345,7 +342,7 @@ impl Standing {
                     let own = record
                         .filter(|it| is_hosted && !it.needed_instance().is_some_and(|it| self.is_lost(it)));
                     let under = |life: Life, parent| Some(life.under(self.ancestors[parent].as_ref()?));
-                    let life = own.and_then(|own| parents.iter().try_fold(self.own_life(&own), under));
+                    let life = own.and_then(|own| parents.iter().try_fold(Life::of(&own), under));
                     self.ancestors.insert(next, life);
                 }
             }

@@ -220,12 +220,12 @@ impl Request {
             first_contact: self.first_contact,
             label: self.label,
             root: place.as_ref().map(|place| place.root),
-            ..GrantRecord::new(proof, object, term.generation, tenant.key, parents)
+            ..GrantRecord::new(proof, object, term.stamp(), tenant.key, parents)
         };
         let mut batch = Batch::new();
         record.put(tenant.grant_key(id), &mut batch);
         record.index(tenant.grant_key(id), &mut batch);
-        term.note_granting(&mut batch);
+        term.note_granting(tenant.key, &mut batch)?;
         let (writer, space) = (term.clone(), tenant.space);
         services
             .finish(async move { writer.write_in_turn(space, batch).await.map(|()| drop(place)) })

@@ -8,6 +8,7 @@ use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result};
 use super::listing::{self, Standing};
 use super::parents::Parents;
 use super::remote::RemoteParent;
+use crate::durable::closings::Judged;
 use crate::durable::foundations::NOT_YET;
 use crate::durable::grant_gates::orphaned;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
@@ -122,7 +123,7 @@ impl Tenant {
         })
     }
 
-    pub(super) fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantKey, GrantRecord)> {
+    pub(super) fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantKey, Judged)> {
         let (id, proof) = secret.digest();
         let (key, date) = (self.grant_key(id), self.services().core.date());
         // Both sides are hashes, so the time that this takes tells nothing of the secret.
@@ -165,9 +166,10 @@ impl Tenant {
         if let Some(gate) = term.gate_in_use(key).filter(|gate| !self.is_outdated(term, gate)) {
             return Ok(Attempt::Done(gate));
         }
-        let date = self.services().core.date();
+        // Before the read too, or a host that is being restored could lend its new tenure to a verdict on the old.
+        let (tenure, date) = (term.tenure_of(key.host), self.services().core.date());
         let record = term.grant(key)?.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?;
-        if record.is_closed(term.generation) {
+        if record.is_closed() {
             return Err(Error::new(ErrorKind::Refused, CLOSED));
         }
         let missing: Vec<_> = record.parents(key.host).filter(|parent| !made.contains_key(parent)).collect();
@@ -184,7 +186,7 @@ impl Tenant {
             }
         }
 
-        let Some(tenure) = term.tenure_of(key.host) else {
+        let Some(tenure) = tenure else {
             return Err(if term.has_removed(&key.host)? { unknown() } else { moved() });
         };
         let remote =
@@ -202,7 +204,7 @@ impl Tenant {
             term.gates.expire_on(key.id, &gate, date, &self.services().core);
         }
         if !record.ends_descendants && self.services().kinds.may_be_facet(&record.object) {
-            term.gates.set_unindexed(key.id, Some(record.object));
+            term.gates.set_unindexed(key.id, Some(record.record.object));
         }
         Ok(Attempt::Done(gate))
     }

@@ -9,7 +9,6 @@ use super::listing::{Listing, Standing};
 use crate::durable::Durable;
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
-use crate::durable::records::{self, Closing};
 use crate::durable::term::{LeaderTerm, PAGE};
 use crate::peer::Peer;
 use crate::tickets::GrantId;
@@ -20,7 +19,7 @@ impl Peer {
     /// A ledger that is restored with no keeper to vouch for it may have missed revocations, so
     /// it closes every grant. Reopen those that you know were not revoked since the backup.
     pub async fn reopen(&self, id: GrantId) -> Result<bool> {
-        Ok(Tenant::of(self)?.reopen(&[id], false).await? > 0)
+        Ok(Tenant::of(self)?.reopen(&[id]).await? > 0)
     }
 
     /// [Reopens](Self::reopen) every grant of this peer that the latest restore closed, and returns how many.
@@ -35,11 +34,11 @@ impl Peer {
     /// It reads the records, since no listing has the hidden grants.
     async fn reopen_pages(&self, tenant: &Arc<Tenant>) -> Result<usize> {
         let term = tenant.serving().await?;
-        let (mut grants, generation) = (tenant.all_grants(&term, None, PAGE), term.generation);
+        let (mut grants, is_due) = (tenant.all_grants(&term, None, PAGE), term.lately_closed(tenant.key)?);
         let next_closed = move |standing: &mut Standing| {
             for grant in grants.by_ref() {
                 let grant = grant?;
-                if grant.1.is_closed(generation) && standing.stands(&grant)? {
+                if is_due(&grant.1) && standing.stands(&grant)? {
                     return Ok(Some((grant.0.id, Default::default())));
                 }
             }
@@ -51,7 +50,7 @@ impl Peer {
             if page.is_empty() {
                 return Ok(reopened);
             }
-            reopened += tenant.reopen(&page, true).await?;
+            reopened += tenant.reopen(&page).await?;
         }
     }
 }
@@ -59,10 +58,10 @@ impl Peer {
 impl Durable {
     pub fn are_grants_closed(&self) -> bool {
         let Some(term) = self.own.leased() else { return false };
-        let has_grants = |peer: &Peer| Tenant::find(peer).is_some_and(|tenant| tenant.may_have_grants(&term));
-        let is_untouched =
-            |closing: Option<Closing>| closing.map_or(term.generation > 0, |it| !it.has_granted);
-        term.read(records::CLOSING).is_ok_and(is_untouched) && self.own.peers().iter().any(has_grants)
+        let has_closed_grants =
+            |tenant: &Arc<Tenant>| term.has_closed(tenant.key) != Ok(false) && tenant.may_have_grants(&term);
+        term.is_undecided() == Ok(true)
+            && self.own.peers().iter().filter_map(Tenant::find).any(has_closed_grants)
     }
 }
 
@@ -76,10 +75,9 @@ impl Tenant {
     }
 
     /// Returns how many of these grants were closed.
-    async fn reopen(&self, ids: &[GrantId], latest_only: bool) -> Result<usize> {
+    async fn reopen(&self, ids: &[GrantId]) -> Result<usize> {
         let term = self.serving().await?;
         let memory = term.memory(self.space);
-        let oldest = if latest_only { term.latest_closed() } else { 0 };
         let mut reopened = 0;
         for page in ids.chunks(PAGE) {
             // Locked until the write is queued, so that it cannot undo a revocation under way.
@@ -89,17 +87,16 @@ impl Tenant {
                 for &id in page {
                     let key = self.grant_key(id);
                     let revoking = term.gate_in_use(key).is_some_and(|gate| gate.is_closed());
-                    if let Some(record) = term.read::<GrantRecord>(&key.record())?
-                        && record.generation != term.generation
-                        && record.generation >= oldest
-                        && !revoking
+                    if !revoking
+                        && term.grant(key)?.is_some_and(|grant| grant.is_closed())
+                        && let Some(record) = term.read(&key.record())?
                     {
-                        GrantRecord { generation: term.generation, ..record }.put(key, &mut batch);
+                        GrantRecord { stamp: term.stamp(), ..record }.put(key, &mut batch);
                         reopened += 1;
                     }
                 }
                 if !batch.is_empty() {
-                    term.note_granting(&mut batch);
+                    term.note_granting(self.key, &mut batch)?;
                 }
                 term.write(batch)?
             };

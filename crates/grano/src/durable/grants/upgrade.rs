@@ -21,19 +21,23 @@ pub(in crate::durable) async fn bring_up_to_date(services: &Services, term: &Arc
 
 /// Only the grants themselves show whether one was minted or reopened after an earlier release's closing.
 async fn record_old_granting(services: &Services, term: &Arc<LeaderTerm>) -> Result<()> {
-    if term.closing.is_some() || term.generation == 0 {
+    if term.generation == 0 || term.read::<()>(records::CLOSING)?.is_some() {
         return Ok(());
     }
-    let (mut grants, generation) = (grants_after(term.clone(), hosts(term)?, Vec::new()), term.generation);
-    let is_closed = move |grant: Result<(GrantKey, Vec<u8>)>| {
-        let record = grant.and_then(|(_, record)| records::from_bytes::<GrantRecord>(&record));
-        record.is_ok_and(|record| record.generation != generation)
+    let (grants, reader) = (grants_after(term.clone(), hosts(term)?, Vec::new()), term.clone());
+    let find_granter = move || {
+        for grant in grants {
+            let (GrantKey { host, .. }, record) = grant?;
+            let grant = reader.judge(host, records::from_bytes(&record)?)?;
+            if grant.hidden.is_none() && !grant.is_closed() && reader.has_closed(host)? {
+                return Ok(Some(host));
+            }
+        }
+        Ok(None)
     };
-    if services.blocking(move || Ok(grants.all(is_closed))).await? {
-        return Ok(());
-    }
+    let Some(host) = services.blocking(find_granter).await? else { return Ok(()) };
     let mut batch = Batch::new();
-    term.note_granting(&mut batch);
+    term.note_granting(host, &mut batch)?;
     term.write(batch)?.await
 }
 

@@ -17,7 +17,9 @@ use crate::durable::ledger_error;
 use crate::durable::records::{self, from_bytes, to_bytes};
 
 /// It ends in the number of the format.
-const HEADER: &[u8] = b"grano tenant\0\0\0\x05";
+const HEADER: &[u8] = b"grano tenant\0\0\0\x06";
+/// Its end has no closing.
+const HEADER_OF_5: &[u8] = b"grano tenant\0\0\0\x05";
 const PREFIX: usize = size_of::<u32>() + blake3::OUT_LEN;
 const LARGEST_PIECE: usize = 2 * grano_ledger::MAX_BATCH;
 
@@ -55,6 +57,8 @@ impl Peer {
             let mut records = records
                 .map(|it| it.map(|(key, value)| (key.into(), Some(value.into()))).map_err(ledger_error))
                 .peekable();
+            // After the snapshot, so that it is decided if any of those grants was reopened.
+            let closing = own.closing_of(tenant.key)?;
             let mut mentions = Mentions::new(tenant.space);
             mentions.look_for_neighbours(&term)?;
             let (head, offer) = (Offer::of(&tenant, &term).await?, Offer::of(&tenant, &term).await?);
@@ -64,7 +68,7 @@ impl Peer {
             let rest = std::iter::from_fn(move || match next_page(&mut records, &mut mentions) {
                 Ok(page) if page.is_empty() => offer.take().map(|offer| {
                     let neighbours = mentions.whereabouts(&tenant, &term)?;
-                    Ok(Piece::End(Box::new(Tail::new(offer, &tenant, &own, neighbours))))
+                    Ok(Piece::End(Box::new(Tail::new(offer, &tenant.secret, closing, neighbours))))
                 }),
                 page => Some(page.map(Piece::Page)),
             });
@@ -101,7 +105,7 @@ impl Reader {
         if self.unread.len() < PREFIX {
             return Ok(None);
         } else if !std::mem::replace(&mut self.has_header, true) {
-            return if self.unread.split_to(HEADER.len()) == HEADER {
+            return if [HEADER, HEADER_OF_5].contains(&&self.unread.split_to(HEADER.len())[..]) {
                 self.next_piece()
             } else {
                 Err(damaged())

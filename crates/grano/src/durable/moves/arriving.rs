@@ -17,7 +17,7 @@ use crate::durable::group::{Group, Groups, Tenant};
 use crate::durable::records::{self, Space, to_bytes};
 use crate::durable::sweep::{delete, tenants, tidy};
 use crate::durable::term::LeaderTerm;
-use crate::durable::{Durable, peers, posts, saved_refs};
+use crate::durable::{Durable, migration, peers, posts, saved_refs};
 use crate::tickets::address::Address;
 use crate::wait::until;
 
@@ -151,8 +151,7 @@ pub(in crate::durable) async fn take_tail(
     tail.offer.check_name(own, &term)?;
     tail.arrival.ledgers_generation = term.generation;
     let mut batch = Batch::new();
-    rows::trash_marks(&attempt.tenant).for_each(|mark| batch.delete(&mark));
-    batch.put(&rows::ready_key(&name), &to_bytes(&Ready { attempt, tail }));
+    Ready { attempt, tail }.put(&mut batch);
     term.moves.while_coming(attempt, || term.write_regardless(batch))?.await?;
     term.moves.give_up(attempt);
     attempt.reach(Step::ReadySaved).await;
@@ -190,7 +189,8 @@ pub(super) async fn settle_in(
     attempt: Attempt,
     tail: Tail,
 ) -> Result<Peer> {
-    let Tail { offer: Offer { name, tenant, .. }, seed, arrival, neighbours } = tail;
+    let closing = tail.closing();
+    let Tail { offer: Offer { name, tenant, .. }, seed, arrival, neighbours, .. } = tail;
     let mut batch = peers::entering(term, &name, seed)?;
     let outdated = [
         rows::ready_key(&name),
@@ -200,7 +200,7 @@ pub(super) async fn settle_in(
     ];
     rows::trash_marks(&tenant).chain(outdated).for_each(|key| batch.delete(&key));
     batch.put(&rows::arrival_key(&tenant), &to_bytes(&arrival));
-    term.note_granting(&mut batch);
+    closing.put(&tenant, &mut batch);
     for (key, away) in neighbours {
         let known = term.away(&key)?.map(|known| known.notice()).transpose()?.map(|known| known.moves);
         let is_own = term.of(Space::of(&key)).is_some() || term.has_removed(&key)?;
@@ -295,8 +295,15 @@ impl Durable {
                 return Err(Error::new(ErrorKind::Invalid, format!("node {home} {has} {name:?}, {fate}")));
             }
             let mut tail = copy.tail;
-            tail.arrival = tail.arrival.closed(&term);
-            settle_in(&own, &term, attempt, tail).await.map(|_| true)
+            // The program may have changed while the copy waited.
+            let older = tail.offer.take_older_types(&own.services)?;
+            tail.offer.check_types(&own, &term).await?;
+            tail.close(&term);
+            settle_in(&own, &term, attempt, tail).await?;
+            for (kind, versions) in older {
+                migration::take_older(&own, &term, &kind, versions).await?;
+            }
+            Ok(true)
         };
         self.services.finish(forcing).await
     }

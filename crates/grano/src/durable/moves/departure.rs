@@ -157,7 +157,12 @@ impl Departure {
                 let _none_comes_or_goes = term.moves.deciding.lock().await;
                 self.mentions.lock().whereabouts(tenant, term)?
             };
-            let tail = Tail::new(Offer::of(tenant, term).await?, tenant, own, neighbours);
+            let tail = Tail::new(
+                Offer::of(tenant, term).await?,
+                &tenant.secret,
+                own.closing_of(tenant.key)?,
+                neighbours,
+            );
             let address = self.ask(Request::Tail(attempt, Box::new(tail))).await?;
             attempt.reach(Step::ReadyHeard).await;
             Ok(Away::at(address, &tenant.secret, tenant.moves + 1))

@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use super::rows::ready_key;
 use crate::durable::group::{Group, Tenant};
 use crate::durable::kinds::Kind;
-use crate::durable::records::{self, ObjectName};
+use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::term::LeaderTerm;
 use crate::durable::versions::{Preparation, SavedType, Versions};
 use crate::durable::{Services, migration};
-use crate::tickets::address::Address;
+use crate::tickets::address::{Address, Notice};
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::durable) struct Offer {
@@ -51,6 +51,19 @@ impl Offer {
         }
         let (moves, source) = (tenant.moves + 1, tenant.services().address(term)?);
         Ok(Self { name: tenant.name.clone(), tenant: tenant.key, moves, source, types })
+    }
+
+    /// For a tenant that is in this ledger's records, and is not served.
+    pub(super) fn of_records(name: &str, last: &Notice, term: &LeaderTerm) -> Result<Self> {
+        let (tenant, mut types) = (PublicKey(last.host), Vec::new());
+        for record in term.scan(records::versions_key("")) {
+            let (type_name, versions) = record?;
+            let type_name = String::from_utf8(type_name).map_err(records::unreadable)?;
+            if term.has_any(Space::of(&tenant).object(&ObjectName::new(&type_name, "")?))? {
+                types.push((type_name, Some(records::from_bytes(&versions)?)));
+            }
+        }
+        Ok(Self { name: name.to_owned(), tenant, moves: last.moves, source: last.address.clone(), types })
     }
 
     pub(super) fn check_name(&self, group: &Group, term: &LeaderTerm) -> Result<()> {

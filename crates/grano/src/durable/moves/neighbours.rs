@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use grano_vat::{PublicKey, Result};
 
 use super::rows::{AWAY, Away};
+use crate::durable::closings::Judged;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::grants::{Parents, RemoteParent};
 use crate::durable::group::Tenant;
@@ -17,21 +18,16 @@ use crate::durable::term::{LeaderTerm, moved};
 use crate::tickets::GrantId;
 
 impl LeaderTerm {
-    /// A grant's record, with its parents where they are now.
-    pub fn grant(&self, key: GrantKey) -> Result<Option<GrantRecord>> {
+    pub fn grant(&self, key: GrantKey) -> Result<Option<Judged>> {
         let record = self.read(&key.record())?;
         // It was here when its child was read.
         if !self.is_of(key.host) && self.away(&key.host)?.is_some() {
             return Err(moved());
         }
-        record.map(|record| self.locate_parents(record)).transpose()
+        record.map(|record| self.judge(key.host, record)).transpose()
     }
 
     pub fn locate_parents(&self, mut record: GrantRecord) -> Result<GrantRecord> {
-        if !record.is_closed(self.generation) {
-            // A hidden one may be open only because it follows a parent that is about to be taken off it.
-            record.generation = self.generation;
-        }
         for (host, id) in std::mem::take(&mut record.foreign_parents) {
             match self.as_remote(GrantKey { host, id: GrantId(id) })? {
                 Some(parent) => record.remote_parents.push(parent),

@@ -76,9 +76,9 @@ impl PeerRestore {
             // Again, now that any other restore of it would hear of this one.
             let moves = ask_fleet(&groups, &tail.offer).await?;
             let older = tail.offer.take_older_types(&own.services)?;
-            tail.arrival = tail.arrival.closed(term);
             (tail.arrival.moves, tail.arrival.ledgers_generation) =
                 (tail.offer.moves.max(moves + 1), term.generation);
+            tail.close(term);
             let peer = {
                 let _locks =
                     (own.names.lock(tail.offer.name.clone()).await, term.moves.deciding.lock().await);

@@ -1,5 +1,5 @@
 //! A restored ledger may hold tenants that have moved since. So it asks every ledger of the fleet how many moves each
-//! of them has made, and gives up those whose last move was to another ledger. It asks the same about those that it has
+//! of them has made, and sets aside those whose last move was to another ledger. It asks the same about those that it has
 //! removed, since they may have been restored from their own backups.
 
 use std::collections::{BTreeSet, HashMap};
@@ -12,7 +12,8 @@ use grano_vat::{PublicKey, Result, SecretKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::rows::{Arrival, Away, arrival_key};
+use super::Offer;
+use super::rows::{Arrival, Away, Ready, Tail, arrival_key};
 use crate::durable::fleet::requests::Request;
 use crate::durable::group::{Group, Groups};
 use crate::durable::records;
@@ -80,19 +81,24 @@ pub(in crate::durable) async fn call_the_roll(
     for (name, secret) in &tenants {
         let key = secret.public();
         let arrival = term.arrival(&key)?;
-        let Some(Notice { moves, address, .. }) = latest.remove(&key).filter(|it| it.moves > arrival.moves)
-        else {
-            continue;
-        };
-        if address.nodes[0].key == group.home {
+        let Some(last) = latest.remove(&key).filter(|it| it.moves > arrival.moves) else { continue };
+        let mut batch = Batch::new();
+        if last.address.nodes[0].key == group.home {
             // It has come back since, so these records are all that is left of it.
-            let mut batch = Batch::new();
-            batch.put(&arrival_key(&key), &records::to_bytes(&Arrival { moves, ..arrival }));
-            term.write(batch)?.await?;
+            batch.put(&arrival_key(&key), &records::to_bytes(&Arrival { moves: last.moves, ..arrival }));
         } else {
-            tracing::warn!(peer = name, to = %address.nodes[0].key, "a restored peer has moved since, so it is dropped here");
-            term.write(Away::at(address, secret, moves).leaving(name, &key))?.await?;
+            tracing::warn!(
+                peer = name, to = %last.address.nodes[0].key,
+                "a restored peer has moved since. Its copy here is dropped once that node says that it has the peer. \
+                 If that node has lost it, run `grano tenant force` (`Node::force_arrival`)"
+            );
+            let offer = Offer::of_records(name, &last, term)?;
+            let mut tail = Tail::new(offer, secret, term.closing_of(key)?, Vec::new());
+            tail.arrival.ledgers_generation = term.generation;
+            batch = Away::at(last.address.clone(), secret, last.moves).leaving(name, &key);
+            Ready::set_aside(tail, &last).put(&mut batch);
         }
+        term.write(batch)?.await?;
     }
     for key in &removed {
         let arrival = term.arrival(key)?;
@@ -105,8 +111,10 @@ pub(in crate::durable) async fn call_the_roll(
         }
     }
     for copy in copies {
-        if latest.get(&copy.attempt.tenant).is_some_and(|notice| notice.moves > copy.tail.arrival.moves) {
-            term.write(copy.dropping())?.await?;
+        if let Some(last) = latest.get(&copy.attempt.tenant).filter(|it| it.moves > copy.tail.arrival.moves) {
+            let mut batch = Batch::new();
+            Ready::set_aside(copy.tail, last).put(&mut batch);
+            term.write(batch)?.await?;
         }
     }
     let mut batch = Batch::new();

@@ -16,8 +16,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{Attempt, Offer};
+use crate::durable::closings::Closing;
+use crate::durable::grant_record::absent_in_old_records;
 use crate::durable::grants::Signet;
-use crate::durable::group::{Group, Tenant};
+use crate::durable::group::Group;
 use crate::durable::loans::longest_loan;
 use crate::durable::records::{self, from_bytes, to_bytes};
 use crate::durable::term::LeaderTerm;
@@ -36,7 +38,7 @@ pub(in crate::durable) struct Arrival {
     /// That of its open grants when it came, and the ledger's at that time.
     pub generation: u64,
     pub ledgers_generation: u64,
-    /// See [`LeaderTerm::latest_closed`].
+    /// Up to format 5: the first of the generations whose grants its latest restore had closed.
     pub latest_closed: u64,
     /// Present while other nodes may hold gates that it lent from there, over links with this lease.
     pub lent: Option<Duration>,
@@ -45,10 +47,9 @@ pub(in crate::durable) struct Arrival {
 }
 
 impl Arrival {
-    /// For records that may be out of date: closes every grant.
-    pub(super) fn closed(self, term: &LeaderTerm) -> Self {
-        let lent = Some(term.longest_lease(&term.core));
-        Self { generation: self.generation + 1, latest_closed: self.generation, lent, ..self }
+    /// For a tenant that has brought no record of its closing.
+    pub fn unrecorded_closing(&self) -> Closing {
+        Closing::unrecorded(self.generation, self.latest_closed)
     }
 
     /// Each restore of the ledger raises the tenant's generation with its own.
@@ -103,18 +104,31 @@ pub(in crate::durable) struct Tail {
     pub(super) seed: [u8; 32],
     pub(super) arrival: Arrival,
     pub(super) neighbours: Vec<(PublicKey, Away)>,
+    #[serde(deserialize_with = "absent_in_old_records")]
+    closing: Option<Closing>,
 }
 
 impl Tail {
     pub(super) fn new(
         offer: Offer,
-        tenant: &Tenant,
-        own: &LeaderTerm,
+        tenant: &SecretKey,
+        closing: Closing,
         neighbours: Vec<(PublicKey, Away)>,
     ) -> Self {
-        let (moves, generation, latest_closed) = (offer.moves, own.generation, own.latest_closed());
-        let arrival = Arrival { moves, generation, latest_closed, ..Arrival::default() };
-        Self { offer, seed: tenant.secret.seed(), arrival, neighbours }
+        let arrival = Arrival { moves: offer.moves, generation: closing.generation, ..Arrival::default() };
+        Self { offer, seed: tenant.seed(), arrival, neighbours, closing: Some(closing) }
+    }
+
+    pub(super) fn closing(&self) -> Closing {
+        self.closing.unwrap_or(self.arrival.unrecorded_closing())
+    }
+
+    /// For a copy in this ledger that may be out of date: closes every grant.
+    pub(super) fn close(&mut self, term: &LeaderTerm) {
+        let closing = self.closing().until(self.arrival.generation_at(term.generation)).next();
+        let (ledgers_generation, lent) = (term.generation, Some(term.longest_lease(&term.core)));
+        self.arrival = Arrival { generation: closing.generation, ledgers_generation, lent, ..self.arrival };
+        self.closing = Some(closing);
     }
 }
 
@@ -125,6 +139,20 @@ pub(super) struct Ready {
 }
 
 impl Ready {
+    /// A restored copy of a tenant that has moved on since. It waits as if it were moving back from its last home, so
+    /// only the word of that home drops it.
+    pub fn set_aside(mut tail: Tail, last: &Notice) -> Self {
+        (tail.offer.source, tail.offer.moves) = (last.address.clone(), last.moves + 1);
+        tail.arrival.moves = tail.offer.moves;
+        Self { attempt: Attempt { tenant: tail.offer.tenant, id: rand::random() }, tail }
+    }
+
+    /// Saves it, and keeps its records from being swept.
+    pub fn put(&self, batch: &mut Batch) {
+        trash_marks(&self.attempt.tenant).for_each(|mark| batch.delete(&mark));
+        batch.put(&ready_key(&self.tail.offer.name), &to_bytes(self));
+    }
+
     /// The write that drops this copy.
     pub fn dropping(&self) -> Batch {
         let mut batch = discarding(&self.attempt.tenant);

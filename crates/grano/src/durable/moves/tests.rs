@@ -285,6 +285,33 @@ async fn a_restored_ledger_gives_up_a_tenant_that_has_moved_on_and_waits_to_hear
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_copy_is_kept_for_a_force_if_its_last_home_has_lost_the_tenant() -> Result<()> {
+    for holder in [SOURCE, DESTINATION] {
+        let (it, other) = (Scene::new().await?, 1 - holder);
+        it.write(7).await?;
+        it.settled_home().await;
+        try_join_all([SOURCE, 2].map(|index| it.back_up(index))).await?;
+        let (halt, moving) = it.move_until(ReadyHeard).await?;
+        it.back_up(DESTINATION).await?;
+        drop(halt);
+        moving.await.unwrap()?;
+        if other == SOURCE {
+            it.send(DESTINATION, SOURCE).await?;
+        }
+        it.send(other, 2).await?;
+        it.restore(2).await?;
+        it.restore(holder).await?;
+
+        let node = it.node(holder);
+        assert!(node.peers().await?.is_empty() && it.node(2).peers().await?.is_empty());
+        assert!(node.force_arrival("carol").await?);
+        assert_eq!(node.reopen_grants().await?, 1);
+        assert_eq!((it.settled_home().await, it.lines().await?), (holder, vec![7]));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_word_from_before_a_restore_makes_no_second_home() -> Result<()> {
     let it = Scene::new().await?;
     it.back_up(SOURCE).await?;
@@ -372,6 +399,23 @@ async fn a_restored_tenant_reopens_a_grant_that_was_in_use_when_it_was_removed()
     assert_eq!(it.lines().await?, [7]);
     held.write(8).await.unwrap_err();
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvage_counts_a_tenants_rollback_as_no_restore_of_its_ledger() -> Result<()> {
+    let it = Scene::new().await?;
+    it.settled_home().await;
+    let home = it.node(SOURCE);
+    let backup = home.peer("carol").await?.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
+    assert!(home.remove_peer("carol").await?);
+    home.restore_peer().append(&backup).await?.finish().await?.reopen_all().await?;
+    let term = home.durable().own.serving().await?;
+    term.write(crate::durable::salvage::settle_ranges(&term, Vec::new()).await?)?.await?;
+    drop((home, term));
+    it.back_up(SOURCE).await?;
+    it.restore(SOURCE).await?;
+    assert_eq!(it.node(SOURCE).reopen_grants().await?, 1);
+    it.write(7).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
