@@ -23,6 +23,7 @@ mod cases {
     pub mod listener_hears_late;
     pub mod move_hides_own_ancestors;
     pub mod move_loses_forward;
+    pub mod move_refuses_bystander;
     pub mod old_forward_lands_late;
     pub mod outages_break_quiet_link;
     pub mod parked_forward_holds_everybody;
@@ -30,7 +31,6 @@ mod cases {
     pub mod ready_never_wakes;
     pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
-    pub mod rename_ties_entry_to_mover;
     pub mod resuming_ends_behind_facet;
     pub mod revoked_looks_broken;
     pub mod save_across_takeover;
@@ -66,6 +66,7 @@ fn main() -> Fallible<()> {
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "move_hides_own_ancestors" => finish(virtual_time()?, move_hides_own_ancestors::run()),
         "move_loses_forward" => finish(virtual_time()?, move_loses_forward::run()),
+        "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_forward_lands_late" => finish(virtual_time()?, old_forward_lands_late::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "parked_forward_holds_everybody" => finish(virtual_time()?, parked_forward_holds_everybody::run()),
@@ -73,7 +74,6 @@ fn main() -> Fallible<()> {
         "ready_never_wakes" => finish(real_time()?, ready_never_wakes::run()),
         "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
-        "rename_ties_entry_to_mover" => finish(virtual_time()?, rename_ties_entry_to_mover::run()),
         "resuming_ends_behind_facet" => finish(virtual_time()?, resuming_ends_behind_facet::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "save_across_takeover" => finish(virtual_time()?, save_across_takeover::run()),

@@ -43,12 +43,7 @@ impl Page {
 
     /// The entry outlasts the caller's access to this page.
     pub async fn put(this: &This<Self>, name: String, item: Ref<Page>) -> Result<()> {
-        Self::lend(this, name, Ref::outright(&item)).await
-    }
-
-    /// The entry ends with the caller's access to this page.
-    pub async fn lend(this: &This<Self>, name: String, item: Ref<Page>) -> Result<()> {
-        let item = Ref::save(&item).await?;
+        let item = Ref::save(&Ref::outright(&item)).await?;
         this.update(|page| _ = page.entries.insert(name, item)).await
     }
 
