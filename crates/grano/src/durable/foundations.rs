@@ -36,6 +36,12 @@ impl Facets {
         gates
     }
 
+    /// Whether a facet in memory stands on that object.
+    pub fn has(&self, saved: &ObjectName, facet: &Cap) -> bool {
+        let is_its = |gate: &Weak<Gate>| facet.gates().iter().any(|its| Arc::as_ptr(its) == gate.as_ptr());
+        self.0.lock().get(saved).is_some_and(|gates| gates.iter().any(is_its))
+    }
+
     /// Forgets the gates that have been freed.
     pub fn sweep(&self) {
         let mut all = self.0.lock();
@@ -91,19 +97,21 @@ impl Footing {
         Error::new(error.kind(), parts.join("; "))
     }
 
-    /// Records the foundations whose deletion would not find this facet by its key.
+    /// Records its foundations in the index of facets.
     ///
     /// The write is not awaited. Whatever is minted through the facet comes later in the ledger.
     pub fn record(self, term: &LeaderTerm, space: Space, facet: &ObjectName) -> Result<()> {
-        let mut batch = Batch::new();
-        for (_, saved) in self.on.iter().filter(|(its, saved)| *its == space && !facet.is_named_after(saved))
-        {
+        let (mut batch, mut is_needed) = (Batch::new(), false);
+        for (_, saved) in self.on.iter().filter(|(its, _)| *its == space) {
             let entry = space.facet(saved, facet);
             if term.read::<()>(&entry)?.is_none() {
                 batch.put(&entry, &[]);
+                // Otherwise it is found by its key too, and the entry only spares a list of holders its restore.
+                is_needed |= !facet.is_named_after(saved);
             }
         }
-        if batch.is_empty() { Ok(()) } else { term.write(batch).map(drop) }
+        let written = if batch.is_empty() { Ok(()) } else { term.write(batch).map(drop) };
+        if is_needed { written } else { Ok(()) }
     }
 }
 

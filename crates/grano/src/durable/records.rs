@@ -201,7 +201,7 @@ impl Space {
 
     /// The prefix of a saved object's entries in the index of facets.
     pub fn facets_of(&self, saved: &ObjectName) -> Vec<u8> {
-        [self.all(), b"s", saved.type_name.as_bytes(), b"\0", saved.key.as_bytes(), &[END_OF_KEY]].concat()
+        [&self.facets(), saved.type_name.as_bytes(), b"\0", saved.key.as_bytes(), &[END_OF_KEY]].concat()
     }
 
     pub fn facet(&self, saved: &ObjectName, facet: &ObjectName) -> Vec<u8> {
@@ -267,6 +267,13 @@ pub(super) fn grant_id(suffix: &[u8]) -> Result<GrantId> {
 /// Reads back the rest of an object's key from what follows [`Space::grants_of_keys_from`].
 pub(super) fn indexed_key(suffix: &[u8]) -> Result<&str> {
     str::from_utf8(suffix.split(|&byte| byte == END_OF_KEY).next().unwrap_or_default()).map_err(unreadable)
+}
+
+/// Reads back a saved object and its facet from what follows [`Space::facets`].
+pub(super) fn indexed_facet(suffix: &[u8]) -> Result<(ObjectName, ObjectName)> {
+    let mut names = suffix.split(|&byte| byte == END_OF_KEY);
+    let mut next = || ObjectName::from_key(names.next().unwrap_or_default());
+    Ok((next()?, next()?))
 }
 
 #[derive(Serialize, Deserialize)]

@@ -219,3 +219,52 @@ async fn so_it_is_for_tenants_of_one_ledger() -> Result<()> {
     assert!(guest.unshare(guest.share("somebody").await?.grant_id()).await?);
     Ok(())
 }
+
+/// Its key is `GUEST@MEMO`, or a binder's.
+#[derive(Trace)]
+struct Role(Ref<Any>);
+
+#[grano::object]
+impl Role {}
+
+async fn host_of_roles() -> Result<(Node, Peer)> {
+    let role = |peer: Peer, key: String| async move {
+        Result::<_>::Ok(Role(match key.split_once('@') {
+            Some(("faulty", _)) => return Err(grano::Error::failed("as asked")),
+            Some((_, memo)) => peer.load::<Memo>(memo).await?.cast(),
+            None => peer.load::<Binder>(&key).await?.cast(),
+        }))
+    };
+    let node =
+        Node::builder().temporary().saved::<Memo>().saved::<Binder>().restore_with(role).start().await?;
+    let carol = node.peer("carol").await?;
+    carol.create("it", Memo).await?;
+    Ok((node, carol))
+}
+
+#[tokio::test]
+async fn a_facets_ticket_is_listed_before_it_is_opened() -> Result<()> {
+    let (_node, carol) = host_of_roles().await?;
+    carol.create("other", Memo).await?;
+    for key in ["bob@it", "erin@other", "frank@none"] {
+        carol.mint::<Role>(key).label(key).outright().await?;
+    }
+    for _ in 0..2 {
+        assert_eq!(holders(&carol).await?, ["bob@it"]);
+    }
+    // Nobody can tell where this one leads.
+    let unknown = carol.mint::<Role>("faulty@it").outright().await?;
+    assert!(holders(&carol).await.unwrap_err().message().contains("faulty@it"));
+    carol.revoke(unknown.id()).await?;
+    assert_eq!(holders(&carol).await?, ["bob@it"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_namesakes_facet_is_not_listed() -> Result<()> {
+    let (_node, carol) = host_of_roles().await?;
+    carol.create("it", Binder::default()).await?;
+    carol.mint::<Role>("it").outright().await?;
+    assert_eq!((holders(&carol).await?.len(), carol.holders::<Binder>("it").await?.len()), (0, 1));
+    Ok(())
+}

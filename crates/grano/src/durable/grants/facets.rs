@@ -15,7 +15,7 @@ use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::term::LeaderTerm;
 
 /// How many facets are tried at once. Each may wait seconds for a method of its last instance.
-const AT_ONCE: usize = 64;
+pub(super) const AT_ONCE: usize = 64;
 
 pub(in crate::durable) fn deleted() -> Error {
     Error::new(ErrorKind::Revoked, "the object was deleted by its host")

@@ -49,8 +49,7 @@ impl Peer {
     pub async fn holders<T: Interface + ?Sized>(&self, key: &str) -> Result<Vec<Holder>> {
         let tenant = Tenant::of(self)?;
         let (term, object) = (tenant.serving().await?, tenant.services().kinds.name::<T>(key)?);
-        let (finder, reader) = (tenant.clone(), term.clone());
-        let names = tenant.services().blocking(move || finder.with_facets(&reader, [object])).await?;
+        let names = tenant.with_facets(&term, [object].into()).await?;
         let own = tenant.holders_of(&term, names, usize::MAX).await?;
 
         let (core, mut list) = (&tenant.services().core, List::default());
@@ -117,12 +116,17 @@ impl Tenant {
     ) -> Result<Option<Vec<Finding>>> {
         term.read::<()>(&self.space.saved_ref(&id))?.ok_or_else(unknown)?;
         let users = term.scan(self.space.uses_of(&id)).map(|entry| ObjectName::from_key(&entry?.0));
-        let (tenant, reader, users) = (self.clone(), term.clone(), users.take(MAX_ENTRIES + 1));
-        let finding = move || tenant.with_facets(&reader, users.collect::<Result<Vec<_>>>()?);
-        let names = self.services().blocking(finding).await?;
-        if names.len() > MAX_ENTRIES || !names.iter().all(|name| self.services().kinds.shows_holders(name)) {
+        let users = users.take(MAX_ENTRIES + 1);
+        let users = self.services().blocking(move || users.collect()).await?;
+        let may_show = |names: &BTreeSet<ObjectName>| {
+            names.len() <= MAX_ENTRIES && names.iter().all(|name| self.services().kinds.shows_holders(name))
+        };
+        if !may_show(&users) {
             return Ok(None);
         }
+        let Some(names) = Some(self.with_facets(term, users).await?).filter(may_show) else {
+            return Ok(None);
+        };
         Ok(Some(self.holders_of(term, names, MAX_ENTRIES + 1).await?).filter(|it| it.len() <= MAX_ENTRIES))
     }
 
@@ -144,18 +148,5 @@ impl Tenant {
             grants.find_map(|grant| grant.and_then(&mut if_standing).transpose()).transpose()
         };
         Listing::new(self.clone(), term.clone(), next).page(limit).await
-    }
-
-    fn with_facets(
-        &self,
-        term: &LeaderTerm,
-        objects: impl IntoIterator<Item = ObjectName>,
-    ) -> Result<BTreeSet<ObjectName>> {
-        let mut names = BTreeSet::new();
-        for object in objects {
-            let facets = self.facets_with_grants(term, &object)?.into_iter();
-            names.extend(facets.filter(|it| self.services().kinds.may_be_facet(it)).chain([object]));
-        }
-        Ok(names)
     }
 }

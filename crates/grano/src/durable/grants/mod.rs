@@ -18,6 +18,7 @@ mod quota;
 mod remote;
 mod reopen;
 mod revoke;
+mod survey;
 mod tree;
 mod upgrade;
 
