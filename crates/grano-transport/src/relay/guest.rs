@@ -65,6 +65,12 @@ impl Guest {
         self.passes.iter().find(|(pass, _)| pass.gates.failure(now).is_none()).map(|(pass, _)| pass.limits)
     }
 
+    /// Nor does a ticket carry a datagram while its ledger lacks its lease, since a keeper may have revoked it.
+    pub fn limits_to_carry(&self, now: Time) -> Option<Limits> {
+        let stands = |gates: &Gates| !gates.awaits_lease(now) && gates.failure(now).is_none();
+        self.passes.iter().find(|(pass, _)| stands(&pass.gates)).map(|(pass, _)| pass.limits)
+    }
+
     /// Counts a datagram against the quota, and returns how long it must wait. One that would wait too long is refused.
     pub fn charge(
         &mut self,

@@ -216,7 +216,7 @@ impl Switchboard {
         envelope: &mut [u8],
     ) -> Option<()> {
         let (path, now) = (self.paths.get_mut(&label)?, context.now);
-        self.guests.get(&path.guest)?.limits(now)?;
+        self.guests.get(&path.guest)?.limits_to_carry(now)?;
         relabel(envelope, path.guest);
         let is_sent = path.send(context.socket, envelope);
         is_sent.then_some(()).or_else(|| path.probe(context.socket, context.identity, envelope))
@@ -226,7 +226,7 @@ impl Switchboard {
         let (Trip { from, guest: name, path: label, .. }, now) = (trip, context.now);
         let guest = self.guests.get_mut(&name)?;
         guest.address = (context.address_of)(guest.link).or(guest.address);
-        let limits = guest.limits(now)?;
+        let limits = guest.limits_to_carry(now)?;
         let Some(to) = guest.address else {
             turn_away(context.socket, from, &envelope[ENVELOPE..]);
             return None;

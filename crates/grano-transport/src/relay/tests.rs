@@ -1,6 +1,6 @@
 use std::sync::Weak;
 
-use grano_vat::{Gates, SecretKey};
+use grano_vat::{Gate, GateSpec, Gates, SecretKey, Tenure};
 
 use super::*;
 use crate::tests::nodes::Nodes;
@@ -42,8 +42,12 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(limits: &str) -> Self {
+        Self::behind(Gates::default(), limits)
+    }
+
+    fn behind(gates: Gates, limits: &str) -> Self {
         let (mut board, guest, now) = (Switchboard::new([0; 32]), key(GUEST).public(), Time(1));
-        let (limits, gates) = (limits.parse().unwrap(), Gates::default());
+        let limits = limits.parse().unwrap();
         let pass = Pass { ticket: "ticket".into(), limits, gates, host: Weak::new() };
         board.attach(now, guest, some_link(), pass).unwrap();
         Self { board, identity: Identity::new(&key(0)), guest, now }
@@ -249,4 +253,24 @@ fn mistyped_quotas_are_refused() {
     ] {
         assert!(bad.parse::<Limits>().is_err(), "{bad}");
     }
+}
+
+#[test]
+fn nothing_is_forwarded_while_a_keeper_may_have_revoked_the_ticket() {
+    let (tenure, lease) = (Tenure::new(), Duration::from_secs(2));
+    tenure.extend(Time(1) + lease);
+    let gate = Gate::new(GateSpec { tenure: Some(tenure.clone()), ..GateSpec::default() });
+    let mut rig = Rig::behind(Gates::default().with(&gate).unwrap(), "default");
+    let label = rig.connect(at(2, 1)).unwrap();
+    let each_way = |rig: &mut Rig| {
+        (
+            rig.send(at(2, 1), Label::of_guest(rig.guest), FULL).to(at(GUEST, 1)).len(),
+            rig.flood(label, at(2, 1)),
+        )
+    };
+    assert_eq!(each_way(&mut rig), (1, 100));
+    rig.wait(2000);
+    assert_eq!(each_way(&mut rig), (0, 0));
+    tenure.extend(rig.now + lease);
+    assert_eq!(each_way(&mut rig), (1, 100));
 }
