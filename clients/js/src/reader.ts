@@ -1,5 +1,5 @@
 // Reads MessagePack, exactly.
-import { BIG_INTEGER, Extension, MAX_DEPTH, REFERENCE } from './values.js';
+import { BIG_INTEGER, Extension, MAX_DEPTH, REFERENCE, SOME } from './values.js';
 
 const utf8 = new TextDecoder('utf-8', { fatal: true, ignoreBOM: true });
 /** One byte can stand for a list or a map, which takes much more once it is read. */
@@ -41,14 +41,14 @@ class Reader {
     if (marker === 0xc1) throw new RangeError('it is not MessagePack');
     if (marker <= 0xc3) return marker === 0xc3;
     if (marker <= 0xc6) return this.#bytes(this.#unsigned(1 << (marker - 0xc4)));
-    if (marker <= 0xc9) return this.#extension(this.#unsigned(1 << (marker - 0xc7)));
+    const length = this.#extensionLength(marker);
+    if (length !== undefined) return this.#extension(length);
     if (marker === 0xca) return this.#view(4).getFloat32(0);
     if (marker === 0xcb) return this.#view(8).getFloat64(0);
     if (marker <= 0xce) return this.#unsigned(1 << (marker - 0xcc));
     if (marker === 0xcf) return narrow(this.#view(8).getBigUint64(0));
     if (marker <= 0xd2) return this.#signed(1 << (marker - 0xd0));
     if (marker === 0xd3) return narrow(this.#view(8).getBigInt64(0));
-    if (marker <= 0xd8) return this.#extension(1 << (marker - 0xd4));
     if (marker <= 0xdb) return this.#text(this.#unsigned(1 << (marker - 0xd9)));
     if (marker <= 0xdd) return this.#list(this.#unsigned(2 << (marker - 0xdc)), depth);
     if (marker <= 0xdf) return this.#map(this.#unsigned(2 << (marker - 0xde)), depth);
@@ -80,10 +80,26 @@ class Reader {
       const hex = Array.from(this.#take(length), (byte) => byte.toString(16).padStart(2, '0')).join('');
       return narrow(BigInt.asIntN(length * 8, BigInt(`0x0${hex}`)));
     }
+    if (type === SOME) new Reader(this.bytes.subarray(this.#at, this.#at + length)).#checkSome();
     if (type !== REFERENCE) return new Extension(type, this.#bytes(length));
     const reference = length === 4 && this.references?.[this.#unsigned(4)];
     if (!reference) throw new RangeError('it names a reference that was not sent');
     return reference;
+  }
+
+  #extensionLength(marker: number): number | undefined {
+    if (marker >= 0xc7 && marker <= 0xc9) return this.#unsigned(1 << (marker - 0xc7));
+    return marker >= 0xd4 && marker <= 0xd8 ? 1 << (marker - 0xd4) : undefined;
+  }
+
+  /** The program may pass it on unopened, beside references of its own. */
+  #checkSome(): void {
+    for (;;) {
+      const marker = this.#unsigned(1);
+      if (marker === 0xc0 && this.#at === this.bytes.length) return;
+      if (this.#extensionLength(marker) !== this.bytes.length - this.#at - 1 || this.#signed(1) !== SOME)
+        throw new RangeError('an extension of type 6 may hold only nil, or another of its type');
+    }
   }
 
   #text(length: number): string {

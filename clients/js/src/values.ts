@@ -10,4 +10,7 @@ export class Extension {
 export const REFERENCE = 0;
 export const BIG_INTEGER = 2;
 
+/** It holds nil, or another of its type. */
+export const SOME = 6;
+
 export const MAX_DEPTH = 128;

@@ -108,6 +108,8 @@ class Writer {
   }
 
   #extension(type: number, bytes: Uint8Array): void {
+    if (type !== (type << 24) >> 24 || !(bytes instanceof Uint8Array))
+      throw new Invalid('an Extension takes a type from -128 to 127, and a Uint8Array');
     this.#sized(0xc7, bytes.length);
     this.#begin(type, 0);
     this.#append(bytes);

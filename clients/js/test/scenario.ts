@@ -50,7 +50,7 @@ function show(value: unknown): string {
   return `${value.constructor.name}(${entries.map(([key, item]) => `${show(key)}: ${show(item)}`)})`;
 }
 
-function same(actual: unknown, expected: unknown): void {
+export function same(actual: unknown, expected: unknown): void {
   if (show(actual) !== show(expected))
     throw new Error(`got ${show(actual).slice(0, 500)}, not ${show(expected).slice(0, 500)}`);
 }
@@ -64,7 +64,7 @@ export async function fails(reply: Promise<unknown>, kind: new () => Error, word
     throw new Error(`got ${ending}, not ${kind.name}: ${words}`);
 }
 
-function latch<T = void>(): [Promise<T>, (value: T) => void] {
+export function latch<T = void>(): [Promise<T>, (value: T) => void] {
   let open = (_: T) => {};
   return [
     new Promise<T>((resolve) => {
@@ -74,7 +74,7 @@ function latch<T = void>(): [Promise<T>, (value: T) => void] {
   ];
 }
 
-const upTo = (length: number) => Array.from({ length }, (_, index) => index);
+export const upTo = (length: number) => Array.from({ length }, (_, index) => index);
 
 class Folder {
   read(): number[] {

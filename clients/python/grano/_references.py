@@ -18,6 +18,8 @@ T_co = TypeVar("T_co", covariant=True)
 
 _REFERENCE = 0
 _BIG_INTEGER = 2
+_SOME = 6
+_MAX_DEPTH = 128
 
 
 class Ref:
@@ -248,13 +250,29 @@ def from_body(engine: Engine, body: Body) -> Any:
 
     def extension(code: int, data: bytes) -> object:
         if code == _REFERENCE:
+            if len(data) != 4:
+                raise ValueError("it names a reference that was not sent")
             return references[int.from_bytes(data)]
+        if code == _SOME:
+            _check_some(data)
         return int.from_bytes(data, signed=True) if code == _BIG_INTEGER else msgpack.ExtType(code, data)
 
     try:
         return msgpack.unpackb(body[0], ext_hook=extension, object_pairs_hook=_to_dict, strict_map_key=False)
     except (IndexError, RecursionError, TypeError, ValueError) as error:
         raise Invalid(f"the value cannot be read: {error!r}") from error
+
+
+def _check_some(inner: bytes) -> None:
+    """The program may pass it on unopened, beside references of its own."""
+    for _ in range(_MAX_DEPTH):
+        value = msgpack.unpackb(inner, max_array_len=0, max_map_len=0)
+        if value is None:
+            return
+        if not isinstance(value, msgpack.ExtType) or value.code != _SOME:
+            break
+        inner = value.data
+    raise ValueError("an extension of type 6 may hold only nil, or another of its type")
 
 
 def _to_dict(pairs: list[tuple[object, object]]) -> dict[object, object]:

@@ -80,6 +80,7 @@ impl Tables {
 
     /// Ends `payload` with a body from the binding.
     pub fn append(&self, mut payload: Payload, (bytes, ids): Body) -> Result<Payload> {
+        grano::internals::check_references(&bytes, ids.len())?;
         payload.bytes.extend_from_slice(&bytes);
         payload.caps = ids.into_iter().map(|id| self.cap(id)).collect::<Result<_>>()?;
         Ok(payload)

@@ -2,6 +2,7 @@
 
 mod by_serde;
 mod calls;
+mod extensions;
 mod forms;
 mod narrowing;
 mod released;

@@ -204,6 +204,17 @@ impl<'a> Head<'a> {
     }
 }
 
+/// What a [`SOME`] holds, which is one nil or one more of itself.
+///
+/// Clients pass it on unopened, so a reference in there would name one in the message of whoever did that.
+pub fn inside_some(inner: &[u8]) -> Result<Head<'_>, Fault> {
+    let mut rest = inner;
+    match Head::take(&mut rest) {
+        Some(head @ (Head::Nil | Head::Extension(SOME, _))) if rest.is_empty() => Ok(head),
+        _ => Err(Fault::new("an extension of type 6 may hold only nil, or another of its type")),
+    }
+}
+
 /// The number in a [`BIG_INTEGER`], if it fits.
 pub fn big_integer<T: TryFrom<u128> + TryFrom<i128>>(digits: &[u8]) -> Option<T> {
     let sign = if *digits.first()? >= 0x80 { 0xff } else { 0 };

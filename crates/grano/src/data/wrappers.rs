@@ -125,7 +125,7 @@ impl<'de, T: Read<'de>> Read<'de> for Option<T> {
                 Ok(None)
             }
             _ => match from.some() {
-                Some(inner) => from.at(inner, T::read).map(Some),
+                Some(inner) => head::inside_some(inner).and_then(|_| from.at(inner, T::read)).map(Some),
                 None => T::read(from).map(Some),
             },
         }

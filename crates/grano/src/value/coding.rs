@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use num_bigint::BigInt;
 
-use crate::data::head::{BIG_INTEGER, ERROR, Head, REFERENCE, SOME, STURDY, SYMBOL, TAG};
+use crate::data::head::{BIG_INTEGER, ERROR, Head, REFERENCE, SOME, STURDY, SYMBOL, TAG, inside_some};
 use crate::data::shape::{ANY, Shape};
 use crate::data::{Data, Fault, Read, Reader, Result, Writer};
 use crate::{Ref, Sturdy, Trace, Tracer, Value};
@@ -69,10 +69,10 @@ impl<'de> Read<'de> for Value {
             }
             Head::Map(_) => Self::Map(again(from, start, Reader::entries)?.0),
             Head::Extension(REFERENCE, _) => Self::Ref(again(from, start, Ref::read)?),
-            Head::Extension(SOME, inner) => match from.at(inner, |from| from.within(1, Box::read))? {
-                inner if matches!(*inner, Self::Null | Self::Some(_)) => Self::Some(inner),
-                inner => *inner,
-            },
+            Head::Extension(SOME, inner) => {
+                inside_some(inner)?;
+                Self::Some(from.at(inner, |from| from.within(1, Box::read))?)
+            }
             Head::Extension(SYMBOL, name) => Self::Symbol(text(name)?),
             Head::Extension(BIG_INTEGER, digits) => Self::int(BigInt::from_signed_bytes_be(digits)),
             Head::Extension(ERROR, why) => Self::Error(text(why)?),

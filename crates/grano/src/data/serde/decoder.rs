@@ -6,7 +6,7 @@ use serde::de::value::SeqDeserializer;
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Visitor};
 
 use super::{MAX_WRAPPERS, is_too_wide};
-use crate::data::head::{BIG_INTEGER, Head, SOME, big_integer};
+use crate::data::head::{BIG_INTEGER, Head, SOME, big_integer, inside_some};
 use crate::data::{Fault, Mode, Reader, Result};
 
 /// Reads one value.
@@ -84,6 +84,7 @@ impl<'de> Deserializer<'de> for Decoder<'_, 'de> {
             head @ Head::List(_) => self.items(head, |items| visitor.visit_seq(items)),
             head @ Head::Map(_) => self.items(head, |pairs| visitor.visit_map(pairs)),
             Head::Extension(SOME, inner) => {
+                inside_some(inner)?;
                 let Self { from, wrappers } = self.wrapped()?;
                 from.at(inner, |from| visitor.visit_some(Decoder { from, wrappers }))
             }
