@@ -2,6 +2,7 @@
 import { now } from './clock.js';
 import { type Core, Panic, startCore } from './core.js';
 import { type Failure, type GranoError, NotDelivered, toError } from './errors.js';
+import { Pace } from './pace.js';
 import type { Delivery, Event, Id, Makers, Orders, Outcome, Place, Settings, Turned, Waits } from './seam.js';
 
 /** What carries datagrams. It may lose them. */
@@ -11,6 +12,8 @@ export interface Network {
   send(to: Place, datagram: Uint8Array<ArrayBuffer>): void;
   /** What is sent there has gone unanswered. It is told so again while that lasts. */
   unheard?(to: Place): void;
+  /** Runs `work` once the event loop has been to the sockets. A hidden tab would put off a timer. */
+  afterPass(work: () => void): void;
   close(): void;
 }
 
@@ -26,6 +29,11 @@ export interface Hosting {
 export class Engine {
   /** The unanswered call that the running code is part of. */
   within: { readonly id: Id; readonly isAnswered: boolean } | undefined;
+  /** All that wakes the program's code goes through it. */
+  readonly pace = new Pace(
+    (work) => this.#network.afterPass(work),
+    () => this.#turnIfDue(),
+  );
   readonly #core: Core;
   readonly #network: Network;
   readonly #hosting: Hosting;
@@ -51,7 +59,10 @@ export class Engine {
   private constructor(core: Core, hosting: Hosting, connect: (receive: Receive) => Network) {
     this.#core = core;
     this.#hosting = hosting;
-    this.#network = connect((from, datagram) => this.tell('Receive', from, datagram));
+    this.#network = connect((from, datagram) => {
+      this.pace.heard();
+      this.tell('Receive', from, datagram);
+    });
   }
 
   newId(): Id {
@@ -99,10 +110,7 @@ export class Engine {
     const command = { [name]: fields };
     const { within } = this;
     const failure = this.#command(within && !within.isAnswered ? { Within: [within.id, command] } : command);
-    if (!this.#isTurnDue) {
-      this.#isTurnDue = true;
-      queueMicrotask(() => this.#turn());
-    }
+    this.#askForTurn();
     if (failure) throw toError(failure as Failure);
   }
 
@@ -117,12 +125,22 @@ export class Engine {
     }
   }
 
+  #askForTurn(): void {
+    if (this.#isTurnDue) return;
+    this.#isTurnDue = true;
+    this.pace.admit(() => queueMicrotask(() => this.#turnIfDue()));
+  }
+
+  #turnIfDue(): void {
+    if (this.#isTurnDue) this.#turn();
+  }
+
   #turn(): void {
     if (this.#whyStopped !== undefined) return;
     this.#isTurnDue = true;
     const [events, afterMs] = this.#command('Turn') as Turned;
     this.#isTurnDue = false;
-    if (now() + afterMs < this.#timerAt - 1) {
+    if (afterMs > 0 && now() + afterMs < this.#timerAt - 1) {
       clearTimeout(this.#timer);
       this.#timerAt = now() + afterMs;
       this.#timer = setTimeout(() => {
@@ -131,6 +149,7 @@ export class Engine {
       }, Math.ceil(afterMs));
     }
     for (const event of events) this.#handle(event);
+    if (afterMs === 0) this.#askForTurn();
   }
 
   /** It runs none of the user's code, which could otherwise meet a wait that has ended only in the core. */

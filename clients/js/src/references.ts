@@ -146,7 +146,8 @@ export class Pending extends Target {
   // biome-ignore lint/suspicious/noThenProperty: it is there to be awaited.
   then<T, E>(onValue?: OnValue<T>, onError?: OnValue<E>): Promise<T | E> {
     this.#promise ??= new Promise((resolve, reject) => {
-      this.#settle = (ending) => ('error' in ending ? reject(ending.error) : resolve(ending.value));
+      this.#settle = (ending) =>
+        this[ENGINE].pace.admit(() => ('error' in ending ? reject(ending.error) : resolve(ending.value)));
       if (this.#ending) this.#settle(this.#ending);
     });
     return this.#promise.then(onValue, onError);

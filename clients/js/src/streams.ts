@@ -2,6 +2,7 @@
 import { Failed, GranoError, Invalid, Overloaded } from './errors.js';
 import { FREED } from './hosting.js';
 import { release, withOptions } from './operations.js';
+import { ENGINE, targetOf } from './references.js';
 import type { CallOptions, Ref, Reference } from './types.js';
 
 interface Source<T> {
@@ -20,6 +21,7 @@ export async function* items<T = unknown>(
   options: Pick<CallOptions, 'signal'> = {},
 ): AsyncGenerator<T, void> {
   const source = await stream;
+  const { pace } = targetOf(source)[ENGINE];
   let seen = 0;
   const next = () => withOptions(source, options).next(seen) as Promise<T[] | null>;
   try {
@@ -34,7 +36,10 @@ export async function* items<T = unknown>(
       });
       if (!batch) return;
       seen += batch.length;
-      yield* batch;
+      for (const item of batch) {
+        if (pace.isSpent()) await new Promise<void>((wake) => pace.admit(wake));
+        yield item;
+      }
     }
   } finally {
     release(source);

@@ -33,6 +33,10 @@ export class Udp implements Network {
     return socket;
   }
 
+  afterPass(work: () => void): void {
+    setImmediate(work);
+  }
+
   close(): void {
     // The last datagrams have yet to leave.
     for (const socket of this.#sockets.values()) setImmediate(() => socket.close());

@@ -26,6 +26,7 @@ interface Path {
 export class WebSockets implements Network {
   /** Each URL's sockets, oldest first. */
   readonly #paths = new Map<string, Path[]>();
+  readonly #passes = new MessageChannel();
   readonly #tidying = setInterval(() => this.#closeSilentSince(performance.now() - SILENT_MS), 1000);
 
   constructor(readonly receive: Receive) {}
@@ -66,6 +67,16 @@ export class WebSockets implements Network {
     for (const path of this.#paths.get(url) ?? []) {
       if (now - path.openedAt > STALLED_MS) path.doubtedUntil = now + REDIAL_MS;
     }
+  }
+
+  afterPass(work: () => void): void {
+    const { port1, port2 } = this.#passes;
+    port1.onmessage = () => {
+      // A port that has a listener is never collected.
+      port1.onmessage = null;
+      work();
+    };
+    port2.postMessage(null);
   }
 
   #open(to: Place): Path | undefined {

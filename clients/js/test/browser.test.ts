@@ -10,17 +10,21 @@ import { test } from 'node:test';
 import type { Browser, Page } from 'playwright-core';
 import { launch } from './chromium.js';
 import { startCluster, startClusterWithRelays } from './cluster.js';
+import type * as Loops from './loops.js';
+import { loops } from './loops.js';
 import type * as Scenario from './scenario.js';
 import { checks, type RelayedSite, type Site, startGuest } from './scenario.js';
 
 /** What the page has. */
 declare const scenario: typeof Scenario;
+declare const runLoop: typeof Loops.runLoop;
 declare function killCarol(): Promise<void>;
 declare function killRelay(): Promise<void>;
 declare function stall(): Promise<void>;
 
 const PAGE = `<script type="importmap">{"imports": {"grano": "/node_modules/grano/dist/browser.js"}}</script>
-<script type="module">import * as scenario from '/scenario.js'; window.scenario = scenario;</script>`;
+<script type="module">import * as scenario from '/scenario.js'; window.scenario = scenario;</script>
+<script type="module">import { runLoop } from '/loops.js'; window.runLoop = runLoop;</script>`;
 
 function serveFile(request: http.IncomingMessage, response: http.ServerResponse): void {
   const file = `.${new URL(request.url ?? '/', 'http://localhost').pathname}`;
@@ -65,6 +69,14 @@ test('in Chromium', { concurrency: true }, async (all) => {
   const page = await plainPage();
   await Promise.all([
     ...Object.keys(checks).map((name) => all.test(name, () => check(page, name))),
+
+    all.test('the socket is served amid', { concurrency: false }, async (each) => {
+      const page = await plainPage();
+      for (const name of Object.keys(loops))
+        await each.test(name, () =>
+          page.evaluate(([name, site]) => runLoop(name, site), [name, site] as const),
+        );
+    }),
 
     all.test('it follows a takeover', async () => {
       await using site = await startCluster();

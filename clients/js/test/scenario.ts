@@ -33,6 +33,7 @@ export interface Log {
 export interface Desk {
   echo(value: unknown): unknown;
   typed(sample: object): object;
+  count(to: number): grano.Stream<number>;
   put(name: string, item: Reference): void;
   take(name: string): Ref<Log>;
   ask(target: Reference, method: string, values: unknown[]): { Ok?: unknown; Err?: [ErrorKind, string] };

@@ -17,6 +17,7 @@ import msgpack
 
 from ._core import Core
 from ._errors import Error, Invalid, NotDelivered, OutcomeUnknown, to_error
+from ._pace import Pace
 from ._udp import Place, Udp, resolve
 
 Body = tuple[bytes, list[int]]
@@ -37,6 +38,7 @@ class Hosting(Protocol):
 class Engine:
     def __init__(self, hosting: Hosting, public_only: bool, relays: Sequence[str]) -> None:
         self.loop = asyncio.get_running_loop()
+        self.pace = Pace(self.loop)
         self.new_id = itertools.count(1).__next__
         # The collector runs on any thread and amid any code, so it only leaves ids here for the next turn.
         self.collected: deque[int] = deque()

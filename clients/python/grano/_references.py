@@ -125,6 +125,7 @@ class Pending(Ref, Reply[Any]):
             except asyncio.CancelledError:
                 self._cancel()
                 raise
+        yield from self._engine.pace.__await__()
         if self._error is not None:
             raise self._new_error(self._error)
         return self._value

@@ -10,6 +10,8 @@ from urllib.parse import urlsplit
 Place = tuple[str, int]
 
 _BUFFER_BYTES = 2 << 20
+# About as many as that buffer holds. A flood must not keep the loop from all else.
+_DATAGRAMS_PER_PASS = 2048
 
 
 async def resolve(hint: str) -> list[Place]:
@@ -23,7 +25,23 @@ async def resolve(hint: str) -> list[Place]:
     return [(str(place[0]), int(place[1])) for *_, place in found]
 
 
-class Udp(asyncio.DatagramProtocol):
+class _Receiver(asyncio.DatagramProtocol):
+    def __init__(self, bound: socket.socket, receive: Callable[[Place, bytes], None]) -> None:
+        self._socket = bound
+        self._receive = receive
+
+    def datagram_received(self, data: bytes, addr: tuple[Any, ...]) -> None:
+        self._receive(addr[:2], data)
+        # asyncio reads one in each pass, so in a busy program a heartbeat could wait out its lease.
+        for _ in range(_DATAGRAMS_PER_PASS):
+            try:
+                data, addr = self._socket.recvfrom(1 << 16)
+            except OSError:
+                return
+            self._receive(addr[:2], data)
+
+
+class Udp:
     def __init__(self, receive: Callable[[Place, bytes], None]) -> None:
         self._receive = receive
         self._transports: dict[socket.AddressFamily, asyncio.DatagramTransport] = {}
@@ -35,15 +53,18 @@ class Udp(asyncio.DatagramProtocol):
             await self._open(socket.AF_INET6, "::")
 
     async def _open(self, family: socket.AddressFamily, anywhere: str) -> None:
-        loop = asyncio.get_running_loop()
-        transport, _ = await loop.create_datagram_endpoint(lambda: self, (anywhere, 0), family=family)
-        self._transports[family] = transport
-        # Some systems refuse a size over their limit, and others give what they can.
-        with contextlib.suppress(OSError):
-            transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
-
-    def datagram_received(self, data: bytes, addr: tuple[Any, ...]) -> None:
-        self._receive(addr[:2], data)
+        bound = socket.socket(family, socket.SOCK_DGRAM)
+        try:
+            # Some systems refuse a size over their limit, and others give what they can.
+            with contextlib.suppress(OSError):
+                bound.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
+            bound.bind((anywhere, 0))
+        except OSError:
+            bound.close()
+            raise
+        self._transports[family], _ = await asyncio.get_running_loop().create_datagram_endpoint(
+            lambda: _Receiver(bound, self._receive), sock=bound
+        )
 
     def send(self, place: Place, datagram: bytes) -> None:
         transport = self._transports.get(socket.AF_INET6 if ":" in place[0] else socket.AF_INET)
