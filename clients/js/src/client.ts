@@ -1,12 +1,10 @@
 import { Engine, type Network, type Receive } from './engine.js';
 import { Invalid } from './errors.js';
 import { Objects } from './hosting.js';
-import { DISPOSE, Pending } from './references.js';
-import { Maker, type Stream } from './streams.js';
+import { Maker } from './maker.js';
+import { ASYNC_DISPOSE, DISPOSE, Pending } from './references.js';
+import type { Stream } from './streams.js';
 import type { Any, Ref, Reply } from './types.js';
-
-const ASYNC_DISPOSE: typeof Symbol.asyncDispose =
-  Symbol.asyncDispose ?? (Symbol.for('Symbol.asyncDispose') as never);
 
 /** A node with one peer and new keys. It only dials out. */
 export interface Client extends AsyncDisposable {
@@ -16,7 +14,10 @@ export interface Client extends AsyncDisposable {
   keepOpen<T = Any>(ticket: string): Reconnecting<T>;
   /** Makes a reference to `object`. Whoever holds it can call each of its methods that does not start with `_`. */
   host<T extends object>(object: T): Ref<Omit<T, `_${string}`>>;
-  /** Makes a stream to pass or return. Each item takes a round trip, so send a file in large chunks. */
+  /**
+   * Makes a stream to pass or return, which closes `items` once nobody holds it. Each item takes a round trip, so
+   * send a file in large chunks.
+   */
   stream<T>(items: Iterable<T> | AsyncIterable<T>): Stream<T>;
   /**
    * Delivers the one-way messages, and then breaks all references to and from this client. It rejects if a one-way

@@ -24,6 +24,7 @@ export interface Hosting {
   deliver(engine: Engine, delivery: Delivery): void;
   callerGone(call: Id, why: GranoError): void;
   free(object: Id): void;
+  freeAll(): void;
 }
 
 export class Engine {
@@ -102,6 +103,7 @@ export class Engine {
     this.#whyStopped = why;
     clearTimeout(this.#timer);
     this.#network.close();
+    this.#hosting.freeAll();
     for (const done of this.#waits.values()) done({ Err: [kind, why] });
     this.#waits.clear();
   }

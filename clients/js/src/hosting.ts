@@ -2,13 +2,16 @@
 import type { Engine, Hosting } from './engine.js';
 import { type GranoError, Invalid } from './errors.js';
 import { fromBody, Handle, idIn, targetOf, toBody } from './references.js';
-import type { Body, Delivery, Id, Result } from './seam.js';
+import type { Delivery, Id, Outcome } from './seam.js';
 import type { Ref, Reference } from './types.js';
 
 type Method = (...values: unknown[]) => unknown;
 
 /** An object's method of this name is called once nothing refers to the object. */
 export const FREED = Symbol('freed');
+
+/** A method of the package's own returns this, and then answers through its `Serving`. */
+export const LATER = Symbol('later');
 
 interface Hosted {
   object: { [FREED]?(): void };
@@ -33,22 +36,51 @@ let current: Serving | undefined;
 
 /** The call that the running method serves. Take it before the method's first `await`. */
 export function currentCall(): Call {
+  return serving();
+}
+
+export function serving(): Serving {
   if (!current)
     throw new Invalid("no call is being served: use currentCall() before the method's first await");
   return current;
 }
 
-class Serving implements Call {
+export class Serving implements Call {
   isAnswered = false;
   readonly #engine: Engine;
+  readonly #onEnd: () => void;
   #controller: AbortController | undefined;
 
   constructor(
     engine: Engine,
     readonly id: Id,
     readonly caller: Call['caller'],
+    readonly wantsReply: boolean,
+    onEnd: () => void,
   ) {
     this.#engine = engine;
+    this.#onEnd = onEnd;
+  }
+
+  /** It throws if the value cannot be sent, and the call then still needs its answer. */
+  answer(value: unknown): void {
+    this.#end({ Ok: toBody(this.#engine, this.wantsReply ? value : null) });
+  }
+
+  /** For whatever a method throws. */
+  fail(error: unknown): void {
+    this.#end({ Err: ['Failed', textOf(error)] });
+  }
+
+  /** For a call that has done nothing. */
+  refuse(why: GranoError): void {
+    this.#end({ Err: [why.name, why.message] });
+  }
+
+  #end(outcome: Outcome): void {
+    this.#engine.tell('Answer', this.id, outcome);
+    this.isAnswered = true;
+    this.#onEnd();
   }
 
   get controller(): AbortController {
@@ -100,22 +132,20 @@ export class Objects implements Hosting {
 
   /** The method starts here and now. One that was queued could start after a revocation. */
   deliver(engine: Engine, [id, object, name, values, wantsReply, caller]: Delivery): void {
-    const call = new Serving(engine, id, caller ? { peer: caller[0], node: caller[1] } : undefined);
-    const end = (result: Result<Body, string>) => {
-      engine.tell('Answer', id, result);
-      call.isAnswered = true;
-      this.#calls.delete(id);
-    };
-    const answer = (value: unknown) => end({ Ok: toBody(engine, wantsReply ? value : null) });
+    const from = caller ? { peer: caller[0], node: caller[1] } : undefined;
+    const call = new Serving(engine, id, from, wantsReply, () => this.#calls.delete(id));
+    const answer = (value: unknown) => call.answer(value);
     const fail = (error: unknown) => {
-      end({ Err: textOf(error) });
+      call.fail(error);
       // Nobody else would hear of it.
       if (!wantsReply) queueMicrotask(() => console.error('grano: a one-way message failed:', name, error));
     };
     try {
       const method = this.#objects.get(object)?.methods.get(name) as Method;
       const result = call.run(() => method(...listIn(fromBody(engine, values))));
-      if (typeof (result as PromiseLike<unknown> | undefined)?.then === 'function') {
+      if (result === LATER) {
+        if (!call.isAnswered) this.#calls.set(id, call);
+      } else if (typeof (result as PromiseLike<unknown> | undefined)?.then === 'function') {
         this.#calls.set(id, call);
         Promise.resolve(result).then(answer).catch(fail);
       } else answer(result);
@@ -132,6 +162,10 @@ export class Objects implements Hosting {
     const { object } = this.#objects.get(id) ?? {};
     this.#objects.delete(id);
     queueMicrotask(() => object?.[FREED]?.());
+  }
+
+  freeAll(): void {
+    for (const id of this.#objects.keys()) this.free(id);
   }
 }
 

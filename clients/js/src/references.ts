@@ -8,6 +8,8 @@ import { write } from './writer.js';
 
 // Compilers use this symbol for `using` where the browser has none.
 export const DISPOSE: typeof Symbol.dispose = Symbol.dispose ?? (Symbol.for('Symbol.dispose') as never);
+export const ASYNC_DISPOSE: typeof Symbol.asyncDispose =
+  Symbol.asyncDispose ?? (Symbol.for('Symbol.asyncDispose') as never);
 export const ENGINE = Symbol('engine');
 export const ID = Symbol('id');
 export const CANCEL = Symbol('cancel');

@@ -42,7 +42,7 @@ export interface Waits {
 export interface Orders {
   Send: [target: Id, method: string, values: Body];
   Cancel: [wait: Id];
-  Answer: [call: Id, result: Result<Body, string>];
+  Answer: [call: Id, result: Outcome];
   WhileShared: [reference: Id];
   Drop: [id: Id];
   Resolved: [hint: string, places: Result<Place[], string>];

@@ -1,8 +1,7 @@
 // A stream is a reference whose `next` gives a list of items, or null at the end.
-import { Failed, GranoError, Invalid, Overloaded } from './errors.js';
-import { FREED } from './hosting.js';
-import { release, withOptions } from './operations.js';
-import { ENGINE, targetOf } from './references.js';
+import { Failed, Invalid, NotDelivered, OutcomeUnknown, Overloaded, Revoked } from './errors.js';
+import { cancel, release, withOptions } from './operations.js';
+import { ASYNC_DISPOSE, ENGINE, targetOf } from './references.js';
 import type { CallOptions, Ref, Reference } from './types.js';
 
 interface Source<T> {
@@ -12,68 +11,97 @@ interface Source<T> {
 /** What a method returns for a Rust `Stream`. Read it with `items`. */
 export type Stream<T> = Ref<Source<T>>;
 
-const PAUSE_MS = 200;
-const TAKEN = 'items of this stream went to another reader, or to a call that was given up';
+type Options = Pick<CallOptions, 'signal'>;
 
-/** As in `for await (const line of items(doc.follow()))`. It releases the stream when the loop ends. `signal` ends a wait. */
-export async function* items<T = unknown>(
+const PAUSE_MS = 200;
+
+/**
+ * As in `for await (const line of items(doc.follow()))`. It releases the stream when the loop ends. `signal` ends a
+ * wait. An error is final: each later read gives it again.
+ */
+export function items<T = unknown>(
   stream: Reference<Source<T>>,
-  options: Pick<CallOptions, 'signal'> = {},
+  options: Options = {},
 ): AsyncGenerator<T, void> {
-  const source = await stream;
-  const { pace } = targetOf(source)[ENGINE];
-  let seen = 0;
-  const next = () => withOptions(source, options).next(seen) as Promise<T[] | null>;
-  try {
-    for (;;) {
-      const batch = await next().catch(async (error: unknown) => {
-        if (error instanceof Overloaded)
-          return new Promise<T[]>((resolve) => setTimeout(resolve, PAUSE_MS, []));
-        // A call that is revoked while it waits has only `Failed`. One more call tells whether that is why.
-        const again = error instanceof Failed && (await next().catch((why: unknown) => why));
-        const saysNoMore = again instanceof Overloaded || again instanceof Invalid;
-        throw again instanceof GranoError && !saysNoMore ? again : error;
-      });
-      if (!batch) return;
-      seen += batch.length;
-      for (const item of batch) {
-        if (pace.isSpent()) await new Promise<void>((wake) => pace.admit(wake));
-        yield item;
-      }
-    }
-  } finally {
-    release(source);
-  }
+  return new Items(stream, options);
 }
 
-/** Gives an iterable's items to one reader. */
-export class Maker<T> {
-  readonly #items: AsyncGenerator<T>;
-  #given = 0;
-  /** Why no more can be given. A generator that has thrown would say that it is done. */
-  #obstacle: { error: unknown } | undefined;
+/** A bare generator would say that it is done after an error too, and could not be closed while it waits. */
+class Items<T> implements AsyncGenerator<T, void> {
+  readonly #each: AsyncGenerator<T, void>;
+  #asking: Promise<T[] | null> | undefined;
+  /** The first way in which it stopped. */
+  #ending: 'whole' | { error: unknown } | undefined;
 
-  constructor(items: Iterable<T> | AsyncIterable<T>) {
-    this.#items = (async function* () {
-      yield* items;
-    })();
+  constructor(stream: Reference<Source<T>>, options: Options) {
+    this.#each = this.#read(stream, options);
   }
 
-  async next(seen?: number | null): Promise<T[] | null> {
-    if (this.#obstacle) throw this.#obstacle.error;
-    if ((seen ?? this.#given) !== this.#given) throw new Invalid(TAKEN);
-    this.#obstacle = { error: TAKEN };
-    const { done, value } = await this.#items.next().catch((error: unknown) => {
-      this.#obstacle = { error };
-      throw error;
-    });
-    this.#obstacle = undefined;
-    if (done) return null;
-    this.#given++;
-    return [value];
+  [Symbol.asyncIterator](): this {
+    return this;
   }
 
-  [FREED](): void {
-    this.#items.return(undefined).catch((error) => console.error('grano: a stream failed to close:', error));
+  async next(): Promise<IteratorResult<T, void>> {
+    const result = await this.#each.next();
+    if (result.done) this.#throwIfCut();
+    return result;
+  }
+
+  return(): Promise<IteratorResult<T, void>> {
+    this.#ending ??= { error: new Invalid('the stream was released before its end') };
+    if (this.#asking) cancel(this.#asking);
+    return this.#each.return();
+  }
+
+  async throw(error: unknown): Promise<never> {
+    await this.return();
+    throw error;
+  }
+
+  async [ASYNC_DISPOSE](): Promise<void> {
+    await this.return();
+  }
+
+  #throwIfCut(): void {
+    if (typeof this.#ending === 'object') throw this.#ending.error;
+  }
+
+  async *#read(stream: Reference<Source<T>>, options: Options): AsyncGenerator<T, void> {
+    let opened: Reference | undefined;
+    try {
+      const settled = await stream;
+      const [source, { pace }] = [withOptions(settled, options), targetOf(settled)[ENGINE]];
+      opened = settled;
+      for (let seen = 0; ;) {
+        const batch = await this.#nextBatch(() => source.next(seen));
+        if (!batch) break;
+        seen += batch.length;
+        for (const item of batch) {
+          if (pace.isSpent()) await new Promise<void>((wake) => pace.admit(wake));
+          yield item;
+        }
+      }
+      this.#ending ??= 'whole';
+    } catch (error) {
+      this.#ending ??= { error };
+    } finally {
+      if (opened) release(opened);
+    }
+  }
+
+  async #nextBatch(next: () => Promise<T[] | null>): Promise<T[] | null> {
+    const ask = async () => {
+      this.#throwIfCut();
+      this.#asking = next();
+      return this.#asking;
+    };
+    try {
+      return await ask();
+    } catch (error) {
+      if (error instanceof Overloaded) return new Promise((resolve) => setTimeout(resolve, PAUSE_MS, []));
+      // A call that is revoked while it waits has only `Failed`. One more call tells whether that is why.
+      const again = error instanceof Failed && (await ask().catch((why: unknown) => why));
+      throw [Revoked, NotDelivered, OutcomeUnknown].some((kind) => again instanceof kind) ? again : error;
+    }
   }
 }

@@ -1,11 +1,18 @@
 import assert from 'node:assert/strict';
+import { spawn } from 'node:child_process';
 import { randomBytes } from 'node:crypto';
+import { EventEmitter, on, once } from 'node:events';
+import { createReadStream } from 'node:fs';
+import { createInterface } from 'node:readline';
+import { Readable } from 'node:stream';
 import { test } from 'node:test';
-import { connect, Failed, items, type Stream } from 'grano';
+import { setTimeout } from 'node:timers/promises';
+import { Cancelled, cancel, connect, Failed, Invalid, items, release, type Stream } from 'grano';
 import { startCluster } from './cluster.js';
-import { fails } from './scenario.js';
+import { fails, latch } from './scenario.js';
 
 test('streams that a client makes', async (all) => {
+  const soon = { timeout: 20_000 };
   await using site = await startCluster();
   await using me = await connect();
   const desk = me.open<{ join(chunks: Stream<Uint8Array>): Uint8Array }>(site.carol);
@@ -30,8 +37,87 @@ test('streams that a client makes', async (all) => {
 
   await all.test('a second reader fails', async () => {
     const stream = me.stream([Uint8Array.of(1), Uint8Array.of(2)]);
-    await Promise.all([stream.next(0), fails(stream.next(0), Failed, 'another reader')]);
+    await Promise.all([stream.next(0), fails(stream.next(0), Invalid, 'another reader')]);
     await fails(desk.join(stream), Failed, 'another reader');
+  });
+
+  await all.test('what a source gives before it is read is kept', soon, async () => {
+    const child = spawn('printf', ['a report']);
+    const output = me.stream(child.stdout);
+    await once(child, 'exit');
+    await setTimeout(50);
+    assert.equal(Buffer.from(await desk.join(output)).toString(), 'a report');
+
+    const reading = createInterface(Readable.from(['one\ntwo\n']));
+    const lines = me.stream(reading);
+    await once(reading, 'close');
+    assert.deepEqual([await lines.next(), await lines.next(), await lines.next()], [['one'], ['two'], null]);
+  });
+
+  await all.test('so is its error', soon, async () => {
+    const file = createReadStream('missing');
+    const stream = me.stream(file);
+    await new Promise<void>((resolve) => file.on('close', resolve));
+    await fails(desk.join(stream), Failed, 'ENOENT');
+  });
+
+  await all.test('an item that cannot be sent is the final error', soon, async () => {
+    for (const [item, words] of [
+      [new Date(), 'Date'],
+      [new Uint8Array(65 << 20), 'the limit is'],
+    ] as const) {
+      const [called, looped] = [me.stream([1, item, 3]), items(me.stream([1, item, 3]))];
+      assert.deepEqual([await called.next(), (await looped.next()).value], [[1], 1]);
+      for (const stream of [called, called, looped, looped]) await fails(stream.next(), Failed, words);
+    }
+  });
+
+  await all.test('a wait can be given up, and its item is kept', soon, async () => {
+    const [job, add] = latch<string>();
+    const [asked, ask] = latch();
+    async function* jobs() {
+      ask();
+      yield await job;
+    }
+    const stream = me.stream(jobs());
+    const first = stream.next(0);
+    await asked;
+    cancel(first);
+    await fails(first, Cancelled);
+    add('job');
+    assert.deepEqual(await stream.next(0), ['job']);
+  });
+
+  await all.test('a source is closed while it waits', soon, async () => {
+    const [[asked, pull], [closed, cancel]] = [latch<unknown>(), latch()];
+    const reading = items(me.stream(new ReadableStream({ pull, cancel }, { highWaterMark: 0 })));
+    const read = fails(reading.next(), Invalid, 'released');
+    await asked;
+    await Promise.all([reading.return(), read, closed]);
+    await fails(reading.next(), Invalid, 'released');
+  });
+
+  await all.test('a source is closed unread, and never passes for an empty one', soon, async () => {
+    const [cancelled, cancel] = latch();
+    const [file, bell] = [createReadStream(process.execPath), new EventEmitter()];
+    const sources: AsyncIterable<unknown>[] = [file, new ReadableStream({ cancel }), on(bell, 'ring')];
+    for (const source of sources) release(me.stream(source));
+    await Promise.all([once(file, 'close'), cancelled, once(bell, 'removeListener')]);
+    for (const source of sources) await fails(me.stream(source).next(), Failed);
+
+    const other = await connect();
+    const held = createReadStream(process.execPath);
+    using _kept = other.stream(held);
+    await Promise.all([once(held, 'close'), other.close()]);
+  });
+
+  await all.test('a generator that was not read serves for another try', soon, async () => {
+    const chunks = (function* () {
+      yield Uint8Array.of(1);
+    })();
+    release(me.stream(chunks));
+    await desk.join(me.stream([]));
+    assert.deepEqual(await desk.join(me.stream(chunks)), Uint8Array.of(1));
   });
 
   await all.test('a stream that is let go closes what makes its items', async () => {

@@ -3,8 +3,9 @@ from collections.abc import AsyncIterable, Generator, Iterable, Sequence
 from typing import Any, Generic, Self, TypeVar, cast, overload
 
 from ._hosting import Objects
+from ._maker import Maker
 from ._references import AnyRef, Handle, Ref, ask, start_wait
-from ._streams import Maker, Stream
+from ._streams import Stream
 
 R = TypeVar("R", bound=Ref)
 T = TypeVar("T")
@@ -64,7 +65,8 @@ class Client:
 
     def stream(self, items: Iterable[T] | AsyncIterable[T]) -> Stream[T]:
         """Makes a stream to pass or return. Each item takes a round trip, so send a file in large chunks."""
-        return cast(Stream[T], self._objects.host(Maker(items)))
+        maker = Maker(items)
+        return cast(Stream[T], self._objects.host(maker, on_free=maker._let_go))
 
     async def close(self) -> None:
         """Delivers the one-way messages, and then breaks all references to and from this client.

@@ -43,15 +43,20 @@ class _Call:
         return self.engine.loop.create_future()
 
     def answer(self, value: object) -> None:
+        """It raises if the value cannot be sent, and the call then still needs its answer."""
         self._end({"Ok": to_body(self.engine, value if self.wants_reply else None)})
 
     def fail(self, error: BaseException) -> None:
-        self._end({"Err": _text_of(error)})
+        self._end({"Err": ("Failed", text_of(error))})
         # Nobody else would hear of a one-way message's failure.
         level = logging.DEBUG if self.wants_reply else logging.ERROR
         _log.log(level, "the method %s failed", self.method, exc_info=error)
         if isinstance(error, KeyboardInterrupt | SystemExit):
             self.engine.loop.call_soon(_raise, error)
+
+    def refuse(self, why: Error) -> None:
+        """For a call that has done nothing."""
+        self._end({"Err": (type(why).__name__, str(why))})
 
     async def answer_later(self, result: Awaitable[object]) -> None:
         try:
@@ -62,12 +67,14 @@ class _Call:
         except BaseException as error:
             self.fail(error)
 
-    def _end(self, result: dict[str, Body | str]) -> None:
-        self.engine.tell("Answer", self.id, result)
+    def _end(self, result: dict[str, Body | tuple[str, str]]) -> None:
+        # A method of the package's own may have answered by itself.
+        if not self.is_answered:
+            self.engine.tell("Answer", self.id, result)
         self.is_answered = True
 
 
-def _text_of(error: BaseException) -> str:
+def text_of(error: BaseException) -> str:
     """If this raised in its turn, the call would never be answered."""
     try:
         return str(error).encode(errors="replace").decode() or type(error).__name__
@@ -92,9 +99,10 @@ class Objects:
     def __init__(self, public_only: bool, relays: Sequence[str]) -> None:
         self.engine = Engine(self, public_only, relays)
         self._objects: dict[int, dict[str, Callable[..., object]]] = {}
+        self._on_free: dict[int, Callable[[], None]] = {}
         self._late: dict[int, tuple[_Call, asyncio.Task[None]]] = {}
 
-    def host(self, hosted: object) -> Handle:
+    def host(self, hosted: object, on_free: Callable[[], None] | None = None) -> Handle:
         methods = {
             name: getattr(hosted, name)
             for name, member in inspect.getmembers_static(hosted)
@@ -102,6 +110,8 @@ class Objects:
         }
         new = self.engine.make("Host", type(hosted).__name__, list(methods))
         self._objects[new] = methods
+        if on_free is not None:
+            self._on_free[new] = on_free
         return Handle(self.engine, new)
 
     def deliver(self, delivery: bytes) -> None:
@@ -127,6 +137,8 @@ class Objects:
 
     def free(self, hosted: int) -> None:
         del self._objects[hosted]
+        if hosted in self._on_free:
+            self._on_free.pop(hosted)()
 
     def running_call(self) -> int | None:
         call = _serving.get()
@@ -134,12 +146,13 @@ class Objects:
 
     def stop(self) -> None:
         self.engine.stop()
-        self._objects.clear()
+        for hosted in list(self._objects):
+            self.free(hosted)
         for _, task in self._late.values():
             task.cancel()
 
 
-def _current() -> _Call:
+def current_call() -> _Call:
     call = _serving.get()
     if call is None or call.is_answered:
         raise Invalid("no call is being served")
@@ -148,22 +161,22 @@ def _current() -> _Call:
 
 def caller() -> Caller | None:
     """Who sent the call that is being served, unless that is this client."""
-    return _current().caller
+    return current_call().caller
 
 
 async def caller_gone() -> Error:
     """Waits until the caller of the running method cancels, times out, is cut off or is revoked."""
-    return await asyncio.shield(_current().gone)
+    return await asyncio.shield(current_call().gone)
 
 
 def outright(reference: R) -> R:
     """A reference to give or keep for good, though the share that this call came through may end."""
-    engine = _current().engine
+    engine = current_call().engine
     return cast(R, Handle(engine, engine.make("Outright", id_in(engine, reference))))
 
 
 def while_shared(reference: R) -> R:
     """Keeps a borrowed argument for as long as the share lasts."""
-    engine = _current().engine
+    engine = current_call().engine
     engine.order("WhileShared", id_in(engine, reference))
     return reference

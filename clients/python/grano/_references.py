@@ -119,9 +119,8 @@ class Pending(Ref, Reply[Any]):
 
     def __await__(self) -> Generator[Any, None, Any]:
         if self._waiters is not None:
-            self._waiters.append(waiter := self._engine.loop.create_future())
             try:
-                yield from waiter
+                yield from self._ended()
             except asyncio.CancelledError:
                 self._cancel()
                 raise
@@ -129,6 +128,14 @@ class Pending(Ref, Reply[Any]):
         if self._error is not None:
             raise self._new_error(self._error)
         return self._value
+
+    def _ended(self) -> asyncio.Future[None]:
+        waiter = self._engine.loop.create_future()
+        if self._waiters is None:
+            waiter.set_result(None)
+        else:
+            self._waiters.append(waiter)
+        return waiter
 
     def _get_id(self) -> int:
         if self._is_released:

@@ -2,16 +2,17 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterable, Iterable
-from typing import TYPE_CHECKING, Generic, TypeVar
+from collections import deque
+from collections.abc import AsyncGenerator
+from copy import copy
+from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar, cast
 
-from ._errors import Failed, Invalid, Overloaded
-from ._references import Ref, Reply
+from ._errors import Cancelled, Error, Failed, Invalid, NotDelivered, OutcomeUnknown, Overloaded, Revoked
+from ._references import Pending, Ref, Reply
 
 T = TypeVar("T")
 
 _PAUSE_SECONDS = 0.2
-_TAKEN = "items of this stream went to another reader, or to a call that was given up"
 
 
 class Stream(Ref, Generic[T]):
@@ -22,54 +23,91 @@ class Stream(Ref, Generic[T]):
         def next(self, seen: int | None = None, /) -> Reply[list[T] | None]: ...
 
 
-async def items(stream: Stream[T]) -> AsyncGenerator[T, None]:
-    """As in `async for line in items(doc.follow())`. It releases the stream when the loop ends."""
-    seen = 0
-    with await stream as source:
-        while (batch := await _next_batch(source, seen)) is not None:
-            seen += len(batch)
-            for item in batch:
-                yield item
+def items(stream: Stream[T]) -> AsyncGenerator[T, None]:
+    """As in `async for line in items(doc.follow())`. It releases the stream when the loop ends.
+
+    A wait that is cancelled loses no item. An error is final: each later read raises it again.
+    """
+    return _Items(stream)
 
 
-async def _next_batch(source: Stream[T], seen: int) -> list[T] | None:
-    try:
-        return await source.next(seen)
-    except Overloaded:
-        await asyncio.sleep(_PAUSE_SECONDS)
-        return []
-    except Failed:
-        # A call that is revoked while it waits has only `Failed`. One more call tells whether that is why.
-        with contextlib.suppress(Failed, Invalid, Overloaded):
-            await source.next(seen)
-        raise
+class _Items(AsyncGenerator[T, None]):
+    """A real generator would say that it is done after an error or a cancellation too."""
 
+    def __init__(self, stream: Stream[T]) -> None:
+        self._stream = stream
+        self._source: Stream[T] | None = None
+        self._asking: Pending | None = None
+        self._batch: deque[T] = deque()
+        self._seen = 0
+        self._reading = asyncio.Lock()
+        self._failure: Failed | None = None
+        # The first way in which it stopped.
+        self._ending: Exception | None = None
 
-class Maker(Generic[T]):
-    """Gives an iterable's items to one reader."""
+    async def asend(self, _: None, /) -> T:
+        async with self._reading:
+            while self._ending is None:
+                try:
+                    if self._source is None:
+                        if isinstance(self._stream, Pending):
+                            # A cancelled wait must not cancel the call that makes the stream.
+                            await self._stream._ended()
+                        self._source = await self._stream
+                    await self._source._engine.pace
+                    if self._batch:
+                        return self._batch.popleft()
+                    await self._fill(self._source)
+                except Error as error:
+                    self._end(error)
+        raise copy(self._ending)
 
-    def __init__(self, items: Iterable[T] | AsyncIterable[T]) -> None:
-        self._items = aiter(items) if isinstance(items, AsyncIterable) else _each(iter(items))
-        self._given = 0
-        # Why no more can be given. A generator that has raised would say that it is done.
-        self._obstacle: str | None = None
-
-    async def next(self, seen: int | None = None) -> list[T] | None:
-        if self._obstacle or seen not in (None, self._given):
-            raise Failed(self._obstacle or _TAKEN)
-        self._obstacle = _TAKEN
+    async def _fill(self, source: Stream[T]) -> None:
+        # A cancelled call is still answered, perhaps with items.
+        was_cancelled = self._asking is not None
+        self._asking = self._asking or cast(Pending, source.next(self._seen))
         try:
-            batch = [await anext(self._items)]
-        except StopAsyncIteration:
-            batch = []
-        except Exception as error:
-            self._obstacle = str(error) or type(error).__name__
-            raise
-        self._obstacle = None
-        self._given += len(batch)
-        return batch or None
+            answer: list[T] | Error | None = await self._asking
+        except Error as error:
+            answer = copy(error)
+        self._asking = None
+        if isinstance(answer, Revoked | NotDelivered | OutcomeUnknown):
+            self._end(answer)
+        elif self._failure is not None:
+            self._end(self._failure)
+        elif isinstance(answer, Failed):
+            # A call that is revoked while it waits has only that. One more call tells whether that is why.
+            self._failure = answer
+        elif isinstance(answer, Overloaded):
+            await asyncio.sleep(_PAUSE_SECONDS)
+        elif isinstance(answer, Error):
+            if not (was_cancelled and isinstance(answer, Cancelled)):
+                self._end(answer)
+        elif answer is None:
+            self._end(StopAsyncIteration())
+        else:
+            self._batch.extend(answer)
+            self._seen += len(answer)
+
+    async def athrow(self, error: Any, value: Any = None, _: object = None, /) -> NoReturn:
+        self._end(Invalid("the stream was released before its end"))
+        raise value if isinstance(value, BaseException) else error
+
+    def _end(self, ending: Exception) -> None:
+        # One that has been raised would keep its frames, and so this, in a cycle.
+        self._ending = self._ending or copy(ending)
+        self._batch.clear()
+        if self._source is not None:
+            _let_go(self._source, self._asking)
+
+    def __del__(self) -> None:
+        """It hears nothing else of a `break`. The collector runs on any thread, and after the loop's end."""
+        if self._source is not None and self._ending is None:
+            with contextlib.suppress(RuntimeError):
+                self._source._engine.loop.call_soon_threadsafe(_let_go, self._source, self._asking)
 
 
-async def _each(items: Iterable[T]) -> AsyncGenerator[T, None]:
-    for item in items:
-        yield item
+def _let_go(source: Ref, asking: Pending | None) -> None:
+    if asking is not None:
+        asking._cancel()
+    source._release()

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import os
 import subprocess
 
@@ -34,3 +35,31 @@ async def test_a_reader_hears_lines_until_she_is_revoked(me: grano.Client, own_s
     await asyncio.to_thread(subprocess.check_call, [os.environ["GRANO"], *revoke])
     with pytest.raises(grano.Revoked):
         await second
+
+
+async def test_a_wait_that_is_cancelled_at_any_moment_loses_nothing(me: grano.Client, own_site: Site) -> None:
+    plan = me.open(own_site["plan"])
+    lines = grano.items(plan.follow())
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(anext(lines), 0.3)
+    for number in range(50):
+        plan.append(str(number))
+        reading = asyncio.ensure_future(anext(lines))
+        await asyncio.sleep(number / 1e4)
+        reading.cancel()
+        await asyncio.wait([reading])
+        _, line = await (anext(lines) if reading.cancelled() else reading)
+        assert line == str(number)
+
+
+async def test_a_loop_that_is_left_releases_the_stream(me: grano.Client, site: Site) -> None:
+    desk = me.open(site["carol"])
+    stream = await desk.count(40_000)
+    async for _ in grano.items(stream):
+        break
+    async with contextlib.aclosing(grano.items(desk.count(40_000))) as closed:
+        await anext(closed)
+    with pytest.raises(grano.Invalid, match="released"):
+        await stream.next()
+    with pytest.raises(grano.Invalid, match="released"):
+        await anext(closed)

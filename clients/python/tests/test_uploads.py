@@ -47,3 +47,81 @@ async def test_a_stream_that_is_let_go_closes_what_makes_its_items(me: grano.Cli
     with me.stream(endless()) as stream:
         assert await stream.next() == [1]
     await closed.wait()
+
+
+async def test_a_wrong_count_is_invalid(me: grano.Client) -> None:
+    with pytest.raises(grano.Invalid, match="another reader"):
+        await me.stream([1, 2]).next(1)
+
+
+@pytest.mark.parametrize("step", ["cancels tasks", "closes generators"])
+def test_an_exit_never_passes_for_the_end(step: str) -> None:
+    """`asyncio.run` takes both steps, and then runs its loop on."""
+
+    async def main() -> None:
+        queue: asyncio.Queue[int | None] = asyncio.Queue()
+
+        async def produce() -> None:
+            try:
+                for number in range(2):
+                    queue.put_nowait(number)
+                await asyncio.Event().wait()
+            finally:
+                queue.put_nowait(None)
+
+        async def chunks() -> AsyncIterator[int]:
+            while (chunk := await queue.get()) is not None:
+                yield chunk
+
+        async with grano.connect() as me:
+            producer, peeked = asyncio.create_task(produce()), chunks()
+            await anext(peeked)
+            stream, plain = me.stream(peeked), me.stream([1, 2])
+            assert await stream.next() == await plain.next() == [1]
+            if step == "cancels tasks":
+                for task in asyncio.all_tasks() - {asyncio.current_task()}:
+                    task.cancel()
+            else:
+                await asyncio.get_running_loop().shutdown_asyncgens()
+            for _ in range(2):
+                with pytest.raises(grano.Failed, match="exiting"):
+                    await stream.next()
+            assert await plain.next() == [2]
+            producer.cancel()
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("words", ["cannot be sent", "the limit is"])
+async def test_an_item_that_cannot_be_sent_is_the_final_error(me: grano.Client, words: str) -> None:
+    source = [1, object() if words == "cannot be sent" else bytes(65 << 20), 3]
+    called, looped = me.stream(source), grano.items(me.stream(source))
+    assert (await called.next(), await anext(looped)) == ([1], 1)
+    for _ in range(2):
+        with pytest.raises(grano.Failed, match=words):
+            await called.next()
+        with pytest.raises(grano.Failed, match=words):
+            await anext(looped)
+
+
+async def test_a_reader_who_has_gone_takes_no_item(me: grano.Client) -> None:
+    queue: asyncio.Queue[str] = asyncio.Queue()
+    asked, closed = asyncio.Event(), asyncio.Event()
+
+    async def jobs() -> AsyncIterator[str]:
+        try:
+            asked.set()
+            yield await queue.get()
+        finally:
+            closed.set()
+
+    with me.stream(jobs()) as stream:
+        first = stream.next()
+        await asked.wait()
+        grano.cancel(first)
+    async with asyncio.timeout(20):
+        with pytest.raises(grano.Cancelled):
+            await first
+        await closed.wait()
+        queue.put_nowait("job")
+        assert await me.stream(jobs()).next() == ["job"]

@@ -12,8 +12,8 @@ use grano_vat::{Env, Error, ErrorKind, Payload, Result};
 use crate::calls::Unsent;
 use crate::client::Client;
 use crate::closing::Closing;
-use crate::hosting::Foreign;
-use crate::seam::{Body, Command, Id};
+use crate::hosting::{Alive, Foreign};
+use crate::seam::{Command, Id, Outcome};
 use crate::tables::Row;
 
 /// A longer time limit is none.
@@ -101,7 +101,8 @@ impl Client {
             }
             Command::Host { new, name: type_name, methods } => {
                 let (host, tables, calls) = (self.host.clone(), tables.clone(), self.calls.clone());
-                let object = Foreign { host, tables, calls, object: new, type_name, methods };
+                let object = Arc::new(Alive { id: new, tables: tables.clone() });
+                let object = Foreign { host, tables, calls, object, type_name, methods };
                 name(new, self.peer.raw().host(Box::new(object)));
             }
             Command::Answer { call, result } => self.answer(call, result)?,
@@ -151,12 +152,13 @@ impl Client {
         scope.enter(|| self.obey(command, Some(scope.clone())))
     }
 
-    fn answer(&self, call: Id, result: Result<Body, String>) -> Result<()> {
+    fn answer(&self, call: Id, result: Outcome) -> Result<()> {
         // A bad body leaves the call to be answered again.
         let result = match result {
             Ok(body) => Ok(self.tables.append(Payload::default(), body)?),
-            Err(why) => Err(Error::failed(why)),
+            Err((kind, why)) => Err(Error::new(kind, why)),
         };
+        result.iter().try_for_each(Payload::check_size)?;
         match self.tables.take_call(call)? {
             (responder, Some(late)) => late.scope.enter(|| responder.reply(result)),
             (responder, None) => responder.reply(result),

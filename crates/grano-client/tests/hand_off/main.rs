@@ -202,7 +202,7 @@ async fn a_host_hears_of_a_call_that_is_cancelled_or_timed_out() {
             .await;
         // A call that has started gets whatever its method answers.
         if timeout_ms.is_none() {
-            carol.give(Command::Answer { call, result: Err("stopped".into()) }).unwrap();
+            carol.give(Command::Answer { call, result: Err((ErrorKind::Failed, "stopped".into())) }).unwrap();
         }
         assert_eq!(bob.done(wait).await, Err(kind));
     }

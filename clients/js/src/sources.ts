@@ -1,0 +1,67 @@
+// How each kind of iterable is held until its reader asks, and closed even while it waits.
+import type { Readable } from 'node:stream';
+
+export interface Source<T> {
+  next(): Promise<{ done?: false; value: T } | { done: true; value?: unknown }>;
+  close(): unknown;
+}
+
+/** What has been closed before its end. It would tell a second stream that it is done. */
+const cut = new WeakSet<object>();
+
+/** It takes no item yet. */
+export function open<T>(items: Iterable<T> | AsyncIterable<T>): Source<T> {
+  if (items instanceof ReadableStream) return ofWebStream(items);
+  const source = ofIterator<T>(
+    (items as AsyncIterable<T>)[Symbol.asyncIterator]?.() ?? (items as Iterable<T>)[Symbol.iterator](),
+  );
+  if (!isNodeStream(items)) return source;
+  // Its iterator listens only once it is read. Until then Node would discard a child's output, and die of an error.
+  const idle = () => {};
+  items.on('readable', idle).on('error', idle);
+  return { next: source.next, close: () => items.destroy() };
+}
+
+function isNodeStream(items: unknown): items is Readable {
+  const { on, pipe, destroy } = items as Partial<Readable>;
+  return [on, pipe, destroy].every((member) => typeof member === 'function');
+}
+
+function ofIterator<T>(iterator: Iterator<T> | AsyncIterator<T>): Source<T> {
+  // A generator holds nothing until it starts, and may yet serve for another try.
+  let isHolding = !/Generator]$/.test(Object.prototype.toString.call(iterator));
+  return {
+    async next() {
+      isHolding = true;
+      return unlessCut(iterator, await iterator.next());
+    },
+    async close() {
+      if (!isHolding || !iterator.return) return;
+      cut.add(iterator);
+      await iterator.return();
+    },
+  };
+}
+
+/** Its iterator would be closed only after the item that it waits for. */
+function ofWebStream<T>(stream: ReadableStream<T>): Source<T> {
+  let reader: ReadableStreamDefaultReader<T> | undefined;
+  return {
+    async next() {
+      reader ??= stream.getReader();
+      return unlessCut(stream, await reader.read());
+    },
+    async close() {
+      if (!reader && stream.locked) return;
+      cut.add(stream);
+      // It rejects if the stream has failed, which its reader has heard or never will.
+      await (reader ?? stream).cancel().catch(() => {});
+    },
+  };
+}
+
+function unlessCut<R extends { done?: boolean }>(source: object, result: R): R {
+  if (result.done && cut.has(source))
+    throw new Error('an earlier stream has closed this source: open it again');
+  return result;
+}

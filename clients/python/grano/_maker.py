@@ -1,0 +1,114 @@
+"""The object that stands for a stream at its maker."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterable, Iterator
+from typing import Any, Generic, TypeVar
+
+from ._errors import Failed, Invalid
+from ._hosting import current_call, text_of
+
+T = TypeVar("T")
+
+_TAKEN = "items of this stream went to another reader, or to a call that was given up"
+
+
+class Maker(Generic[T]):
+    """Gives an iterable's items to one reader."""
+
+    def __init__(self, items: Iterable[T] | AsyncIterable[T]) -> None:
+        self._source: Iterator[T] | _AsyncSource[T] | None = (
+            _AsyncSource(aiter(items)) if isinstance(items, AsyncIterable) else iter(items)
+        )
+        self._given = 0
+        # The next item outlasts a caller who has gone. An empty batch is the end.
+        self._batch: list[T] | None = None
+        self._pull: asyncio.Task[None] | None = None
+        # It is text, since an exception would keep the source's frames.
+        self._failure: str | None = None
+
+    async def next(self, seen: int | None = None) -> None:
+        call = current_call()
+        seen = self._given if seen is None else seen
+        if seen == self._given and self._batch is None:
+            if isinstance(self._source, _AsyncSource):
+                self._pull = self._pull or asyncio.create_task(self._take())
+                waits: list[asyncio.Future[Any]] = [self._pull, call.gone]
+                await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+            else:
+                await self._take()
+        if call.gone.done():
+            call.refuse(call.gone.result())
+        elif seen != self._given:
+            call.refuse(Invalid(_TAKEN))
+        elif self._batch is None:
+            # A task that is cancelled before its first step leaves no word.
+            raise Failed(self._fail(asyncio.CancelledError()))
+        else:
+            try:
+                call.answer(self._batch or None)
+            except Exception as error:
+                self._fail(error)
+                raise
+            if self._batch:
+                self._given, self._batch, self._pull = self._given + 1, None, None
+
+    async def _take(self) -> None:
+        try:
+            if isinstance(self._source, _AsyncSource):
+                self._batch = await self._source.take()
+            elif self._source is not None:
+                self._batch = list(itertools.islice(self._source, 1))
+        except BaseException as error:
+            self._fail(error)
+            if not isinstance(error, Exception):
+                raise
+        if self._batch == []:
+            self._let_go()
+
+    def _fail(self, error: BaseException) -> str:
+        """Returns the first failure, which is final."""
+        self._batch, self._failure = None, self._failure or text_of(error)
+        self._let_go()
+        return self._failure
+
+    def _let_go(self) -> None:
+        """A generator or a file closes once nothing else holds it."""
+        if self._pull is not None:
+            self._pull.cancel()
+        if isinstance(self._source, _AsyncSource):
+            self._source.stop()
+        self._source = self._pull = None
+
+
+class _AsyncSource(Generic[T]):
+    """At exit, asyncio cancels every task and closes every async generator, which looks like an end.
+
+    So this keeps an idle one of each kind, and believes an end only while both are there.
+    """
+
+    def __init__(self, items: AsyncIterator[T]) -> None:
+        self._items = items
+        self._generator = _endless()
+        self._task = asyncio.get_running_loop().create_task(_idle(self._generator))
+
+    async def take(self) -> list[T]:
+        try:
+            return [await anext(self._items)]
+        except StopAsyncIteration:
+            if self._task.cancelling() or not await anext(self._generator, False):
+                raise Failed("the program that makes this stream has cancelled it, or is exiting") from None
+            return []
+
+    def stop(self) -> None:
+        self._task.cancel()
+
+
+async def _endless() -> AsyncGenerator[bool, None]:
+    while True:
+        yield True
+
+
+async def _idle(generator: AsyncGenerator[bool, None]) -> None:
+    await anext(generator)
+    await asyncio.Event().wait()
