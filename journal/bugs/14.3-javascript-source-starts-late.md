@@ -1,0 +1,15 @@
+# 14.3: `me.stream(child.stdout)` uploaded an empty file
+
+**Found by** two models, one testing against public reports and one testing the clients.
+
+**How it showed.** The upload succeeded with 0 bytes. A missing file's error ended the process, and 50 refused uploads left 50 files open.
+
+**Cause.** A wrapping generator did not touch its source until the first read, a round trip later, and closing it unstarted did nothing.
+
+**Fix.** `sources.ts` takes the iterator at once, listens to a Node stream at once, and closes the source itself, also when the client closes. Pulling the first item early was suggested, but an unread stream would then eat a job.
+
+Closing unread sources opens a hole of its own: a program that tries again with the same source would get a clean, empty end. So an unstarted generator is left alone, and any other source that grano has closed fails a second stream.
+
+**What stays.** A program's own generator around `child.stdout` still starts late, and nothing can see that.
+
+**Tests.** In `uploads.test.ts`: "what a source gives before it is read is kept", "so is its error", and "a source is closed unread, and never passes for an empty one".
