@@ -11,3 +11,6 @@ Inherited guards of over 8 kB lost their note in the same silent way.
 
 **Test.** `a_document_that_came_in_through_two_shares_is_not_tied_to_its_mover`, in `sharing/moves.rs`. A restore also needs Carol's node still to hold those gates. The guess that a `take` and a wait of two minutes would
 lose them was wrong in that test, which keeps the case.
+
+The simulator's model had copied the fault: it expected no restore behind two gates, so two of its fixed seeds failed once the fix was in. It now expects the restore.
+It still allows a reference to stay its mover's if its giver's node has stopped holding a third node's gate. No test has shown that.

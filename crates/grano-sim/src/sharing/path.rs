@@ -266,7 +266,7 @@ impl Family {
         out.inherited.extend(self.innermost(node, &guard).into_iter().filter(is_inherited));
         if out.gates == path.gates {
             out.may_stay = is_remote;
-        } else if !is_remote || self.innermost(node, &guard).len() <= 1 {
+        } else {
             out.crossing = Some(Arc::new(path.crossing(trip.from, membrane)));
         }
         let is_going_home = membrane.gates.is_subset(&guard) && trip.to == path.host && trip.from != trip.to;
