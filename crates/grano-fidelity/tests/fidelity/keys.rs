@@ -160,3 +160,37 @@ async fn code_that_takes_two_rows_for_one_is_refused() -> Result<()> {
     assert_says(disk.show::<caseless::Guests>().await.unwrap_err(), "takes two saved keys for one");
     Ok(())
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Data)]
+pub enum Means {
+    Cash,
+    Credit,
+    Debit,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Data)]
+pub enum Fewer {
+    Cash,
+    #[serde(alias = "Credit", alias = "Debit")]
+    Card,
+}
+
+runs!(apart, Till { rows: Table<Means, u32>, map: BTreeMap<Means, u32> });
+runs!(aliased, #[data(version = 2, since = 1)] Till { rows: Table<Fewer, u32>, map: BTreeMap<Fewer, u32> });
+
+#[tokio::test]
+async fn a_migration_that_takes_two_keys_for_one_fails_its_trial() -> Result<()> {
+    let (both, one) = ([(Means::Credit, 20), (Means::Debit, 300)], [(Means::Cash, 1), (Means::Debit, 300)]);
+    for (rows, map) in [(both.clone(), one.clone()), (one, both)] {
+        let (mut disk, till) = (Disk::new(), apart::Till { rows: Table::from_iter(rows), map: map.into() });
+        let saved = format!("{till:?}");
+        disk.create(till).await?;
+        assert_says(disk.show::<aliased::Till>().await.unwrap_err(), "takes two saved keys for one");
+        assert_eq!(disk.show::<apart::Till>().await?, saved);
+
+        disk.with(|it: &mut apart::Till| (it.rows.remove(&Means::Credit), it.map.remove(&Means::Credit)))
+            .await?;
+        assert_says(disk.show::<aliased::Till>().await?, "{Cash: 1, Card: 300}");
+    }
+    Ok(())
+}

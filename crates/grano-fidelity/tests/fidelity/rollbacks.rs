@@ -1,10 +1,10 @@
 //! Older code meets what a newer program has saved. It keeps that, or refuses the object and changes nothing.
 
-use grano::{Data, Ref, Rest, Result, Table};
+use grano::{Bytes, Data, Ref, Rest, Result, SavedFile, Stream, Table};
 use serde_json::Value as Json;
 
 use crate::references::Listener;
-use crate::support::{Disk, assert_says, runs};
+use crate::support::{Disk, assert_says, run, runs};
 
 #[derive(Debug, Data)]
 pub struct Nameless {}
@@ -216,7 +216,7 @@ pub enum Cell {
     Number(f64),
     List(Vec<u8>),
     Count(i64),
-    Blob(grano::Bytes),
+    Blob(Bytes),
 }
 
 runs!(old_sheet, Sheet { cell: OldCell });
@@ -253,15 +253,15 @@ fn undo(draft: &mut plain::Draft) {
 }
 
 #[tokio::test]
-async fn the_rest_of_an_objects_own_struct_moves_with_it_and_its_tables_stay() -> Result<()> {
-    let mut disk = draft(Some(7), None).await?;
+async fn the_rest_of_an_objects_own_struct_moves_with_it() -> Result<()> {
+    let mut disk = draft(None, None).await?;
     let swap =
         |it: &mut plain::Draft| std::mem::swap(&mut it.rest, &mut it.earlier.get_mut(&1).unwrap().rest);
     disk.with(swap).await?;
     let colours = |it: &mut coloured::Draft| format!("{:?} {:?}", it.colour, it.earlier[&1].colour);
     assert_eq!(disk.with(colours).await?, r#"Some("blue") Some("red")"#);
     disk.with(undo).await?;
-    assert_says(disk.show::<coloured::Draft>().await?, r#"colour: Some("red"), notes: {7: 7}"#);
+    assert_says(disk.show::<coloured::Draft>().await?, r#"earlier: {}, colour: Some("red"), notes: {}"#);
     Ok(())
 }
 
@@ -275,9 +275,38 @@ async fn a_newer_table_that_older_code_has_moved_out_of_a_row_loads() -> Result<
 }
 
 #[tokio::test]
-async fn older_code_cannot_save_a_newer_field_twice() -> Result<()> {
-    let mut disk = draft(Some(7), Some(8)).await?;
-    assert_says(disk.with(undo).await.unwrap_err(), "`notes` would have two values");
-    assert_says(disk.show::<coloured::Draft>().await?, r#"colour: Some("red"), notes: {7: 7}"#);
+async fn an_object_that_has_a_rest_is_refused_while_a_clone_would_lack_a_newer_table() -> Result<()> {
+    for blue in [None, Some(8)] {
+        let mut disk = draft(Some(7), blue).await?;
+        let saved = disk.show::<coloured::Draft>().await?;
+        assert_says(&saved, r#"colour: Some("red"), notes: {7: 7}"#);
+        assert_says(disk.with(undo).await.unwrap_err(), "a table that this program does not know");
+        assert_eq!(disk.show::<coloured::Draft>().await?, saved);
+    }
+    Ok(())
+}
+
+#[derive(Debug, Data)]
+pub struct Scanned {
+    scan: Option<SavedFile>,
+}
+
+runs!(unscanned, Tray { rows: Table<u8, Open> });
+runs!(scanned, Tray { rows: Table<u8, Scanned> });
+
+#[tokio::test]
+async fn a_rest_keeps_its_file_while_no_object_holds_it() -> Result<()> {
+    let mut disk = Disk::new();
+    let carol = disk.start::<scanned::Tray>().await?;
+    let writing = async { SavedFile::write(Stream::iter([Bytes::from("receipt")])).await };
+    let scan = Some(carol.spawn(writing).await.unwrap()?);
+    carol.create("in", scanned::Tray { rows: Table::from_iter([(1, Scanned { scan })]) }).await?;
+
+    let carol = disk.start::<unscanned::Tray>().await?;
+    let rows = run(&carol, "in", |it: &mut unscanned::Tray| std::mem::take(&mut it.rows)).await?;
+    carol.create("it", unscanned::Tray { rows }).await?;
+
+    let mut bytes = disk.with(|it: &mut scanned::Tray| it.rows[&1].scan.as_ref().unwrap().read()).await?;
+    assert_eq!(bytes.next().await?, Some("receipt".into()));
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, Hash};
 
 use super::head::Head;
 use super::shape::{LIST, MAP, Part, Shape};
-use super::{Data, Fault, Read, Reader, Result, Writer};
+use super::{Data, Fault, Mode, Read, Reader, Result, Writer};
 use crate::Tracer;
 
 impl<'de, T: Read<'de>> Read<'de> for Vec<T> {
@@ -40,11 +40,11 @@ impl<'de> Reader<'de> {
         })
     }
 
-    /// A set or a map must not merge what was saved apart.
+    /// A set or a map must not merge what was saved apart. Only version 0.1.0 saved two keys as the same bytes.
     pub(crate) fn check_count(&self, stored: usize, kept: usize) -> Result<()> {
-        match stored == kept || self.converts() {
+        match stored == kept || self.mode == Mode::Call || self.is_compact && self.converts() {
             true => Ok(()),
-            false => Err(Fault::new("this program takes two saved keys for one")),
+            false => Err(Fault::merged_keys()),
         }
     }
 }

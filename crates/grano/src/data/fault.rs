@@ -34,6 +34,13 @@ impl Fault {
     }
 
     #[cold]
+    pub(crate) fn merged_keys() -> Self {
+        Self::new(
+            "this program takes two saved keys for one: merge them in a migration `from` a type that tells them apart",
+        )
+    }
+
+    #[cold]
     pub(crate) fn too_deep() -> Self {
         Self::new(format_args!("the value is nested more than {MAX_DEPTH} deep"))
     }

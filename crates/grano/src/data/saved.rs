@@ -10,17 +10,34 @@ use super::{Fault, Mode, Read, Reader, Result, Writer};
 ///
 /// Only a load fills it and only a save writes it, so a caller can neither plant nor read them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Rest(pub(super) Vec<Box<[u8]>>);
+pub struct Rest(Vec<Entry>);
+
+/// A field's name, followed by its value.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Entry {
+    bytes: Box<[u8]>,
+    /// They keep the files and saved references that it names, also while no saved object holds it.
+    #[cfg(feature = "ledger")]
+    pins: Box<[crate::durable::SharedPin]>,
+}
 
 impl Rest {
+    pub(super) fn add(&mut self, from: &Reader<'_>, name: &[u8], value: &[u8]) {
+        self.0.push(Entry {
+            bytes: from.carry(name, value).into(),
+            #[cfg(feature = "ledger")]
+            pins: crate::durable::SharedPin::all_in(from, value),
+        });
+    }
+
     #[doc(hidden)]
     pub fn write(&self, to: &mut Writer<'_>, own: &Shape) -> Result<usize> {
         let entries = if to.is_save { &self.0[..] } else { &[] };
-        for entry in entries {
-            if own.count(Reader::new(entry, Mode::Load).name()?) > 0 {
+        for Entry { bytes, .. } in entries {
+            if own.count(Reader::new(bytes, Mode::Load).name()?) > 0 {
                 return Err(Fault::new("this `Rest` was taken from a struct of another type"));
             }
-            to.out.extend_from_slice(entry);
+            to.out.extend_from_slice(bytes);
         }
         Ok(entries.len())
     }

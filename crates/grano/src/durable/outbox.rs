@@ -21,7 +21,7 @@ use tokio::sync::{Notify, oneshot};
 use super::admission::{Admission, Place};
 use super::group::Tenant;
 use super::parcel::{Parcel, Stake};
-use super::posts::Mail;
+use super::posts::{Amendment, Mail};
 use super::records::ObjectName;
 use super::saved_refs::{self, Pin, Save};
 use super::state::Image;
@@ -80,6 +80,7 @@ struct Write {
     is_first: bool,
     has_posts: bool,
     pins: Option<Arc<Vec<Pin>>>,
+    amendment: Option<Box<Amendment>>,
 }
 
 enum Step {
@@ -205,8 +206,11 @@ impl Outbox {
     }
 
     /// Queues a turn's changes. Whatever is queued later waits for them to commit.
-    pub fn save(self: &Arc<Self>, changes: Result<Save>) {
-        if changes.as_ref().is_ok_and(|save| save.batches.is_empty()) {
+    pub fn save(self: &Arc<Self>, mut changes: Result<Save>) {
+        if let Some(save) = changes.as_mut().ok().filter(|save| save.batches.is_empty()) {
+            if let Some(announce) = save.mail.announce.take() {
+                self.lock_for_work().steps.push_back(Step::Announce(announce));
+            }
             return;
         }
         let mut state = self.lock_for_work();
@@ -217,17 +221,15 @@ impl Outbox {
         } else {
             changes
         } {
-            Ok(Save { batches, pins, mail }) => {
+            Ok(Save { batches, decisive, pins, mut mail }) => {
                 let has_posts = mail.announce.is_some();
                 if let Some(vouchers) = mail.vouchers {
                     self.put_off(&mut state, Waiting::Vouchers(vouchers));
                 }
                 let pins = (!pins.is_empty()).then(|| Arc::new(pins));
                 for (index, batch) in batches.into_iter().enumerate() {
-                    self.admit(
-                        &mut state,
-                        Write { batch, is_first: index == 0, has_posts, pins: pins.clone() },
-                    );
+                    let (pins, amendment) = (pins.clone(), mail.amendment.take_if(|_| index == decisive));
+                    self.admit(&mut state, Write { batch, is_first: index == 0, has_posts, pins, amendment });
                 }
                 state.steps.extend(mail.announce.map(Step::Announce));
             }
@@ -284,7 +286,7 @@ impl Outbox {
             let write = match write {
                 Waiting::Room(write) => write,
                 Waiting::Vouchers(batch) => {
-                    Write { batch: batch.await, is_first: true, has_posts: true, pins: None }
+                    Write { batch: batch.await, is_first: true, has_posts: true, pins: None, amendment: None }
                 }
             };
             let place = self.admission.admit(&write.batch).await;
@@ -297,8 +299,9 @@ impl Outbox {
         &self,
         state: &State,
         place: Place,
-        Write { batch, is_first, has_posts, pins: _pins }: Write,
+        Write { mut batch, is_first, has_posts, pins: _pins, amendment }: Write,
     ) -> Commit {
+        amendment.into_iter().for_each(|it| it.add_to(self.tenant.space, &mut batch));
         let unsaved = move |error: Error| if is_first { undone(&error) } else { cut_short(&error) };
         let closed = || Error::failed("the object was unloaded");
         let writing = match &state.deletion {

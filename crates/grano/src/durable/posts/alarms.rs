@@ -135,7 +135,7 @@ impl<'a> Ringer<'a> {
 
     /// Those of one access go together, so that they share a sync.
     async fn ring(&mut self, object: &Cap, due: Vec<(AlarmId, Alarm)>, pass: &mut Pass) -> Result<()> {
-        let Worker { term, keys, .. } = self.worker;
+        let Worker { tenant, term, sender, keys, .. } = self.worker;
         let due = due.into_iter().map(|(id, alarm)| Ok((id, alarm.access(term, *keys, id)?)));
         let (due, mut calls) = (due.collect::<Result<Vec<_>>>()?, Vec::<(AlarmId, Reply)>::new());
         due.iter().filter_map(|(_, access)| access.as_ref()).for_each(|access| _ = self.ask(access));
@@ -159,7 +159,8 @@ impl<'a> Ringer<'a> {
             let Err(error) = reply.await else { continue };
             self.troubled.take_if(|(earlier, _)| *earlier != id);
             if let Some(why) = self.troubled.get_or_insert((id, Tries::default())).1.give_up_at(&error) {
-                self.call(object, id, None, Err(&why))?.await?;
+                // A save that has failed has unloaded the object.
+                self.call(&tenant.object(term, sender).await?, id, None, Err(&why))?.await?;
                 pass.unread = self.firsts;
                 return Ok(());
             }

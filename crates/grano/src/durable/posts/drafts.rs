@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use grano_vat::{Error, Gates, Payload, Result, turn};
 
-use super::books::Books;
+use super::books::{Books, Verdict};
 use super::office::News;
 use super::receipts::Receipt;
 use super::rows::{Alarm, AlarmId, Content};
@@ -44,6 +44,8 @@ pub(in crate::durable) struct Desk {
     pub(super) failure: Option<Error>,
     /// Present if its call has a new key.
     pub(super) keyed: Option<Box<keyed::Entry>>,
+    /// Present if its call repeats a recent one that has such a verdict.
+    pub(super) repeated: Option<Verdict>,
 }
 
 /// What the turn of a post records about that.
@@ -67,8 +69,8 @@ scoped_tls::scoped_thread_local!(static DESK: RefCell<Desk>);
 
 impl Desk {
     pub fn new(outbox: Arc<Outbox>, books: Books) -> RefCell<Self> {
-        let (drafts, bytes, cause, access, failure, keyed) = Default::default();
-        RefCell::new(Self { outbox, books, drafts, bytes, cause, access, failure, keyed })
+        let (drafts, bytes, cause, access, failure, keyed, repeated) = Default::default();
+        RefCell::new(Self { outbox, books, drafts, bytes, cause, access, failure, keyed, repeated })
     }
 
     /// Runs the program's code, which may post.

@@ -1,8 +1,9 @@
 //! The fields of an object's own struct that this program does not know. Each save writes them back.
 //!
-//! They stay with the object, as a database row's other columns do. If that struct has a `Rest`, only tables are here.
+//! They stay with the object, as a database row's other columns do. If that struct has a `Rest`, none is here,
+//! since a clone would lack it.
 
-use super::record::{Record, handle, heads};
+use super::record::{Record, heads};
 use crate::data::shape::Shape;
 use crate::data::{Fault, Head, Mode, Reader, Result};
 
@@ -18,14 +19,15 @@ impl Carried {
     pub fn take(record: &mut Record, shape: &Shape) -> Result<Self> {
         let (mut carried, mut known) = (Self::default(), Vec::new());
         let mut from = record.reader(Mode::Load, &[]);
-        let (true, Head::Map(count)) = (shape.is("struct"), from.head()?) else { return Ok(carried) };
+        let (true, Head::Map(count)) = (shape.is("struct") && !shape.has_rest, from.head()?) else {
+            return Ok(carried);
+        };
         for _ in 0..count {
             let (start, name) = (from.input, from.name()?);
             let value = from.skip()?;
             // A name with a 0 before it is only a default that an earlier release could not store under that name.
             let is_parked = record.version == 0 && name.starts_with(&[0]);
-            let fits_its_rest = shape.has_rest && heads(value).all(|head| handle(head).is_none());
-            if shape.count(name) > 0 || is_parked || fits_its_rest {
+            if shape.count(name) > 0 || is_parked {
                 known.push(from.since(start));
                 continue;
             }

@@ -94,8 +94,8 @@ impl Loading {
             }
             if rows.remove(&key).is_some() {
                 // Version 0.1.0 saved equal keys as several rows, and showed the last.
-                if mode == Mode::Load || !(record.is_compact || mode == Mode::Migrate { converts: true }) {
-                    return Err(Fault::new("this program takes two saved keys for one"));
+                if mode == Mode::Load || !record.is_compact {
+                    return Err(Fault::merged_keys());
                 }
                 changes = None;
             }

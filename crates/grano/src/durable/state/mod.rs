@@ -8,6 +8,7 @@ mod record;
 mod redo;
 mod saving;
 mod schema;
+mod shared_pin;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -28,6 +29,7 @@ pub(super) use self::record::{handle, version_of};
 use self::redo::{Change, Log};
 pub(crate) use self::saving::Saving;
 pub(super) use self::schema::{Difference, Loss, Schema};
+pub(crate) use self::shared_pin::SharedPin;
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
 use super::term::LeaderTerm;
 use super::versions::unreadable;
@@ -163,15 +165,15 @@ impl Image {
     ///
     /// They must be written in order. If only some are, the object loads with all of the save or none of it.
     pub fn save<T: OwnedData>(&mut self, state: &T) -> Result<Vec<Batch>> {
-        self.save_with(state, |_, _| Ok(()))
+        Ok(self.save_with(state, |_, _| Ok(()))?.0)
     }
 
-    /// `add` can put more in the batch that makes the save take effect.
+    /// `add` can put more in the batch that makes the save take effect. The number is that batch's index.
     pub fn save_with<T: OwnedData>(
         &mut self,
         state: &T,
         add: impl FnOnce(Uses, &mut Batch) -> Result<()>,
-    ) -> Result<Vec<Batch>> {
+    ) -> Result<(Vec<Batch>, usize)> {
         let before = take(&mut self.tables);
         let mut saving = self.saving(before);
         let written = self.encode(state, &mut saving).map_err(Fault::not_encoded)?;
@@ -199,12 +201,10 @@ impl Image {
         };
         let changes = Vec::from_iter(rows.into_iter().map(change));
         add(self.saved_refs.take_uses(), &mut head)?;
-        let batches = self.log.batches(head, &changes)?;
-        Ok(if batches.is_empty() {
-            batches
-        } else {
-            take(&mut self.owed).into_iter().chain(batches).collect()
-        })
+        let (batches, decisive) = self.log.batches(head, &changes)?;
+        let owed = if batches.is_empty() { Vec::new() } else { take(&mut self.owed) };
+        let decisive = owed.len() + decisive;
+        Ok((owed.into_iter().chain(batches).collect(), decisive))
     }
 }
 
@@ -304,10 +304,11 @@ mod tests {
     /// Returns what it has gained and lost.
     async fn save(term: &LeaderTerm, image: &mut Image, state: &impl OwnedData) -> Result<[Vec<u8>; 2]> {
         let mut uses = Uses::default();
-        for batch in image.save_with(state, |found, _| {
+        let (batches, _) = image.save_with(state, |found, _| {
             uses = found;
             Ok(())
-        })? {
+        })?;
+        for batch in batches {
             term.write(batch)?.await?;
         }
         Ok([uses.gained, uses.lost].map(|ids| ids.iter().map(|id| id[0]).collect()))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use grano::{ErrorKind, Result};
+use grano::{CallKey, ErrorKind, Result};
 use tokio::time::sleep;
 
 use super::{A_WHILE, Bureau, DAY, assert_says, linked};
@@ -127,6 +127,47 @@ async fn a_caller_is_told_if_her_access_could_not_be_saved() -> Result<()> {
     network.heal();
     dave.skip(2 * DAY);
     dave.assert_notes(&["returned shared"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keys_repeats_are_told_of_its_alarm_as_its_first_caller_was() -> Result<()> {
+    // The ballast makes a save of several writes.
+    for (is_away, ballast) in [(false, 0u32), (true, 0), (true, 3)] {
+        let (network, carol, mut dave, _) = linked().await?;
+        let (alice, share) = (network.peer().await, carol.share().await?);
+        let (key, time) = (CallKey::new("reminder"), dave.time_in(DAY));
+        let bureau = alice.open::<Bureau>(&share).other();
+        bureau.notes().await?;
+        if is_away {
+            network.cut(&carol.node, &dave.node);
+        }
+        let remind = || bureau.remind_once(&key, time, ballast);
+        let (first, early) = tokio::join!(remind(), remind());
+        network.heal();
+        match is_away {
+            true => assert_says(first.clone(), "is undelivered"),
+            false => assert_eq!(first, Ok(())),
+        }
+        assert_eq!([&early, &remind().await], [&first; 2]);
+
+        dave.restart(|_| {}).await?;
+        sleep(A_WHILE).await;
+        assert_eq!(alice.open::<Bureau>(&share).other().remind_once(&key, time, ballast).await, first);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_whose_change_cannot_be_saved_blocks_no_other() -> Result<()> {
+    let (_network, carol, ..) = linked().await?;
+    let (bureau, time) = (carol.bureau().await, carol.time_in(DAY));
+    try_join_all(["one", "too large", "two"].map(|text| bureau.remind(time, text, false))).await?;
+    carol.skip(2 * DAY);
+    sleep(A_WHILE).await;
+    let mut notes = carol.bureau().await.notes().await?;
+    notes.sort();
+    assert_eq!(notes, ["one", "returned too large", "two"]);
     Ok(())
 }
 

@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime};
 
 use grano::testing::Network;
 use grano::{
-    Any, Data, Error, ErrorKind, Node, NodeBuilder, Peer, Post, Promise, Ref, Result, SavedRef, Table, This,
-    Ticket, Value,
+    Any, CallKey, Data, Error, ErrorKind, Node, NodeBuilder, Peer, Post, Promise, Ref, Result, SavedRef,
+    Table, This, Ticket, Value,
 };
 
 use crate::objects::eventually;
@@ -47,6 +47,7 @@ impl Bureau {
         let note = match &*text {
             "whose" => format!("{:?}", grano::grant()),
             "may mint" => grano::access().is_ok().to_string(),
+            "too large" => "x".repeat(9 << 20),
             _ => text,
         };
         self.notes.insert(self.notes.len() as u32, note.clone());
@@ -109,6 +110,12 @@ impl Bureau {
         let own = grano::post::<Self>();
         let post = own.note(&text).at(time).if_undelivered(own.returned(&text));
         if is_outright { post.outright() } else { post }.send()
+    }
+
+    /// Each `ballast` is a note of 3 MiB.
+    pub fn remind_once(&mut self, #[once] key: CallKey, time: SystemTime, ballast: u32) -> Result<()> {
+        (0..ballast).for_each(|row| _ = self.notes.insert(row, "x".repeat(3 << 20)));
+        self.remind(time, "once".into(), false)
     }
 
     /// Rings again and again, under the access of its first caller.
