@@ -115,6 +115,10 @@ impl Footing {
     }
 }
 
+pub(super) fn is_restoring() -> bool {
+    RESTORING.try_with(|_| ()).is_ok()
+}
+
 /// Ties the object that is being restored, if any, to a saved object that it has loaded.
 pub(super) fn build_on(term: &LeaderTerm, space: Space, saved: &ObjectName, reference: &Cap) {
     let _ = RESTORING.try_with(|footing| footing.borrow_mut().add(term, space, saved, reference));

@@ -231,6 +231,9 @@ async fn host_of_roles() -> Result<(Node, Peer)> {
     let role = |peer: Peer, key: String| async move {
         Result::<_>::Ok(Role(match key.split_once('@') {
             Some(("faulty", _)) => return Err(grano::Error::failed("as asked")),
+            Some(("counter", memo)) if peer.holders::<Memo>(memo).await?.len() != 1 => {
+                panic!("it lacks this one")
+            }
             Some((_, memo)) => peer.load::<Memo>(memo).await?.cast(),
             None => peer.load::<Binder>(&key).await?.cast(),
         }))
@@ -261,10 +264,17 @@ async fn a_facets_ticket_is_listed_before_it_is_opened() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_namesakes_facet_is_not_listed() -> Result<()> {
+async fn a_facet_that_is_named_after_an_object_is_listed_though_it_has_yet_to_load_it() -> Result<()> {
     let (_node, carol) = host_of_roles().await?;
     carol.create("it", Binder::default()).await?;
-    carol.mint::<Role>("it").outright().await?;
-    assert_eq!((holders(&carol).await?.len(), carol.holders::<Binder>("it").await?.len()), (0, 1));
+    carol.mint::<Role>("it").label("bob").outright().await?;
+    assert_eq!(holders(&carol).await?, ["bob"]);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_function_can_list_holders() -> Result<()> {
+    let (_node, carol) = host_of_roles().await?;
+    let grant = carol.mint::<Role>("counter@it").outright().await?;
+    carol.open::<Role>(grant.ticket()).await.map(drop)
 }

@@ -9,6 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use grano_vat::{Cap, Error, ErrorKind, Result};
 
 use super::facets::AT_ONCE;
+use crate::durable::foundations;
 use crate::durable::group::Tenant;
 use crate::durable::records::{self, ObjectName};
 use crate::durable::term::LeaderTerm;
@@ -23,16 +24,17 @@ impl Tenant {
         objects: Names,
     ) -> Result<Names> {
         let (tenant, reader, wanted) = (self.clone(), term.clone(), objects.clone());
-        let (mut names, unsure) =
+        let (mut names, mut unsure) =
             self.services().blocking(move || tenant.sort_facets(&reader, &wanted)).await?;
+        // A restore function would wait for itself. It gets too many, rather than too few.
+        if foundations::is_restoring() {
+            names.append(&mut unsure);
+        }
         let objects = &objects;
         let tries = stream::iter(unsure).map(|name| async move {
+            let stands_on = |facet: &Cap, saved| term.memory(self.space).facets.has(saved, facet);
             match self.object(term, &name).await {
-                Ok(facet) => {
-                    Ok(objects.iter().any(|it| self.leads_to(term, (&name, &facet), it)).then_some(name))
-                }
-                // Its tickets do not open now, but they may later.
-                Err(_) if objects.iter().any(|it| name.is_named_after(it)) => Ok(Some(name)),
+                Ok(facet) => Ok(objects.iter().any(|it| stands_on(&facet, it)).then_some(name)),
                 Err(error) if error.kind() == ErrorKind::Refused => Ok(None),
                 Err(error) => Err(Error::failed(format!(
                     "the holders are unknown until {name} is restored, or its tickets are revoked: {}",
@@ -60,24 +62,14 @@ impl Tenant {
             }
             for entry in term.scan(self.space.grants_of_keys_from(&any)) {
                 let facet = ObjectName::new(type_name, records::indexed_key(&entry?.0)?)?;
-                if theirs.contains(&facet) {
+                // One that is named after an object may load it only when it is called.
+                if theirs.contains(&facet) || objects.iter().any(|it| facet.is_named_after(it)) {
                     sure.insert(facet);
-                } else if !indexed.contains(&facet) || objects.iter().any(|it| facet.is_named_after(it)) {
+                } else if !indexed.contains(&facet) {
                     unsure.insert(facet);
                 }
             }
         }
         Ok((sure, &unsure - objects))
-    }
-
-    /// One that is named after the object may load it only when it is called, unless that name is a namesake's.
-    fn leads_to(&self, term: &LeaderTerm, (name, facet): (&ObjectName, &Cap), object: &ObjectName) -> bool {
-        let stands_on = |saved: &ObjectName| term.memory(self.space).facets.has(saved, facet);
-        let namesakes = Vec::from_iter(
-            (self.services().kinds.saved())
-                .map(|kind| ObjectName { type_name: kind.name.to_owned(), key: object.key.clone() }),
-        );
-        let is_anothers = || namesakes.contains(object) && namesakes.iter().any(stands_on);
-        stands_on(object) || name.is_named_after(object) && !is_anothers()
     }
 }
