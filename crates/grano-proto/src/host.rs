@@ -1,5 +1,6 @@
 //! What an endpoint needs from whatever owns it: objects, promises, a clock and keys.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use grano_wire::{
@@ -28,6 +29,8 @@ pub trait Host: Gatekeeper + Sized {
     type Watcher;
     /// A set of gates, without keeping it.
     type WeakGates;
+    /// Work that a stop or a move waits for, until this is dropped.
+    type Owed;
 
     fn now(&self) -> Time;
     /// Bits that nobody can guess.
@@ -142,6 +145,14 @@ pub trait Host: Gatekeeper + Sized {
     /// The session's other peer must catch up for a stop or a move. Refuse one-way messages on its answers, or
     /// `on_any` promise of the session's own peer.
     fn refuse_promised_sends(&mut self, session: &Self::Session, until: Time, on_any: bool);
+    /// Whether the session accepts no new one-way messages. The host refuses those that the endpoint would not see yet.
+    fn set_shut(&mut self, session: &Self::Session, is_shut: bool);
+    /// How many the host has accepted for the session, and has yet to give to the endpoint.
+    fn unsent(session: &Self::Session) -> u32;
+    /// Counts a one-way message that is parked here. With no `target` it is on an answer, and may be for anybody.
+    fn owe(session: &Self::Session, target: Option<&Self::Cap>) -> Self::Owed;
+    /// Why a local object's gates let nothing through, if so. It is pending while a turn may yet begin through them.
+    fn gate_failure(object: &Self::Cap, now: Time) -> Poll<Option<Error>>;
     /// A sender who has a ration, for one object or for all the others, says how many such messages it has yet to send.
     fn waits_at_sender(&mut self, session: &Self::Session, object: Option<ObjectId>, unsent: Unsent);
     /// An object of the peer `host` passes from the first of these hands to the second. If the giver `has_sent`

@@ -27,6 +27,8 @@ pub(crate) enum Chore {
     Rejoin(SessionId),
     /// Telling the holder of its earlier self's exports, from this slot on.
     TellOfLeft(SessionId, u32),
+    /// Telling shut senders which of their references a move has ended.
+    TellOfCut,
 }
 
 /// What a step asks of the worker that took it.

@@ -33,6 +33,8 @@ pub struct Arrived<H: Host> {
     pub target: Option<H::Cap>,
     pub payload: Payload<H::Cap>,
     pub receipt: Receipt,
+    /// Present while a one-way message is parked.
+    pub owed: Option<H::Owed>,
 }
 
 /// Who is waiting for the giver's earlier messages to an object.

@@ -29,6 +29,7 @@ pub mod replies;
 pub mod ring;
 pub mod rounds;
 pub mod rows;
+pub mod shutters;
 pub mod state;
 pub mod sweeps;
 pub mod turns;

@@ -35,6 +35,7 @@ use crate::link::relayed::Relayed;
 use crate::link::replies::Replies;
 use crate::link::ring::Ring;
 use crate::link::rows::Rows;
+use crate::link::shutters::Shutters;
 use crate::link::sweeps::Sweeps;
 use crate::link::turns::{Lanes, Lap};
 use crate::link::uploads::Uploads;
@@ -143,6 +144,7 @@ pub(crate) struct Link<H: Host> {
     /// What is left of our rations, for one object or for all the others, and when each lapses.
     pub allowances: Sorted<(SessionId, Option<ObjectId>), (Allowance, Time)>,
     pub warnings: Warnings,
+    pub shutters: Shutters,
 
     // Their messages.
     pub answers: Ring<Answer<H>>,
@@ -233,6 +235,7 @@ impl<H: Host> Link<H> {
             uncertified: 0,
             allowances: Sorted::default(),
             warnings: Warnings::default(),
+            shutters: Shutters::default(),
             answers: Ring::new(hasher),
             parked: Lines::new(hasher),
             backlogs: Backlogs::default(),

@@ -6,10 +6,13 @@ use grano_wire::PublicKey;
 
 use crate::host::Host;
 use crate::ids::{LinkId, PeerId, SessionId};
+use crate::link::shutters::Wish;
 use crate::link::state::Link;
 use crate::node::endpoint::Endpoint;
+use crate::receipt::Receipt;
 use crate::shared::closing::Spared;
 use crate::slice::Slice;
+use crate::steps::shutting::{AwaitedSender, Opening};
 
 /// Sessions whose one-way messages may have yet to start, each with whether its last Flush covered them all.
 #[derive(Default)]
@@ -84,6 +87,55 @@ impl<H: Host> Endpoint<H> {
     /// How many of each peer's one-way messages may not have started at other nodes, once the node has halted.
     pub fn take_unconfirmed(&mut self) -> BTreeMap<PublicKey, usize> {
         self.node.closing.unconfirmed.lock().take().unwrap_or_default()
+    }
+}
+
+/// Stopping the senders on other nodes. See `steps::shutting`.
+impl<H: Host> Endpoint<H> {
+    /// Asks all who hold anything of this peer's to answer, and perhaps to `shut`. Returns those that are awaited.
+    pub fn ask_senders(&mut self, peer: PeerId, shut: bool) -> Vec<AwaitedSender> {
+        let (links, wish) =
+            (self.node.peers.links(peer, usize::MAX), if shut { Wish::Shut } else { Wish::Open });
+        links
+            .into_iter()
+            .filter_map(|link| self.on(link, |link| link.ask_senders(peer, wish)))
+            .flatten()
+            .collect()
+    }
+
+    /// Keeps those that are still awaited, with what they have said.
+    pub fn review_senders(&mut self, senders: &mut Vec<AwaitedSender>) {
+        senders.retain_mut(|sender| {
+            let now = self.on(sender.session.link, |link| link.awaited_sender(sender.session));
+            now.flatten().map(|now| *sender = now).is_some()
+        });
+    }
+
+    pub fn open_senders(&mut self, peer: PeerId, opening: Opening) {
+        for link in self.node.peers.links(peer, usize::MAX) {
+            self.on(link, |link| link.open_senders(peer, opening));
+        }
+    }
+
+    /// Tells the peer's shut senders which of their references have ended. None is opened until then.
+    pub fn tell_senders_of_cut(&mut self, peer: PeerId) {
+        for link in self.node.peers.links(peer, usize::MAX) {
+            self.on(link, |link| {
+                Vec::from_iter(link.sessions.of_peer(peer)).into_iter().for_each(|s| link.note_cut(s))
+            });
+        }
+    }
+
+    /// [`Host::unsent`] has changed for a session that is shut.
+    pub fn say_unsent(&mut self, session: SessionId) {
+        self.on(session.link, |link| link.sessions.find(session).map(|s| link.say_unsent(s)));
+    }
+
+    /// Whether a one-way message may be waiting for this call's answer, or for one behind it.
+    pub fn has_piped_sends(&mut self, call: &Receipt) -> bool {
+        let count =
+            |link: &mut Link<H>| link.sessions.live(call.session).map(|s| link.sessions[s].piped_sends);
+        self.on(call.session.link, count).flatten() > Some(0)
     }
 }
 

@@ -107,6 +107,12 @@ pub struct Session<S> {
     /// How many of those are not known to have started, and how many of these the Flush under way asks after.
     pub unconfirmed: (usize, usize),
     pub awaits_flushed: bool,
+    /// Our one-way messages that have a number, and have yet to be written.
+    pub unwritten_sends: u32,
+    /// Theirs that wait here on an answer, as work that this node owes.
+    pub piped_sends: u32,
+    /// One has come since a stop or a move last looked.
+    pub has_had_send: bool,
     /// Its peer has moved away, and it is in no peer's list.
     pub is_flushing: bool,
     pub earlier: Option<Box<Earlier<S>>>,
@@ -152,6 +158,9 @@ impl<S> Session<S> {
             has_sent_one_way: false,
             unconfirmed: (0, 0),
             awaits_flushed: false,
+            unwritten_sends: 0,
+            piped_sends: 0,
+            has_had_send: false,
             is_flushing: false,
             earlier: None,
             unstarted: 0,

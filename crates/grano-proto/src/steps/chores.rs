@@ -34,6 +34,7 @@ impl<H: Host> Link<H> {
             Chore::Sweep => self.sweep()?,
             Chore::PassOnGone(export, ref error) => self.pass_on_gone(export, error, slice)?,
             Chore::Gone(set, ref error) => self.write_gone(set, error, slice)?,
+            Chore::TellOfCut => self.tell_of_cut()?,
             Chore::Rejoin(session) => self.rejoin(session),
             Chore::TellOfLeft(session, from) => self.tell_of_left(session, from),
         }

@@ -15,6 +15,7 @@ use crate::link::state::Link;
 use crate::rules::mark;
 use crate::session::Parties;
 use crate::shared::peers::Flush;
+use crate::steps::shutting::Opening;
 
 /// How long such a session waits for a host that does not start its messages.
 pub const LONGEST_FLUSH: Duration = Duration::from_secs(600);
@@ -32,6 +33,8 @@ impl<H: Host> Link<H> {
             peer,
         });
         self.untie_from_peer(s);
+        self.note_cut(s);
+        self.open_sender(s, Opening::All);
         self.ask_for_flush(s, Some(Urgency::Normal));
         self.rejoin_if_back(self.sessions.id(s));
     }

@@ -145,7 +145,11 @@ impl<H: Host> Link<H> {
                 Some(_) => return None,
             };
         }
-        match (line, self.parked.remove(spot), adopted) {
+        let item = self.parked.remove(spot);
+        if let (Line::Answer { .. }, Item::Message(Arrived { owed: Some(_), .. })) = (line, &item) {
+            self.sessions[s].piped_sends -= 1;
+        }
+        match (line, item, adopted) {
             (Line::Object(_), Item::Message(message), _) => self.deliver(s, message),
             (_, Item::Message(mut message), Some((cap, object))) => {
                 (message.target, message.receipt.object) = (Some(cap), object);

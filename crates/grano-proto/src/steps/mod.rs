@@ -10,7 +10,7 @@
 //! | Flow control | `credit`, `rations`, `choking`, `stuck` |
 //! | Batches | `writing` and `transmit` out; `receive`, `look_ahead` and `arrears` in; `pulse` |
 //! | Beginnings | `handshake`, `first_flight`, `rows` |
-//! | Endings | `severance`, `parting`, `leave`, `flush`, `rejoin`, `gated_sends` |
+//! | Endings | `severance`, `parting`, `leave`, `flush`, `rejoin`, `gated_sends`, `shutting` |
 //! | Time | `upkeep`, `chores` |
 
 mod arrears;
@@ -47,6 +47,7 @@ mod rows;
 mod send;
 mod serve;
 pub mod severance;
+pub mod shutting;
 mod stuck;
 pub mod transmit;
 mod upkeep;

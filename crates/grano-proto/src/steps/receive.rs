@@ -377,6 +377,8 @@ impl<H: Host> Link<H> {
             Frame::Waiting { session, object, unsent } => self.on_waiting(parties(session)?, object, unsent),
             Frame::Flush { session } => self.on_flush(parties(session)?),
             Frame::Flushed { session } => self.on_flushed(parties(session)?),
+            Frame::Shut { session, number, is_shut } => self.on_shut(parties(session)?, number, is_shut),
+            Frame::Sent { session, number, unsent } => self.on_sent(parties(session)?, number, unsent),
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),

@@ -12,7 +12,7 @@ use grano_wire::{
 use crate::accounts::Resource;
 use crate::duty::Stake;
 use crate::errors::{cancelled, too_late};
-use crate::host::{Hand, Host, Incoming};
+use crate::host::{Described, Hand, Host, Incoming};
 use crate::ids::{Lane, SessionId, SessionSlot};
 use crate::link::chores::Later;
 use crate::link::errands::{Awaiting, Reply};
@@ -103,7 +103,7 @@ impl<H: Host> Link<H> {
             self.tell_if_dead(export, target);
             self.tell_if_gated(Lane { session: s, object }, target);
         }
-        self.line_up(line, call.after, Arrived { target, payload, receipt });
+        self.line_up(line, call.after, Arrived { target, payload, receipt, owed: None });
         Ok(ControlFlow::Continue(()))
     }
 
@@ -209,6 +209,7 @@ impl<H: Host> Link<H> {
         let peer = session.peer;
         (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
         session.unstarted += 1;
+        session.has_had_send |= call.asked.is_none();
         if let Some(party) = call.options.behalf.party() {
             self.relayed.count(party, cost as isize);
         }
@@ -246,11 +247,30 @@ impl<H: Host> Link<H> {
             mark("a message was parked");
             self.set_aside(&mut message.receipt);
         }
+        if !message.receipt.is_call {
+            message.owed = self.count_parked(line, message.target.as_ref());
+        }
         self.park(line, message.receipt.number, after, Item::Message(message));
     }
 
+    /// Has a stop or a move wait for a one-way message that the host has yet to be given.
+    fn count_parked(&mut self, line: Line, target: Option<&H::Cap>) -> Option<H::Owed> {
+        let session = &mut self.sessions[line.session()];
+        if let Line::Answer { session: s, .. } = line {
+            // Anyone may pipe on a call to a root. If a cut fails that call, its sender has the message back.
+            (session.exports > 0).then_some(())?;
+            session.piped_sends += 1;
+            // Its call may be held.
+            if session.piped_sends == 1 && self.shutters.wish(s).is_some() {
+                self.host.resume(session.peer);
+            }
+        }
+        Some(H::owe(&session.shared, target))
+    }
+
     #[inline(always)]
-    pub(crate) fn deliver(&mut self, s: SessionSlot, Arrived { target, payload, receipt }: Arrived<H>) {
+    pub(crate) fn deliver(&mut self, s: SessionSlot, message: Arrived<H>) {
+        let Arrived { target, payload, receipt, owed: _until_queued } = message;
         self.replies.note_queued(receipt.number);
         let target = target.expect("a message in an object's line has its target");
         let queued = self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
@@ -450,6 +470,12 @@ impl<H: Host> Link<H> {
         answer: Option<Answer<H>>,
     ) {
         let Reply { question, ref payload, upload, urgency } = *reply;
+        let neighbour = match references[..] {
+            [Reference::Described(Described::Object { host, .. })] if host != self.sessions[s].peer => {
+                Some(host)
+            }
+            _ => None,
+        };
         let described = self.write_references(s, &payload.caps, references, Behind::All);
         let answer =
             answer.filter(|answer| answer.asked.pipelined && !answer.declines && payload.as_cap().is_some());
@@ -470,6 +496,9 @@ impl<H: Host> Link<H> {
         let content = Content { references: described.bytes[..].into(), body };
         let is_ordered = follows_break || described.is_ordered || upload.is_some();
         self.write_in(early, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
+        if let Some(neighbour) = neighbour.filter(|_| self.sessions[s].piped_sends > 0) {
+            self.expect_declined(s, neighbour);
+        }
     }
 
     /// Removes an answer's row. Whoever watches its caller hears `gone`, or else that it was answered.

@@ -81,6 +81,7 @@ impl<H: Host> Link<H> {
         self.count_unconfirmed(s);
         self.unlist_session(s);
         self.stop_awaiting_flushed(s);
+        self.stop_asking(s);
         self.sessions[s].state = State::Breaking(error);
         self.sessions.note_ended(s);
         self.begin_winding_down(s);
@@ -135,6 +136,8 @@ impl<H: Host> Link<H> {
         if session.exports > 0 {
             self.sweeps.note_lingering(linger_until);
         }
+        // No sooner, or it would accept messages that go nowhere.
+        self.end_shut(s);
         self.sessions.list_if_idle(s);
         self.begin_winding_down(s);
     }

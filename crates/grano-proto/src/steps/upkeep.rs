@@ -66,6 +66,7 @@ impl<H: Host> Link<H> {
             self.promise_search = self.promise_search.or((self.promises.len() > 0).then_some(0));
             self.trim();
         }
+        self.tick_shutters(now);
         self.end_old_rations(now);
         self.review_parties();
         self.resume_choked();

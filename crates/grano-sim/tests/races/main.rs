@@ -12,6 +12,7 @@ mod links;
 mod promises;
 mod rounds;
 mod slow_paths;
+mod stops;
 mod tables;
 
 use std::time::Duration;

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use crate::call::held::{self, Held};
 use crate::call::{Message, Payload};
 use crate::cap::{Cap, Kind, Session};
+use crate::drain::UnsentSend;
 use crate::flat::{self, Section};
 use crate::gate;
 use crate::membrane::{Borrowing, Membrane, Offer};
@@ -88,6 +89,8 @@ pub(crate) struct Pending {
 pub(crate) struct RarelyPending {
     /// The one-way messages on it that wait elsewhere. See [`Cap::screen_held`].
     pub held: Vec<Weak<Payload>>,
+    /// Those that could not be piped to the session which owes its answer.
+    pub unsent: Vec<UnsentSend>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
 }
@@ -178,10 +181,16 @@ impl Promise {
         let is_new_send = !message.duty.is_accepted && message.duty.stake.is_unheard();
         // First, so that a drain either counts it or refuses it.
         let token = pending.token_for(&message);
-        let admitted = if is_new_send { pending.admit_one_way(&message) } else { Ok(()) };
-        if let Err(error) = admitted.and_then(|()| pending.charge(&message)) {
-            return message.responder.refuse(error);
-        }
+        let mut admit = || {
+            is_new_send.then(|| pending.admit_one_way(&message)).transpose()?;
+            let unsent =
+                if message.duty.stake.is_unheard() { pending.admit_unsent(message.duty)? } else { None };
+            pending.charge(&message).map(|()| unsent)
+        };
+        let unsent = match admit() {
+            Ok(unsent) => unsent,
+            Err(error) => return message.responder.refuse(error),
+        };
         pending.parked_bytes += message.payload.cost();
         if pending.follower.is_some() {
             pending.kept.get_or_insert_with(|| self.clone());
@@ -194,6 +203,9 @@ impl Promise {
         } else {
             pending.parked.push_back(message);
             pending.pipe(self);
+        }
+        if let Some(unsent) = unsent.filter(|_| !pending.parked.is_empty()) {
+            pending.rare.get_or_insert_default().unsent.push(unsent);
         }
         let is_wanted = pending.parked.len() == 1;
         drop(pending);
@@ -227,6 +239,7 @@ impl Promise {
             }
             pending.route = Some(route);
             pending.pipe(self);
+            pending.count_unpiped();
         }
     }
 

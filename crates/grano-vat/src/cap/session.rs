@@ -1,6 +1,6 @@
 //! A session, as the handles to its imports know it.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
@@ -28,6 +28,10 @@ pub struct Session {
     pub(crate) has_inherited: AtomicBool,
     /// Until this [`Time`](crate::Time) its other peer is catching up, and takes no one-way messages on its answers.
     pub(crate) piped_sends_resume: AtomicU64,
+    /// Its other peer is about to stop or to move, and accepts no new one-way messages.
+    pub(crate) is_shut: AtomicBool,
+    /// See `drain::unsent`.
+    pub(crate) unsent: AtomicU32,
     pub(crate) room: Event,
     /// The bytes of its messages that wait for a save.
     pub(crate) held: AtomicUsize,

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_proto::{PeerId, Resource, TICK};
+use grano_proto::{PeerId, Resource};
 
 use super::steps::{Behind, Drain};
 use crate::mailbox::{Delivery, Source};
-use crate::owed::{Account, Count, PATIENCE, Reach, Scope, Step};
+use crate::owed::{Account, Count, PATIENCE, Reach};
 use crate::peer::Peer;
 use crate::run::Tenant;
 use crate::workers::Whole;
@@ -46,24 +46,9 @@ impl Drain {
                 Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
                 reach => count.round < round && self.extent.is_within(reach),
             });
-            (messages > 0 || account.peer.is_some_and(|peer| self.expects_more(state, peer)))
-                .then_some(Behind { peer, messages })
+            (messages > 0).then_some(Behind { peer, messages })
         };
         tenants(state).map(Some).chain([None]).filter_map(of).collect()
-    }
-
-    /// Whether more may be on its way to a tenant whose senders have been told that.
-    ///
-    /// Some never fall silent: what they have accepted on a promise, or have held for a save, is sent regardless.
-    fn expects_more(&self, state: &Whole<'_>, peer: PeerId) -> bool {
-        let now = state.host.awake;
-        let listens = |scope: &Scope| {
-            scope.id == self.id
-                && scope.step == Step::Hold
-                && now - scope.since < PATIENCE
-                && scope.warned.contains(&peer)
-        };
-        state.since_last_send(peer).is_some_and(|it| it < TICK) && state.host.drains.iter().any(listens)
     }
 
     /// Whether there is work that somebody waits for: calls, saves, and for a stop's first moment tasks.

@@ -8,7 +8,7 @@ use grano_proto::PeerId;
 use grano_wire::PublicKey;
 
 use super::losses::is_owed_work;
-use crate::call::{Message, Pending, Promise, Resolver, Route};
+use crate::call::{Message, Pending, Promise, Resolver};
 use crate::cap::{Cap, Kind};
 use crate::flat::{self, Section};
 use crate::owed::{Account, Reach, Rounds, Token, Tokens};
@@ -83,7 +83,7 @@ impl Pending {
             return account.vat.upgrade();
         }
         let mut resume = account.promised_sends_resume.load(Relaxed);
-        if let Some(Route::Question(session, ..)) = &self.route {
+        if let Some(session) = self.session() {
             resume = resume.max(session.piped_sends_resume.load(Relaxed));
         }
         (resume > 0).then(|| account.vat.upgrade())?.filter(|vat| vat.now().0 < resume)
@@ -122,6 +122,9 @@ impl Promise {
     /// See [`Pending::refusing`].
     pub(crate) fn refusing(&self, sender: Option<Arc<Peer>>) -> Option<Arc<Vat>> {
         let (_section, pending) = (Section::locked(), self.pending.lock());
+        if let Some(session) = pending.session().filter(|it| it.is_shut.load(Relaxed)) {
+            return Some(session.vat.clone());
+        }
         pending.refusing(&*sender.map(|it| it.owed.clone()).or_else(|| pending.account.upgrade())?)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Drain`] waits until a count of that work (`owed`) is zero, in four steps:
 //!
-//! 1. **Catch up** while serving, for up to [`Config::grace`](crate::Config::grace).
+//! 1. **Catch up** while serving, for up to [`Config::grace`](crate::Config::grace). At its end, stop the `senders`.
 //! 2. **Hold** other nodes' calls, until nothing is owed or running. If work is still owed after 4 s, it
 //!    serves again and catches up with that.
 //! 3. **Cut**: start nothing more.
@@ -20,7 +20,9 @@ mod leaving;
 mod losses;
 mod lull;
 mod order;
+mod senders;
 mod steps;
+mod unsent;
 
 pub use self::counting::FOR_ARGUMENTS;
 pub use self::intake::host_leaving;
@@ -28,3 +30,4 @@ pub(crate) use self::intake::{Intake, tick};
 pub(crate) use self::leaving::Stopping;
 pub use self::losses::is_owed_work;
 pub use self::steps::{Behind, Drain, Progress};
+pub(crate) use self::unsent::UnsentSend;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::{GatedSends, PeerId, SessionId};
+use grano_proto::{AwaitedSender, GatedSends, PeerId, SessionId};
 
 use super::blame::Blame;
 use super::lull::Lull;
@@ -36,6 +36,8 @@ pub struct Drain {
     all_listed: Option<Duration>,
     /// The sessions that have stayed behind take no new one-way messages through this node's gates.
     slow_sessions: BTreeSet<SessionId>,
+    /// Those on other nodes that it is waiting to hear from.
+    pub(super) senders: Vec<AwaitedSender>,
     blame: Blame,
     lull: Lull,
     /// See [`Rounds::forced_lulls`](crate::owed::Rounds::forced_lulls).
@@ -64,7 +66,8 @@ pub enum Progress {
 pub struct Behind {
     /// Absent for what the program has sent outside any peer.
     pub peer: Option<Arc<Peer>>,
-    /// How many messages. All that one session has sent behind a gate count as one.
+    /// How many messages. All that one session has sent behind a gate count as one, and so does a sender that has
+    /// not said how many it has.
     pub messages: usize,
 }
 
@@ -115,9 +118,11 @@ impl Drain {
             feeders: BTreeSet::new(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
+            shut_since: None,
         });
         let mut drain = Drain {
             vat: vat.clone(),
+            senders: state.ask_senders_of(&extent, false),
             extent,
             id,
             first_began: now,
@@ -151,6 +156,7 @@ impl Drain {
         let mut state = vat.lock_all();
         state.obey();
         let now = state.host.awake;
+        self.review_senders(&mut state);
         self.blame.observe(now, self.sends.sessions());
         self.slow_sessions.retain(|&session| {
             let is_leaving = self.extent.has(state.owner_of(session));
@@ -198,12 +204,17 @@ impl Drain {
         let round = if self.outcome == Some(Progress::GaveUp) { self.round } else { u32::MAX };
         state.have_started(&mut self.sends);
         let mut behind = self.unfinished(&state, round, true);
-        for peer in
-            self.sends.sessions().filter_map(|it| state.owner_of(it).and_then(|it| state.host.live_peer(it)))
-        {
+        // What a stop has cut off stays lost, whatever becomes of its session.
+        if !self.has_cut() {
+            state.review_senders(&mut self.senders);
+        }
+        let gated: Vec<_> = self.sends.sessions().filter_map(|it| Some((state.owner_of(it)?, 1))).collect();
+        let unsent = self.senders.iter().map(|it| (it.host, it.unsent.unwrap_or(1) as usize));
+        for (peer, messages) in gated.into_iter().chain(unsent) {
+            let Some(peer) = state.host.live_peer(peer) else { continue };
             match behind.iter_mut().find(|it| it.id() == Some(peer.id)) {
-                Some(known) => known.messages += 1,
-                None => behind.push(Behind { peer: Some(peer), messages: 1 }),
+                Some(known) => known.messages += messages,
+                None => behind.push(Behind { peer: Some(peer), messages }),
             }
         }
         if self.extent.is_stop() && self.outcome.is_some() {
@@ -212,7 +223,7 @@ impl Drain {
         behind
     }
 
-    fn scope<'a>(&self, state: &'a mut State) -> &'a mut Scope {
+    pub(super) fn scope<'a>(&self, state: &'a mut State) -> &'a mut Scope {
         state.host.drains.iter_mut().find(|it| it.id == self.id).expect("it lasts while its drain polls")
     }
 
@@ -233,32 +244,21 @@ impl Drain {
         let scope = self.scope(state);
         if std::mem::replace(&mut scope.step, step) == Step::Hold && step != Step::Cut {
             state.tables_mut().for_each(Tables::end_cuts);
+            self.open_senders(state);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
         self.round = self.vat.rounds.begin();
         match step {
             Step::CatchUp => self.list_sends(state),
-            Step::Hold => self.warn_senders(state),
+            Step::Hold | Step::Cut => _ = self.shut_senders(state),
             Step::Wait => {
+                self.open_senders(state);
                 let scope = self.scope(state);
                 (scope.laggards, scope.feeders, scope.warned) = Default::default();
                 (self.sends, self.slow_sessions) = Default::default();
             }
-            Step::Cut => {}
         }
         true
-    }
-
-    /// What other nodes send from now on could come too late, so those that are sending are told to hold off.
-    fn warn_senders(&self, state: &mut Whole<'_>) {
-        let now = state.host.awake;
-        for peer in (0..state.host.tenants.len() as u32).map(PeerId).filter(|&it| self.extent.has(Some(it))) {
-            if state.host.has_tenant(peer) && state.since_last_send(peer).is_some_and(|it| it < PATIENCE) {
-                state.host.tenant(peer).last_send = Some(now);
-                self.scope(state).warned.insert(peer);
-                state.warn_off_all(peer, false);
-            }
-        }
     }
 
     /// These have stayed behind, and so have the sessions that it waits for, and the tenants that add to either.
@@ -270,6 +270,9 @@ impl Drain {
             .map(Some)
             .filter(|&it| self.extent.has(it));
         let mut tenants: Vec<_> = behind.iter().map(Behind::id).chain(senders).collect();
+        if self.scope(state).step == Step::Hold {
+            tenants.extend(self.senders.iter().map(|it| Some(it.host)));
+        }
         let (scope, mut seen) = (self.scope(state), BTreeSet::new());
         while let Some(tenant) = tenants.pop() {
             if seen.insert(tenant) {
@@ -303,7 +306,9 @@ impl Drain {
             let fits_hold = !is_slow || self.round != self.first_round && now - since < LONGEST_HOLD;
             let is_ready = is_clear || fits_hold && now >= self.next_hold;
             if is_ready && self.is_lull(state) {
-                return self.enter(state, Step::Hold);
+                if self.have_senders_stopped(state) {
+                    return self.enter(state, Step::Hold);
+                }
             } else if is_ready && !self.force_lull(state) && !self.lull.is_near(now) {
                 return self.enter(state, Step::Wait);
             } else if is_slow && now - began < grace {
@@ -324,6 +329,12 @@ impl Drain {
                 }
                 self.slow_down(state, &self.owed(state, self.probes.0));
             }
+        }
+        // While one is silent the others stay shut, since another of them might be silent the next time.
+        if self.scope(state).shut_since.is_some_and(|since| now - since >= LONGEST_HOLD)
+            && self.senders.iter().all(|it| it.unsent.is_some())
+        {
+            self.open_senders(state);
         }
         self.end_grace(state, &behind)
     }
@@ -360,7 +371,11 @@ impl Drain {
             self.all_listed = Some(now);
             self.list_sends(state);
         }
-        if state.have_started(&mut self.sends) && !is_working {
+        if state.have_started(&mut self.sends)
+            && !is_working
+            && self.senders.is_empty()
+            && self.shut_senders(state)
+        {
             return match is_lull {
                 true => self.cut(state),
                 false => held >= PATIENCE && self.enter(state, Step::Wait),
@@ -418,16 +433,11 @@ impl Drop for Drain {
 impl Whole<'_> {
     /// Has the messages that those have held looked at again.
     pub(super) fn end_drains(&mut self, is_over: impl Fn(&Scope) -> bool) {
-        let ended = self.host.drains.extract_if(.., |scope| is_over(scope)).count();
-        if ended > 0 {
-            self.host.owed.tokens.rounds.drains.fetch_sub(ended, SeqCst);
+        let ended = self.host.drains.extract_if(.., |scope| is_over(scope)).collect::<Vec<_>>();
+        if !ended.is_empty() {
+            self.host.owed.tokens.rounds.drains.fetch_sub(ended.len(), SeqCst);
+            ended.iter().for_each(|scope| self.release_senders(scope));
             self.tables_mut().for_each(Tables::end_cuts);
         }
-    }
-
-    /// How long ago a one-way message last came for a peer from another node.
-    pub(super) fn since_last_send(&self, peer: PeerId) -> Option<Duration> {
-        let last = self.parts_of(peer).filter_map(|tenant| tenant.last_send).max()?;
-        Some(self.host.awake.saturating_sub(last))
     }
 }

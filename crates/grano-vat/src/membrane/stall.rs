@@ -13,6 +13,7 @@ use grano_wire::{ObjectId, Result};
 
 use crate::call::{Charge, Message, Payload, Resolver};
 use crate::cap::{Cap, Kind};
+use crate::drain::UnsentSend;
 use crate::owed::Token;
 use crate::peer::Peer;
 use crate::wait::{either, until};
@@ -26,7 +27,7 @@ pub(crate) struct Stalled {
 }
 
 pub(crate) enum Step {
-    Send(Cap, Message, (Charge, Option<Token>), Option<Arc<Payload>>),
+    Send(Cap, Message, (Charge, Option<Token>, Option<UnsentSend>), Option<Arc<Payload>>),
     /// A reference that was passed on behind those messages.
     Pass(Resolver, Cap),
 }
@@ -44,6 +45,10 @@ impl Peer {
             Err(error) if may_refuse => return message.responder.refuse(error),
             screened => screened.unwrap_or_default(),
         };
+        let unsent = match target.admit_unsent(message.duty) {
+            Ok(unsent) => unsent.filter(|_| message.duty.stake.is_unheard()),
+            Err(error) => return message.responder.refuse(error),
+        };
         let mut state = self.vat.lock();
         if may_refuse && let Err(error) = state.accounts.admit(self.id, Resource::WaitingBytes, 0) {
             drop(state);
@@ -58,7 +63,7 @@ impl Peer {
         stalled.steps.push_back(Step::Send(
             target.clone(),
             message,
-            (Charge(self.clone(), cost), token),
+            (Charge(self.clone(), cost), token, unsent),
             copy,
         ));
         if !self.is_stalled.swap(true, SeqCst) {

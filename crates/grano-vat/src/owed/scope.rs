@@ -96,8 +96,10 @@ pub(crate) struct Scope {
     pub feeders: BTreeSet<PeerId>,
     /// Each tenant whose newer one-way messages have given a laggard more work, with that laggard.
     pub suppliers: BTreeSet<(PeerId, PeerId)>,
-    /// The tenants whose senders on other nodes are told to hold off.
+    /// The laggards whose senders on other nodes are told to hold off.
     pub warned: BTreeSet<PeerId>,
+    /// Present while all its senders on other nodes are to be shut. See `drain::senders`.
+    pub shut_since: Option<Duration>,
 }
 
 impl Scope {
@@ -105,7 +107,6 @@ impl Scope {
     pub fn merge(&mut self, copy: &Scope) {
         self.feeders.extend(&copy.feeders);
         self.suppliers.extend(&copy.suppliers);
-        self.warned.extend(&copy.warned);
     }
 
     /// From then on it refuses what methods send too.

@@ -27,7 +27,7 @@ pub(crate) struct Account {
 
 /// One piece of owed work, until it is dropped.
 #[derive(Clone)]
-pub(crate) struct Token {
+pub struct Token {
     count: Arc<Count>,
     /// How many messages lie between the first and this one.
     pub hops: u8,
@@ -92,7 +92,7 @@ pub(crate) struct Promised {
 
 impl Token {
     #[inline]
-    pub fn cause(&self) -> Cause {
+    pub(crate) fn cause(&self) -> Cause {
         Cause { round: self.count.round, hops: self.hops.saturating_add(1) }
     }
 }

@@ -40,8 +40,6 @@ pub(crate) struct Tenant {
     pub slowness: u8,
     /// It is in [`Cores::line`](super::Cores::line).
     pub awaits_core: bool,
-    /// When a one-way message last came from another node, on [`Tables::awake`].
-    pub last_send: Option<Duration>,
     pub throttle: Option<Arc<Throttle>>,
     /// Set when no more turns are cleared.
     pub ending: Option<Ending>,

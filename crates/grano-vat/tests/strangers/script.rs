@@ -178,6 +178,8 @@ pub enum Step<'a> {
     Waiting(Session, Option<Own>, u32),
     Flush(Session),
     Flushed(Session),
+    Shut(Session, u8, bool),
+    Sent(Session, u8, Option<u32>),
     Chunk {
         upload: u8,
         first: bool,
@@ -592,6 +594,12 @@ impl Play<'_> {
                 object: own.map(Own::object),
                 ration: ration.map(|(messages, shares, is_firm)| Ration { messages, shares, is_firm }),
             },
+            Step::Shut(session, number, is_shut) => {
+                Frame::Shut { session: session.pair(), number: number.into(), is_shut }
+            }
+            Step::Sent(session, number, unsent) => {
+                Frame::Sent { session: session.pair(), number: number.into(), unsent }
+            }
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {

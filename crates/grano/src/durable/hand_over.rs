@@ -84,7 +84,11 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
 pub(super) fn why_given_up(group: &Group, drain: &mut Drain) -> String {
     let behind = drain.behind().into_iter().take(MOST_NAMED).map(|it| Unfinished::from(it).to_string());
     let (behind, grace) = (behind.collect::<Vec<_>>().join(", "), group.services.core.config().grace);
-    format!("one-way messages were not done within the grace of {grace:?}: {behind}")
+    let nodes = drain.awaited_nodes().into_iter().take(MOST_NAMED);
+    let nodes: Vec<_> = nodes
+        .map(|it| format!("; node {it} has not said that it has sent all that it has accepted"))
+        .collect();
+    format!("one-way messages were not done within the grace of {grace:?}: {behind}{}", nodes.concat())
 }
 
 /// Ends the node's drain, if there is one, and returns why.

@@ -32,6 +32,7 @@ mod rehoming;
 mod resolutions;
 mod saved;
 mod saved_refs;
+mod senders;
 mod sites;
 mod stopping;
 mod tickets;

@@ -1,0 +1,203 @@
+//! A stop or a move loses no one-way message that another node has accepted.
+
+use grano_sim::{Carrier, Climate};
+use grano_vat::{Config, Drain, Progress, Tenure};
+
+use crate::*;
+
+/// Carol's neighbour.
+const ERIN: Tenant = Tenant(2, 1);
+
+impl Stage {
+    fn begin_move(&mut self) -> Drain {
+        self.expect_refusals();
+        let carol = self.peer(CAROL).unwrap();
+        carol.vat().begin_move(Tenure::new(), std::slice::from_ref(&carol))
+    }
+
+    fn begin_stop(&mut self) -> Drain {
+        self.expect_refusals();
+        self.peer(CAROL).unwrap().vat().begin_stop()
+    }
+
+    /// Polls for at most that long, with `meanwhile` after each poll. Carol goes as soon as it is done.
+    fn drain(&mut self, drain: &mut Drain, seconds: f64, mut meanwhile: impl FnMut(&mut Stage)) -> Progress {
+        let end = self.now() + secs(seconds);
+        while drain.poll() == Progress::Working && self.now() < end {
+            meanwhile(self);
+            self.wait(0.01);
+        }
+        if drain.poll() == Progress::Done {
+            self.remove_peer(CAROL);
+        }
+        drain.poll()
+    }
+
+    /// A one-way message, unless it is refused.
+    fn try_send(&mut self, on: HandleId, padding: usize) -> Option<MessageId> {
+        let message = self.send(on, Op::Echo, &[], padding);
+        self.outcome(message).is_none_or(|it| it.is_ok()).then_some(message)
+    }
+
+    fn lost(&self, accepted: &[MessageId]) -> usize {
+        accepted.iter().filter(|&&it| !self.delivered(it)).count()
+    }
+}
+
+fn unfinished(drain: &mut Drain) -> usize {
+    drain.behind().iter().map(|it| it.messages).sum()
+}
+
+#[test]
+fn every_accepted_send_starts_under_pauses_long_paths_and_loss() {
+    for seed in 0..200 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let carrier = Carrier::Datagrams(Climate { loss: 0.1, ..Climate::default() });
+        let (delay, workers) = (Duration::from_millis(rng.u64(1..=300)), rng.usize(1..4));
+        stage_in(Setup { seed, carrier, delay, workers, ..Setup::default() }, |s, object| {
+            let objects = [object, s.open(BOB, CAROL)];
+            while objects.iter().any(|&it| s.cap(it).is_pending()) {
+                s.wait(0.1);
+            }
+            let mut drain = if rng.bool() { s.begin_move() } else { s.begin_stop() };
+            let (mut accepted, odds, mut steps) = (Vec::new(), 1 << rng.u32(..6), rng.i32(0..150));
+            let mut step = |s: &mut Stage| {
+                if rng.u32(..odds) == 0 {
+                    let object = objects[rng.usize(..2)];
+                    let is_piped = rng.u8(..4) == 0 && s.peer(CAROL).is_some();
+                    let on = if is_piped { s.pipeline(object, Op::Create, &[]).1 } else { object };
+                    accepted.extend(s.try_send(on, 0));
+                }
+                steps -= 1;
+                if steps == 0 {
+                    s.pause(rng.usize(..3), Duration::from_millis(rng.u64(100..=3000)));
+                }
+            };
+            assert_eq!(s.drain(&mut drain, 45.0, &mut step), Progress::Done, "seed {seed}");
+            for _ in 0..100 {
+                step(s);
+                s.wait(0.01);
+            }
+            s.wait(5.0);
+            assert_eq!((s.lost(&accepted), unfinished(&mut drain)), (0, 0), "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_move_waits_for_sends_that_have_yet_to_leave_their_sender() {
+    stage_in(Setup { delay: secs(0.3), ..Setup::default() }, |s, object| {
+        s.wait(3.0);
+        let accepted: Vec<_> = (0..8 * WINDOW / SMALL).map(|_| s.try_send(object, SMALL).unwrap()).collect();
+        let mut drain = s.begin_move();
+        assert_eq!(s.drain(&mut drain, 45.0, |_| {}), Progress::Done);
+        assert_eq!(s.lost(&accepted), 0);
+    });
+}
+
+#[test]
+fn a_sender_stays_shut_while_its_host_is_paused_and_opens_when_the_move_is_called_off() {
+    stage(|s, object| {
+        let (poll, _) = s.pipeline(object, Op::Later, &[]);
+        let (tenure, carol) = (Tenure::new(), s.peer(CAROL).unwrap());
+        let (_save, mut drain) =
+            (tenure.errand(), carol.vat().begin_move(tenure, std::slice::from_ref(&carol)));
+        s.expect_refusals();
+        assert_eq!(s.drain(&mut drain, 0.2, |_| {}), Progress::Working);
+        s.pause(2, secs(3.0));
+        s.wait(2.9);
+        assert_eq!(s.try_send(object, 0), None);
+        s.wait(0.2);
+        drop(drain);
+        s.wait(0.1);
+        assert!(s.try_send(object, 0).is_some());
+        s.answer(poll, None);
+    });
+}
+
+#[test]
+fn a_dead_holder_delays_a_move_by_a_lease_and_has_nobody_refused_meanwhile() {
+    stage(|s, object| {
+        s.open(BOB, CAROL);
+        s.wait(0.1);
+        s.kill(1);
+        let mut drain = s.begin_move();
+        let send = |s: &mut Stage| assert!(s.try_send(object, 0).is_some());
+        assert_eq!(s.drain(&mut drain, 9.0, send), Progress::Working);
+        assert_eq!(s.drain(&mut drain, 2.0, |_| {}), Progress::Done);
+    });
+}
+
+#[test]
+fn silence_makes_a_move_give_up_and_a_stop_say_so() {
+    for (is_move, outcome) in [(true, Progress::GaveUp), (false, Progress::Done)] {
+        let mut config = Config::default();
+        config.grace = secs(1.0);
+        stage_in(Setup { configs: vec![config; 4], ..Setup::default() }, |s, object| {
+            s.cut(0, 2, secs(8.0));
+            s.try_send(object, 0).unwrap();
+            let mut drain = if is_move { s.begin_move() } else { s.begin_stop() };
+            while drain.poll() == Progress::Working {
+                s.wait(0.01);
+            }
+            assert_eq!((drain.poll(), unfinished(&mut drain)), (outcome, 1));
+            s.remove_peer(CAROL);
+        });
+    }
+}
+
+#[test]
+fn a_stop_or_a_move_waits_for_a_send_on_a_slow_answer() {
+    // A large one is not piped, and waits at its sender.
+    for (is_move, padding) in [(false, 0), (true, 0), (true, WINDOW)] {
+        stage(|s, object| {
+            let (question, promise) = s.pipeline(object, Op::Later, &[]);
+            let message = s.try_send(promise, padding).unwrap();
+            let mut drain = if is_move { s.begin_move() } else { s.begin_stop() };
+            assert_eq!(s.drain(&mut drain, 20.0, |_| {}), Progress::Working);
+            s.answer(question, None);
+            assert_eq!(s.drain(&mut drain, 2.0, |_| {}), Progress::Done);
+            assert!(s.delivered(message));
+        });
+    }
+}
+
+#[test]
+fn a_stop_counts_a_send_on_an_answer_that_never_comes() {
+    stage(|s, object| {
+        let (_, promise) = s.pipeline(object, Op::Later, &[]);
+        (0..3).for_each(|_| _ = s.try_send(promise, 0).unwrap());
+        let mut drain = s.begin_stop();
+        while drain.poll() == Progress::Working {
+            s.wait(0.1);
+        }
+        assert_eq!(unfinished(&mut drain), 3);
+        s.remove_peer(CAROL);
+    });
+}
+
+#[test]
+fn a_move_waits_for_a_send_on_a_neighbours_answer_that_is_an_object_which_moves() {
+    // The later ones are sent when Alice has already said that she has nothing more for Carol.
+    for head_start in [0.0, 0.25, 0.32, 0.5] {
+        stage_in(Setup { delay: secs(0.1), ..Setup::default() }, |s, object| {
+            let desk = s.open(ALICE, ERIN);
+            s.wait(1.0);
+            s.send(desk, Op::Echo, &[object], 0);
+            let (question, promise) = s.pipeline(desk, Op::Later, &[]);
+            s.wait(1.0);
+            s.expect_refusals();
+            let (tenure, carol, erins) = (Tenure::new(), s.peer(CAROL).unwrap(), s.copy_of(object));
+            let (save, mut drain) =
+                (tenure.errand(), carol.vat().begin_move(tenure, std::slice::from_ref(&carol)));
+            s.drain(&mut drain, head_start, |_| {});
+            let message = s.try_send(promise, 0).unwrap();
+            s.drain(&mut drain, 0.15, |_| {});
+            drop(save);
+            assert_eq!(s.drain(&mut drain, 0.3, |_| {}), Progress::Working);
+            s.answer(question, erins);
+            assert_eq!(s.drain(&mut drain, 10.0, |_| {}), Progress::Done);
+            assert!(s.delivered(message), "after {head_start} s");
+        });
+    }
+}

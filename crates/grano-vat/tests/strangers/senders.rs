@@ -1,0 +1,34 @@
+//! A sender that will not say that it has stopped delays a move by a lease, and no more.
+
+use grano_vat::wire::Frame;
+use grano_vat::{Progress, TICK, Tenure};
+
+use crate::stranger::FIRST;
+use crate::{default_node, meet};
+
+#[test]
+fn a_sender_that_withholds_or_falsifies_its_count_has_its_session_broken_after_a_lease() {
+    // Whether it answers at all, and then what it says when it is shut.
+    for (answers, count) in [(false, None), (true, None), (true, Some(None)), (true, Some(Some(1000)))] {
+        let node = default_node();
+        let (mut mallory, _) = meet(&node, 0);
+        let (began, lease) = (node.vat.now(), node.vat.config().lease);
+        let mut drain = node.vat.begin_move(Tenure::new(), &node.peers[..1]);
+        let mut less = 0;
+        while drain.poll() == Progress::Working {
+            mallory.listen(&node);
+            if let Some(&(number, is_shut)) = mallory.heard.shuts.last()
+                && let Some(unsent) = if is_shut { count } else { answers.then_some(None) }
+            {
+                less += 1;
+                mallory
+                    .write(&Frame::Sent { session: FIRST, number, unsent: unsent.map(|it| it - less) }, true);
+            }
+            assert!(mallory.send(&node));
+            node.wait(TICK);
+        }
+        mallory.listen(&node);
+        assert_eq!((drain.poll(), &mallory.heard.breaks[..]), (Progress::Done, &[FIRST][..]), "{count:?}");
+        assert!((lease..lease + 10 * TICK).contains(&(node.vat.now() - began)), "{count:?}");
+    }
+}
