@@ -250,7 +250,8 @@ impl Drain {
         self.round = self.vat.rounds.begin();
         match step {
             Step::CatchUp => self.list_sends(state),
-            Step::Hold | Step::Cut => _ = self.shut_senders(state),
+            Step::Hold => _ = self.scope(state).shut_since.get_or_insert(now),
+            Step::Cut => _ = self.shut_senders(state),
             Step::Wait => {
                 self.open_senders(state);
                 let scope = self.scope(state);

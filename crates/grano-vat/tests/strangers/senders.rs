@@ -29,6 +29,6 @@ fn a_sender_that_withholds_or_falsifies_its_count_has_its_session_broken_after_a
         }
         mallory.listen(&node);
         assert_eq!((drain.poll(), &mallory.heard.breaks[..]), (Progress::Done, &[FIRST][..]), "{count:?}");
-        assert!((lease..lease + 10 * TICK).contains(&(node.vat.now() - began)), "{count:?}");
+        assert!((lease..lease + 15 * TICK).contains(&(node.vat.now() - began)), "{count:?}");
     }
 }
