@@ -78,6 +78,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Moving a tenant](moving-a-tenant.md)
 - [The fleet, measured](the-fleet-measured.md)
 - [A stop counts its work](a-stop-counts-its-work.md)
+- [A host shuts its senders](shutting-senders.md)
 - [A stop counts the messages on a promise that breaks](stop-counts-broken-promises.md)
 - [Whom a move refuses](whom-a-move-refuses.md)
 - [A move waits for a lull](a-move-waits-for-a-lull.md)

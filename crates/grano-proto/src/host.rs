@@ -145,6 +145,8 @@ pub trait Host: Gatekeeper + Sized {
     /// The session's other peer must catch up for a stop or a move. Refuse one-way messages on its answers, or
     /// `on_any` promise of the session's own peer.
     fn refuse_promised_sends(&mut self, session: &Self::Session, until: Time, on_any: bool);
+    /// Whether a move wants no new one-way messages on promises, other nodes' included.
+    fn is_forcing_lull(&self) -> bool;
     /// Whether the session accepts no new one-way messages. The host refuses those that the endpoint would not see yet.
     fn set_shut(&mut self, session: &Self::Session, is_shut: bool);
     /// How many the host has accepted for the session, and has yet to give to the endpoint.

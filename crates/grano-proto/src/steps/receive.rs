@@ -379,6 +379,7 @@ impl<H: Host> Link<H> {
             Frame::Flushed { session } => self.on_flushed(parties(session)?),
             Frame::Shut { session, number, is_shut } => self.on_shut(parties(session)?, number, is_shut),
             Frame::Sent { session, number, unsent } => self.on_sent(parties(session)?, number, unsent),
+            Frame::Lull { session } => self.on_lull(parties(session)?),
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),

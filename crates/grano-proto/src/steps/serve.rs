@@ -255,11 +255,12 @@ impl<H: Host> Link<H> {
 
     /// Has a stop or a move wait for a one-way message that the host has yet to be given.
     fn count_parked(&mut self, line: Line, target: Option<&H::Cap>) -> Option<H::Owed> {
-        let session = &mut self.sessions[line.session()];
+        let (id, session) = (self.sessions.id(line.session()), &mut self.sessions[line.session()]);
         if let Line::Answer { session: s, .. } = line {
             // Anyone may pipe on a call to a root. If a cut fails that call, its sender has the message back.
             (session.exports > 0).then_some(())?;
             session.piped_sends += 1;
+            self.warnings.lulled.extend(self.host.is_forcing_lull().then_some(id));
             // Its call may be held.
             if session.piped_sends == 1 && self.shutters.wish(s).is_some() {
                 self.host.resume(session.peer);

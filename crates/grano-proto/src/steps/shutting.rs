@@ -268,6 +268,7 @@ impl<H: Host> Link<H> {
 impl<H: Host> Link<H> {
     pub(crate) fn tick_shutters(&mut self, now: Time) {
         self.break_overdue_senders(now);
+        self.go_on_telling();
         for s in self.shutters.shut.keys().copied().collect::<Vec<_>>() {
             self.say_unsent(s);
         }

@@ -67,6 +67,7 @@ impl<H: Host> Link<H> {
             self.trim();
         }
         self.tick_shutters(now);
+        self.renew_lulls();
         self.end_old_rations(now);
         self.review_parties();
         self.resume_choked();

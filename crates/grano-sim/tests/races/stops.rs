@@ -201,3 +201,29 @@ fn a_move_waits_for_a_send_on_a_neighbours_answer_that_is_an_object_which_moves(
         });
     }
 }
+
+#[test]
+fn a_move_ends_though_another_node_keeps_sending_on_a_neighbours_slow_answers() {
+    stage(|s, _| {
+        let desk = s.open(ALICE, ERIN);
+        let (mut questions, mut accepted) = (std::collections::VecDeque::new(), Vec::new());
+        let mut step = |s: &mut Stage| {
+            let (question, promise) = s.pipeline(desk, Op::Later, &[]);
+            accepted.extend(s.try_send(promise, 0));
+            questions.push_back(question);
+            if questions.len() > 20 {
+                s.answer(questions.pop_front().unwrap(), None);
+            }
+        };
+        for _ in 0..30 {
+            step(s);
+            s.wait(0.01);
+        }
+        let mut drain = s.begin_move();
+        assert_eq!(s.drain(&mut drain, 5.0, step), Progress::Done);
+        s.wait(0.1);
+        questions.into_iter().for_each(|question| s.answer(question, None));
+        s.wait(0.1);
+        assert_eq!(s.lost(&accepted), 0);
+    });
+}

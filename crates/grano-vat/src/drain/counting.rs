@@ -79,7 +79,7 @@ impl Pending {
             return None;
         }
         // To refuse what owed work sends would lose what that stands for.
-        if Arc::strong_count(&account.tokens.rounds.forced_lulls) > 1 && !is_owed_work() {
+        if account.tokens.rounds.is_forcing_lull() && !is_owed_work() {
             return account.vat.upgrade();
         }
         let mut resume = account.promised_sends_resume.load(Relaxed);

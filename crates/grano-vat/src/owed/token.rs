@@ -151,6 +151,10 @@ impl Rounds {
         self.current.fetch_add(1, SeqCst) + 1
     }
 
+    pub fn is_forcing_lull(&self) -> bool {
+        Arc::strong_count(&self.forced_lulls) > 1
+    }
+
     /// Whether any owed message waits on a promise.
     pub fn has_promised(&self) -> bool {
         Arc::strong_count(&self.promised) > 1

@@ -122,10 +122,11 @@ fn any_frames_leave_a_node_whole() {
         assert!(!HAS_PANICKED.load(SeqCst), "a job panicked");
     }
     // A node says that it is behind or full only under a long queue, and its beacons come from a transport.
-    // It shuts its senders only in a drain.
+    // It stops its senders only in a drain.
     let missed = |kind: &&&str| {
         !reach.taken.contains(*kind)
-            || !reach.heard.contains(*kind) && !["Behind", "Pace", "Waiting", "Beacon", "Shut"].contains(kind)
+            || !reach.heard.contains(*kind)
+                && !["Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull"].contains(kind)
     };
     // Start is a violation in any batch but the first.
     assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&"Start"]);

@@ -178,6 +178,7 @@ pub enum Step<'a> {
     Waiting(Session, Option<Own>, u32),
     Flush(Session),
     Flushed(Session),
+    Lull(Session),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
     Chunk {
@@ -600,6 +601,7 @@ impl Play<'_> {
             Step::Sent(session, number, unsent) => {
                 Frame::Sent { session: session.pair(), number: number.into(), unsent }
             }
+            Step::Lull(session) => Frame::Lull { session: session.pair() },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {
