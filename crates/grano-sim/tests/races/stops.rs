@@ -131,8 +131,7 @@ fn a_dead_holder_delays_a_move_by_a_lease_and_has_nobody_refused_meanwhile() {
 #[test]
 fn silence_makes_a_move_give_up_and_a_stop_say_so() {
     for (is_move, outcome) in [(true, Progress::GaveUp), (false, Progress::Done)] {
-        let mut config = Config::default();
-        config.grace = secs(1.0);
+        let config = Config { grace: secs(1.0), ..Config::default() };
         stage_in(Setup { configs: vec![config; 4], ..Setup::default() }, |s, object| {
             s.cut(0, 2, secs(8.0));
             s.try_send(object, 0).unwrap();
