@@ -27,7 +27,7 @@ pub(crate) struct Account {
 
 /// One piece of owed work, until it is dropped.
 #[derive(Clone)]
-pub(crate) struct Token {
+pub struct Token {
     count: Arc<Count>,
     /// How many messages lie between the first and this one.
     pub hops: u8,
@@ -92,7 +92,7 @@ pub(crate) struct Promised {
 
 impl Token {
     #[inline]
-    pub fn cause(&self) -> Cause {
+    pub(crate) fn cause(&self) -> Cause {
         Cause { round: self.count.round, hops: self.hops.saturating_add(1) }
     }
 }
@@ -149,6 +149,10 @@ impl Rounds {
     /// Begins the next, and returns it.
     pub fn begin(&self) -> u32 {
         self.current.fetch_add(1, SeqCst) + 1
+    }
+
+    pub fn is_forcing_lull(&self) -> bool {
+        Arc::strong_count(&self.forced_lulls) > 1
     }
 
     /// Whether any owed message waits on a promise.

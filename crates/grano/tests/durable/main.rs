@@ -33,6 +33,7 @@ mod resolutions;
 mod restores;
 mod saved;
 mod saved_refs;
+mod senders;
 mod sites;
 mod stopping;
 mod tickets;
