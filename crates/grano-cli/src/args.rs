@@ -298,7 +298,7 @@ pub(crate) enum TenantCommand {
         #[arg(value_name = "NODE")]
         to: String,
     },
-    /// Serve a tenant that stays `arriving`, because the ledger that it was leaving is lost for good
+    /// Serve a tenant that stays `arriving`, because its last home has lost it, or is lost for good
     Force {
         name: String,
         /// Confirm that it would have two homes if that ledger came back, and that its grants are closed until reopened
@@ -398,7 +398,7 @@ pub(crate) enum TicketCommand {
         /// Grant ids, tickets or their files. Leave out any that you revoked after the backup
         #[arg(required_unless_present = "all")]
         grants: Vec<String>,
-        /// Every closed grant of the tenant, or else of the node, even any revoked after the backup
+        /// Every grant that the latest restore closed, of the tenant or else of the node, even any revoked after the backup
         #[arg(long, conflicts_with = "grants")]
         all: bool,
     },

@@ -259,6 +259,9 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
     builder = builder.keepers(config.keepers.clone()).keeps_for(config.keeps_for.clone());
     builder = builder.witness(config.witness()).dial_policy(config.dial);
     builder = builder.memory_budget(config.memory_budget).quotas(config.quotas.clone());
+    if config.fleet.is_some() {
+        builder = builder.expect_fleet();
+    }
     let files = config.clone();
     builder = builder.on_fleet_change(move |change| {
         tracing::info!(?change, "the fleet changes this node's settings");

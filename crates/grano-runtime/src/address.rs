@@ -25,6 +25,9 @@ pub enum DialPolicy {
     PublicOnly,
     /// Any unicast address.
     Anywhere,
+    /// No address, not even a keeper's or a seed's. For trying out a backup, whose posts and alarms would otherwise
+    /// reach real nodes under the real node's key.
+    Nobody,
 }
 
 impl DialPolicy {
@@ -38,6 +41,7 @@ impl DialPolicy {
     pub(crate) fn allows(self, own: Scope, target: IpAddr) -> bool {
         let Some(target) = Scope::of(target) else { return false };
         match (self, target) {
+            (Self::Nobody, _) => false,
             (Self::Anywhere, _) | (_, Scope::Public) => true,
             (Self::PublicOnly, _) => false,
             (Self::Auto, Scope::LinkLocal) => own == Scope::LinkLocal,
@@ -175,6 +179,7 @@ mod tests {
     fn an_explicit_policy_ignores_where_the_node_is() {
         assert_eq!(verdicts(DialPolicy::PublicOnly, Scope::Loopback), [false, false, false, true]);
         assert_eq!(verdicts(DialPolicy::Anywhere, Scope::Public), [true; 4]);
+        assert_eq!(verdicts(DialPolicy::Nobody, Scope::Loopback), [false; 4]);
     }
 
     #[test]

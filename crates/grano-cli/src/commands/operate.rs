@@ -106,6 +106,7 @@ pub(super) async fn force(admin: &Ref<Admin>, home: Option<String>, output: Outp
     progress("Forcing the ledger", admin.force_ledger(home)).await??;
     output.show(&json!({ "forced": true }), |_| {
         "This member goes on. If another is up but still `starting`, force this ledger on that node too.\n\
+         If `grano status` then says that it waits for other nodes, start those or force it again.\n\
          Then look for closed grants with `grano ticket list`, and bring back or replace the lost members."
             .to_owned()
     })

@@ -61,19 +61,26 @@ fn a_restore_drill_leaves_the_real_keepers_alone() {
     assert_undisturbed(&site);
 }
 
+/// Tries out the backup `FILE` as the manual says, and runs `then` before the copy stops. Returns what they printed.
+pub fn run_the_manuals_drill(site: &Site, had_keepers: bool, then: &str) -> String {
+    let manual = include_str!("../../../../docs/operating.md");
+    let drill = manual.split_once("### Trying out a backup\n\n```sh").unwrap().1.split_once("```").unwrap().0;
+    let drill = drill.replace("127.0.0.1:7300", &site.address(3));
+    let applies = |line: &&str| had_keepers || !line.contains("had keepers");
+    let drill = String::from_iter(drill.split_inclusive('\n').filter(applies));
+    let programs = std::path::Path::new(env!("CARGO_BIN_EXE_grano")).parent().unwrap().display();
+    site.sh(&format!(
+        "PATH='{programs}':$PATH; trap 'kill $!; wait' EXIT; set -e; exec > said 2> drill.log{drill}{then}"
+    ));
+    site.read("said")
+}
+
 #[test]
 fn the_manuals_drill_runs_as_it_is_written() {
     let site = Site::running(3);
     site.run("tenant add carol").text();
     site.run("backup FILE").text();
-    let manual = include_str!("../../../../docs/operating.md");
-    let drill = manual.split_once("### Trying out a backup\n\n```sh").unwrap().1.split_once("```").unwrap().0;
-    let drill = drill.replace("127.0.0.1:7300", &site.address(3));
-    let programs = std::path::Path::new(env!("CARGO_BIN_EXE_grano")).parent().unwrap().display();
-    site.sh(&format!(
-        "PATH='{programs}':$PATH; trap 'kill $!; wait' EXIT; set -e; exec > said 2> drill.log{drill}"
-    ));
-    assert!(site.read("said").contains("carol"));
+    assert!(run_the_manuals_drill(&site, true, "").contains("carol"));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod addresses;
 mod admin;
 mod arguments;
+mod census;
 mod cluster;
 mod containers;
 mod copies;

@@ -162,11 +162,16 @@ impl Durable {
     pub async fn force_ledger(&self, home: PublicKey) -> Result<()> {
         let (ledger, group) = (self.services.ledger.clone(), self.groups.get(&home));
         let forcing = async move {
-            if group.as_ref().is_some_and(|group| group.roll_call.force(true)) {
-                return Ok(());
+            let roll_call = group.as_ref().map(|group| &group.roll_call);
+            if let Some(outcome) = roll_call.and_then(|it| it.force()) {
+                return outcome;
             }
+            // A force may close the grants, and so cause a roll call.
+            let members =
+                ledger.status().into_iter().filter(|it| it.home.0 == home.0).flat_map(|it| it.members);
+            roll_call.inspect(|it| it.excuse(members.map(|member| PublicKey(member.id.0))));
             let forced = ledger.force(MemberId(home.0)).await.map_err(ledger_error);
-            forced.inspect_err(|_| _ = group.map(|group| group.roll_call.force(false)))
+            forced.inspect_err(|_| _ = roll_call.inspect(|it| it.excuse_nobody()))
         };
         self.services.finish(forcing).await
     }

@@ -31,6 +31,7 @@ pub(crate) struct Settings {
     pub spare_after: Option<Duration>,
     pub keeps_for: Vec<Contact>,
     pub fleet: super::Fleet,
+    pub expects_fleet: bool,
     /// The addresses that the program has given for this node.
     pub advertised: Vec<String>,
     pub takeover: Option<bool>,

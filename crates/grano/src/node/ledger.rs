@@ -156,8 +156,9 @@ impl Node {
     /// They may have held revocations that this node lacks, in which case every grant is closed
     /// until [`reopen_grants`](Self::reopen_grants). Use it only if they are gone for good.
     ///
-    /// A restored ledger that waits for other nodes of the fleet goes on without those. A peer that had moved to
-    /// one of them then has two homes.
+    /// A ledger that closes its grants then asks the fleet which of its peers have moved, and goes on without those
+    /// members. If its status says that it waits for other nodes, forcing it again goes on without those too. A peer
+    /// that had moved to any of them then has two homes.
     ///
     /// If this node's status says that its records and another member's are of different histories, this
     /// sets its own aside, as a backup in the data folder, and takes the others'.

@@ -61,6 +61,13 @@ impl NodeBuilder {
         self
     }
 
+    /// Says that this node has a [fleet](Self::fleet), even if that comes only later, from
+    /// [`set_fleet`](crate::Node::set_fleet). Until then it serves no restored peer, which may have a home there.
+    pub fn expect_fleet(mut self) -> Self {
+        self.durable.expects_fleet = true;
+        self
+    }
+
     /// Lets the fleet change this node's `fleet`, `keepers` and `keeps_for`, as nodes are [added](crate::Node::add_node)
     /// and [retired](crate::Node::retire_node).
     ///

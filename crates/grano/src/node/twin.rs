@@ -41,7 +41,8 @@ impl Settings {
         let Ok(Some(address)) = found else { return Ok(()) };
         Err(Error::failed(format!(
             "this node is already running at {address:?}, and a second would take its tenants. Stop that \
-             one first. To try out a backup or a copy, give it no `keepers`, `keeps_for` or `fleet`"
+             one first. To try out a backup or a copy, give it `dial = \"nobody\"`, and no `keepers`, \
+             `keeps_for` or `fleet`"
         )))
     }
 }

@@ -31,6 +31,7 @@ pub(super) type Entries = BTreeMap<PublicKey, Entry>;
 pub(in crate::durable) struct Directory {
     own: PublicKey,
     pub fleet: watch::Sender<Fleet>,
+    expects_fleet: bool,
     entries: RwLock<Entries>,
     /// Locked while it is written.
     file: Option<Mutex<PathBuf>>,
@@ -77,10 +78,16 @@ impl Directory {
         Self {
             own,
             fleet,
+            expects_fleet: settings.expects_fleet,
             entries: entries.into(),
             file: file.map(Mutex::new),
             trust: settings.trust.clone(),
         }
+    }
+
+    /// Whether it has a fleet that it has yet to be given.
+    pub fn lacks_fleet(&self) -> bool {
+        self.expects_fleet && self.fleet.borrow().everyone().next().is_none()
     }
 
     /// The node with the addresses that it advertises, if those are known.
@@ -92,13 +99,18 @@ impl Directory {
     }
 
     /// The same after its given addresses, which may lead over a private network.
-    /// A neighbour is no stranger, so the dial policy lets them all pass.
-    pub fn to_dial(&self, mut node: Contact) -> Contact {
+    pub(super) fn with_advertised(&self, mut node: Contact) -> Contact {
         for hint in self.entries.read().get(&node.key).iter().flat_map(|entry| &entry.hints) {
             if !node.hints.contains(hint) {
                 node.hints.push(hint.clone());
             }
         }
+        node
+    }
+
+    /// The same, for dialling. A neighbour is no stranger, so the dial policy lets them all pass.
+    pub fn to_dial(&self, node: Contact) -> Contact {
+        let node = self.with_advertised(node);
         self.trust.iter().for_each(|trust| trust(node.clone()));
         node
     }

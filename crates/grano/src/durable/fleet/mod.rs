@@ -1,5 +1,6 @@
 //! One operator's nodes: where they are now, and where their tenants are.
 
+pub(super) mod census;
 mod directory;
 pub(super) mod greetings;
 pub(super) mod membership;

@@ -20,6 +20,13 @@ use crate::tickets::requests::request;
 /// To a node's root, with a [`Request`].
 pub(in crate::durable) const FLEET: &str = "fleet";
 
+const UNLISTED: &str = "does not list the caller";
+
+/// Whether a node has answered that the caller is not in its fleet.
+pub(super) fn is_unlisted(error: &Error) -> bool {
+    error.kind() == ErrorKind::Refused && error.message().contains(UNLISTED)
+}
+
 /// [`carry_out`] names the function that answers each.
 #[derive(Serialize, Deserialize)]
 pub(in crate::durable) enum Request {
@@ -69,10 +76,7 @@ pub(in crate::durable) async fn answer(
 ) -> Result<Payload> {
     let services = &groups.own.services;
     if !from.is_some_and(|from| services.directory.fleet.borrow().has(from)) {
-        return Err(Error::refused(format_args!(
-            "the fleet of node {} does not list the caller",
-            services.key
-        )));
+        return Err(Error::refused(format_args!("the fleet of node {} {UNLISTED}", services.key)));
     }
     // In a task, so that it ends even if its caller has gone, and holds up no worker.
     let (groups, asked) = (groups.clone(), from_bytes(asked)?);

@@ -274,12 +274,24 @@ pub(in crate::durable) async fn forget_old_loans(group: &Group, term: &LeaderTer
 impl Durable {
     pub async fn force_arrival(&self, name: &str) -> Result<bool> {
         let (own, term, key) = (self.own.clone(), self.own.serving().await?, rows::ready_key(name));
-        let Some(Ready { attempt, .. }) = term.read(&key)? else { return Ok(false) };
         let groups = self.groups.clone();
-        let traces = self.spawn(async move { Ok(traces::gather(&groups, attempt.tenant).await) }).await?;
-        let heard = traces.into_iter().filter_map(|(home, trace)| Some((home, trace?)));
-        let claim = heard.filter(|(_, it)| it.is_home || it.is_removed).max_by_key(|(_, it)| it.moves);
         let forcing = async move {
+            let _forcing = term.moves.forcing.write().await;
+            let Some(Ready { attempt, tail: Tail { offer, .. } }) = term.read(&key)? else {
+                return Ok(false);
+            };
+            let traces =
+                traces::gather(&groups, &offer, Some(offer.source.nodes[0].key)).await?.into_findings();
+            if let Some((rival, _)) = traces.iter().find(|(home, it)| it.is_forced && **home != own.home) {
+                let why =
+                    format!("node {rival} may be forcing its own copy of {:?}: force only one", offer.name);
+                return Err(Error::new(ErrorKind::Invalid, why));
+            }
+            let claim = traces
+                .into_iter()
+                .filter(|(_, it)| it.is_home || it.is_removed)
+                .max_by_key(|(_, it)| it.moves);
+            attempt.reach(Step::ForceAllowed).await;
             let _deciding = term.moves.deciding.lock().await;
             let Some(copy) = term.read::<Ready>(&key)?.filter(|it| it.attempt == attempt) else {
                 return Ok(false);

@@ -58,6 +58,8 @@ pub(super) struct Moves {
     swept: Mutex<Vec<Vec<u8>>>,
     /// Held from reading where a tenant is until a change to that has committed.
     deciding: AsyncMutex<()>,
+    /// Held while a copy is forced, from before the fleet is asked.
+    forcing: AsyncRwLock<()>,
     /// Held while the ledger's node retires.
     pub retiring: AsyncRwLock<()>,
 }
@@ -97,6 +99,8 @@ enum Step {
     GoneSaved,
     /// At the destination, before it serves.
     HomeSaved,
+    /// The fleet has answered a force.
+    ForceAllowed,
 }
 
 impl Attempt {

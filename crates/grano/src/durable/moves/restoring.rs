@@ -7,7 +7,8 @@ use grano_vat::{Error, ErrorKind, Result};
 
 use super::archive::{Piece, Reader, damaged};
 use super::arriving::{make_room, settle_in};
-use super::{Attempt, Offer, Tail, take_page, traces};
+use super::traces::{self, Trace};
+use super::{Attempt, Offer, Tail, take_page};
 use crate::Peer;
 use crate::durable::group::Groups;
 use crate::durable::term::LeaderTerm;
@@ -96,24 +97,18 @@ impl PeerRestore {
 }
 
 /// Fails unless every ledger of the fleet says that the tenant has no home. Returns its highest count of moves.
-async fn ask_fleet(groups: &Arc<Groups>, Offer { name, tenant, .. }: &Offer) -> Result<u64> {
-    let services = &groups.own.services;
-    let traces = traces::gather(groups, *tenant).await;
+async fn ask_fleet(groups: &Arc<Groups>, offer: &Offer) -> Result<u64> {
+    let (traces, name) = (traces::gather(groups, offer, None).await?.into_findings(), &offer.name);
     for (home, trace) in &traces {
         let why = match trace {
-            None => {
-                return Err(Error::not_delivered(format_args!(
-                    "node {home} has not said whether it has {name:?}"
-                )));
-            }
-            Some(trace) if trace.is_home => "has its home there: remove it first, and restore it there",
-            Some(_) if *home == services.key => continue,
-            Some(trace) if trace.is_coming => "is arriving there",
+            Trace { is_home: true, .. } => "has its home there: remove it first, and restore it there",
+            _ if *home == groups.own.home => continue,
+            Trace { is_coming: true, .. } => "is arriving there",
             // Its word that the tenant is gone would be the last on a ticket.
-            Some(trace) if trace.is_removed => "was removed there, so restore it there",
-            Some(_) => continue,
+            Trace { is_removed: true, .. } => "was removed there, so restore it there",
+            _ => continue,
         };
         return Err(Error::new(ErrorKind::Invalid, format!("node {home} says that {name:?} {why}")));
     }
-    Ok(traces.iter().flat_map(|(_, trace)| trace).map(|trace| trace.moves).max().unwrap_or(0))
+    Ok(traces.values().map(|trace| trace.moves).max().unwrap_or(0))
 }

@@ -2,18 +2,18 @@
 //! of them has made, and sets aside those whose last move was to another ledger. It asks the same about those that it has
 //! removed, since they may have been restored from their own backups.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
 use grano_ledger::Batch;
-use grano_vat::{PublicKey, Result, SecretKey};
+use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Offer;
 use super::rows::{Arrival, Away, Ready, Tail, arrival_key};
+use crate::durable::fleet::census::{Answer, Canvass, Census, Gaps};
 use crate::durable::fleet::requests::Request;
 use crate::durable::group::{Group, Groups};
 use crate::durable::records;
@@ -22,34 +22,46 @@ use crate::tickets::address::Notice;
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 const FOR_ANSWER: Duration = Duration::from_secs(3);
-const AT_ONCE: usize = 64;
-/// A force of the ledger also holds for the roll call that it causes.
+/// How long a force is kept for a roll call that it may cause.
 const FORCE_LASTS: Duration = Duration::from_secs(120);
-const MOST_NAMED: usize = 8;
-
-/// The homes of the ledgers that a node leads, and where those know the tenants to be.
-type Answer = (Vec<PublicKey>, Vec<Notice>);
 
 #[derive(Default)]
 pub(in crate::durable) struct RollCall {
     /// It answers even before it serves, or two restored ledgers would wait for each other.
     term: Mutex<Weak<LeaderTerm>>,
-    unheard: Mutex<BTreeSet<PublicKey>>,
-    forced: Mutex<Option<Instant>>,
+    gaps: Mutex<Option<Gaps>>,
+    /// The nodes that the operator has given up on, and when.
+    excused: Mutex<HashMap<PublicKey, Instant>>,
 }
 
 impl RollCall {
     /// What it waits for, if anything.
     pub fn describe(&self) -> Option<String> {
-        let unheard = Vec::from_iter(self.unheard.lock().iter().take(MOST_NAMED).map(PublicKey::to_string));
-        let advice = "to say whether its peers have moved there: start them, or force this ledger";
-        (!unheard.is_empty()).then(|| format!("restored, and waiting for {} {advice}", unheard.join(" and ")))
+        self.gaps.lock().as_ref().map(|gaps| {
+            let advice = gaps.only_silent().map_or("", |_| ": start them, or force this ledger");
+            format!("restored, and waiting for {gaps} to say whether its peers have moved there{advice}")
+        })
     }
 
-    /// Says whether to go on without the silent nodes. Returns whether it is waiting for any.
-    pub fn force(&self, is_forced: bool) -> bool {
-        *self.forced.lock() = is_forced.then(Instant::now);
-        !self.unheard.lock().is_empty()
+    /// Goes on without the silent nodes that it [describes](Self::describe). `None` if it is not waiting.
+    pub fn force(&self) -> Option<Result<()>> {
+        self.gaps.lock().as_ref().map(|gaps| {
+            let refusal = || Error::new(ErrorKind::Invalid, format!("no force lets it go on without {gaps}"));
+            gaps.only_silent().map(|silent| self.excuse(silent)).ok_or_else(refusal)
+        })
+    }
+
+    /// Lets this or the next roll call go on without these nodes, if they are silent.
+    pub fn excuse(&self, nodes: impl IntoIterator<Item = PublicKey>) {
+        self.excused.lock().extend(nodes.into_iter().map(|node| (node, Instant::now())));
+    }
+
+    pub fn excuse_nobody(&self) {
+        self.excused.lock().clear();
+    }
+
+    fn is_excused(&self, node: &PublicKey) -> bool {
+        self.excused.lock().get(node).is_some_and(|time| time.elapsed() < FORCE_LASTS)
     }
 }
 
@@ -74,7 +86,8 @@ pub(in crate::durable) async fn call_the_roll(
     };
     let mut latest = HashMap::new();
     if !(tenants.is_empty() && copies.is_empty() && removed.is_empty()) {
-        let mut notices = ask_fleet(groups, group, question).await;
+        let census = ask_fleet(groups, group, question).await;
+        let mut notices = Vec::from_iter(census.into_findings().into_values().flatten());
         notices.sort_by_key(|notice| notice.moves);
         latest.extend(notices.into_iter().map(|notice| (PublicKey(notice.host), notice)));
     }
@@ -123,35 +136,24 @@ pub(in crate::durable) async fn call_the_roll(
         // A tenant that it has never heard of may live there, so absence no longer shows a removal.
         batch.put(records::RECORDS_REMOVALS, &[]);
     }
-    term.write(batch)?.await
+    term.write(batch)?.await.map(|()| group.roll_call.excuse_nobody())
 }
 
-async fn ask_fleet(groups: &Arc<Groups>, group: &Group, question: impl Fn() -> Request) -> Vec<Notice> {
-    let (RollCall { unheard, forced, .. }, fleet) = (&group.roll_call, &group.services.directory.fleet);
-    scopeguard::defer!(unheard.lock().clear());
-    let (mut heard, mut notices) = (BTreeSet::from([group.home]), Vec::new());
+async fn ask_fleet(
+    groups: &Arc<Groups>,
+    group: &Group,
+    question: impl Fn() -> Request,
+) -> Census<Vec<Notice>> {
+    let (Group { roll_call, services, home, .. }, mut canvass) = (group, Canvass::new(groups));
+    scopeguard::defer!(*roll_call.gaps.lock() = None);
+    // No tenant can have moved to a keeper that is in no fleet.
+    let is_outside = |node: PublicKey| node == services.key && services.fleet_node(node).is_err();
+    let may_be_silent = |node: &PublicKey| node == home || is_outside(*node) || roll_call.is_excused(node);
     loop {
-        // All of them each time, since any may have taken a silent one's ledger over.
-        let nodes = Vec::from_iter(fleet.borrow().everyone().cloned());
-        let mut silent = BTreeSet::from_iter(nodes.iter().map(|node| node.key));
-        let asks = nodes.into_iter().map(|node| {
-            let (groups, question) = (groups.clone(), question());
-            async move { timeout(FOR_ANSWER, groups.ask::<Answer>(&node, question)).await }
-        });
-        let mut answers = stream::iter(asks).buffer_unordered(AT_ONCE);
-        while let Some(answer) = answers.next().await {
-            if let Ok(Ok((homes, found))) = answer
-                && homes.iter().any(|home| !heard.contains(home))
-            {
-                heard.extend(homes);
-                notices.extend(found);
-            }
+        match canvass.round(&question, FOR_ANSWER, may_be_silent).await {
+            Ok(census) => return census,
+            Err(gaps) => *roll_call.gaps.lock() = Some(gaps),
         }
-        silent.retain(|home| !heard.contains(home));
-        if silent.is_empty() || forced.lock().is_some_and(|time| time.elapsed() < FORCE_LASTS) {
-            return notices;
-        }
-        *unheard.lock() = silent;
         sleep(ASK_AGAIN).await;
     }
 }
@@ -162,8 +164,8 @@ pub(in crate::durable) async fn answer_roll(
     home: PublicKey,
     tenants: Vec<PublicKey>,
     others: Vec<PublicKey>,
-) -> Result<Answer> {
-    let (mut homes, mut notices) = Answer::default();
+) -> Result<Answer<Vec<Notice>>> {
+    let mut findings = BTreeMap::new();
     for group in groups.values().filter(|group| group.home != home) {
         let term = group.roll_call.term.lock().upgrade();
         let Some(term) = term.filter(|term| group.is_leased(term)) else { continue };
@@ -178,6 +180,7 @@ pub(in crate::durable) async fn answer_roll(
             .coming
             .lock()
             .retain(|_, incoming| incoming.source.as_ref().is_none_or(|it| it.nodes[0].key != home));
+        let mut notices = Vec::new();
         for key in tenants.iter().chain(&others) {
             notices.extend(match (term.away(key)?, term.arrival(key)?.moves) {
                 (Some(away), _) => Some(away.notice()?),
@@ -185,7 +188,7 @@ pub(in crate::durable) async fn answer_roll(
                 (None, moves) => Some(Notice { host: key.0, moves, address: group.services.address(&term)? }),
             });
         }
-        homes.extend(group.is_leased(&term).then_some(group.home));
+        findings.extend(group.is_leased(&term).then_some((group.home, notices)));
     }
-    Ok((homes, notices))
+    Ok(Answer::new(groups, findings))
 }

@@ -195,6 +195,7 @@ async fn fault_at(step: Step, crashing: &[usize]) -> Result<()> {
             ReadyHeard | Evicted => assert_eq!(home == SOURCE, crashing.contains(&SOURCE), "{step:?}"),
             GoneQueued => {}
             GoneSaved | HomeSaved => assert_eq!(home, DESTINATION, "{step:?}"),
+            ForceAllowed => unreachable!("no move has that step"),
         }
         assert!(outcome.is_err_and(|kind| home == SOURCE || kind == ErrorKind::OutcomeUnknown), "{step:?}");
         let count = confirmed.lock().len();
@@ -466,6 +467,48 @@ async fn a_force_makes_no_second_home_and_drops_a_copy_whose_tenant_has_gone_els
     assert_eq!(destination.force_arrival("carol").await.unwrap_err().kind(), ErrorKind::Invalid);
     assert_eq!(it.homes(), [2]);
     assert!(destination.ledger_status()[0].arriving.is_empty());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_force_waits_for_every_node_but_its_source() -> Result<()> {
+    let it = Scene::new().await?;
+    let (halt, moving) = it.move_until(ReadySaved).await?;
+    it.network.cut(&it.node(SOURCE), &it.node(DESTINATION));
+    drop(halt);
+    moving.await.unwrap().unwrap_err();
+    it.send(SOURCE, 2).await?;
+    it.crash(SOURCE);
+    it.crash(2);
+
+    let refusal = it.node(DESTINATION).force_arrival("carol").await.unwrap_err();
+    assert!(refusal.message().contains(&it.sites[2].0.public().to_string()), "{refusal}");
+    assert!(it.homes().is_empty());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_copies_that_are_forced_at_once_make_one_home() -> Result<()> {
+    let it = Scene::new().await?;
+    it.settled_home().await;
+    try_join_all([SOURCE, 2].map(|index| it.back_up(index))).await?;
+    it.send(SOURCE, DESTINATION).await?;
+    it.back_up(DESTINATION).await?;
+    it.send(DESTINATION, 2).await?;
+    for index in [2, SOURCE, DESTINATION] {
+        it.restore(index).await?;
+        it.node(index).peers().await?;
+    }
+
+    let (first, (reached, halted)) = (it.node(SOURCE), oneshot::channel());
+    STAGED.lock().insert(it.ticket.as_ref().unwrap().host(), (ForceAllowed, reached));
+    let forcing = tokio::spawn(async move { first.force_arrival("carol").await });
+    let halt = halted.await.unwrap();
+    assert_eq!(it.node(DESTINATION).force_arrival("carol").await.unwrap_err().kind(), ErrorKind::Invalid);
+    drop(halt);
+    assert!(forcing.await.unwrap()?);
+    it.node(DESTINATION).force_arrival("carol").await.unwrap_err();
+    assert_eq!(it.settled_home().await, SOURCE);
     Ok(())
 }
 

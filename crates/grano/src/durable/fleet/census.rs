@@ -1,0 +1,165 @@
+//! Asking every ledger of the fleet, before a tenant is served without the word of its last home.
+//!
+//! A node's list of the fleet may be as old as its backup. So each answer comes with its sender's list, and every node
+//! in any of those is asked too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use grano_vat::{Contact, PublicKey};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::requests::{Request, is_unlisted};
+use crate::durable::group::Groups;
+
+const AT_ONCE: usize = 64;
+const MOST_NAMED: usize = 8;
+
+/// Nodes, with their addresses.
+type Nodes = BTreeMap<PublicKey, Vec<String>>;
+
+/// One node's answer.
+#[derive(Serialize, Deserialize)]
+pub(in crate::durable) struct Answer<T> {
+    /// By the homes of the ledgers that it leads.
+    findings: BTreeMap<PublicKey, T>,
+    fleet: Nodes,
+}
+
+impl<T> Answer<T> {
+    pub fn new(groups: &Groups, findings: BTreeMap<PublicKey, T>) -> Self {
+        Self { findings, fleet: listed(groups) }
+    }
+}
+
+fn listed(groups: &Groups) -> Nodes {
+    let directory = &groups.own.services.directory;
+    let fleet = directory.fleet.borrow().clone();
+    fleet.everyone().map(|node| (node.key, directory.with_advertised(node.clone()).hints)).collect()
+}
+
+/// What each ledger has found, by its home. Only a [`Canvass`] with no gaps makes one.
+pub(in crate::durable) struct Census<T>(BTreeMap<PublicKey, T>);
+
+impl<T> Census<T> {
+    pub fn into_findings(self) -> BTreeMap<PublicKey, T> {
+        self.0
+    }
+}
+
+/// A census that is being taken.
+pub(in crate::durable) struct Canvass<T> {
+    groups: Arc<Groups>,
+    findings: BTreeMap<PublicKey, T>,
+    /// By each node that has answered: those that it last listed, and this node did not.
+    hearsay: BTreeMap<PublicKey, Nodes>,
+    /// Those whose last answer was that this node is not in their fleet.
+    refusers: BTreeSet<PublicKey>,
+}
+
+impl<T: DeserializeOwned> Canvass<T> {
+    pub fn new(groups: &Arc<Groups>) -> Self {
+        let (findings, hearsay, refusers) = Default::default();
+        Self { groups: groups.clone(), findings, hearsay, refusers }
+    }
+
+    /// Asks every node once, since any may have taken a silent one's ledger over. What earlier rounds found still counts.
+    pub async fn round(
+        &mut self,
+        question: impl Fn() -> Request,
+        patience: Duration,
+        may_be_silent: impl Fn(&PublicKey) -> bool,
+    ) -> Result<Census<T>, Gaps> {
+        let services = self.groups.own.services.clone();
+        if services.directory.lacks_fleet() {
+            return Err(Gaps::NoFleet);
+        }
+        let mut known = listed(&self.groups);
+        known.entry(services.key).or_default();
+        let (mut asked, mut next) = (BTreeSet::new(), known.clone());
+        while !next.is_empty() {
+            asked.extend(next.keys().copied());
+            let asks = next.into_iter().map(|(key, hints)| {
+                let (groups, question, node) = (self.groups.clone(), question(), Contact { key, hints });
+                async move { (key, timeout(patience, groups.ask::<Answer<T>>(&node, question)).await) }
+            });
+            let mut answers = stream::iter(asks).buffer_unordered(AT_ONCE);
+            while let Some((node, answer)) = answers.next().await {
+                match answer {
+                    Ok(Ok(Answer { findings, mut fleet })) => {
+                        fleet.retain(|key, _| !known.contains_key(key));
+                        self.hearsay.insert(node, fleet);
+                        self.findings.extend(findings);
+                        self.refusers.remove(&node);
+                    }
+                    Ok(Err(error)) if is_unlisted(&error) => _ = self.refusers.insert(node),
+                    _ => {}
+                }
+            }
+            next = self
+                .hearsay
+                .values()
+                .flat_map(Nodes::clone)
+                .filter(|(key, _)| !asked.contains(key))
+                .collect();
+        }
+
+        let gap = |node: PublicKey| {
+            let lister = self.hearsay.iter().find(|(_, nodes)| nodes.contains_key(&node));
+            let gap = match lister {
+                _ if self.refusers.contains(&node) => Gap::Refuses,
+                _ if may_be_silent(&node) => return None,
+                Some((&lister, _)) => Gap::ListedBy(lister),
+                None => Gap::Silent,
+            };
+            Some((node, gap))
+        };
+        let gaps = BTreeMap::from_iter(
+            asked.into_iter().filter(|it| !self.findings.contains_key(it)).filter_map(gap),
+        );
+        if gaps.is_empty() { Ok(Census(std::mem::take(&mut self.findings))) } else { Err(Gaps::Of(gaps)) }
+    }
+}
+
+/// What a census waits for.
+pub(in crate::durable) enum Gaps {
+    NoFleet,
+    Of(BTreeMap<PublicKey, Gap>),
+}
+
+/// Why a node's ledger has not answered.
+#[derive(PartialEq)]
+pub(in crate::durable) enum Gap {
+    Silent,
+    /// It is silent too, and is not in this node's list.
+    ListedBy(PublicKey),
+    /// It runs, so nothing excuses it.
+    Refuses,
+}
+
+impl Gaps {
+    /// The silent nodes, if nothing else is missing.
+    pub fn only_silent(&self) -> Option<BTreeSet<PublicKey>> {
+        let Self::Of(gaps) = self else { return None };
+        gaps.iter().map(|(node, gap)| (*gap != Gap::Refuses).then_some(*node)).collect()
+    }
+}
+
+impl fmt::Display for Gaps {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self::Of(gaps) = self else { return f.write_str("the fleet (put this node's fleet file back)") };
+        let describe = |(node, gap): (&PublicKey, &Gap)| match gap {
+            Gap::Silent => format!("node {node}"),
+            Gap::ListedBy(lister) => format!("node {node} (in the fleet file of {lister})"),
+            Gap::Refuses => {
+                format!("node {node} (add this node to its fleet file, unless this one has retired)")
+            }
+        };
+        f.write_str(&Vec::from_iter(gaps.iter().take(MOST_NAMED).map(describe)).join(" and "))
+    }
+}
