@@ -314,6 +314,9 @@ pub(crate) enum TenantCommand {
         /// Also when it has posts that cannot be delivered first, which then never arrive
         #[arg(long, requires = "force")]
         drop_posts: bool,
+        /// Before `grano tenant restore`: tell nobody that it has ended. Its own undelivered posts are dropped
+        #[arg(long, requires = "force")]
+        for_restore: bool,
     },
     /// List a tenant's failed posts, its alarms and its posts that wait
     Posts { name: String },

@@ -60,6 +60,16 @@ impl Failure {
         move |error| Self::new(Exit::Io, format_args!("cannot {verb} {}: {error}", path.display()))
     }
 
+    /// Like [`grano::Error::for_started`]: its exit code never says that nothing was done.
+    pub(crate) fn for_started(self) -> Self {
+        let exit = match self.exit {
+            Exit::NotDelivered => Exit::OutcomeUnknown,
+            Exit::BadInput | Exit::Refused => Exit::Failed,
+            exit => exit,
+        };
+        Self { exit, ..self }
+    }
+
     /// Puts what was being attempted in front of the message.
     pub(crate) fn context(self, attempt: impl Display) -> Self {
         Self::new(self.exit, format_args!("{attempt}: {}", self.message))

@@ -63,6 +63,11 @@ impl Host {
         }
     }
 
+    /// Whether `name` can mean any tenant that is served here.
+    pub(super) fn hosts(&self, name: &str) -> bool {
+        self.node.hosted_peers().iter().any(|peer| peer.name() == Some(name) || has_key(peer, name))
+    }
+
     /// Whether a keeper serves this node's tenants, and `name` cannot mean one that this node has taken over.
     pub(super) fn is_away(&self, name: &str) -> bool {
         let is_meant = |peer: &Peer| peer.name() == Some(name) || has_key(peer, name);

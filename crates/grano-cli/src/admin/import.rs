@@ -46,6 +46,17 @@ impl Host {
         }
         let _making = self.making.read().await;
         let tenants = BTreeSet::from_iter(lines.iter().map(|&(tenant, _)| tenant));
+        self.node.peers().await?;
+        let partly =
+            |why: Failure| why.for_started().context("part of the list may have been added, so repeat it");
+        self.add_all(tenants, &objects).await.map_err(partly)
+    }
+
+    async fn add_all(
+        &self,
+        tenants: BTreeSet<&str>,
+        objects: &[(&str, (&str, &str))],
+    ) -> Outcome<Vec<(String, Ticket)>> {
         all(Vec::from_iter(tenants.into_iter().map(|name| self.add_tenant(name)))).await?;
         all(Vec::from_iter(objects.iter().map(|&(tenant, (kind, name))| self.provide(tenant, kind, name))))
             .await?;

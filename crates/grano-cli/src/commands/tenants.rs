@@ -57,8 +57,8 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
                 format!("{name} is served here. Its grants are closed until `grano ticket reopen`.")
             })
         }
-        TenantCommand::Remove { name, force, drop_posts } => {
-            let dropped = answer(admin.remove_tenant(&name, force, drop_posts)).await?;
+        TenantCommand::Remove { name, force, drop_posts, for_restore } => {
+            let dropped = answer(admin.remove_tenant(&name, force, drop_posts, for_restore)).await?;
             output.show(&json!({ "removed": name, "dropped_posts": dropped }), |_| match dropped {
                 0 => format!("Removed tenant {name}."),
                 _ => format!("Removed tenant {name}. Posts dropped: {dropped}."),

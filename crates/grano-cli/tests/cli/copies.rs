@@ -43,6 +43,7 @@ fn a_restore_drill_leaves_the_real_keepers_alone() {
     copy_of_node_0(&site);
     site.set(3, "keepers", "[]");
     site.set(3, "keeps_for", "[]");
+    site.sh("sed -i /^fleet/d node3/grano.toml");
     // It advertises the real node and holds its admin secret, but commands about it go nowhere else.
     site.run("-c node3 tenant remove carol --force").fails(69, &site.address(3));
 

@@ -60,3 +60,32 @@ fn one_tenant_is_restored_with_its_grants_closed_and_never_gets_a_second_home() 
     site.stop(1, Signal::KILL);
     assert_eq!(site.run("call plan.ticket read").text().trim(), "before\nagain");
 }
+
+#[test]
+fn a_tenant_that_is_removed_for_a_restore_keeps_its_name_until_it_is_restored_or_removed() {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.furnish("node0", "dave", "document", "notes");
+    site.run("tenant backup carol carol.backup").text();
+    for name in ["carol", "dave", "dave"] {
+        site.run(&format!("tenant remove {name} --force --for-restore")).text();
+        site.run(&format!("tenant add {name}")).fails(65, "waits to be restored");
+    }
+    site.run("tenant restore carol.backup").text();
+    site.run("ticket reopen carol --all").text();
+    site.run("call plan.ticket read").text();
+
+    site.run("tenant remove dave --force").text();
+    site.run("call notes.ticket read").fails(77, "removed");
+    site.run("tenant add dave").text();
+}
+
+#[test]
+fn an_import_that_fails_part_way_does_not_say_that_it_did_nothing() {
+    let site = Site::running(1);
+    site.run("tenant add dave").text();
+    site.run("tenant remove dave --force --for-restore").text();
+    fs::write(site.path("list"), "carol\ndave\n").unwrap();
+    site.run("tenant import list").fails(1, "part of the list");
+    assert!(site.run("tenant list").text().contains("carol"));
+}

@@ -114,20 +114,28 @@ pub(super) async fn prepare(
     Ok(())
 }
 
-/// For objects at these versions that have come from a tenant's backup. They have had no trial.
+/// For objects at these versions that have come from a tenant's backup.
 pub(super) async fn take_older(
     group: &Arc<Group>,
     term: &Arc<LeaderTerm>,
     kind: &Arc<SavedType>,
-    mut versions: Versions,
+    versions: Versions,
 ) -> Result<()> {
-    prepare(group, term, kind).await?;
+    let versions = record_older(term, kind, versions).await?;
+    in_background(group, term, finish(group.clone(), term.clone(), kind.clone(), versions));
+    Ok(())
+}
+
+/// Adds these to the versions of a type that has been prepared, and returns them all.
+pub(super) async fn record_older(
+    term: &LeaderTerm,
+    kind: &SavedType,
+    mut versions: Versions,
+) -> Result<Versions> {
     term.settle().await?;
     kind.enter(&mut versions);
     versions.extend(stored(term, kind)?);
-    record(term, kind, &versions)?.await?;
-    in_background(group, term, finish(group.clone(), term.clone(), kind.clone(), versions));
-    Ok(())
+    record(term, kind, &versions)?.await.map(|()| versions)
 }
 
 fn stored(term: &LeaderTerm, kind: &SavedType) -> Result<Versions> {
@@ -224,7 +232,7 @@ async fn trial(
 }
 
 /// A peer's objects that are at an earlier version. It blocks.
-fn outdated(
+pub(super) fn outdated(
     term: &LeaderTerm,
     space: Space,
     kind: &SavedType,

@@ -76,7 +76,7 @@ pub(super) fn forget_call(home: PublicKey, peer: PublicKey) -> Payload {
 }
 
 /// From a home to a keeper: remove this peer. Replies with the outcome, or `None` if the keeper does not serve.
-pub(super) fn remove_call(name: &str, choice: removal::IfPostsWait) -> Payload {
+pub(super) fn remove_call(name: &str, choice: removal::Removal) -> Payload {
     request(REMOVE, &[name.as_bytes(), &records::to_bytes(&choice)])
 }
 
@@ -365,7 +365,7 @@ mod tests {
             let root = caller.root_of(&keeper.contact(), keeper.key());
             let calls = [
                 forget_call(home.key(), PublicKey([7; 32])),
-                remove_call("carol", removal::IfPostsWait::Refuse),
+                remove_call("carol", removal::Removal::UnlessPostsWait),
             ]
             .map(|call| root.call(call));
             let answers = futures_util::future::join_all(calls).await.into_iter();

@@ -32,6 +32,8 @@ pub struct LedgerStatus {
     pub put_off: Option<String>,
     /// Whether this node can open, mint and revoke the peers' tickets right now.
     pub is_serving: bool,
+    /// Whether it has been restored, and waits for the fleet to say which of its peers have moved.
+    pub is_asking_fleet: bool,
     /// False once this node knows that it is not, or is no longer, one of the keepers.
     pub is_member: bool,
     /// Whether this member counts towards a majority: it is in touch with one, and has every write
@@ -56,9 +58,11 @@ impl Durable {
             let group = self.groups.get(&key(status.home));
             let group = group.as_ref();
             let is_away = status.serving.is_some_and(|server| server != status.home);
+            let roll_call = group.and_then(|it| it.roll_call.describe());
             LedgerStatus {
                 home: key(status.home),
-                phase: group.and_then(|it| it.roll_call.describe()).unwrap_or_else(|| status.describe()),
+                is_asking_fleet: roll_call.is_some(),
+                phase: roll_call.unwrap_or_else(|| status.describe()),
                 leader: status.leader.map(key),
                 served_by: status.serving.map(key),
                 is_serving: group.is_some_and(|group| group.leased().is_some()),

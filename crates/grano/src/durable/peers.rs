@@ -69,7 +69,7 @@ impl Durable {
 /// heard of may come back, along with the data that the node is missing.
 pub(super) fn was_removed(term: &LeaderTerm, peer: &PublicKey) -> Result<bool> {
     if term.has_removed(peer)? {
-        return Ok(true);
+        return term.has_removed_for_good(peer);
     }
     // In a ledger from before tombstones, absence is the only sign.
     Ok(term.read::<()>(records::RECORDS_REMOVALS)?.is_none() && has_peers(term)? && !term.is_ready(peer)?)

@@ -17,7 +17,7 @@
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
 //! | `d` peer, and one of `a b e f k m n t v w y` | its [posts](super::posts), and its calls with keys |
 //! | `v` type | its [`Versions`](super::versions::Versions) |
-//! | `t` peer's public key | nothing: that peer was removed |
+//! | `t` peer's public key | that peer was removed: nothing, or its [`Away`](super::moves::Away) if it is to be restored |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
 //! | `x` prefix | every key under that prefix is yet to be deleted: nothing, or `coming` if a tenant may yet arrive there |
 //! | `f` peer's public key, [`ObjectName`] | nothing: that object was deleted, and its facets' grants are yet to be revoked |

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::admission::Place;
 use super::group::Group;
+use super::moves::Away;
 use super::node_bootstrap::remove_call;
 use super::records::{self, Space};
 use super::term::LeaderTerm;
@@ -23,18 +24,20 @@ const FOR_HAND_BACK: Duration = Duration::from_secs(2);
 /// How long a removal waits for the peer's posts. In that time each is tried again, and deleted if it has run.
 const FOR_POSTS: Duration = Duration::from_secs(12);
 
-/// What a removal does about the posts that it cannot deliver first.
+/// Each kind first tries to deliver the peer's posts.
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) enum IfPostsWait {
-    Refuse,
-    Drop,
+pub(crate) enum Removal {
+    UnlessPostsWait,
+    DroppingPosts,
+    /// It drops them too, but tells nobody that the peer has ended.
+    ForRestore,
 }
 
 /// How many posts it has dropped, if there was such a peer.
 pub(super) type Removed = Option<u64>;
 
 impl Durable {
-    pub async fn remove_peer(&self, name: &str, choice: IfPostsWait) -> Result<Removed> {
+    pub async fn remove_peer(&self, name: &str, choice: Removal) -> Result<Removed> {
         records::check_name("the peer's name", name)?;
         let (group, runtime) = (&self.own, &self.services.runtime);
         let (mut serving, mut is_unsure) = (pin!(group.serving()), false);
@@ -66,7 +69,7 @@ impl Durable {
 }
 
 /// `None` if no keeper serves.
-async fn ask_keeper(group: Arc<Group>, name: String, choice: IfPostsWait) -> Result<Option<Removed>> {
+async fn ask_keeper(group: Arc<Group>, name: String, choice: Removal) -> Result<Option<Removed>> {
     let node = group.services.core.peer(&group.services.key);
     let Some((keeper, node)) = group.stand_in().zip(node) else { return Ok(None) };
     let at_home = group.peer(&name);
@@ -85,7 +88,7 @@ pub(super) async fn remove(
     group: Arc<Group>,
     term: Arc<LeaderTerm>,
     name: String,
-    choice: IfPostsWait,
+    choice: Removal,
 ) -> Result<Removed> {
     let services = group.services.clone();
     // A tenant's own term also knows of the gates that it has lent from its last home.
@@ -101,18 +104,27 @@ pub(super) async fn remove(
         let _name = group.names.lock(name.clone()).await;
         let key = records::peer_key(&name);
         let Some(seed) = term.read(&key)? else {
-            term.check_unclaimed(&name)?;
+            let withdrawn = term.withdrawn_as(&name)?;
+            match withdrawn {
+                None => term.check_unclaimed(&name)?,
+                Some(_) if choice == Removal::ForRestore => {}
+                Some(peer) => {
+                    let mut batch = Batch::new();
+                    batch.put(&records::tombstone_key(&peer), &[]);
+                    term.write(batch)?.await?;
+                }
+            }
             // An earlier leader may have died in the middle of removing it.
             let unmet = [stays::unmet(&group), vec![stays::DROPPED]].concat();
             let stays_end = term.stays_end(|key| unmet.contains(key)).max(earlier_hosts);
             tokio::join!(term.outlast_old_peers(), sleep_until(stays_end));
-            return Ok(Ok(None));
+            return Ok(Ok(withdrawn.map(|_| 0)));
         };
         let public = SecretKey::from_seed(seed).public();
         let space = Space::of(&public);
         let own = term.of(space).unwrap_or_else(|| term.clone());
         let (waiting, no_writes) = await_posts(&group, &term, space).await?;
-        if waiting > 0 && choice == IfPostsWait::Refuse {
+        if waiting > 0 && choice == Removal::UnlessPostsWait {
             return Ok(Err(Error::refused(format_args!(
                 "`{name}` has posts waiting ({waiting}), which its removal would lose"
             ))));
@@ -121,6 +133,10 @@ pub(super) async fn remove(
         batch.delete(&key);
         batch.put(&records::tombstone_key(&public), &[]);
         batch.put(&records::trash_key(space.all()), &[]);
+        if choice == Removal::ForRestore {
+            let (here, moves) = (group.services.address(&term)?, term.arrival(&public)?.moves);
+            Away::at(here, &SecretKey::from_seed(seed), moves).withdrawing(&name, &public, &mut batch);
+        }
         let peer = group.peer(&name);
         let commit = term.write_removal(space, batch)?;
         drop(no_writes);

@@ -379,6 +379,11 @@ impl LeaderTerm {
         Ok(self.read::<()>(&records::tombstone_key(peer))?.is_some())
     }
 
+    /// Whether it has, and not just for a restore. Only then has all that rests on the peer's grants ended.
+    pub fn has_removed_for_good(&self, peer: &PublicKey) -> Result<bool> {
+        Ok(self.read_bytes(&records::tombstone_key(peer))?.is_some_and(|it| it.is_empty()))
+    }
+
     /// Whether any key has this prefix.
     pub fn has_any(&self, prefix: Vec<u8>) -> Result<bool> {
         Ok(self.scan_after(prefix, None, 1).next().transpose()?.is_some())

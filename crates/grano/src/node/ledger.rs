@@ -38,12 +38,19 @@ impl Node {
     /// It first waits up to 12 s for the peer's [posts](crate::Post) to be delivered, and is `Refused` if any is left.
     /// Only the alarms that an object has set for itself, and that are not due, end with it.
     pub async fn remove_peer(&self, name: &str) -> Result<bool> {
-        Ok(self.durable().remove_peer(name, crate::durable::IfPostsWait::Refuse).await?.is_some())
+        Ok(self.durable().remove_peer(name, crate::durable::Removal::UnlessPostsWait).await?.is_some())
     }
 
     /// Like [`remove_peer`](Self::remove_peer), but drops the posts that are left. Returns how many, if there was such a peer.
     pub async fn remove_peer_dropping_posts(&self, name: &str) -> Result<Option<u64>> {
-        self.durable().remove_peer(name, crate::durable::IfPostsWait::Drop).await
+        self.durable().remove_peer(name, crate::durable::Removal::DroppingPosts).await
+    }
+
+    /// Like [`remove_peer_dropping_posts`](Self::remove_peer_dropping_posts), for a peer that is about to be
+    /// [restored](Self::restore_peer). Until then it is only unreachable, so that no other peer's ticket, saved reference
+    /// or post ends. Its name stays taken, unless it is removed after all.
+    pub async fn withdraw_peer(&self, name: &str) -> Result<Option<u64>> {
+        self.durable().remove_peer(name, crate::durable::Removal::ForRestore).await
     }
 
     /// Makes another node of the [fleet](crate::NodeBuilder::fleet) the home of a peer that this one serves.
@@ -203,7 +210,8 @@ impl Node {
     /// Begins to bring one peer back from its [backup](Peer::begin_backup). Other peers go on as they are.
     ///
     /// Every node of the fleet must say that the peer has no home there. One that was removed comes back only
-    /// on the node that removed it.
+    /// on the node that removed it. If it still lives here, this makes every other check, and then says to
+    /// [withdraw](Self::withdraw_peer) it.
     pub fn restore_peer(&self) -> crate::PeerRestore {
         self.durable().restore_peer()
     }

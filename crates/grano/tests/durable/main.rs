@@ -31,6 +31,7 @@ mod posts;
 mod rehoming;
 mod resolutions;
 mod restores;
+mod rollbacks;
 mod saved;
 mod saved_refs;
 mod sites;

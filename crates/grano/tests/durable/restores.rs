@@ -7,7 +7,7 @@ use crate::rehoming::Estate;
 use crate::saved_refs::{Drawer, Paper};
 use crate::tickets::assert_refused;
 
-async fn back_up(peer: &Peer) -> Result<Vec<u8>> {
+pub async fn back_up(peer: &Peer) -> Result<Vec<u8>> {
     Ok(peer.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat())
 }
 
@@ -21,7 +21,7 @@ async fn mint(owner: &Peer) -> Result<Ticket> {
 }
 
 /// A tenant with a paper, and a ticket for that.
-async fn tenant(node: &Node, name: &str) -> Result<(Peer, Ticket)> {
+pub async fn tenant(node: &Node, name: &str) -> Result<(Peer, Ticket)> {
     let peer = node.peer(name).await?;
     peer.create("paper", Paper::default()).await?;
     mint(&peer).await.map(|ticket| (peer, ticket))
@@ -35,11 +35,11 @@ async fn drawer(owner: &Peer, item: Ref<Any>) -> Result<[Ticket; 2]> {
 }
 
 /// The drawer of `owner` holds the paper of `host`, by no ticket.
-async fn drawer_with_paper(owner: &Peer, host: &Peer) -> Result<[Ticket; 2]> {
+pub async fn drawer_with_paper(owner: &Peer, host: &Peer) -> Result<[Ticket; 2]> {
     drawer(owner, give(host, &host.load::<Paper>("paper").await?, owner).await?.cast()).await
 }
 
-fn paper_in(holder: &Peer, drawer: &Ticket) -> Ref<Paper> {
+pub fn paper_in(holder: &Peer, drawer: &Ticket) -> Ref<Paper> {
     holder.open::<Drawer>(drawer).get("paper").into_ref().cast()
 }
 

@@ -241,12 +241,14 @@ async fn retire(
     let heirs = if heirs.is_empty() { keys(&others) } else { heirs };
     let moves =
         tenants(&group).enumerate().map(|(turn, it)| Ok(rehome(groups.clone(), it, in_turn(&heirs, turn))));
-    stream::iter(Vec::from_iter(moves))
-        .try_for_each_concurrent(MOVED_AT_ONCE, |moving| services.spawn(moving))
-        .await?;
-    // Its keepers' disks keep what is left.
-    empty_trash(&term).await?;
-    term.mark_retired().await?;
+    let moves = Vec::from_iter(moves);
+    let emptying = async {
+        stream::iter(moves).try_for_each_concurrent(MOVED_AT_ONCE, |moving| services.spawn(moving)).await?;
+        // Its keepers' disks keep what is left.
+        empty_trash(&term).await?;
+        term.mark_retired().await
+    };
+    emptying.await.map_err(|error| error.for_started())?;
 
     // Without them it could not be repeated.
     let (keepers, rest) = others.into_iter().partition(|node| stays::is_member(&group, node.key));

@@ -315,7 +315,7 @@ impl Standing {
 
     /// A removed peer's records are deleted only later.
     fn is_hosted(&self, key: GrantKey) -> Result<bool> {
-        Ok(key.host == self.tenant.key || !self.term.has_removed(&key.host)?)
+        Ok(key.host == self.tenant.key || !self.term.has_removed_for_good(&key.host)?)
     }
 
     /// Whether an object that nothing can rebuild has gone for good. Only its home can tell.

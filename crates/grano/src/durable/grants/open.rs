@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result};
+use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, PublicKey, Result};
 
 use super::listing::{self, Standing};
 use super::parents::Parents;
@@ -27,6 +27,11 @@ enum Attempt {
 pub(super) fn unknown() -> Error {
     let why = "the host does not know this ticket: it was revoked, has expired or was never minted";
     Error::new(ErrorKind::Refused, why)
+}
+
+/// For a grant whose host is not here.
+fn absent(term: &LeaderTerm, host: &PublicKey) -> Result<Error> {
+    Ok(if term.has_removed_for_good(host)? { unknown() } else { moved() })
 }
 
 impl Tenant {
@@ -72,7 +77,7 @@ impl Tenant {
             gates = gates.union(&self.gates_for_child(term, parent).await?)?;
             // A removed peer's records are deleted only later. A removal after this check finds the gate.
             if parent.host != self.key && term.has_removed(&parent.host)? {
-                return Err(unknown());
+                return Err(absent(term, &parent.host)?);
             }
         }
         Ok(gates)
@@ -182,12 +187,12 @@ impl Tenant {
         // A removed peer's records are deleted only later. A removal after this check finds the parent's gate.
         for (host, _) in &record.foreign_parents {
             if term.has_removed(host)? {
-                return Err(unknown());
+                return Err(absent(term, host)?);
             }
         }
 
         let Some(tenure) = tenure else {
-            return Err(if term.has_removed(&key.host)? { unknown() } else { moved() });
+            return Err(absent(term, &key.host)?);
         };
         let remote =
             record.remote_parents.iter().try_fold(Gates::default(), |set, it| set.union(&held[it]))?;

@@ -17,7 +17,7 @@ use crate::durable::group::{Group, Groups, Tenant};
 use crate::durable::records::{self, Space, to_bytes};
 use crate::durable::sweep::{delete, tenants, tidy};
 use crate::durable::term::LeaderTerm;
-use crate::durable::{Durable, migration, peers, posts, saved_refs};
+use crate::durable::{Durable, peers, posts, saved_refs};
 use crate::tickets::address::Address;
 use crate::wait::until;
 
@@ -277,9 +277,11 @@ impl Durable {
         let groups = self.groups.clone();
         let forcing = async move {
             let _forcing = term.moves.forcing.write().await;
-            let Some(Ready { attempt, tail: Tail { offer, .. } }) = term.read(&key)? else {
+            let Some(Ready { attempt, tail: Tail { mut offer, .. } }) = term.read(&key)? else {
                 return Ok(false);
             };
+            // The program may have changed while the copy waited.
+            let tried = offer.take_outdated(&own, &term).await?.try_on(&own, &term, &attempt.tenant).await?;
             let traces =
                 traces::gather(&groups, &offer, Some(offer.source.nodes[0].key)).await?.into_findings();
             if let Some((rival, _)) = traces.iter().find(|(home, it)| it.is_forced && **home != own.home) {
@@ -306,16 +308,7 @@ impl Durable {
                 let (has, name) = (if trace.is_home { "has" } else { "has removed" }, &copy.tail.offer.name);
                 return Err(Error::new(ErrorKind::Invalid, format!("node {home} {has} {name:?}, {fate}")));
             }
-            let mut tail = copy.tail;
-            // The program may have changed while the copy waited.
-            let older = tail.offer.take_older_types(&own.services)?;
-            tail.offer.check_types(&own, &term).await?;
-            tail.close(&term);
-            settle_in(&own, &term, attempt, tail).await?;
-            for (kind, versions) in older {
-                migration::take_older(&own, &term, &kind, versions).await?;
-            }
-            Ok(true)
+            tried.settle_in(&own, &term, attempt, copy.tail).await.map(|_| true)
         };
         self.services.finish(forcing).await
     }

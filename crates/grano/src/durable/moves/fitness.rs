@@ -6,13 +6,14 @@ use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, PublicKey, Result};
 use serde::{Deserialize, Serialize};
 
+use super::outdated::Outdated;
 use super::rows::ready_key;
 use crate::durable::group::{Group, Tenant};
 use crate::durable::kinds::Kind;
+use crate::durable::migration;
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::term::LeaderTerm;
 use crate::durable::versions::{Preparation, SavedType, Versions};
-use crate::durable::{Services, migration};
 use crate::tickets::address::{Address, Notice};
 
 #[derive(Serialize, Deserialize)]
@@ -27,7 +28,7 @@ pub(in crate::durable) struct Offer {
     types: Vec<(String, Option<Versions>)>,
 }
 
-fn refuse(group: &Group, why: String) -> Result<()> {
+fn refuse<T>(group: &Group, why: String) -> Result<T> {
     Err(Error::new(ErrorKind::Invalid, format!("node {} {why}", group.home)))
 }
 
@@ -66,41 +67,57 @@ impl Offer {
         Ok(Self { name: name.to_owned(), tenant, moves: last.moves, source: last.address.clone(), types })
     }
 
+    /// For a copy of its records that belongs to nobody.
+    pub(super) fn for_scratch(&self) -> Self {
+        let tenant = PublicKey(rand::random());
+        Self { name: tenant.to_string(), tenant, moves: 0, source: self.source.clone(), types: Vec::new() }
+    }
+
     pub(super) fn check_name(&self, group: &Group, term: &LeaderTerm) -> Result<()> {
         let Self { name, tenant, .. } = self;
         if term.read::<()>(&ready_key(name))?.is_some() || term.is_ready(tenant)? {
             return refuse(group, format!("has yet to hear how an earlier move of {name:?} has ended"));
-        } else if term.read::<()>(&records::peer_key(name))?.is_some() {
+        } else if term.read::<()>(&records::peer_key(name))?.is_some()
+            || term.withdrawn_as(name)?.is_some_and(|it| it != *tenant)
+        {
             return refuse(group, format!("has a peer named {name:?} already"));
         }
         Ok(())
     }
 
     pub(super) fn check_not_removed(&self, group: &Group, term: &LeaderTerm) -> Result<()> {
-        let refusal = || refuse(group, format!("has removed {:?} for good", self.name));
+        let refusal = || refuse(group, format!("has removed {:?}", self.name));
         if term.has_removed(&self.tenant)? { refusal() } else { Ok(()) }
     }
 
-    /// Takes out the saved types that this program must migrate. A backup may have those, and a move may not.
-    pub(super) fn take_older_types(
+    /// Fails unless this program can restore it, and takes out the saved types that it must migrate. It records nothing.
+    pub(super) async fn take_outdated(
         &mut self,
-        services: &Services,
-    ) -> Result<Vec<(Arc<SavedType>, Versions)>> {
+        group: &Arc<Group>,
+        term: &Arc<LeaderTerm>,
+    ) -> Result<Outdated> {
         let mut older = Vec::new();
         for (name, versions) in std::mem::take(&mut self.types) {
-            match (services.kinds.get(&name), versions) {
+            match (group.services.kinds.get(&name), versions) {
                 (Some(Kind::Saved(kind)), Some(versions)) if versions.keys().any(|&it| it < kind.version) => {
                     kind.preparation(&versions)?;
+                    migration::prepare(group, term, kind).await?;
                     older.push((kind.clone(), versions));
                 }
                 (_, versions) => self.types.push((name, versions)),
             }
         }
-        Ok(older)
+        self.widening(group, term).await.map(|_| Outdated(older))
     }
 
     pub(super) async fn check_types(&self, group: &Arc<Group>, term: &Arc<LeaderTerm>) -> Result<()> {
-        let Self { name, types, .. } = self;
+        let batch = self.widening(group, term).await?;
+        if batch.is_empty() { Ok(()) } else { term.write(batch)?.await }
+    }
+
+    /// Fails unless its types fit this ledger's. Returns the write that records those which are wider.
+    async fn widening(&self, group: &Arc<Group>, term: &Arc<LeaderTerm>) -> Result<Batch> {
+        let (Self { name, types, .. }, mut batch) = (self, Batch::new());
         group.services.check_may_save()?;
         for (type_name, theirs) in types {
             match (group.services.kinds.get(type_name), theirs) {
@@ -108,9 +125,7 @@ impl Offer {
                 (Some(Kind::Saved(kind)), Some(theirs)) => {
                     migration::prepare(group, term, kind).await?;
                     if kind.can_take(&prepared(term, kind).await?, theirs)? {
-                        let mut batch = Batch::new();
                         batch.put(&records::versions_key(type_name), &records::to_bytes(theirs));
-                        term.write(batch)?.await?;
                     }
                 }
                 _ => {
@@ -121,7 +136,7 @@ impl Offer {
                 }
             }
         }
-        Ok(())
+        Ok(batch)
     }
 }
 

@@ -15,6 +15,8 @@ mod copying;
 mod departure;
 mod fitness;
 mod neighbours;
+mod outdated;
+mod rehearsal;
 mod restoring;
 mod roll_call;
 mod rows;
@@ -38,7 +40,7 @@ pub(super) use self::departure::{move_tenant, outcome};
 pub(super) use self::fitness::Offer;
 pub use self::restoring::PeerRestore;
 pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
-pub(super) use self::rows::{Arrival, Gone, Tail};
+pub(super) use self::rows::{Arrival, Away, Gone, Tail};
 pub(super) use self::traces::traces;
 use super::term::LeaderTerm;
 

@@ -21,7 +21,7 @@ impl LeaderTerm {
     pub fn grant(&self, key: GrantKey) -> Result<Option<Judged>> {
         let record = self.read(&key.record())?;
         // It was here when its child was read.
-        if !self.is_of(key.host) && self.away(&key.host)?.is_some() {
+        if !self.is_of(key.host) && self.elsewhere(&key.host)?.is_some() {
             return Err(moved());
         }
         record.map(|record| self.judge(key.host, record)).transpose()
@@ -48,7 +48,7 @@ impl LeaderTerm {
     }
 
     fn as_remote(&self, key: GrantKey) -> Result<Option<RemoteParent>> {
-        let away = if self.is_of(key.host) { None } else { self.away(&key.host)? };
+        let away = if self.is_of(key.host) { None } else { self.elsewhere(&key.host)? };
         away.map(|away| Ok(away.signet.vouch(key, away.notice()?.address))).transpose()
     }
 }
@@ -76,7 +76,9 @@ impl Mentions {
             || Vec::from_iter(term.tenancies.read().values().flat_map(|it| &it.tenancy).map(|it| it.key.0));
         // One may come or go meanwhile.
         self.wanted.extend(present());
-        for record in term.scan(AWAY.to_vec()) {
+        let withdrawn =
+            term.scan(records::TOMBSTONES.to_vec()).filter(|it| !it.as_ref().is_ok_and(|it| it.1.is_empty()));
+        for record in term.scan(AWAY.to_vec()).chain(withdrawn) {
             self.wanted.insert(record?.0.try_into().map_err(|_| records::unreadable("a tenant's key"))?);
         }
         self.wanted.extend(present());
@@ -96,7 +98,7 @@ impl Mentions {
         let mut all =
             Vec::from_iter(present.map(|it| (it.key, Away::at(here.clone(), &it.secret, it.moves))));
         for key in &self.found {
-            all.extend(term.away(key)?.map(|mut away| {
+            all.extend(term.elsewhere(key)?.map(|mut away| {
                 away.word = None;
                 (*key, away)
             }));

@@ -6,13 +6,15 @@ use std::sync::Arc;
 use grano_vat::{Error, ErrorKind, Result};
 
 use super::archive::{Piece, Reader, damaged};
-use super::arriving::{make_room, settle_in};
+use super::arriving::make_room;
+use super::rehearsal::Rehearsal;
 use super::traces::{self, Trace};
 use super::{Attempt, Offer, Tail, take_page};
 use crate::Peer;
+use crate::durable::Durable;
 use crate::durable::group::Groups;
+use crate::durable::records::Space;
 use crate::durable::term::LeaderTerm;
-use crate::durable::{Durable, migration};
 
 /// Takes a peer's [backup](Peer::begin_backup), from [`Node::restore_peer`](crate::Node::restore_peer).
 pub struct PeerRestore {
@@ -23,11 +25,18 @@ pub struct PeerRestore {
     end: Option<Box<Tail>>,
 }
 
-struct Unfinished(Arc<LeaderTerm>, Attempt);
+struct Unfinished {
+    term: Arc<LeaderTerm>,
+    attempt: Attempt,
+    rehearsal: Option<Rehearsal>,
+}
 
 impl Drop for Unfinished {
     fn drop(&mut self) {
-        self.0.moves.give_up(self.1);
+        self.term.moves.give_up(self.attempt);
+        if self.rehearsal.is_some() {
+            self.term.forget_memory(Space::of(&self.attempt.tenant));
+        }
     }
 }
 
@@ -47,9 +56,14 @@ impl PeerRestore {
 
     async fn take_pieces(&mut self) -> Result<()> {
         while let Some(piece) = self.reader.next_piece()? {
-            match (piece, &self.copy) {
+            match (piece, &mut self.copy) {
                 (Piece::Head(offer), None) => self.copy = Some(self.begin(offer).await),
-                (Piece::Page(page), Some(Ok(copy))) => take_page(&self.groups.own, copy.1, page).await?,
+                (Piece::Page(mut page), Some(Ok(copy))) => {
+                    if let Some(rehearsal) = &mut copy.rehearsal {
+                        page = rehearsal.for_scratch(page, Space::of(&copy.attempt.tenant))?;
+                    }
+                    take_page(&self.groups.own, copy.attempt, page).await?;
+                }
                 (Piece::Page(_), Some(Err(_))) => {}
                 (Piece::End(tail), Some(_)) => self.end = Some(tail),
                 _ => return Err(damaged()),
@@ -60,49 +74,64 @@ impl PeerRestore {
 
     async fn begin(&self, mut offer: Offer) -> Result<Unfinished> {
         let (own, term) = (&self.groups.own, self.groups.own.serving().await?);
-        ask_fleet(&self.groups, &offer).await?;
-        offer.take_older_types(&own.services)?;
-        Ok(Unfinished(term.clone(), make_room(own, &term, &offer, None).await?))
+        let migrates = !offer.take_outdated(own, &term).await?.0.is_empty();
+        let (offer, rehearsal) = match ask_fleet(&self.groups, &offer).await? {
+            Home::Here => (offer.for_scratch(), Some(Rehearsal::new(Space::of(&offer.tenant), migrates))),
+            Home::Nowhere { .. } => (offer, None),
+        };
+        Ok(Unfinished { attempt: make_room(own, &term, &offer, None).await?, term, rehearsal })
     }
 
     /// Serves the peer, with its grants closed until they are [reopened](Peer::reopen_all).
     pub async fn finish(self) -> Result<Peer> {
         let Self { groups, reader, copy, end } = self;
         let (copy, mut tail) = copy.zip(end).filter(|_| reader.unread.is_empty()).ok_or_else(damaged)?;
-        let copy = copy
-            .map_err(|why| Error::new(why.kind(), format!("the backup is sound, but {}", why.message())))?;
+        let copy = copy.map_err(though_sound)?;
         let services = groups.own.services.clone();
         let finishing = async move {
-            let (own, Unfinished(term, attempt)) = (&groups.own, &copy);
+            let (own, Unfinished { term, attempt, rehearsal }) = (&groups.own, &copy);
+            let outdated = tail.offer.take_outdated(own, term).await?;
+            let tried = outdated.try_on(own, term, &attempt.tenant).await.map_err(though_sound)?;
             // Again, now that any other restore of it would hear of this one.
-            let moves = ask_fleet(&groups, &tail.offer).await?;
-            let older = tail.offer.take_older_types(&own.services)?;
+            let (Home::Nowhere { moves }, None) = (ask_fleet(&groups, &tail.offer).await?, rehearsal) else {
+                let why = format!(
+                    "{:?} has its home here: remove it first, with `--for-restore` (`Node::withdraw_peer`)",
+                    tail.offer.name
+                );
+                return Err(though_sound(Error::new(ErrorKind::Invalid, why)));
+            };
             (tail.arrival.moves, tail.arrival.ledgers_generation) =
                 (tail.offer.moves.max(moves + 1), term.generation);
-            tail.close(term);
-            let peer = {
-                let _locks =
-                    (own.names.lock(tail.offer.name.clone()).await, term.moves.deciding.lock().await);
-                let _not_retiring = term.may_add_peer()?;
-                term.moves.while_coming(*attempt, || tail.offer.check_name(own, term))?;
-                settle_in(own, term, *attempt, *tail).await?
-            };
-            for (kind, versions) in older {
-                migration::take_older(own, term, &kind, versions).await?;
-            }
-            Ok(peer)
+            let _locks = (own.names.lock(tail.offer.name.clone()).await, term.moves.deciding.lock().await);
+            let _not_retiring = term.may_add_peer()?;
+            term.moves.while_coming(*attempt, || tail.offer.check_name(own, term))?;
+            tried.settle_in(own, term, *attempt, *tail).await
         };
         services.spawn(finishing).await
     }
 }
 
-/// Fails unless every ledger of the fleet says that the tenant has no home. Returns its highest count of moves.
-async fn ask_fleet(groups: &Arc<Groups>, offer: &Offer) -> Result<u64> {
+fn though_sound(refusal: Error) -> Error {
+    Error::new(refusal.kind(), format!("the backup is sound, but {}", refusal.message()))
+}
+
+enum Home {
+    Here,
+    /// With the highest count of moves that any ledger knows of.
+    Nowhere {
+        moves: u64,
+    },
+}
+
+/// Fails unless every other ledger of the fleet says that the tenant has no home there.
+async fn ask_fleet(groups: &Arc<Groups>, offer: &Offer) -> Result<Home> {
     let (traces, name) = (traces::gather(groups, offer, None).await?.into_findings(), &offer.name);
     for (home, trace) in &traces {
         let why = match trace {
-            Trace { is_home: true, .. } => "has its home there: remove it first, and restore it there",
             _ if *home == groups.own.home => continue,
+            Trace { is_home: true, .. } => {
+                "has its home there. Try this there, and if that says so, remove it first"
+            }
             Trace { is_coming: true, .. } => "is arriving there",
             // Its word that the tenant is gone would be the last on a ticket.
             Trace { is_removed: true, .. } => "was removed there, so restore it there",
@@ -110,5 +139,8 @@ async fn ask_fleet(groups: &Arc<Groups>, offer: &Offer) -> Result<u64> {
         };
         return Err(Error::new(ErrorKind::Invalid, format!("node {home} says that {name:?} {why}")));
     }
-    Ok(traces.values().map(|trace| trace.moves).max().unwrap_or(0))
+    Ok(match traces.get(&groups.own.home) {
+        Some(Trace { is_home: true, .. }) => Home::Here,
+        _ => Home::Nowhere { moves: traces.values().map(|trace| trace.moves).max().unwrap_or(0) },
+    })
 }

@@ -5,7 +5,7 @@
 //! | `R` name | [`Ready`]: a whole copy, which waits for its source's word |
 //! | `M` public key | [`Arrival`]: that tenant has moved here |
 //! | `A` public key | [`Away`]: that tenant has left, or was a neighbour of one that has come |
-//! | `G` name | the public key of the tenant of that name, which has left |
+//! | `G` name | the public key of the tenant of that name, which has left or is withdrawn |
 //! | `E` | nothing: the ledger's node has retired |
 
 use std::time::Duration;
@@ -78,12 +78,18 @@ pub(in crate::durable) struct Gone {
 }
 
 impl Away {
-    pub(super) fn at(address: Address, tenant: &SecretKey, moves: u64) -> Self {
+    pub fn at(address: Address, tenant: &SecretKey, moves: u64) -> Self {
         Self { notice: Notice::sign(tenant, moves, address), signet: Signet::of(tenant), word: None }
     }
 
     pub(super) fn notice(&self) -> Result<Notice> {
         from_bytes(&self.notice)
+    }
+
+    /// Marks a removal as one for a restore. Until that, the tenant counts as being in a ledger that is silent.
+    pub fn withdrawing(&self, name: &str, tenant: &PublicKey, removal: &mut Batch) {
+        removal.put(&gone_key(name), &to_bytes(tenant));
+        removal.put(&records::tombstone_key(tenant), &to_bytes(self));
     }
 
     /// The write that takes a tenant out of its ledger.
@@ -219,6 +225,23 @@ impl LeaderTerm {
         self.read(&away_key(tenant))
     }
 
+    /// Present if that tenant has been removed only to be restored.
+    pub fn withdrawn(&self, tenant: &PublicKey) -> Result<Option<Away>> {
+        let tombstone = self.read_bytes(&records::tombstone_key(tenant))?;
+        tombstone.filter(|it| !it.is_empty()).map(|it| from_bytes(&it)).transpose()
+    }
+
+    /// The key of the [withdrawn](Self::withdrawn) tenant of this name.
+    pub fn withdrawn_as(&self, name: &str) -> Result<Option<PublicKey>> {
+        let Some(tenant) = self.read(&gone_key(name))? else { return Ok(None) };
+        Ok(self.withdrawn(&tenant)?.map(|_| tenant))
+    }
+
+    /// Present if that tenant's grants may stand, though their records are not here.
+    pub(super) fn elsewhere(&self, tenant: &PublicKey) -> Result<Option<Away>> {
+        self.away(tenant)?.map_or_else(|| self.withdrawn(tenant), |away| Ok(Some(away)))
+    }
+
     pub(super) fn ready_copies(&self) -> Result<Vec<Ready>> {
         self.scan(READY.to_vec()).map(|record| from_bytes(&record?.1)).collect()
     }
@@ -237,10 +260,13 @@ impl LeaderTerm {
         self.away(&tenant)?.map(|away| Ok(away.notice()?.address.nodes[0].key)).transpose()
     }
 
-    /// For a name that no tenant here has: fails if it is that of one which has left, or is arriving.
+    /// For a name that no tenant here has: fails if it is that of one which has left, is withdrawn or is arriving.
     pub fn check_unclaimed(&self, name: &str) -> Result<()> {
         let why = match self.moved_to(name)? {
             _ if self.read::<()>(&ready_key(name))?.is_some() => "is being moved to this node".to_owned(),
+            _ if self.withdrawn_as(name)?.is_some() => {
+                "waits to be restored: restore it, or remove it for good".to_owned()
+            }
             Some(home) => format!("has moved to node {home}"),
             None => return Ok(()),
         };

@@ -403,6 +403,22 @@ async fn a_restored_tenant_reopens_a_grant_that_was_in_use_when_it_was_removed()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_whose_term_ends_after_its_commit_does_not_say_that_it_did_nothing() -> Result<()> {
+    let it = Scene::new().await?;
+    it.settled_home().await;
+    let (home, (reached, halted)) = (it.node(SOURCE), oneshot::channel());
+    let backup = home.peer("carol").await?.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
+    assert!(home.remove_peer("carol").await?);
+    STAGED.lock().insert(it.ticket.as_ref().unwrap().host(), (HomeSaved, reached));
+    let restoring = tokio::spawn(home.restore_peer().append(&backup).await?.finish());
+    let halt = halted.await.unwrap();
+    home.durable().own.stop_serving();
+    drop(halt);
+    assert_eq!(restoring.await.unwrap().unwrap_err().kind(), ErrorKind::OutcomeUnknown);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_salvage_counts_a_tenants_rollback_as_no_restore_of_its_ledger() -> Result<()> {
     let it = Scene::new().await?;
     it.settled_home().await;
