@@ -6,4 +6,7 @@
 
 **Cause.** `ask_fleet` asks only the nodes on the local list, even an empty one, and `call_the_roll` then records that it has asked. `tenant restore` and `tenant force` have the same mistake, in `traces::gather`.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/restore_gives_two_homes.py`.
+**Fix.** [A census](../asking-the-fleet.md) waits for a missing fleet file, and asks every node that any other lists. Its tests showed that `/readyz` blamed such a wait on the ledger's members. It now names what the census lacks.
+
+**Tests.** In the command's `census.rs`: `a_restored_node_waits_for_its_fleet_file`, `a_node_without_its_fleet_file_restores_no_tenant` and `a_node_that_only_the_others_list_is_asked_too`.
+An older test's drill named a missing fleet file, against the manual, and relied on this bug. It now names none.

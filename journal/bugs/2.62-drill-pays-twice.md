@@ -6,4 +6,8 @@
 
 **Cause.** Every term starts posts and alarms, and saved references carry their own addresses. So leaving `keepers` and `fleet` out of the drill's configuration isolates nothing.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/drill_repeats_payment.py`. A fix needs a mode in which a node dials nobody.
+**Fix.** `dial = "nobody"` refuses every address, even a keeper's or a seed's, and the manual's drill sets it. Posts then wait in the copy. Nothing else tells a drill from a recovery at a new address, so a drill that follows the old manual must add that line.
+
+Holding posts until a grant is reopened would stall real recoveries, and drills reopen too. A network namespace works, but not wherever grano runs.
+
+**Test.** `the_manuals_drill_sends_nothing_to_the_receiver_of_a_post`, in the command's `posts.rs`, runs the manual's own lines and listens at the receiver's address.

@@ -6,4 +6,4 @@
 
 **Cause.** That of 2.62. The copy dials with the real node's key, which the receiver takes for a restart.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/drill_breaks_references.py`.
+**Fix and test.** Those of [2.62](2.62-drill-pays-twice.md). The copy sends no packet at all.

@@ -6,4 +6,7 @@
 
 **Cause.** `PeerRestore::begin` returns when it finds the tenant present, before it checks types and room.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/rollback_trial_misses_refusal.py`.
+**Fix.** The check of types has a half that records nothing, and that comes first. If the tenant lives here, the restore goes on with a scratch copy, and says "remove it first" only after every other check.
+Only changing the order would not do: the full check widens the ledger's types, and making room deletes the tenant's records. A try on another node now says to try at the home.
+
+**Test.** `the_try_before_a_rollback_refuses_what_the_restore_would`, in `durable/rollbacks.rs`.
