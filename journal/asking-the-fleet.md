@@ -1,7 +1,7 @@
 # A restored tenant is served only after a census
 
 **The problem.** A restored ledger, `tenant restore` and `tenant force` each serve a tenant without the word of its last home. Each asked the nodes in its own list, and each had its own idea of whose silence to ignore.
-So a missing or old fleet file gave a tenant two homes ([2.60](bugs/2.60-restore-gives-two-homes.md)), and so did either kind of force ([2.79 tenant force passes a silent home (a1)](bugs/2.79 tenant force passes a silent home (a1)-force-passes-a-silent-home.md), [2.80 any force waives the roll call (a9)](bugs/2.80 any force waives the roll call (a9)-any-force-waives-the-roll-call.md)).
+So a missing or old fleet file gave a tenant two homes ([2.60](bugs/2.60-restore-gives-two-homes.md)), and so did either kind of force ([2.79](bugs/2.79-force-passes-a-silent-home.md), [2.80](bugs/2.80-any-force-waives-the-roll-call.md)).
 
 **The decision.** All three need a `Census`, and only `fleet/census.rs` makes one. Each answer carries its sender's list, and every node in any list must answer.
 A fleet that is configured and missing is unknown, not empty. A force excuses only the nodes that the operator has given up on, and only their silence.

@@ -41,3 +41,22 @@ impl Rehearsal {
         Ok(copy)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use grano_vat::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn an_unfinished_save_is_where_the_copy_of_its_object_looks_for_it() -> Result<()> {
+        let name = ObjectName::new("Sheet", "plan")?;
+        let page = |space: Space| {
+            let rows = state::prefixes(space, &name, vec![7]).map(|prefix| [prefix, vec![1]].concat());
+            Page::from_iter([space.object(&name)].into_iter().chain(rows).map(|key| (key.into(), None)))
+        };
+        let [original, scratch] = [1, 2].map(|byte| Space::of(&PublicKey([byte; 32])));
+        assert_eq!(Rehearsal::new(original, true).for_scratch(page(original), scratch)?, page(scratch));
+        Ok(())
+    }
+}
