@@ -18,6 +18,8 @@ T_co = TypeVar("T_co", covariant=True)
 
 _REFERENCE = 0
 _BIG_INTEGER = 2
+_SOME = 6
+_MAX_DEPTH = 128
 
 
 class Ref:
@@ -117,15 +119,23 @@ class Pending(Ref, Reply[Any]):
 
     def __await__(self) -> Generator[Any, None, Any]:
         if self._waiters is not None:
-            self._waiters.append(waiter := self._engine.loop.create_future())
             try:
-                yield from waiter
+                yield from self._ended()
             except asyncio.CancelledError:
                 self._cancel()
                 raise
+        yield from self._engine.pace.__await__()
         if self._error is not None:
             raise self._new_error(self._error)
         return self._value
+
+    def _ended(self) -> asyncio.Future[None]:
+        waiter = self._engine.loop.create_future()
+        if self._waiters is None:
+            waiter.set_result(None)
+        else:
+            self._waiters.append(waiter)
+        return waiter
 
     def _get_id(self) -> int:
         if self._is_released:
@@ -248,13 +258,29 @@ def from_body(engine: Engine, body: Body) -> Any:
 
     def extension(code: int, data: bytes) -> object:
         if code == _REFERENCE:
+            if len(data) != 4:
+                raise ValueError("it names a reference that was not sent")
             return references[int.from_bytes(data)]
+        if code == _SOME:
+            _check_some(data)
         return int.from_bytes(data, signed=True) if code == _BIG_INTEGER else msgpack.ExtType(code, data)
 
     try:
         return msgpack.unpackb(body[0], ext_hook=extension, object_pairs_hook=_to_dict, strict_map_key=False)
     except (IndexError, RecursionError, TypeError, ValueError) as error:
         raise Invalid(f"the value cannot be read: {error!r}") from error
+
+
+def _check_some(inner: bytes) -> None:
+    """The program may pass it on unopened, beside references of its own."""
+    for _ in range(_MAX_DEPTH):
+        value = msgpack.unpackb(inner, max_array_len=0, max_map_len=0)
+        if value is None:
+            return
+        if not isinstance(value, msgpack.ExtType) or value.code != _SOME:
+            break
+        inner = value.data
+    raise ValueError("an extension of type 6 may hold only nil, or another of its type")
 
 
 def _to_dict(pairs: list[tuple[object, object]]) -> dict[object, object]:
