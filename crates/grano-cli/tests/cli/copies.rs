@@ -43,6 +43,7 @@ fn a_restore_drill_leaves_the_real_keepers_alone() {
     copy_of_node_0(&site);
     site.set(3, "keepers", "[]");
     site.set(3, "keeps_for", "[]");
+    site.sh("sed -i /^fleet/d node3/grano.toml");
     // It advertises the real node and holds its admin secret, but commands about it go nowhere else.
     site.run("-c node3 tenant remove carol --force").fails(69, &site.address(3));
 
@@ -61,19 +62,26 @@ fn a_restore_drill_leaves_the_real_keepers_alone() {
     assert_undisturbed(&site);
 }
 
+/// Tries out the backup `FILE` as the manual says, and runs `then` before the copy stops. Returns what they printed.
+pub fn run_the_manuals_drill(site: &Site, had_keepers: bool, then: &str) -> String {
+    let manual = include_str!("../../../../docs/operating.md");
+    let drill = manual.split_once("### Trying out a backup\n\n```sh").unwrap().1.split_once("```").unwrap().0;
+    let drill = drill.replace("127.0.0.1:7300", &site.address(3));
+    let applies = |line: &&str| had_keepers || !line.contains("had keepers");
+    let drill = String::from_iter(drill.split_inclusive('\n').filter(applies));
+    let programs = std::path::Path::new(env!("CARGO_BIN_EXE_grano")).parent().unwrap().display();
+    site.sh(&format!(
+        "PATH='{programs}':$PATH; trap 'kill $!; wait' EXIT; set -e; exec > said 2> drill.log{drill}{then}"
+    ));
+    site.read("said")
+}
+
 #[test]
 fn the_manuals_drill_runs_as_it_is_written() {
     let site = Site::running(3);
     site.run("tenant add carol").text();
     site.run("backup FILE").text();
-    let manual = include_str!("../../../../docs/operating.md");
-    let drill = manual.split_once("### Trying out a backup\n\n```sh").unwrap().1.split_once("```").unwrap().0;
-    let drill = drill.replace("127.0.0.1:7300", &site.address(3));
-    let programs = std::path::Path::new(env!("CARGO_BIN_EXE_grano")).parent().unwrap().display();
-    site.sh(&format!(
-        "PATH='{programs}':$PATH; trap 'kill $!; wait' EXIT; set -e; exec > said 2> drill.log{drill}"
-    ));
-    assert!(site.read("said").contains("carol"));
+    assert!(run_the_manuals_drill(&site, true, "").contains("carol"));
 }
 
 #[test]
