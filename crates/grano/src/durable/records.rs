@@ -7,6 +7,7 @@
 //! | `d` peer `i` type `\0` key `\xff` grant id | nothing: that grant is for that object |
 //! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
+//! | `d` peer `C` | its latest [`Closing`](super::closings::Closing) |
 //! | `d` peer `h` id | a [saved reference](super::saved_refs) that the peer holds |
 //! | `d` peer `F` id | the size of a [file](super::files), or 0 while it is being written |
 //! | `d` peer `P` that id, a number | one of its chunks |
@@ -18,7 +19,7 @@
 //! | `v` type | its [`Versions`](super::versions::Versions) |
 //! | `t` peer's public key | nothing: that peer was removed |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
-//! | `x` prefix | nothing: every key under that prefix is yet to be deleted |
+//! | `x` prefix | every key under that prefix is yet to be deleted: nothing, or `coming` if a tenant may yet arrive there |
 //! | `f` peer's public key, [`ObjectName`] | nothing: that object was deleted, and its facets' grants are yet to be revoked |
 //! | `i` | `None` once every grant is indexed, and until then the key of the last that is |
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
@@ -28,7 +29,7 @@
 //! | `A` or `M` and a peer's public key, `G` or `R` and a name, `E` | what [moves](super::moves) leave |
 //! | `U` | nothing: the ledger was restored, and has yet to ask the fleet which of its peers have moved since |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
-//! | `c` | [`Closing`]: which grants the latest closing closed |
+//! | `c` | [`LedgerClosing`](super::closings::LedgerClosing) |
 
 use grano_vat::{Error, ErrorKind, PublicKey, Result};
 use serde::de::DeserializeOwned;
@@ -51,14 +52,6 @@ pub(super) const NOTICES: &[u8] = b"W";
 pub(super) const UNASKED: &[u8] = b"U";
 pub(super) const GENERATION: &[u8] = b"n";
 pub(super) const CLOSING: &[u8] = b"c";
-
-/// Closings with no grant minted or reopened between them count as one.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Closing {
-    /// Grants of generations before this one had been left closed after an earlier closing.
-    pub from: u64,
-    pub has_granted: bool,
-}
 
 /// No text has this byte.
 const END_OF_KEY: u8 = 0xff;
@@ -117,6 +110,10 @@ impl Space {
 
     pub fn grants(&self) -> Vec<u8> {
         [self.all(), b"g"].concat()
+    }
+
+    pub fn closing(&self) -> Vec<u8> {
+        [self.all(), b"C"].concat()
     }
 
     /// The indexes that can be made from the grants' records.
@@ -204,7 +201,7 @@ impl Space {
 
     /// The prefix of a saved object's entries in the index of facets.
     pub fn facets_of(&self, saved: &ObjectName) -> Vec<u8> {
-        [self.all(), b"s", saved.type_name.as_bytes(), b"\0", saved.key.as_bytes(), &[END_OF_KEY]].concat()
+        [&self.facets(), saved.type_name.as_bytes(), b"\0", saved.key.as_bytes(), &[END_OF_KEY]].concat()
     }
 
     pub fn facet(&self, saved: &ObjectName, facet: &ObjectName) -> Vec<u8> {
@@ -270,6 +267,13 @@ pub(super) fn grant_id(suffix: &[u8]) -> Result<GrantId> {
 /// Reads back the rest of an object's key from what follows [`Space::grants_of_keys_from`].
 pub(super) fn indexed_key(suffix: &[u8]) -> Result<&str> {
     str::from_utf8(suffix.split(|&byte| byte == END_OF_KEY).next().unwrap_or_default()).map_err(unreadable)
+}
+
+/// Reads back a saved object and its facet from what follows [`Space::facets`].
+pub(super) fn indexed_facet(suffix: &[u8]) -> Result<(ObjectName, ObjectName)> {
+    let mut names = suffix.split(|&byte| byte == END_OF_KEY);
+    let mut next = || ObjectName::from_key(names.next().unwrap_or_default());
+    Ok((next()?, next()?))
 }
 
 #[derive(Serialize, Deserialize)]
