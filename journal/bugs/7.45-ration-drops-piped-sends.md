@@ -6,4 +6,10 @@
 
 **Cause.** `get` is parked until the first promise settles, and `Duty::may_refuse` then lets the ration refuse it.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/ration_drops_piped_sends.rs`.
+**Fix.** An accepted call that returns a promise takes its ration, but is not refused for it (`Duty::may_pass_ration`). That holds between neighbours too, and for a saved method's calls when they leave.
+
+**Rejected.** Sparing it only while messages wait on its promise races with the next one. Sparing every accepted call would stop a stopping host from shedding, which reads the same cell of the table.
+
+**Cost.** Such calls can exceed a ration. The limits on what waits for a session or in an inbox still bound them.
+
+**Test.** `a_ration_refuses_no_accepted_call_whose_promise_may_have_taken_messages`.

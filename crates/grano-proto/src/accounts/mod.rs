@@ -158,6 +158,13 @@ impl Accounts {
         used >= resource.quota(&self.quotas).0 / 2 || self.admit_many(owner, resource, used, 0).is_err()
     }
 
+    /// Whether it could not even take a third more.
+    pub fn is_three_quarters_full(&self, owner: PeerId, resource: Resource) -> bool {
+        let used = self.used(owner, resource);
+        used >= resource.quota(&self.quotas).0 / 4 * 3
+            || self.admit_many(owner, resource, used / 3, 0).is_err()
+    }
+
     /// How much unacknowledged output a link may have. All links together stop at half of their pool.
     pub(crate) fn output_room(&self) -> usize {
         if self.estimate + AMPLE_OUTPUT < self.pool_size / 2 {

@@ -3,6 +3,9 @@
 //! Its caller has a window of forwards that are unanswered, as she would have of messages that she sent herself. So
 //! other senders cannot keep her out. Beyond that a forward goes only if its target has little waiting, or if that
 //! is waiting for the facet.
+//!
+//! Each unanswered forward counts as a running method of the facet's peer, and a one-way message that finds no room
+//! to run is lost. So as that room fills, the windows for one-way forwards shrink.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use grano_wire::{Error, ObjectId, Result};
 use crate::cap::Cap;
 use crate::mailbox::Sender;
 use crate::peer::Peer;
-use crate::wait::either;
+use crate::wait::{either, until};
 
 /// One caller's forwards at one facet. See `forward::room`.
 #[derive(Clone, Copy, Default)]
@@ -29,6 +32,9 @@ pub(crate) struct InboxRoom(pub Arc<Peer>, pub usize);
 
 /// What a lane may forward each time that it is found in a ring. That makes room for as much at the facet before.
 const FOR_RING: usize = 8 * WINDOW;
+
+/// A lane's window for one-way forwards while its peer's running methods take half of their room.
+const SHORT_WINDOW: usize = 16 << 10;
 
 /// One sender's messages to one facet of this peer's.
 #[derive(Clone)]
@@ -61,6 +67,23 @@ impl Lane {
             || self.would_close_ring(route)
     }
 
+    /// What a one-way forward needs besides.
+    pub fn leaves_room_to_run(&self, route: &Cap) -> bool {
+        let Window { unanswered, extra } = self.window();
+        let is_short = || {
+            let (state, peer) = (self.0.vat.lock(), self.0.id);
+            [Resource::RunningMethods, Resource::RunningBytes].into_iter().any(|it| {
+                state.accounts.is_half_full(peer, it)
+                    && (unanswered >= SHORT_WINDOW || state.accounts.is_three_quarters_full(peer, it))
+            })
+        };
+        unanswered == 0
+            || extra > 0
+            || !is_short()
+            || route.failure().is_some()
+            || self.would_close_ring(route)
+    }
+
     /// Whether holding this lane would keep the target from ever having room. What the lane brings is on this node
     /// already, and senders on other nodes are still held.
     fn would_close_ring(&self, route: &Cap) -> bool {
@@ -70,8 +93,9 @@ impl Lane {
     }
 
     /// For one that is parked. Waking has every held message looked at again, so it waits until many can go.
-    pub async fn room(&self, route: &Cap) -> Result<()> {
+    pub async fn room(&self, route: &Cap, is_one_way: bool) -> Result<()> {
         let has_room = async {
+            until(&self.0.vat.ticked, || !is_one_way || self.leaves_room_to_run(route)).await;
             self.usual_room(route).await;
             Ok(())
         };

@@ -7,7 +7,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use grano_wire::ObjectId;
+use grano_proto::Stake;
+use grano_wire::{Behalf, ObjectId};
 
 use crate::cap::object::{BACKLOGGED, PAUSED};
 use crate::mailbox::{Delivery, Metered, Sender, Source};
@@ -83,6 +84,16 @@ impl Delivery {
             Source::Local { sender, .. } => Sender::Local(*sender),
         }
     }
+
+    fn is_forward(&self) -> bool {
+        match &self.source {
+            Source::Remote(_, receipt) => receipt
+                .options
+                .as_ref()
+                .is_some_and(|it| matches!(it.behalf, Behalf::Forwarded | Behalf::OneWay)),
+            Source::Local { duty, .. } => matches!(duty.stake, Stake::Forwarded | Stake::ForwardedSend),
+        }
+    }
 }
 
 impl Line {
@@ -113,6 +124,7 @@ impl Backlogs {
     /// Counts a message as `metered` from `now` on. It has started, or been refused, if that is [`Metered::No`].
     pub fn count(&mut self, delivery: &mut Delivery, metered: Metered, now: Duration) {
         let (payer, cost) = (delivery.payer(), delivery.payload.cost());
+        let forwards = u32::from(delivery.is_forward());
         let line =
             self.lines.entry(payer).or_insert_with(|| Line { last_turn: self.turns, ..Line::default() });
         let local_cost =
@@ -125,6 +137,7 @@ impl Backlogs {
             let meter = line.meter(delivery);
             meter.leave(cost, now, metered == Metered::No || delivery.metered == Metered::AtPeer);
             meter.held -= u32::from(delivery.metered == Metered::Held);
+            meter.forwards -= forwards;
         }
         delivery.metered = metered;
         if metered == Metered::No {
@@ -133,6 +146,7 @@ impl Backlogs {
             let meter = line.meter(delivery);
             meter.enter(cost, now);
             meter.held += u32::from(metered == Metered::Held);
+            meter.forwards += forwards;
         }
     }
 }

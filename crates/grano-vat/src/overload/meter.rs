@@ -116,6 +116,8 @@ pub(crate) struct Meter {
     bytes: usize,
     /// Those that have been set aside for something other than the host's work.
     pub held: u32,
+    /// Those that its facets have forwarded. No ration holds them back, so they alone must not take all of it.
+    pub forwards: u32,
     /// How many more wait at the sender, and how many ticks ago it said so.
     unsent: (u32, u8),
     /// In this tick: how many have started, and for how long any waited up to `since`.
@@ -232,6 +234,7 @@ impl Meter {
         // Half of the way to its aim, since some of the last ration may still be on the path.
         let messages = (pace + (pace * aim - backlog as f32) / 2.).round() as u32;
         let least = (if self.is_firm() { 1 } else { JAM_DEPTH as u64 }).saturating_sub(backlog) as u32;
+        let least = least.max(u32::from(self.forwards > 0 && self.forwards == self.waiting));
         Word::Ration(Ration {
             messages: if gives_way { 0 } else { messages.max(least).saturating_mul(1 << self.calm_ticks) },
             shares: SHARES.saturating_add(pace as u32 / 2).saturating_sub(shares),

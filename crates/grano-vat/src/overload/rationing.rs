@@ -116,12 +116,17 @@ impl Backlogs {
     /// Counts a message from this node against its ration, or fails. Such a sender is trusted with one-way messages.
     #[inline]
     pub fn take_ration(&mut self, delivery: &Delivery) -> Result<()> {
-        let (Source::Local { sender, duty, .. }, false) = (&delivery.source, self.lines.is_empty()) else {
+        let (Source::Local { sender, duty, responder, .. }, false) =
+            (&delivery.source, self.lines.is_empty())
+        else {
             return Ok(());
         };
         let object = delivery.object().id();
         let taken =
             self.allowance(*sender, object).map_or(Ok(()), |it| it.take(object, || delivery.is_urgent));
+        if duty.may_pass_ration(responder.promise().is_some()) {
+            return Ok(());
+        }
         Duty::accepted(duty.stake).check(Reason::Ration, || taken)
     }
 

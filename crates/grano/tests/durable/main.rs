@@ -6,6 +6,7 @@ mod drains;
 mod endings;
 mod facets;
 mod files;
+mod forwards;
 mod grants;
 mod handing_back;
 mod heist;

@@ -1,0 +1,53 @@
+//! A facet that opens its target again lets no message pass one that the last instance lost.
+
+use std::sync::Arc;
+
+use grano::testing::give;
+use grano::{Forward, Node, Ref, Result};
+use parking_lot::Mutex;
+
+use crate::posts::Bureau;
+use crate::sites::Cluster;
+
+/// Its target is replaced outside any `&mut self` method, as that of a `SavedRef` or of `keep_open` is.
+#[derive(grano::Trace)]
+struct Clerk(#[trace(skip)] Arc<Mutex<Ref<Bureau>>>);
+
+#[grano::object]
+impl Clerk {
+    pub fn note(&self, text: String) -> Forward<()> {
+        self.0.lock().forward().note(text)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_forward_to_a_keeper_passes_one_that_its_home_has_lost() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let (network, carol) = (cluster.network(), cluster.carol().await);
+    carol.create("bureau", Bureau::default()).await?;
+    let ticket = carol.mint::<Bureau>("bureau").outright().await?.into_ticket();
+    let (other, mut clerks) = (network.node(Node::builder()).await?, Vec::new());
+    for node in [cluster.node(1), cluster.node(2), &other] {
+        for is_call in [false, true] {
+            let bob = node.transient_peer();
+            let target = Arc::new(Mutex::new(bob.open::<Bureau>(&ticket).await?));
+            let clerk = give(&bob, &bob.host(Clerk(target.clone())), &cluster.alice).await?;
+            clerks.push((bob, target, is_call, clerk));
+        }
+    }
+
+    network.isolate(cluster.node(0));
+    clerks.iter().try_for_each(|(.., clerk)| clerk.oneway().note("lost"))?;
+    // That takes half as long as the references to the home take to break.
+    let carol = cluster.await_takeover().await;
+    for (bob, target, is_call, clerk) in &clerks {
+        let again = give(&carol, &carol.load::<Bureau>("bureau").await?, bob).await?;
+        *target.lock() = again;
+        if *is_call { drop(clerk.note("later")) } else { drop(clerk.oneway().note("later")) }
+    }
+    for (.., clerk) in &clerks {
+        assert!(Ref::flush(clerk).await.is_err_and(|why| why.is_broken()));
+    }
+    assert_eq!(carol.load::<Bureau>("bureau").await?.notes().await?, [""; 0]);
+    Ok(())
+}
