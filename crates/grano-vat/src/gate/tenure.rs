@@ -13,6 +13,7 @@ use grano_wire::{Error, Time};
 use parking_lot::Mutex;
 
 use crate::Peer;
+use crate::forward::Succession;
 use crate::wait::{notify_all, until};
 
 /// For this long after a lease has lapsed, the gates that other nodes hold of it are still renewed.
@@ -31,6 +32,7 @@ pub struct Tenure {
     /// Present in a part.
     part_of: Option<(Arc<Tenure>, PeerId)>,
     parts: Mutex<Vec<Weak<Tenure>>>,
+    pub(crate) succession: Succession,
     ended: AtomicBool,
     reason: OnceLock<Error>,
     pub(crate) changed: Event,

@@ -1,7 +1,8 @@
 //! The mark that tells a ledger's next leader that other nodes may hold its gates.
 //!
 //! Such gates outlive their leadership by a little. The next leader serves at once, but acknowledges no revocation
-//! until they must have closed. The mark is cleared when nothing has been lent for a while, so most never wait.
+//! until they must have closed. If another node lent them, its facets' forwards wait too.
+//! The mark is cleared when nothing has been lent for a while, so most never wait.
 //! Another mark does the same for the peers that a keeper hosted, since their ungated objects need no lease.
 
 use std::time::Duration;
@@ -10,6 +11,7 @@ use grano_ledger::Batch;
 use grano_vat::{LONGEST_LAPSE, PublicKey, Result, Time, Vat};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::tenancy::Tenancy;
 use super::term::{LeaderTerm, moved};
 use super::{PATIENCE, records};
 use crate::wait::until;
@@ -48,6 +50,16 @@ impl LeaderTerm {
     pub async fn outlast_old_loans(&self) {
         if let Some(old) = self.old_loans_end() {
             sleep_until(old).await;
+        }
+    }
+
+    /// In a tenant's term: holds its forwards while gates that were lent from another node may be open.
+    pub fn hold_forwards(&self, tenancy: &Tenancy, core: &Vat) {
+        let of_member = self.old_lease.filter(|_| self.was_kept).map(|it| self.began + longest_loan(it));
+        for (tenure, end) in [(&tenancy.ledgers.tenure, of_member), (&self.tenure, tenancy.old_loans_end())] {
+            if let Some(left) = end.and_then(|end| end.checked_duration_since(Instant::now())) {
+                tenure.hold_forwards_until(core.now() + left);
+            }
         }
     }
 

@@ -79,7 +79,9 @@ impl LeaderTerm {
         let began = Instant::now();
         let old_stays_end = Mutex::new(began + arrival.stay.unwrap_or_default());
         let tenancy = Tenancy { key, arrival, ledgers, began, old_stays_end, is_sealed, bytes_saved };
-        (term.tenancy, term.tenure) = (Some(Arc::new(tenancy)), self.tenure.part(peer));
+        term.tenure = self.tenure.part(peer);
+        term.hold_forwards(&tenancy, peer.vat());
+        term.tenancy = Some(Arc::new(tenancy));
         // Its generation goes on from the one that it arrived with, so that a move rewrites no record.
         (term.generation, term.mark) = (arrival.generation_at(self.generation), rand::random());
         Arc::new(term)

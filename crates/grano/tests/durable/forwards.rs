@@ -1,13 +1,14 @@
-//! A facet that opens its target again lets no message pass one that the last instance lost.
+//! Forwards keep their order when a keeper takes over their facet or its target.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use grano::testing::give;
 use grano::{Forward, Node, Ref, Result};
 use parking_lot::Mutex;
 
 use crate::posts::Bureau;
-use crate::sites::Cluster;
+use crate::sites::{Cluster, Site};
 
 /// Its target is replaced outside any `&mut self` method, as that of a `SavedRef` or of `keep_open` is.
 #[derive(grano::Trace)]
@@ -49,5 +50,32 @@ async fn no_forward_to_a_keeper_passes_one_that_its_home_has_lost() -> Result<()
         assert!(Ref::flush(clerk).await.is_err_and(|why| why.is_broken()));
     }
     assert_eq!(carol.load::<Bureau>("bureau").await?.notes().await?, [""; 0]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_forward_by_a_keeper_passes_one_that_its_home_has_sent() -> Result<()> {
+    let (cluster, site) = (Cluster::in_memory(true).await, Site::new());
+    let (network, carol, home) = (cluster.network(), cluster.carol().await, cluster.node(0));
+    let far = network.node(site.builder()).await?;
+    let dave = far.peer("dave").await?;
+    let target = dave.create("bureau", Bureau::default()).await?;
+    carol.create("bureau", Bureau::default()).await?.link(give(&dave, &target, &carol).await?).await?;
+    let ticket = carol.mint::<Bureau>("bureau").outright().await?.into_ticket();
+    let facet = cluster.alice.open::<Bureau>(&ticket).await?;
+    facet.pass("first").await?;
+
+    network.cut(home, &far);
+    let old = facet.pass("old");
+    facet.notes().await?;
+    network.isolate(home);
+    cluster.await_takeover().await;
+    let new = cluster.alice.open::<Bureau>(&ticket).await?.pass("new");
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    network.heal();
+    (1..3).for_each(|keeper| network.cut(home, cluster.node(keeper)));
+    let _may_have_run = old.await;
+    new.await?;
+    assert_eq!(target.notes().await?.last().unwrap(), "new");
     Ok(())
 }

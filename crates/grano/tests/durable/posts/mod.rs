@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime};
 
 use grano::testing::Network;
 use grano::{
-    Any, CallKey, Data, Error, ErrorKind, Node, NodeBuilder, Peer, Post, Promise, Ref, Result, SavedRef,
-    Table, This, Ticket, Value,
+    Any, CallKey, Data, Error, ErrorKind, Forward, Node, NodeBuilder, Peer, Post, Promise, Ref, Result,
+    SavedRef, Table, This, Ticket, Value,
 };
 
 use crate::objects::eventually;
@@ -37,6 +37,10 @@ impl Bureau {
 
     pub fn other(&self) -> Promise<Bureau> {
         self.other.as_ref().unwrap().get()
+    }
+
+    pub fn pass(&self, text: String) -> Forward<()> {
+        self.other().forward().note(text)
     }
 
     pub fn unlink(&mut self) {
