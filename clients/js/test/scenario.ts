@@ -33,6 +33,7 @@ export interface Log {
 export interface Desk {
   echo(value: unknown): unknown;
   typed(sample: object): object;
+  count(to: number): grano.Stream<number>;
   put(name: string, item: Reference): void;
   take(name: string): Ref<Log>;
   ask(target: Reference, method: string, values: unknown[]): { Ok?: unknown; Err?: [ErrorKind, string] };
@@ -50,7 +51,7 @@ function show(value: unknown): string {
   return `${value.constructor.name}(${entries.map(([key, item]) => `${show(key)}: ${show(item)}`)})`;
 }
 
-function same(actual: unknown, expected: unknown): void {
+export function same(actual: unknown, expected: unknown): void {
   if (show(actual) !== show(expected))
     throw new Error(`got ${show(actual).slice(0, 500)}, not ${show(expected).slice(0, 500)}`);
 }
@@ -64,7 +65,7 @@ export async function fails(reply: Promise<unknown>, kind: new () => Error, word
     throw new Error(`got ${ending}, not ${kind.name}: ${words}`);
 }
 
-function latch<T = void>(): [Promise<T>, (value: T) => void] {
+export function latch<T = void>(): [Promise<T>, (value: T) => void] {
   let open = (_: T) => {};
   return [
     new Promise<T>((resolve) => {
@@ -74,7 +75,7 @@ function latch<T = void>(): [Promise<T>, (value: T) => void] {
   ];
 }
 
-const upTo = (length: number) => Array.from({ length }, (_, index) => index);
+export const upTo = (length: number) => Array.from({ length }, (_, index) => index);
 
 class Folder {
   read(): number[] {
