@@ -6,7 +6,7 @@
 
 **Cause.** The second facet reported the loss, but a revoked share withholds every answer as `Failed`. The first facet took that for the error of a method that had run.
 
-**Fix.** That of [7.40](7.40-forward-on-failed-promise.md): the first facet flushes the route, which fails. The finder suggested letting a loss through the revoked share. That is needless, and would have left the guess in place.
+**Fix.** That of [7.40](7.40-forward-on-failed-promise.md): every error is a loss, a withheld answer's too. The finder suggested letting a loss through the revoked share. That is needless, and would have left the guess in place.
 
 **Cost.** As for 7.40.
 

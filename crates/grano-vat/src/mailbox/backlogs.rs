@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use grano_proto::Stake;
 use grano_wire::{Behalf, ObjectId};
 
 use crate::cap::object::{BACKLOGGED, PAUSED};
@@ -91,7 +90,7 @@ impl Delivery {
                 .options
                 .as_ref()
                 .is_some_and(|it| matches!(it.behalf, Behalf::Forwarded | Behalf::OneWay)),
-            Source::Local { duty, .. } => matches!(duty.stake, Stake::Forwarded | Stake::ForwardedSend),
+            Source::Local { duty, .. } => duty.stake.is_forward(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::ready;
 
-use grano_proto::{Duty, PeerId, Reason, Resource, Start, WorkerId};
+use grano_proto::{Duty, PeerId, Reason, Resource, Stake, Start, WorkerId};
 use grano_wire::{CallOptions, Error, ErrorKind, ObjectId, Result};
 
 use crate::call::{Recipient, Responder, Upstream};
@@ -285,6 +285,9 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
     call.method = method.index;
     if turn.has_exit() {
         turn.admit(&mut call, !is_lasting && servant.answers_in_turn());
+    }
+    if turn.tally.came.stake == Stake::ForwardedSend {
+        call.responder.tell_only_of_start();
     }
     if let Some(running) = running {
         return Some((call, method, running));
