@@ -8,6 +8,8 @@ import { write } from './writer.js';
 
 // Compilers use this symbol for `using` where the browser has none.
 export const DISPOSE: typeof Symbol.dispose = Symbol.dispose ?? (Symbol.for('Symbol.dispose') as never);
+export const ASYNC_DISPOSE: typeof Symbol.asyncDispose =
+  Symbol.asyncDispose ?? (Symbol.for('Symbol.asyncDispose') as never);
 export const ENGINE = Symbol('engine');
 export const ID = Symbol('id');
 export const CANCEL = Symbol('cancel');
@@ -146,7 +148,8 @@ export class Pending extends Target {
   // biome-ignore lint/suspicious/noThenProperty: it is there to be awaited.
   then<T, E>(onValue?: OnValue<T>, onError?: OnValue<E>): Promise<T | E> {
     this.#promise ??= new Promise((resolve, reject) => {
-      this.#settle = (ending) => ('error' in ending ? reject(ending.error) : resolve(ending.value));
+      this.#settle = (ending) =>
+        this[ENGINE].pace.admit(() => ('error' in ending ? reject(ending.error) : resolve(ending.value)));
       if (this.#ending) this.#settle(this.#ending);
     });
     return this.#promise.then(onValue, onError);

@@ -17,7 +17,7 @@
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
 //! | `d` peer, and one of `a b e f k m n t v w y` | its [posts](super::posts), and its calls with keys |
 //! | `v` type | its [`Versions`](super::versions::Versions) |
-//! | `t` peer's public key | nothing: that peer was removed |
+//! | `t` peer's public key | that peer was removed: nothing, or its [`Away`](super::moves::Away) if it is to be restored |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
 //! | `x` prefix | every key under that prefix is yet to be deleted: nothing, or `coming` if a tenant may yet arrive there |
 //! | `f` peer's public key, [`ObjectName`] | nothing: that object was deleted, and its facets' grants are yet to be revoked |
@@ -201,7 +201,7 @@ impl Space {
 
     /// The prefix of a saved object's entries in the index of facets.
     pub fn facets_of(&self, saved: &ObjectName) -> Vec<u8> {
-        [self.all(), b"s", saved.type_name.as_bytes(), b"\0", saved.key.as_bytes(), &[END_OF_KEY]].concat()
+        [&self.facets(), saved.type_name.as_bytes(), b"\0", saved.key.as_bytes(), &[END_OF_KEY]].concat()
     }
 
     pub fn facet(&self, saved: &ObjectName, facet: &ObjectName) -> Vec<u8> {
@@ -267,6 +267,13 @@ pub(super) fn grant_id(suffix: &[u8]) -> Result<GrantId> {
 /// Reads back the rest of an object's key from what follows [`Space::grants_of_keys_from`].
 pub(super) fn indexed_key(suffix: &[u8]) -> Result<&str> {
     str::from_utf8(suffix.split(|&byte| byte == END_OF_KEY).next().unwrap_or_default()).map_err(unreadable)
+}
+
+/// Reads back a saved object and its facet from what follows [`Space::facets`].
+pub(super) fn indexed_facet(suffix: &[u8]) -> Result<(ObjectName, ObjectName)> {
+    let mut names = suffix.split(|&byte| byte == END_OF_KEY);
+    let mut next = || ObjectName::from_key(names.next().unwrap_or_default());
+    Ok((next()?, next()?))
 }
 
 #[derive(Serialize, Deserialize)]
