@@ -15,7 +15,6 @@ mod cases {
     pub mod forward_waits_for_later_call;
     pub mod forwards_fill_budget;
     pub mod forwards_starve_ready;
-    pub mod holders_omits_unopened_facet;
     pub mod keys_shared_by_guests;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -58,7 +57,6 @@ fn main() -> Fallible<()> {
         "forward_waits_for_later_call" => finish(virtual_time()?, forward_waits_for_later_call::run()),
         "forwards_fill_budget" => finish(virtual_time()?, forwards_fill_budget::run()),
         "forwards_starve_ready" => finish(virtual_time()?, forwards_starve_ready::run()),
-        "holders_omits_unopened_facet" => finish(virtual_time()?, holders_omits_unopened_facet::run()),
         "keys_shared_by_guests" => finish(virtual_time()?, keys_shared_by_guests::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),

@@ -76,7 +76,7 @@ fn host() -> Peer {
 }
 
 pub fn builder() -> NodeBuilder {
-    Node::builder().temporary().saved::<Page>().allow_saved_refs::<Page>().show_holders::<Page>()
+    Node::builder().temporary().saved::<Page>().allow_saved_refs::<Page>()
 }
 
 /// Makes an empty page, and returns a ticket for it.
