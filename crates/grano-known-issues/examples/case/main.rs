@@ -11,10 +11,7 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
-    pub mod forward_passes_lost_message;
     pub mod forward_waits_for_later_call;
-    pub mod forwards_fill_budget;
-    pub mod forwards_starve_ready;
     pub mod keys_shared_by_guests;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -23,10 +20,8 @@ mod cases {
     pub mod move_hides_own_ancestors;
     pub mod move_loses_forward;
     pub mod move_refuses_bystander;
-    pub mod old_forward_lands_late;
     pub mod outages_break_quiet_link;
     pub mod parked_forward_holds_everybody;
-    pub mod ration_drops_piped_sends;
     pub mod ready_never_wakes;
     pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
@@ -35,7 +30,6 @@ mod cases {
     pub mod save_across_takeover;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
-    pub mod stop_loses_piped_send;
     pub mod target_overtakes_giver;
     pub mod task_mints_for_good;
     pub mod undone_trim_ends_reader;
@@ -53,10 +47,7 @@ fn main() -> Fallible<()> {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
-        "forward_passes_lost_message" => finish(virtual_time()?, forward_passes_lost_message::run()),
         "forward_waits_for_later_call" => finish(virtual_time()?, forward_waits_for_later_call::run()),
-        "forwards_fill_budget" => finish(virtual_time()?, forwards_fill_budget::run()),
-        "forwards_starve_ready" => finish(virtual_time()?, forwards_starve_ready::run()),
         "keys_shared_by_guests" => finish(virtual_time()?, keys_shared_by_guests::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
@@ -65,10 +56,8 @@ fn main() -> Fallible<()> {
         "move_hides_own_ancestors" => finish(virtual_time()?, move_hides_own_ancestors::run()),
         "move_loses_forward" => finish(virtual_time()?, move_loses_forward::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
-        "old_forward_lands_late" => finish(virtual_time()?, old_forward_lands_late::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "parked_forward_holds_everybody" => finish(virtual_time()?, parked_forward_holds_everybody::run()),
-        "ration_drops_piped_sends" => finish(virtual_time()?, ration_drops_piped_sends::run()),
         "ready_never_wakes" => finish(real_time()?, ready_never_wakes::run()),
         "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
@@ -77,7 +66,6 @@ fn main() -> Fallible<()> {
         "save_across_takeover" => finish(virtual_time()?, save_across_takeover::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
-        "stop_loses_piped_send" => finish(virtual_time()?, stop_loses_piped_send::run()),
         "target_overtakes_giver" => finish(virtual_time()?, target_overtakes_giver::run()),
         "task_mints_for_good" => finish(real_time()?, task_mints_for_good::run()),
         "undone_trim_ends_reader" => finish(virtual_time()?, undone_trim_ends_reader::run()),

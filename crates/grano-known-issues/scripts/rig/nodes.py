@@ -3,7 +3,6 @@
 import itertools
 import json
 import re
-import shutil
 import signal
 import subprocess
 import tomllib
@@ -118,18 +117,6 @@ class Node:
     def mint(self, kind: str, name: str, tenant: str = "carol") -> str:
         self.ok("tenant", "add", tenant)
         return self.ok("ticket", "mint", tenant, kind, name)
-
-    def drill(self, backup: str) -> None:
-        """The steps of "Trying out a backup", in docs/operating.md."""
-        Path("drill").mkdir()
-        shutil.copy2(self.folder / "node.key", "drill")
-        Path("drill/grano.toml").write_text(f'listen = "{new_address()}"\n')
-        copy = Node("drill", self.program)
-        copy.ok("restore", backup)
-        copy.start()
-        assert soon(lambda: copy.run("status").returncode == 0)
-        copy.ok("keeper", "force", "--accept-loss")
-        copy.ok("tenant", "list")
 
     def log(self) -> str:
         return Path(f"{self.folder}.log").read_text()
