@@ -23,7 +23,7 @@ async def main() -> None:
     await client.call(await client.fetch(board), "subscribe", client.LISTENER)
 
     # The client reads nothing until the next `await`.
-    must(call(board, "notify", COUNT))
+    must(call(board, "notify", COUNT, 10_000))
     if not CONTROL:
         print(home.run("tenant", "move", "dave", other.key).said)
     time.sleep(1)

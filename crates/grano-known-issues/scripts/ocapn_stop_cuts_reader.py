@@ -13,7 +13,7 @@ async def main() -> None:
     node = lone(PROBE, ocapn=True)
     board, client = node.mint("board", "news"), await Client.dial(node)
     await client.call(await client.fetch(board), "subscribe", client.LISTENER)
-    must(call(board, "notify", COUNT))
+    must(call(board, "notify", COUNT, 10_000))
     shell("tc qdisc add dev lo root tbf rate 3400kbit burst 70k latency 50ms")
     if not CONTROL:
         node.process.terminate()

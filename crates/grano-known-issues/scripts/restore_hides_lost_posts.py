@@ -2,7 +2,7 @@
 
 import time
 
-from rig import CONTROL, PROBE, Node, bug, call, must, shell, soon, start_all
+from rig import CONTROL, PROBE, Node, bug, call, must, soon, start_all
 
 first, second = Node.init("first", PROBE), Node.init("second", PROBE)
 start_all([first, second])
@@ -14,8 +14,7 @@ assert soon(lambda: call(dave, "balance").said == "100")
 # A sender keeps a delivered post for up to 5 s.
 time.sleep(10)
 
-second.kill()
-shell("rm -r second/data second/admin.*")
+second.lose_disk()
 second.ok("restore", "nightly")
 assert soon(second.start().tenants)
 second.ok("ticket", "reopen", "--all")

@@ -63,10 +63,6 @@ impl Folder {
         self.0[index].clone()
     }
 
-    pub fn copy(&self) -> Ref<Folder> {
-        Ref::new(Self(self.0.clone()))
-    }
-
     pub fn append_to(&self, index: usize, line: u64) -> Forward<()> {
         self.0[index].forward().append(line, 0)
     }

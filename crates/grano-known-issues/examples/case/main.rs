@@ -9,9 +9,11 @@ mod cases {
     pub mod cancelled_call_keeps_arguments;
     pub mod cycle_outlives_dropped_node;
     pub mod cycle_through_shared_state;
+    pub mod dropping_many_files;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
     pub mod forward_waits_for_later_call;
+    pub mod holders_lists_namesakes_facet;
     pub mod keys_shared_by_guests;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -22,11 +24,13 @@ mod cases {
     pub mod move_refuses_bystander;
     pub mod outages_break_quiet_link;
     pub mod parked_forward_holds_everybody;
+    pub mod posts_undo_sound_state;
     pub mod ready_never_wakes;
     pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
     pub mod resuming_ends_behind_facet;
     pub mod revoked_looks_broken;
+    pub mod rotated_log_strands_reader;
     pub mod save_across_takeover;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
@@ -45,9 +49,11 @@ fn main() -> Fallible<()> {
         "cancelled_call_keeps_arguments" => finish(virtual_time()?, cancelled_call_keeps_arguments::run()),
         "cycle_outlives_dropped_node" => finish(virtual_time()?, cycle_outlives_dropped_node::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
+        "dropping_many_files" => finish(virtual_time()?, dropping_many_files::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
         "forward_waits_for_later_call" => finish(virtual_time()?, forward_waits_for_later_call::run()),
+        "holders_lists_namesakes_facet" => finish(virtual_time()?, holders_lists_namesakes_facet::run()),
         "keys_shared_by_guests" => finish(virtual_time()?, keys_shared_by_guests::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
@@ -58,11 +64,13 @@ fn main() -> Fallible<()> {
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "parked_forward_holds_everybody" => finish(virtual_time()?, parked_forward_holds_everybody::run()),
+        "posts_undo_sound_state" => finish(virtual_time()?, posts_undo_sound_state::run()),
         "ready_never_wakes" => finish(real_time()?, ready_never_wakes::run()),
         "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "resuming_ends_behind_facet" => finish(virtual_time()?, resuming_ends_behind_facet::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
+        "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
         "save_across_takeover" => finish(virtual_time()?, save_across_takeover::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),

@@ -14,6 +14,7 @@ use crate::stage::{is_control, pause};
 #[derive(Default, grano::Data)]
 pub struct Page {
     lines: Log<String>,
+    archive: Log<String>,
     entries: Table<String, SavedRef<Page>>,
 }
 
@@ -36,6 +37,10 @@ impl Page {
         self.lines.follow(after)
     }
 
+    pub fn rotate(&mut self) {
+        self.archive = std::mem::take(&mut self.lines);
+    }
+
     pub fn trim_and_panic(&mut self, before: u64) {
         self.lines.forget_before(before);
         panic!("as asked");
@@ -49,10 +54,6 @@ impl Page {
 
     pub fn get(&self, name: String) -> Promise<Page> {
         self.entries.get(&name).expect("an entry's name").get()
-    }
-
-    pub fn add_to(&self, name: String, line: String) -> Forward<()> {
-        self.get(name).forward().add(line)
     }
 
     pub fn follow_entry(&self, name: String, after: Position) -> Forward<Stream<(Position, String)>> {

@@ -1,7 +1,6 @@
 //! An account that pays others by posts.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures_util::stream::poll_fn;
 use grano::{CallKey, Forward, Peer, Ref, Result, SavedRef, Stream, This, Ticket, Unsaved};
@@ -56,10 +55,6 @@ impl Account {
 
     pub fn pay(&mut self, amount: u64) -> Result<()> {
         self.payee().post().deposit(amount).send()
-    }
-
-    pub fn pay_later(&mut self, amount: u64, seconds: u64) -> Result<()> {
-        grano::post::<Self>().pay(amount).after(Duration::from_secs(seconds)).outright().send()
     }
 
     /// A ticket that ends with the caller's access.

@@ -26,9 +26,9 @@ impl Board {
         Ref::outright(self.0.as_ref().expect("somebody has subscribed"))
     }
 
-    /// Sends one-way messages of 10 kB each.
-    pub fn notify(&self, count: u32) -> Result<()> {
+    /// Sends one-way messages of that size.
+    pub fn notify(&self, count: u32, bytes: usize) -> Result<()> {
         let listener = self.listener();
-        (0..count).try_for_each(|_| listener.oneway().note("x".repeat(10_000)))
+        (0..count).try_for_each(|_| listener.oneway().note("x".repeat(bytes)))
     }
 }

@@ -6,7 +6,7 @@ mod releases;
 
 use std::time::Duration;
 
-use grano::{Peer, Result, Value};
+use grano::{Error, ErrorKind, Peer, Promise, Ref, Result, Value};
 
 /// It takes its time.
 struct Probe {
@@ -17,7 +17,7 @@ struct Probe {
 impl Probe {
     /// Takes as many seconds as the key says.
     async fn restore(_: Peer, key: String) -> Result<Self> {
-        tokio::time::sleep(Duration::from_secs(key.parse().map_err(grano::Error::failed)?)).await;
+        tokio::time::sleep(Duration::from_secs(key.parse().map_err(Error::failed)?)).await;
         Ok(Self { naps: 0 })
     }
 
@@ -26,6 +26,12 @@ impl Probe {
         tokio::time::sleep(Duration::from_secs(seconds)).await;
         self.naps += 1;
         self.naps - 1
+    }
+
+    pub fn broken_promise(&self) -> Ref<Probe> {
+        let (promise, resolver) = Promise::<Probe>::pending();
+        resolver.resolve(Err(Error::new(ErrorKind::NotDelivered, "its node is down")));
+        promise.into_ref()
     }
 
     pub fn map_of(&self, keys: Vec<Value>) -> Value {

@@ -1,7 +1,11 @@
 """Further machines, as network namespaces. The script's own is their router."""
 
+import asyncio
+import fcntl
 import os
+import struct
 import subprocess
+import threading
 
 from . import Node, must, run, shell, soon
 
@@ -42,3 +46,15 @@ def ring_of_machines() -> tuple[list[Node], list[Machine]]:
         node.start()
     assert soon(lambda: nodes[0].run("tenant", "add", "carol").returncode == 0)
     return nodes, machines
+
+
+def delay_routing(seconds: float) -> None:
+    """Delays what passes between a ring's machines. Not every kernel has netem, so it goes through this script."""
+    tunsetiff, tun_without_header = 0x400454CA, 0x1001
+    tun, loop = os.open("/dev/net/tun", os.O_RDWR), asyncio.new_event_loop()
+    fcntl.ioctl(tun, tunsetiff, struct.pack("16sH", b"slow", tun_without_header))
+    shell("""ip link set slow up; ip route add default dev slow table 1
+        echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter
+        for number in 1 2 3; do ip rule add iif to$number table 1; done""")
+    loop.add_reader(tun, lambda: loop.call_later(seconds, os.write, tun, os.read(tun, 1 << 16)))
+    threading.Thread(target=loop.run_forever, daemon=True).start()

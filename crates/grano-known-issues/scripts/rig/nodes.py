@@ -78,6 +78,10 @@ class Node:
     def kill(self) -> None:
         self.stop(signal.SIGKILL)
 
+    def lose_disk(self) -> None:
+        self.kill()
+        must(run("rm", "-r", self.folder / "data", *self.folder.glob("admin.*")))
+
     def has_ended(self) -> bool:
         return self.process.poll() is not None
 
