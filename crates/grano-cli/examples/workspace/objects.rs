@@ -1,10 +1,11 @@
 //! All of the workspace but the fields of an account, which its next release changes.
 
-use std::time::Duration;
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use grano::{
     Any, Bytes, CallKey, Data, Error, Forward, GrantId, Holder, Interface, Log, Peer, Position, Promise, Ref,
-    Result, SavedFile, SavedRef, Stream, Table, This, Ticket, Trace,
+    Result, SavedFile, SavedRef, Stream, Table, This, Ticket, Trace, Unsaved,
 };
 use grano_cli::App;
 
@@ -15,6 +16,9 @@ use crate::Account;
 struct Doc {
     lines: Log<String>,
     files: Table<String, SavedFile>,
+    /// When the latest upload of each name began. Only that one may be stored.
+    #[trace(skip)]
+    uploads: Unsaved<HashMap<String, Instant>>,
 }
 
 #[grano::object]
@@ -33,8 +37,17 @@ impl Doc {
     }
 
     pub async fn upload(this: &This<Self>, name: String, bytes: Stream<Bytes>) -> Result<()> {
-        let file = SavedFile::write(bytes).await?;
-        this.update(|doc| _ = doc.files.insert(name, file)).await
+        let began = Instant::now();
+        this.update(|doc| doc.uploads.insert(name.clone(), began)).await?;
+        let file = SavedFile::write(bytes).await;
+        this.update(|doc| {
+            if doc.uploads.get(&name) != Some(&began) {
+                return Err(Error::failed("a later upload has that name"));
+            }
+            doc.uploads.remove(&name);
+            file.map(|file| _ = doc.files.insert(name, file))
+        })
+        .await?
     }
 
     pub fn download(&self, name: String) -> Result<Stream<Bytes>> {

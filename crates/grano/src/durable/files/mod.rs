@@ -51,7 +51,12 @@ const CHUNKS_IN_A_READ: usize = 8;
 /// impl Frame {
 ///     pub async fn put(this: &This<Self>, bytes: Stream<Bytes>) -> Result<()> {
 ///         let picture = SavedFile::write(bytes).await?;
-///         this.update(|frame| frame.picture = Some(picture)).await
+///         // Uploads overlap, so to replace a picture, number them as `docs/files.md` does.
+///         this.update(|frame| match &mut frame.picture {
+///             Some(_) => Err(grano::Error::failed("it has a picture already")),
+///             empty => Ok(*empty = Some(picture)),
+///         })
+///         .await?
 ///     }
 ///
 ///     pub fn get(&self) -> Option<Stream<Bytes>> {
