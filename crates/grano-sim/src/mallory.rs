@@ -175,7 +175,11 @@ impl Mallory {
 
     fn note(&self, rng: &mut Rng) -> Option<Note> {
         rng.bool().then(|| Note {
-            guard: Vec::from_iter(rng.bool().then(|| self.gate(rng))),
+            guard: if rng.bool() {
+                grano_vat::wire::encode(&NamedGate { name: self.gate(rng), hints: "" })
+            } else {
+                Vec::new()
+            },
             inherited: self.some_gates(rng),
             seal: [rng.u8(..2); 16],
         })

@@ -35,8 +35,9 @@ pub struct NamedGate<'a> {
 /// It travels with the reference, so the giver need not keep the object. Only the giver can make or check one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Note {
-    /// What guarded the reference then.
-    pub guard: Vec<GateName>,
+    /// A run of [`NamedGate`]s: what guarded the reference then.
+    #[serde(with = "serde_bytes")]
+    pub guard: Vec<u8>,
     /// A run of [`NamedGate`]s: the guards that it had inherited then.
     #[serde(with = "serde_bytes")]
     pub inherited: Vec<u8>,
@@ -51,7 +52,7 @@ impl Note {
 
     /// What the gates that it names take.
     pub fn gate_bytes(&self) -> usize {
-        size_of_val(&self.guard[..]) + self.inherited.len()
+        self.guard.len() + self.inherited.len()
     }
 }
 

@@ -125,7 +125,7 @@ impl<H: Host> Endpoint<H> {
             })
     }
 
-    /// Inherited guards, as a [note](grano_wire::Note) has them. This node may have stopped holding them when it
+    /// Guards, as a [note](grano_wire::Note) has them. This node may have stopped holding them when it
     /// comes back.
     pub fn note_guards(&self, guards: &Named<H::Gate>) -> Vec<u8> {
         let mut run = Vec::new();

@@ -12,7 +12,8 @@ use grano_proto::{Change, Charge, Tab};
 use grano_wire::{Error, GateName, Identity, KeptNote, Note, ObjectId, PublicKey, Result, encode};
 
 use crate::call::{Awaits, Promise};
-use crate::cap::{Cap, Kind, Object};
+use crate::cap::{Cap, Kind, Object, Remote};
+use crate::gate::holding::is_answered;
 use crate::gate::{Gate, Gates};
 use crate::membrane::Membrane;
 use crate::turn::Caller;
@@ -170,11 +171,11 @@ impl Membrane {
 
     /// For an import that is going out from behind `guard`.
     pub fn note_for(&self, import: &Cap, guard: &Gates) -> Option<Note> {
-        let guard = guard.innermost().into_iter().map(|gate| self.peer.vat.name(gate)).collect();
-        self.gates.innermost().into_iter().for_each(|gate| _ = self.peer.vat.name(gate));
         let vat = &self.peer.vat;
-        let inherited = import.inherited().map(|it| vat.name_all(&it.guard.gates));
-        let inherited = inherited.map(|it| vat.lock().note_guards(&it)).unwrap_or_default();
+        let run = |gates: Vec<_>| if gates.is_empty() { Vec::new() } else { vat.lock().note_guards(&gates) };
+        let guard = run(guard.innermost().into_iter().map(|gate| (vat.name(gate), gate.clone())).collect());
+        self.gates.innermost().into_iter().for_each(|gate| _ = vat.name(gate));
+        let inherited = run(import.inherited().map(|it| vat.name_all(&it.guard.gates)).unwrap_or_default());
         let note = Note { guard, inherited, seal: [0; 16] };
         Some(Note { seal: self.seal(import.identity()?, &note)?, ..note })
     }
@@ -184,12 +185,27 @@ impl Membrane {
         self.seal(object, note).filter(|seal| seal[..MEMBRANE_SEAL] == note.seal[..MEMBRANE_SEAL])
     }
 
-    /// The guard that a note names.
-    fn noted_guard(&self, note: &Note) -> Option<Gates> {
-        // The name of a held gate that has closed may stand for a new hold, which only looks open.
-        note.guard.iter().try_fold(Gates::default(), |guard, &name| {
-            guard.with(&self.peer.vat.gate_named(name).filter(|it| it.is_answered())?).ok()
-        })
+    /// `import` as its note says that it was, and its guard then. This node may have stopped holding those gates.
+    fn as_noted(&self, import: &Cap, remote: &Remote, note: &Note) -> Result<(Cap, Gates)> {
+        let hold = |run: &[u8]| match run {
+            [] => Ok(Vec::new()),
+            run => remote.session.vat.lock().noted_guards(remote.import(), run),
+        };
+        // The note says what it had inherited, since whoever brings it back may have left that out.
+        let (guard, inherited) = (hold(&note.guard)?, hold(&note.inherited)?);
+        let gates = guard.iter().try_fold(Gates::default(), |gates, (_, gate)| gates.with(gate))?;
+        if is_answered(&gates) {
+            return Ok((self.peer.take_import(import, Some(Change::Back), inherited), gates));
+        }
+        // A new hold only looks open, so nothing is taken off before its maker's word.
+        let ((restored, resolver), peer) = (Cap::promise(), self.peer.clone());
+        let (import, awaited) = (import.clone(), gates.clone());
+        let restore = async move {
+            let back = |()| peer.take_import(&import, Some(Change::Back), inherited);
+            resolver.resolve(peer.await_makers(&awaited).await.map_or_else(Cap::broken, back));
+        };
+        self.peer.spawn(restore).detach();
+        Ok((restored, gates))
     }
 
     /// Whether a promise is known to bring nothing that went out through this membrane.
@@ -235,19 +251,10 @@ impl Membrane {
                     self.formerly.and_then(|id| self.clone().at(Some(id)).own_seal(cap.identity()?, note));
                 let is_noted = |seal| u128::from_le_bytes(seal) == u128::from_le_bytes(note.seal);
                 let is_giver = self.object.is_some() && (is_noted(seal) || former.is_some_and(is_noted));
-                match is_giver {
-                    true => {
-                        let guard = self.noted_guard(note)?;
-                        // The note says what it had inherited, since whoever brings it back may have left that out.
-                        let inherited = match &note.inherited[..] {
-                            [] => Ok(Vec::new()),
-                            run => remote.session.vat.lock().noted_guards(remote.import(), run),
-                        };
-                        let back = |guards| self.peer.take_import(cap, Some(Change::Back), guards);
-                        Some((inherited.map_or_else(Cap::broken, back), guard))
-                    }
-                    false => None,
-                }
+                is_giver.then(|| {
+                    self.as_noted(cap, remote, note)
+                        .unwrap_or_else(|why| (Cap::broken(why), Gates::default()))
+                })
             }
             _ => return None,
         };

@@ -422,7 +422,7 @@ impl Play<'_> {
             Noted::None => None,
             Noted::Genuine(recent) => heard(recent),
             Noted::Altered(recent, guard, bits) => Some(Note {
-                guard: Vec::from_iter(guard.map(|guard| self.gate(guard))),
+                guard: named(guard.map(|guard| self.gate(guard)).as_slice()),
                 seal: heard(recent).map_or([0; 16], |note| note.seal).map(|byte| byte ^ (bits % 2)),
                 inherited: if bits < 128 { Vec::new() } else { named(&[gate_of(seed(bits), 0)]) },
             }),

@@ -264,8 +264,11 @@ async fn a_broken_document_that_is_moved_keeps_its_error() -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn a_document_that_came_in_through_two_shares_is_not_tied_to_its_mover() -> Result<()> {
-    for (is_outer_revoked, is_taken) in [(false, false), (true, false), (false, true), (true, true)] {
-        let it = Scene::apart().await?;
+    let cases = [(false, false), (true, false), (false, true), (true, true)];
+    for (place, (is_outer_revoked, is_taken)) in
+        [Place::OwnNode, Place::AlicesNode].into_iter().flat_map(|place| cases.map(|case| (place, case)))
+    {
+        let it = Scene::new(Way::Revocable, place, false).await?;
         let (erin, bob) = (it.network.peer().await, it.network.peer().await);
         let (alices, inner) = it.share().await?;
         let home = it.alice.host(Folder::default());
@@ -286,7 +289,7 @@ async fn a_document_that_came_in_through_two_shares_is_not_tied_to_its_mover() -
         tokio::time::sleep(120 * SECOND).await;
         bobs.put("new", doc, false).await?;
         share.revoke().await;
-        assert!(works(&it.folder.get("new")).await, "{is_taken}");
+        assert!(works(&it.folder.get("new")).await, "{place:?} {is_taken}");
         if is_outer_revoked {
             outer.revoke().await
         } else {
