@@ -30,7 +30,9 @@ impl Durable {
             let _not_retiring = term.may_add_peer()?;
             if stored.is_none() {
                 term.check_unclaimed(&name)?;
-                term.write(entering(&term, &name, seed)?)?.await?;
+                let mut batch = entering(&term, &name, seed)?;
+                term.note_newcomer(&SecretKey::from_seed(seed).public(), &mut batch);
+                term.write(batch)?.await?;
             }
             group.adopt(&term, name, SecretKey::from_seed(seed))
         };

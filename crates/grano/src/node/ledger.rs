@@ -191,7 +191,7 @@ impl Node {
         self.durable().load_check()
     }
 
-    /// Whether a restore has closed all of this node's grants, and none has been reopened or minted since.
+    /// Whether a restore has closed all of this node's grants, and none of their peers has reopened or minted one since.
     pub fn are_grants_closed(&self) -> bool {
         self.durable().are_grants_closed()
     }

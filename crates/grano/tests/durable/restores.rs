@@ -169,6 +169,18 @@ async fn an_arrival_decides_nothing_about_the_grants_that_its_new_home_has_close
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_tenant_decides_nothing_about_an_earlier_restore() -> Result<()> {
+    let mut it = Estate::new(1).await?;
+    let (_, carols) = tenant(&it.nodes[0], "carol").await?;
+    it.restart_from_a_copy(0).await?;
+    tenant(&it.nodes[0], "dave").await?;
+    assert!(it.nodes[0].are_grants_closed());
+    it.restart_from_a_copy(0).await?;
+    assert_eq!(it.nodes[0].reopen_grants().await?, 2);
+    it.alice.open::<Paper>(&carols).edit().await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tenant_that_was_left_wholly_closed_beside_a_reopened_one_stays_so() -> Result<()> {
     let mut it = Estate::new(1).await?;
     let (_, (_, daves)) = (tenant(&it.nodes[0], "carol").await?, tenant(&it.nodes[0], "dave").await?);

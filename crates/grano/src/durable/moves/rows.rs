@@ -3,7 +3,7 @@
 //! | Key | Value |
 //! |---|---|
 //! | `R` name | [`Ready`]: a whole copy, which waits for its source's word |
-//! | `M` public key | [`Arrival`]: that tenant has moved here |
+//! | `M` public key | [`Arrival`]: that tenant has moved here, or was made after a restore |
 //! | `A` public key | [`Away`]: that tenant has left, or was a neighbour of one that has come |
 //! | `G` name | the public key of the tenant of that name, which has left or is withdrawn |
 //! | `E` | nothing: the ledger's node has retired |
@@ -205,6 +205,14 @@ pub(super) fn reserving(tenant: &PublicKey) -> Batch {
 impl LeaderTerm {
     pub fn arrival(&self, tenant: &PublicKey) -> Result<Arrival> {
         Ok(self.read(&arrival_key(tenant))?.unwrap_or_default())
+    }
+
+    /// For the write that makes a tenant. No earlier restore has closed it.
+    pub fn note_newcomer(&self, tenant: &PublicKey, batch: &mut Batch) {
+        if self.generation > 0 {
+            let arrival = Arrival { ledgers_generation: self.generation, ..Arrival::default() };
+            batch.put(&arrival_key(tenant), &to_bytes(&arrival));
+        }
     }
 
     /// When no tenant that an earlier term removed can have anything running from its earlier hosts.
