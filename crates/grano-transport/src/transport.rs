@@ -146,6 +146,7 @@ impl Transport {
 
     /// Makes it a guest's transport. It then answers handshakes in envelopes, at whichever socket they arrive.
     pub fn with_relays(self, relays: Vec<PublicKey>) -> Self {
+        self.vat.links().set_relays(&relays);
         Self { relays, ..self }
     }
 

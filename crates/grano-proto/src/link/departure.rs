@@ -6,10 +6,8 @@ use grano_wire::Time;
 
 use crate::duty::Stake;
 
-/// How long a leaving node waits for a silent link: briefly, or through an outage if messages are at stake.
+/// How long a leaving node waits for a silent link with nothing at stake. Otherwise only the lease's end stops it.
 const BRIEF_SILENCE: Duration = Duration::from_secs(1);
-
-const OUTAGE: Duration = Duration::from_secs(5);
 
 /// How long the other side waits for one more of the leaver's calls to start. It waits on for a one-way message,
 /// and for a call that may stand for one.
@@ -72,20 +70,21 @@ impl Leaving {
         self.is_drained
     }
 
-    /// Whether to stop waiting for the other side.
+    /// Whether to stop waiting for the other side. `has_unsettled` covers what is unwritten, and unanswered calls.
     pub fn is_out_of_patience(
         &self,
         now: Time,
         last_heard: Time,
         acknowledged: u64,
-        has_unwritten: bool,
+        has_unsettled: bool,
     ) -> bool {
         // A node that has heard us and not said Drained still has messages to start.
         let is_draining = self.announced.is_some_and(|batch| batch <= acknowledged);
         let is_at_stake =
-            is_draining || self.has_sent_one_way || self.has_messages_after(acknowledged) || has_unwritten;
-        let patience = if is_at_stake { OUTAGE } else { BRIEF_SILENCE };
-        self.since.is_some_and(|since| now - since.max(last_heard) > patience || now - since > LONGEST_LEAVE)
+            is_draining || self.has_sent_one_way || self.has_messages_after(acknowledged) || has_unsettled;
+        self.since.is_some_and(|since| {
+            !is_at_stake && now - since.max(last_heard) > BRIEF_SILENCE || now - since > LONGEST_LEAVE
+        })
     }
 }
 

@@ -104,6 +104,11 @@ impl<H: Host> Endpoint<H> {
         self.on_each(Link::leave);
     }
 
+    /// Has the links to these nodes end last, since the others may run through them.
+    pub fn set_relays(&self, relays: &[PublicKey]) {
+        self.node.closing.set_relays(relays);
+    }
+
     /// Whether every link has ended.
     pub fn has_left(&self) -> bool {
         self.node.directory.lock().open_len() == 0

@@ -8,6 +8,7 @@ use grano_wire::PublicKey;
 use parking_lot::Mutex;
 
 use crate::ids::PeerId;
+use crate::shared::directory::Directory;
 
 /// A peer that can still call these nodes.
 pub type Spared = (PeerId, Vec<PublicKey>);
@@ -17,6 +18,8 @@ pub struct Closing {
     has_begun: AtomicBool,
     is_final: AtomicBool,
     spared: Mutex<Option<Spared>>,
+    /// The nodes that may be this one's relays, each with whether its link has no more of its own to deliver.
+    relays: Mutex<BTreeMap<PublicKey, bool>>,
     /// Present in a stop: each peer's sends whose sessions have ended before they were known to have started.
     pub unconfirmed: Mutex<Option<BTreeMap<PublicKey, usize>>>,
 }
@@ -46,6 +49,19 @@ impl Closing {
     /// A node that is leaving still does, if an accepted message waits for a hand-off or for a ticket to be opened.
     pub fn may_dial(&self, has_unsent: impl FnOnce() -> bool) -> bool {
         !self.has_begun() || !self.is_final() && has_unsent()
+    }
+
+    pub fn set_relays(&self, relays: &[PublicKey]) {
+        *self.relays.lock() = relays.iter().map(|&relay| (relay, false)).collect();
+    }
+
+    /// Notes that the link to `node` is done. Returns whether it may end, which a relay's may only once all are done.
+    pub fn may_end(&self, node: &PublicKey, directory: &Directory) -> bool {
+        let mut relays = self.relays.lock();
+        let Some(is_done) = relays.get_mut(node) else { return true };
+        *is_done = true;
+        let done = relays.iter().filter(|&(relay, &is_done)| is_done && directory.open_to(relay).is_some());
+        done.count() == directory.open_len()
     }
 
     pub fn spares_node(&self, node: &PublicKey) -> bool {

@@ -273,6 +273,35 @@ fn a_goodbye_does_not_overtake_what_a_leaving_node_had_accepted() {
 }
 
 #[test]
+fn a_leaving_node_waits_out_any_outage_that_its_lease_outlasts() {
+    stage(|s, object| {
+        s.cut(0, 2, secs(6.0));
+        s.cut(2, 0, secs(6.0));
+        let sent = s.send(object, Op::Echo, &[], 0);
+        s.leave(0);
+        s.wait(9.0);
+        assert!(s.delivered(sent));
+        assert!(s.peer(ALICE).is_none(), "it has left");
+    });
+}
+
+#[test]
+fn a_leaving_node_waits_out_an_outage_for_a_call_that_has_arrived_and_not_started() {
+    stage(|s, object| {
+        s.throttle(CAROL, Some(0.0));
+        let call = s.echo(object);
+        s.wait(3.0);
+        s.harmless_outage(0, 2, secs(2.0));
+        s.leave(0);
+        s.wait(4.0);
+        s.throttle(CAROL, None);
+        s.wait(2.0);
+        assert!(s.delivered(call));
+        assert!(s.peer(ALICE).is_none(), "it has left");
+    });
+}
+
+#[test]
 fn a_copy_that_finds_its_batches_accepted_from_another_reads_no_call() {
     stage(|s, object| {
         s.impersonate(2, 0);

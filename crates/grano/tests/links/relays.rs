@@ -188,17 +188,35 @@ fn a_full_ticket_admits_a_guest_once_another_has_left() {
     });
 }
 
+struct Tally(Arc<AtomicUsize>);
+
+#[grano::object]
+impl Tally {
+    pub fn add(&self, _padding: Bytes) {
+        self.0.fetch_add(1, SeqCst);
+    }
+}
+
+#[test]
+fn a_guest_that_stops_stays_attached_for_as_long_as_it_delivers() {
+    case(async {
+        let relay = Server::at("127.0.0.1:0", "bytes_per_second=200000").await?;
+        let guest = async || attached(Site::at("127.0.0.1:0", relay.guest()).await?).await;
+        let (alice, carol, count) = (guest().await?, guest().await?, Arc::<AtomicUsize>::default());
+        // A path belongs to the guest that was dialled.
+        carol.dial(&alice.node.contact()).await?;
+        let tally =
+            grano::testing::give(&carol.peer, &carol.peer.host(Tally(count.clone())), &alice.peer).await?;
+        // These take 15 s, and a relay keeps a guest for only 10 s after its link has ended.
+        (0..75).try_for_each(|_| tally.oneway().add(Bytes::from(vec![0; 40_000])))?;
+        let unfinished = alice.node.shutdown().await;
+        assert_eq!((count.load(SeqCst), unfinished.len()), (75, 0));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_guest_that_stops_delivers_what_it_has_sent_and_says_goodbye() {
-    struct Tally(Arc<AtomicUsize>);
-
-    #[grano::object]
-    impl Tally {
-        pub fn add(&self, _padding: Bytes) {
-            self.0.fetch_add(1, SeqCst);
-        }
-    }
-
     case(async {
         let (relay, count) = (Server::at("127.0.0.1:0", "default").await?, Arc::<AtomicUsize>::default());
         let guest = async || attached(Site::at("127.0.0.1:0", relay.guest()).await?).await;
