@@ -199,11 +199,11 @@ impl Tally {
 
 #[test]
 fn a_guest_that_stops_stays_attached_for_as_long_as_it_delivers() {
-    case(async {
-        let relay = Server::at("127.0.0.1:0", "bytes_per_second=200000").await?;
-        let guest = async || attached(Site::at("127.0.0.1:0", relay.guest()).await?).await;
-        let (alice, carol, count) = (guest().await?, guest().await?, Arc::<AtomicUsize>::default());
-        // A path belongs to the guest that was dialled.
+    on_own_machine(async {
+        build_internet();
+        let relay = Server::at("203.0.113.1:7000", "bytes_per_second=200000").await?;
+        let alice = attached(start_at_home(1, relay.guest()).await?).await?;
+        let (carol, count) = (start_at_home(2, host()).await?, Arc::<AtomicUsize>::default());
         carol.dial(&alice.node.contact()).await?;
         let tally =
             grano::testing::give(&carol.peer, &carol.peer.host(Tally(count.clone())), &alice.peer).await?;
