@@ -202,7 +202,9 @@ fn a_guest_that_stops_stays_attached_for_as_long_as_it_delivers() {
     on_own_machine(async {
         build_internet();
         let relay = Server::at("203.0.113.1:7000", "bytes_per_second=200000").await?;
-        let alice = attached(start_at_home(1, relay.guest()).await?).await?;
+        // Her link to the relay is empty during the stop, and must not end as idle.
+        let config = grano::Config { idle_link: secs(1), ..Default::default() };
+        let alice = attached(start_at_home(1, relay.guest().config(config)).await?).await?;
         let (carol, count) = (start_at_home(2, host()).await?, Arc::<AtomicUsize>::default());
         carol.dial(&alice.node.contact()).await?;
         let tally =
