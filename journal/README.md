@@ -210,6 +210,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [Where the port misses its goals](the-ports-misses.md)
 - [Link locks and workers, measured](workers-measured.md)
 - [0.4.0, measured](the-release-measured.md)
+- [What 0.5.0's fixes cost calls and shares](cost-of-the-fixes.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
 
 ## Faults that were traced

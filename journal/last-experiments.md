@@ -35,3 +35,5 @@ So the product's code is that of `be918da4`, which passed. Nothing shows that it
 | `78fa8732` | Run the short audit with restless workers in CI. |
 
 The audit also keeps the wide excuse above, since taking it out relies on the fourth row. `git diff be918da4 940f1f8f` has all of it.
+
+That failure turned out to be [4.60](bugs/4.60-cut-guessed-silence.md), which none of these caused. 0.5.0 has `d19635fe`, `ac71e54d` and `ca60fe91`.

@@ -1,0 +1,16 @@
+# What 0.5.0's fixes cost calls and shares
+
+Shutting senders and marking forwards both touch the path of every message, so they were timed against 0.4.0.
+
+`grano bench micro CASE`, built with `--profile quick`, on an otherwise idle virtual machine with 32 AMD EPYC cores. The two commits ran in turn, three times each. Each cell has every run, in thousands a second.
+
+| Case | `5236d931` (0.4.0) | `ced50a2e` |
+|---|---|---|
+| `call` | 466, 880, 739 | 615, 563, 959 |
+| `oneway` | 1,091, 1,295, 1,219 | 1,235, 1,176, 1,263 |
+| `share` | 88, 86, 146 | 144, 123, 128 |
+| `folder` | 826, 756, 829 | 873, 924, 677 |
+
+The median of `call` is 17% lower, and that of `share` 45% higher. But the ranges overlap in every case, and one commit's runs differ by up to 89%, so these show no change either way.
+
+Not measured: forwards, the clients' calls a second, and a move's pause with many sessions.
