@@ -370,10 +370,6 @@ pub enum Event {
     Cancelling {
         stamp: Stamp,
     },
-    /// A one-way message was refused, and its reference had yet to settle.
-    Unsettled {
-        stamp: Stamp,
-    },
     /// A long poll is about to make its reply.
     Replying {
         stamp: Stamp,

@@ -42,6 +42,7 @@ pub fn expand(interface: &Interface) -> TokenStream {
         .zip(0u32..)
         .filter(|(method, _)| method.output.later || method.output.forwards)
         .map(|(_, index)| index);
+    let is_facet = methods.iter().any(|method| method.output.forwards);
     let detached =
         methods.iter().zip(0u32..).filter(|(method, _)| method.is_detached).map(|(_, index)| index);
     let entry = |signature: TokenStream, takes: fn(&Method) -> bool| {
@@ -76,6 +77,9 @@ pub fn expand(interface: &Interface) -> TokenStream {
             #(#finders)*
             fn answers_later(method: u32) -> bool {
                 [#(#late),*].contains(&method)
+            }
+            fn is_facet() -> bool {
+                #is_facet
             }
             fn is_detached(method: u32) -> bool {
                 [#(#detached),*].contains(&method)

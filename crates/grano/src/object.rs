@@ -93,6 +93,10 @@ impl<O: Object> Servant for Hosted<O> {
         O::Interface::call_async_mut(&mut self.0, Incoming(call))
     }
 
+    fn is_facet(&self) -> bool {
+        O::Interface::is_facet()
+    }
+
     fn is_detached(&self, method: u32) -> bool {
         O::Interface::is_detached(method)
     }

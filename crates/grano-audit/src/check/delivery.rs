@@ -226,20 +226,7 @@ fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) 
     }
     let needs_a_cause =
         matches!(failure.kind, ErrorKind::Revoked | ErrorKind::Cancelled | ErrorKind::TimedOut);
-    is_calm(history, at)
-        || needs_a_cause
-        || is_undisturbed(history, handle, at) && !is_refused_for_a_move(history, handle, at, failure)
-}
-
-/// A stop or a move may refuse the one-way messages that it would have to wait for.
-fn is_refused_for_a_move(history: &History, handle: &Handle, at: Time, failure: &Failure) -> bool {
-    let is_in_the_way = |message: &Message| {
-        message.was_refused_on_a_promise && history.is_anybody_leaving(at)
-            || !message.wants_reply && history.has_a_gate_away(&handle.authority, at)
-    };
-    failure.kind == ErrorKind::Overloaded
-        && ["a move", "is moving"].iter().any(|reason| failure.text.contains(reason))
-        && handle.messages.iter().find(|it| it.failure() == Some((at, failure))).is_some_and(is_in_the_way)
+    is_calm(history, at) || needs_a_cause || is_undisturbed(history, handle, at)
 }
 
 /// Whether its holder had seen a break by `at` that is itself a violation. What follows from that is no further one.

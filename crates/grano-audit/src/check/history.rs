@@ -28,7 +28,6 @@ pub struct Message {
     pub deliveries: Vec<Delivery>,
     pub answer: Option<(Time, Result<Option<Seen>, Failure>)>,
     pub has_panicked: bool,
-    pub was_refused_on_a_promise: bool,
     pub deadline: Option<Time>,
     pub cancelled: Option<Time>,
     /// A long poll's reply was made no earlier than this.
@@ -267,9 +266,6 @@ impl History {
                 self.message_mut(stamp).expect("it was sent").deadline = Some(due)
             }
             Event::Cancelling { stamp } => self.message_mut(stamp).expect("it was sent").cancelled = Some(at),
-            Event::Unsettled { stamp } => {
-                self.message_mut(stamp).expect("it was sent").was_refused_on_a_promise = true
-            }
             Event::Replying { stamp } => self.message_mut(stamp).expect("it was sent").replied = Some(at),
             Event::Listening { stamp } => self.message_mut(stamp).expect("it was sent").is_listening = true,
             Event::Deserted { stamp } => self.message_mut(stamp).expect("it was sent").is_listening = false,

@@ -2,7 +2,7 @@
 
 use super::SLACK;
 use super::history::History;
-use crate::record::{Authority, Failure, Fault, Id, Process, SECOND, Time};
+use crate::record::{Authority, Failure, Id, Process, SECOND, Time};
 
 /// How long after its cut a move hands its ledger over.
 const LAST_COMMIT: Time = 8 * SECOND;
@@ -46,27 +46,6 @@ impl History {
             (keeper.node != home && next.node == home)
                 && (back.saturating_sub(LAST_COMMIT + SLACK)..back + self.time_to_break()).contains(&at)
         })
-    }
-
-    /// Whether a keeper serves that ledger, and so will hand it back, or has only just done so.
-    fn is_away(&self, home: usize, at: Time) -> bool {
-        let server = |at| self.servings.iter().rfind(|&&(since, _, ledger)| ledger == home && since <= at);
-        [at.saturating_sub(SLACK), at]
-            .into_iter()
-            .filter_map(server)
-            .any(|(_, server, _)| server.node != home)
-    }
-
-    pub fn has_a_gate_away(&self, authority: &Authority, at: Time) -> bool {
-        let is_away = |keeper| matches!(keeper, Gatekeeper::Ledger(home) if self.is_away(home, at));
-        self.gatekeepers(authority, at).into_iter().any(is_away)
-    }
-
-    /// Whether a stop, a hand-back or a tenant's move may be under way.
-    pub fn is_anybody_leaving(&self, at: Time) -> bool {
-        self.outages.iter().any(|it| it.fault == Fault::Stop && (it.from..it.until + SLACK).contains(&at))
-            || (0..self.nodes).any(|home| self.is_away(home, at))
-            || self.moves.keys().any(|&tenant| self.moves_of(tenant, at).any(|(_, end)| at < end + SLACK))
     }
 
     /// Where each try at moving a tenant led, and until when, up to `at`. One that fails may have cut it off, or moved it.

@@ -189,13 +189,10 @@ impl Handle {
     pub fn note(&mut self, wants_reply: bool) {
         let stamp = self.stamp(wants_reply);
         // A few are large enough to be sent in chunks, and to use up a session's credit.
-        let (ballast, is_promise) = (padding(stamp, 300, 1_500_000), self.cell.as_cap().is_pending());
+        let ballast = padding(stamp, 300, 1_500_000);
         if wants_reply {
             await_answer(stamp, self.cell.note(stamp, ballast));
         } else if let Err(error) = self.cell.oneway().note(stamp, ballast) {
-            if is_promise {
-                log(Event::Unsettled { stamp });
-            }
             log_answer(stamp, Err(error));
         }
     }

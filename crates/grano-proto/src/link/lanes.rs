@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use grano_wire::{CallOptions, ExportId, Payload};
 
 use crate::config::WINDOW;
+use crate::duty::Stake;
 use crate::effort::Deque;
 use crate::gatekeeper::Change;
 use crate::host::Host;
@@ -77,6 +78,14 @@ pub struct HandOver<H: Host> {
     pub change: Option<Change<H::Gate>>,
     pub to: SessionId,
     pub resolver: H::Caller,
+}
+
+impl<H: Host> Outgoing<H> {
+    /// Whether it is a one-way message, or a facet's forward of one.
+    #[inline]
+    pub fn is_one_way(&self) -> bool {
+        Stake::of_arrival(self.is_call, self.options.behalf).is_one_way()
+    }
 }
 
 /// A lane on the sending side, while anything in it waits here or at its object.

@@ -52,6 +52,11 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
+    /// Whether a pipelined question has been answered, or a call that was piped on it. That one's answer can come first.
+    pub fn is_heard_from(&mut self, session: SessionId, question: u64) -> bool {
+        self.on(session.link, |link| link.is_heard_from(question)).unwrap_or_default()
+    }
+
     /// Whether to accept a message that will be sent later, when `held` bytes of others wait for that too.
     pub fn admit_held(
         &mut self,

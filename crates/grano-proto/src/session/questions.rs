@@ -35,6 +35,8 @@ pub struct Pipe<H: Host> {
     pub is_urgent: bool,
     /// Its caller has stopped waiting. It stays only so that the calls piped on it learn whether they ran.
     pub is_given_up: bool,
+    /// A call that was piped on it has returned, so it has been answered with an object.
+    pub has_worked: bool,
     /// Present for a redemption.
     pub gift: Option<Gift>,
 }
@@ -52,6 +54,7 @@ impl<H: Host> Pipe<H> {
             messages: Vec::new(),
             is_urgent,
             is_given_up: false,
+            has_worked: false,
             gift: None,
         })
     }

@@ -210,6 +210,7 @@ impl<H: Host> Link<H> {
     pub(crate) fn withdraw(&mut self, lane: Lane, number: u64) -> bool {
         let found = self.lanes.withdraw(lane, number);
         if let Some(Waiter::Message { message, .. }) = &found {
+            self.sessions[lane.session].unwritten_sends -= u32::from(message.is_one_way());
             self.count_in_lane(lane, -(message.payload.cost() as isize));
             self.end_wait(lane.session, &message.payload);
         }

@@ -73,6 +73,19 @@ impl<H: Host> Link<H> {
         Ok(number)
     }
 
+    pub(crate) fn is_heard_from(&self, question: u64) -> bool {
+        self.questions
+            .get(question)
+            .and_then(|asked| asked.pipe.as_deref())
+            .is_none_or(|pipe| pipe.has_worked)
+    }
+
+    pub(crate) fn note_piped_return(&mut self, parent: u64) {
+        if let Some(pipe) = self.questions.get_mut(parent).and_then(|asked| asked.pipe.as_mut()) {
+            pipe.has_worked = true;
+        }
+    }
+
     /// Messages that were piped on a call whose result was no export of its session, and all piped behind them.
     pub(crate) fn take_back(&mut self, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
         let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));

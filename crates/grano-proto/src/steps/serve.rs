@@ -209,11 +209,11 @@ impl<H: Host> Link<H> {
         let peer = session.peer;
         (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
         session.unstarted += 1;
-        session.has_had_send |= call.asked.is_none();
         if let Some(party) = call.options.behalf.party() {
             self.relayed.count(party, cost as isize);
         }
         let stake = Stake::of_arrival(call.asked.is_some(), call.options.behalf);
+        self.sessions[s].has_had_send |= stake.is_one_way();
         self.draining.add(stake);
         self.accounts.add(peer, Resource::InboxBytes, cost);
         let options = (call.options != CallOptions::default()).then(|| {
@@ -247,7 +247,7 @@ impl<H: Host> Link<H> {
             mark("a message was parked");
             self.set_aside(&mut message.receipt);
         }
-        if !message.receipt.is_call {
+        if message.receipt.stake.is_one_way() {
             message.owed = self.count_parked(line, message.target.as_ref());
         }
         self.park(line, message.receipt.number, after, Item::Message(message));

@@ -132,6 +132,34 @@ fn a_node_that_leaves_waits_for_a_promise_that_has_its_one_way_message() {
 }
 
 #[test]
+fn a_forced_lull_spares_a_promise_whose_answer_is_lost_once_a_call_on_it_has_its_reply() {
+    stage(|s, object| {
+        s.expect_refusals();
+        let mut drain = s.peer(ALICE).unwrap().vat().begin_move(grano_vat::Tenure::new(), &[]);
+        let (question, promise) = s.pipeline(object, Op::Later, &[]);
+        let refusal = (0..50).find_map(|_| {
+            let message = s.send(promise, Op::Echo, &[], 0);
+            assert_eq!(drain.poll(), grano_vat::Progress::Working);
+            s.wait(0.1);
+            s.outcome(message)?.err()
+        });
+        assert_eq!(refusal, Some(grano_vat::ErrorKind::Overloaded));
+
+        s.withhold(2, 0, secs(2.0));
+        s.answer(question, None);
+        s.wait(0.002);
+        let call = s.echo(promise);
+        s.wait(0.1);
+        assert!(s.outcome(call) == Some(Ok(())) && s.cap(promise).is_pending());
+        let message = s.send(promise, Op::Echo, &[], 0);
+        s.wait(0.1);
+        assert!(s.delivered(message), "{:?}", s.outcome(message));
+        s.wait(2.0);
+        assert_eq!(drain.poll(), grano_vat::Progress::Done);
+    });
+}
+
+#[test]
 fn calls_that_nobody_answers_do_not_delay_the_next() {
     stage(|s, object| {
         (0..1000).for_each(|_| _ = s.call(object, Op::Later, &[]));

@@ -184,7 +184,7 @@ impl Promise {
         let mut admit = || {
             is_new_send.then(|| pending.admit_one_way(&message)).transpose()?;
             let unsent =
-                if message.duty.stake.is_unheard() { pending.admit_unsent(message.duty)? } else { None };
+                if message.duty.stake.is_one_way() { pending.admit_unsent(message.duty)? } else { None };
             pending.charge(&message).map(|()| unsent)
         };
         let unsent = match admit() {

@@ -42,7 +42,9 @@ const KEEPSAKES: u64 = 16;
 pub(crate) const HOLLOW: u64 = 32;
 /// It has forwarded a one-way message. See `forward::trail`.
 pub(crate) const FORWARDS: u64 = 64;
-pub(crate) const FLAGS: u64 = 127;
+/// See [`Servant::is_facet`].
+pub(crate) const FACET: u64 = 128;
+pub(crate) const FLAGS: u64 = 255;
 
 impl Object {
     pub fn new(servant: Box<dyn Servant>, owner: Option<&Arc<Peer>>) -> Arc<Object> {
@@ -50,7 +52,7 @@ impl Object {
         let random = owner.map_or_else(from_the_system, |peer| peer.vat.env.random());
         let object = Arc::new(Object {
             owner: OnceArc::default(),
-            word: AtomicU64::new(random & !FLAGS),
+            word: AtomicU64::new(random & !FLAGS | if servant.is_facet() { FACET } else { 0 }),
             standing: standing_of(&*servant),
             export_slot: 0.into(),
             servant: RwLock::new(Some(servant)),

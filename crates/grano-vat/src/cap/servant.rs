@@ -42,6 +42,11 @@ pub trait Servant: Any + Send + Sync {
         false
     }
 
+    /// Whether any of its methods may [forward](Cap::forward) its message.
+    fn is_facet(&self) -> bool {
+        false
+    }
+
     /// Whether its other synchronous methods give their results to [`Responder::answer`] before they return. They then
     /// need nothing that would judge a late one.
     fn answers_in_turn(&self) -> bool {

@@ -4,14 +4,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_proto::PeerId;
+use grano_proto::{PeerId, Stake};
 use grano_wire::PublicKey;
 
 use super::losses::is_owed_work;
-use crate::call::{Message, Pending, Promise, Resolver};
+use crate::call::{Message, Pending, Promise, Resolver, Route};
+use crate::cap::object::FACET;
 use crate::cap::{Cap, Kind};
 use crate::flat::{self, Section};
-use crate::owed::{Account, Reach, Rounds, Token, Tokens};
+use crate::owed::{Account, Reach, Rounds, Token, Tokens, Unforwarded};
 use crate::peer::Peer;
 use crate::vat::Vat;
 
@@ -40,7 +41,7 @@ impl Message {
     /// Whether nobody would hear of its loss, or it is sent by work of which that is true.
     #[inline]
     pub fn is_owed(&self) -> bool {
-        self.cause.is_some() || self.duty.stake.is_unheard()
+        self.cause.is_some() || self.duty.stake.is_one_way()
     }
 
     pub(super) fn account_or(&self, waiter: &Weak<Account>) -> Option<Arc<Account>> {
@@ -52,6 +53,13 @@ impl Cap {
     /// For a message to this that must wait elsewhere first. A call counts too, since its reply may yet be dropped.
     pub(crate) fn token_for_held(&self, message: &Message, sender: Option<&Arc<Peer>>) -> Option<Token> {
         self.account(sender).map(|(account, reach)| account.tokens.token(reach, message.cause))
+    }
+
+    /// For a message that is being queued for a local object.
+    #[inline]
+    pub(crate) fn count_unforwarded(&self, stake: Stake) -> Option<Unforwarded> {
+        let facet = self.object().filter(|it| stake.is_one_way() && it.has(FACET))?;
+        Some(facet.owner()?.owed.tokens.unforwarded())
     }
 
     /// Whose work a message to this is.
@@ -74,24 +82,31 @@ impl Pending {
     /// The node of `account`, if that takes no one-way message on this promise for now, for another's stop or move.
     #[inline]
     pub(crate) fn refusing(&self, account: &Account) -> Option<Arc<Vat>> {
-        // Its target is known, and may have answered earlier calls already.
-        if self.is_resolving {
-            return None;
-        }
         // To refuse what owed work sends would lose what that stands for.
-        if account.tokens.rounds.is_forcing_lull() && !is_owed_work() {
-            return account.vat.upgrade();
-        }
+        let is_forced = account.tokens.rounds.is_forcing_lull() && !is_owed_work();
         let mut resume = account.promised_sends_resume.load(Relaxed);
         if let Some(session) = self.session() {
             resume = resume.max(session.piped_sends_resume.load(Relaxed));
         }
-        (resume > 0).then(|| account.vat.upgrade())?.filter(|vat| vat.now().0 < resume)
+        let vat = (is_forced || resume > 0).then(|| account.vat.upgrade())??;
+        ((is_forced || vat.now().0 < resume) && !self.is_as_good_as_settled()).then_some(vat)
+    }
+
+    /// Its holder may have had a reply through it, and so take it for a reference that works. A host that has shut its
+    /// session is not asked here, and still refuses.
+    #[cold]
+    fn is_as_good_as_settled(&self) -> bool {
+        match &self.route {
+            Some(Route::Question(session, question, _)) => {
+                session.vat.lock().is_heard_from(session.id, *question)
+            }
+            _ => self.is_resolving,
+        }
     }
 
     pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {
         let account = message.is_owed().then(|| self.account_for(message))??;
-        let reach = if message.duty.stake.is_unheard() { Reach::PromisedSend } else { Reach::Promise };
+        let reach = if message.duty.stake.is_one_way() { Reach::PromisedSend } else { Reach::Promise };
         Some((account.tokens.token(reach, message.cause), account))
     }
 

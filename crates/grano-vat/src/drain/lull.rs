@@ -3,6 +3,8 @@
 //! Nobody knows where a promise will settle, so each such message may be for an object that moves. A *stream* of them,
 //! in which new ones always overlap, leaves no lull. When nothing else is in its way, the move then *forces* one by
 //! refusing new ones. A few slow promises are no stream, however long a fault holds them up.
+//!
+//! A message that waits at a facet counts too. Its reference works, so it is never refused: the move gives up instead.
 
 use std::time::Duration;
 

@@ -57,7 +57,7 @@ impl Pending {
     /// Counts the one-way messages that its new route has not taken.
     pub(crate) fn count_unpiped(&mut self) {
         let Some(session) = self.session() else { return };
-        let sends = self.parked.iter().filter(|it| it.duty.stake.is_unheard());
+        let sends = self.parked.iter().filter(|it| it.duty.stake.is_one_way());
         let unsent: Vec<_> = sends.map(|_| UnsentSend::new(session)).collect();
         if !unsent.is_empty() {
             self.rare.get_or_insert_default().unsent = unsent;

@@ -9,7 +9,7 @@ use grano_wire::{ObjectId, TraceContext};
 use crate::call::{Payload, Responder};
 use crate::cap::{Cap, Session};
 use crate::gate::OnItsWay;
-use crate::owed::Token;
+use crate::owed::{Token, Unforwarded};
 use crate::peer::Peer;
 use crate::relay::party::Slip;
 
@@ -22,6 +22,7 @@ pub(crate) struct Delivery {
     pub is_urgent: bool,
     /// Present if it is owed work. See `drain`.
     pub token: Option<Token>,
+    pub unforwarded: Option<Unforwarded>,
     /// A message that a stop or a move lets start is behind it, so it starts too. See `drain::order`.
     pub is_followed: bool,
     /// [`Tables::posted`](crate::vat::Tables::posted) when it was queued.

@@ -46,7 +46,7 @@ impl Peer {
             screened => screened.unwrap_or_default(),
         };
         let unsent = match target.admit_unsent(message.duty) {
-            Ok(unsent) => unsent.filter(|_| message.duty.stake.is_unheard()),
+            Ok(unsent) => unsent.filter(|_| message.duty.stake.is_one_way()),
             Err(error) => return message.responder.refuse(error),
         };
         let mut state = self.vat.lock();

@@ -66,6 +66,12 @@ pub(crate) enum Reach {
 pub(crate) struct Tokens {
     pub rounds: Arc<Rounds>,
     counts: Mutex<Vec<Arc<Count>>>,
+    unforwarded: Arc<()>,
+}
+
+/// A one-way message that is queued or parked at a facet, until this is dropped. It may be for any object.
+pub(crate) struct Unforwarded {
+    _counted: Arc<()>,
 }
 
 /// What a node's tenants share.
@@ -119,7 +125,7 @@ impl Reach {
 
 impl Tokens {
     pub fn new(rounds: Arc<Rounds>) -> Tokens {
-        Tokens { rounds, counts: Mutex::default() }
+        Tokens { rounds, counts: Mutex::default(), unforwarded: Arc::default() }
     }
 
     #[inline]
@@ -138,6 +144,14 @@ impl Tokens {
     /// How many tokens there are of those that `is_meant`.
     pub fn count(&self, is_meant: impl Fn(Count) -> bool) -> usize {
         self.counts.lock().iter().filter(|it| is_meant(***it)).map(|it| Arc::strong_count(it) - 1).sum()
+    }
+
+    pub fn unforwarded(&self) -> Unforwarded {
+        Unforwarded { _counted: self.unforwarded.clone() }
+    }
+
+    pub fn count_unforwarded(&self) -> usize {
+        Arc::strong_count(&self.unforwarded) - 1
     }
 
     pub fn promised(&self) -> Promised {

@@ -110,7 +110,8 @@ pub(crate) fn open<'a>(
     delivery: Delivery,
     run: impl FnOnce(&mut Links<'a>, &mut Option<Context>, Call, Underway),
 ) {
-    let Delivery { target, payload, source, mut token, handed, number, .. } = delivery;
+    let Delivery { target, payload, source, mut token, unforwarded: _until_run, handed, number, .. } =
+        delivery;
     let (cost, mut from, mut provenance) = (payload.cost(), ObjectId::default(), None);
     let (stake, is_for_share, responder, origin, options, underway);
     match source {
@@ -120,7 +121,7 @@ pub(crate) fn open<'a>(
             let start = state.start(receipt);
             (underway, options) = (Underway::Remote(start.0), start.1);
             // Another node's call may be a long poll, and is owed only its start.
-            token = token.filter(|_| question.is_none());
+            token = token.filter(|_| stake.is_one_way());
             is_for_share = options.as_ref().is_some_and(|it| it.is_for_share);
             responder =
                 Responder(question.map(|it| Recipient::Remote(session.clone(), it)).unwrap_or_default());

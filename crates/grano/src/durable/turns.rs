@@ -228,6 +228,10 @@ impl<O: Stored> Servant for Saved<O> {
         end(turn, stake, &outcome, output, has_changed);
     }
 
+    fn is_facet(&self) -> bool {
+        self.object.is_facet()
+    }
+
     fn is_detached(&self, method: u32) -> bool {
         self.object.is_detached(method)
     }

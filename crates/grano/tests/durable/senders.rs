@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use grano::testing::{Network, give};
-use grano::{Bytes, Node, Ref, Result};
+use grano::{Bytes, Forward, Node, Ref, Result, Trace};
 use grano_vat::untyped::Raw;
 use tokio::time::sleep;
 
 use crate::drains::Worker;
-use crate::stopping::{Account, Bank};
+use crate::stopping::{Account, Bank, guest_of};
 
 #[tokio::test(start_paused = true)]
 async fn a_stop_waits_for_a_send_that_is_held_for_its_senders_save() -> Result<()> {
@@ -42,5 +42,66 @@ async fn a_sender_accepts_nothing_for_a_reference_that_a_drain_has_ended() -> Re
     };
     tokio::join!(sending, bank.nodes[0].drain()).1?;
     assert_eq!(bank.paid().await?, accepted);
+    Ok(())
+}
+
+#[derive(Trace)]
+struct Facet(Ref<Worker>);
+
+#[grano::object]
+impl Facet {
+    pub async fn tidy(&mut self, millis: u64) {
+        sleep(Duration::from_millis(millis)).await;
+    }
+
+    pub fn work(&self, millis: u64) -> Forward<()> {
+        self.0.forward().work(millis, Bytes::new())
+    }
+
+    pub fn work_once_found(&self, directory: Ref<Worker>) -> Forward<()> {
+        directory.find(8000, &self.0).forward().work(0, Bytes::new())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_send_at_a_neighbours_facet() -> Result<()> {
+    // Behind a gate, a forward on a promise is parked at its facet.
+    for (is_busy, is_gated) in [(true, false), (false, false), (false, true)] {
+        let (network, worker) = (Network::new(), Worker::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let ((carol, finish_work), dave) = (guest_of(&node), node.transient_peer());
+        let facet = dave.host(Facet(give(&carol, &carol.host(worker.clone()), &dave).await?));
+        let (gated, _revoker) = Ref::revocable(&facet)?;
+        let facet = give(&dave, if is_gated { &gated } else { &facet }, &alice).await?;
+        carol.host(Worker::default()).oneway().work(500, Bytes::new())?;
+        let (_tidying, directory) = (is_busy.then(|| facet.tidy(8000)), alice.host(Worker::default()));
+        let moving = async {
+            finish_work().await;
+            assert_eq!(worker.done(), 1, "{is_busy} {is_gated}");
+        };
+        let sending = async {
+            sleep(Duration::from_millis(100)).await;
+            if is_busy { facet.oneway().work(0) } else { facet.oneway().work_once_found(&directory) }
+        };
+        tokio::join!(moving, sending).1?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_runs_the_sends_that_a_facet_on_another_node_forwards() -> Result<()> {
+    let (network, worker) = (Network::new(), Worker::default());
+    let (node, alice, dave) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let carol = node.transient_peer();
+    let facet = dave.host(Facet(give(&carol, &carol.host(worker.clone()), &dave).await?));
+    let facet = give(&dave, &facet, &alice).await?;
+    let _keeps_hold = give(&carol, &carol.host(Worker::default()), &alice).await?.work(3000, Bytes::new());
+    sleep(Duration::from_millis(100)).await;
+    let (unfinished, sent) = tokio::join!(node.shutdown(), async {
+        sleep(Duration::from_secs(1)).await;
+        facet.oneway().work(6000)
+    });
+    assert_eq!((sent, unfinished.len(), worker.done()), (Ok(()), 0, 1));
     Ok(())
 }

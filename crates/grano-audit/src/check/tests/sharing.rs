@@ -334,26 +334,3 @@ fn a_late_hand_back_explains_only_a_break_of_that_ledgers_gate_at_that_time() {
     assert_eq!(broken_after([HOST, CLIENT], HOST.node, 0), [Rule::NeedlessFailure]);
     assert_eq!(broken_after([HOST, HOST], HOST.node, 0), [Rule::NeedlessFailure]);
 }
-
-#[test]
-fn a_move_explains_only_the_refusal_of_a_one_way_message_that_it_would_wait_for() {
-    fn refuse<'a>(story: &'a mut Story, text: &str) -> &'a mut Story {
-        let outcome = Err(Failure { kind: ErrorKind::Overloaded, text: text.into() });
-        story.add(Event::Answered { stamp: SECOND_MESSAGE, outcome })
-    }
-    fn on_a_promise(story: &mut Story) -> &mut Story {
-        story.send(FIRST).add(Event::Unsettled { stamp: SECOND_MESSAGE })
-    }
-    fn away(story: &mut Story, home: usize) -> &mut Story {
-        story.mint().add(Event::Storm).add(Event::Serving { home })
-    }
-    const OTHERS: Id = TENANT + 5;
-    let rule = Rule::NeedlessFailure;
-    let excused: Telling = |s| refuse(on_a_promise(move_tenant(s, OTHERS)), "a move");
-    live(rule, excused, |s| refuse(on_a_promise(move_tenant(s, OTHERS)), "not keeping up"));
-    live(rule, excused, |s| refuse(on_a_promise(move_tenant(s, OTHERS).wait(2)), "a move"));
-    live(rule, excused, |s| refuse(move_tenant(s, OTHERS).send(FIRST), "a move"));
-    let excused: Telling = |s| refuse(away(s, HOST.node).send(FIRST), "a move");
-    live(rule, excused, |s| refuse(away(s, HOST.node).ask(), "a move"));
-    live(rule, excused, |s| refuse(away(s, 4).send(FIRST), "a move"));
-}
