@@ -151,6 +151,8 @@ pub trait Host: Gatekeeper + Sized {
     fn set_shut(&mut self, session: &Self::Session, is_shut: bool);
     /// How many the host has accepted for the session, and has yet to give to the endpoint.
     fn unsent(session: &Self::Session) -> u32;
+    /// Whether facets may have more to forward in a session that is shut.
+    fn awaits_facets(session: &Self::Session) -> bool;
     /// Counts a one-way message that is parked here. With no `target` it is on an answer, and may be for anybody.
     fn owe(session: &Self::Session, target: Option<&Self::Cap>) -> Self::Owed;
     /// Why a local object's gates let nothing through, if so. It is pending while a turn may yet begin through them.

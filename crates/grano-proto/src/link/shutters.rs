@@ -1,9 +1,11 @@
-//! The sessions of a link that a stop or a move is asking after, at either end. Each entry is a row of its session.
+//! The sessions of a link that a stop or a move is asking after, at either end.
 
 use std::time::Duration;
 
+use grano_wire::ObjectId;
+
 use crate::effort::Sorted;
-use crate::ids::SessionSlot;
+use crate::ids::{SessionId, SessionSlot};
 
 /// The host's side of one.
 pub struct Asking {
@@ -36,10 +38,22 @@ pub struct Shut {
     pub said: Option<u32>,
 }
 
+/// A facet's side of a lane that it has shut.
+pub struct AskingLane {
+    pub number: u64,
+    /// How many of the facet's targets want that.
+    pub askers: u32,
+    pub is_answered: bool,
+}
+
 #[derive(Default)]
 pub struct Shutters {
+    /// Each entry of these two is a row of its session.
     pub asking: Sorted<SessionSlot, Asking>,
     pub shut: Sorted<SessionSlot, Shut>,
+    pub asking_lanes: Sorted<(SessionId, ObjectId), AskingLane>,
+    /// Each with the number that has yet to be answered.
+    pub shut_lanes: Sorted<(SessionId, ObjectId), Option<u64>>,
     /// The slot from which exports have yet to be looked at for the untold, and whether a chore is at it.
     pub untold_from: Option<u32>,
     pub is_telling: bool,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use grano_wire::PublicKey;
+use grano_wire::{ObjectId, PublicKey};
 
 use crate::host::Host;
 use crate::ids::{LinkId, PeerId, SessionId};
@@ -124,6 +124,20 @@ impl<H: Host> Endpoint<H> {
                 Vec::from_iter(link.sessions.of_peer(peer)).into_iter().for_each(|s| link.note_cut(s))
             });
         }
+    }
+
+    /// Has one sender accept no more for one object, until [`Self::open_lane`] has been called as often.
+    pub fn shut_lane(&mut self, lane: (SessionId, ObjectId)) {
+        self.on(lane.0.link, |link| link.shut_lane(lane));
+    }
+
+    pub fn open_lane(&mut self, lane: (SessionId, ObjectId)) {
+        self.on(lane.0.link, |link| link.open_lane(lane));
+    }
+
+    /// Whether it may have accepted messages that have yet to be queued here.
+    pub fn awaits_lane(&mut self, lane: (SessionId, ObjectId)) -> bool {
+        self.on(lane.0.link, |link| link.awaits_lane(lane)).unwrap_or_default()
     }
 
     /// [`Host::unsent`] has changed for a session that is shut.

@@ -10,7 +10,7 @@
 //! | Flow control | `credit`, `rations`, `choking`, `stuck` |
 //! | Batches | `writing` and `transmit` out; `receive`, `look_ahead` and `arrears` in; `pulse` |
 //! | Beginnings | `handshake`, `first_flight`, `rows` |
-//! | Endings | `severance`, `parting`, `leave`, `flush`, `rejoin`, `gated_sends`, `shutting` |
+//! | Endings | `severance`, `parting`, `leave`, `flush`, `rejoin`, `gated_sends`, `shutting`, `shutting_lanes` |
 //! | Time | `upkeep`, `chores` |
 
 mod arrears;
@@ -48,6 +48,7 @@ mod send;
 mod serve;
 pub mod severance;
 pub mod shutting;
+mod shutting_lanes;
 mod stuck;
 pub mod transmit;
 mod upkeep;

@@ -380,6 +380,12 @@ impl<H: Host> Link<H> {
             Frame::Shut { session, number, is_shut } => self.on_shut(parties(session)?, number, is_shut),
             Frame::Sent { session, number, unsent } => self.on_sent(parties(session)?, number, unsent),
             Frame::Lull { session } => self.on_lull(parties(session)?),
+            Frame::ShutLane { session, object, number, is_shut } => {
+                self.on_shut_lane(parties(session)?, object, number, is_shut)
+            }
+            Frame::LaneSent { session, object, number } => {
+                self.on_lane_sent(parties(session)?, object, number)
+            }
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),

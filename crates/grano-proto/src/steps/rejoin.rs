@@ -41,6 +41,8 @@ impl<H: Host> Link<H> {
         let (below, session) = (self.take_number(), &mut self.sessions[s]);
         let old = std::mem::replace(&mut session.shared, shared);
         self.host.supersede(&old);
+        self.host.set_shut(&old, false);
+        self.host.set_shut(&session.shared, self.shutters.shut.contains_key(&s));
         let earlier = session.earlier.get_or_insert_with(Default::default);
         (earlier.below, earlier.is_asked_after) = (below, false);
         earlier.shared.push(old);

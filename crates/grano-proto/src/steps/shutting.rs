@@ -239,13 +239,16 @@ impl<H: Host> Link<H> {
     pub(crate) fn refuses_sends(&self, lane: Lane) -> bool {
         self.warnings.refuses(lane)
             || !self.shutters.shut.is_empty() && self.shutters.shut.contains_key(&lane.session)
+            || !self.shutters.shut_lanes.is_empty()
+                && self.shutters.shut_lanes.contains_key(&(self.sessions.id(lane.session), lane.object))
     }
 
     /// Tells the host of a shut session how many accepted messages have yet to be written, if that has changed.
     pub(crate) fn say_unsent(&mut self, s: SessionSlot) {
         let session = &self.sessions[s];
         let Some(shut) = self.shutters.shut.get_mut(&s).filter(|_| session.is_live()) else { return };
-        let (number, unsent) = (shut.number, Some(session.unwritten_sends + H::unsent(&session.shared)));
+        let elsewhere = H::unsent(&session.shared) + u32::from(H::awaits_facets(&session.shared));
+        let (number, unsent) = (shut.number, Some(session.unwritten_sends + elsewhere));
         if std::mem::replace(&mut shut.said, unsent) != unsent {
             self.write_about(session.parties, Some(Urgency::Normal), |session| Frame::Sent {
                 session,
@@ -268,6 +271,7 @@ impl<H: Host> Link<H> {
 impl<H: Host> Link<H> {
     pub(crate) fn tick_shutters(&mut self, now: Time) {
         self.break_overdue_senders(now);
+        self.review_shut_lanes();
         self.go_on_telling();
         for s in self.shutters.shut.keys().copied().collect::<Vec<_>>() {
             self.say_unsent(s);

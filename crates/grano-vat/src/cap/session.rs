@@ -7,6 +7,7 @@ use event_listener::Event;
 use grano_proto::{LinkId, SessionId};
 use grano_wire::{Error, PublicKey};
 
+use crate::drain::Feeds;
 use crate::peer::Peer;
 use crate::vat::Vat;
 
@@ -32,6 +33,7 @@ pub struct Session {
     pub(crate) is_shut: AtomicBool,
     /// See `drain::unsent`.
     pub(crate) unsent: AtomicU32,
+    pub(crate) feeds: Feeds,
     pub(crate) room: Event,
     /// The bytes of its messages that wait for a save.
     pub(crate) held: AtomicUsize,

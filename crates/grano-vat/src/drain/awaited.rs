@@ -28,7 +28,7 @@ impl Drain {
 
     pub(super) fn is_lull(&self, state: &Whole<'_>) -> bool {
         let has_unforwarded =
-            |it: Arc<Peer>| !self.extent.has(Some(it.id)) && it.owed.tokens.count_unforwarded() > 0;
+            |it: Arc<Peer>| !self.extent.has(Some(it.id)) && !it.owed.unforwarded.lock().is_empty();
         // In this order, since a facet that is running may forward on a promise. Nothing can reach a facet meanwhile.
         !tenants(state).any(has_unforwarded) && !self.has_promised(state, 0..u32::MAX)
     }
@@ -49,7 +49,8 @@ impl Drain {
                 Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
                 reach => count.round < round && self.extent.is_within(reach),
             });
-            let at_facets = if with_promised && !is_inside { account.tokens.count_unforwarded() } else { 0 };
+            let at_facets =
+                if with_promised && !is_inside { account.unforwarded.lock().values().sum() } else { 0 };
             let messages = messages + at_facets;
             (messages > 0).then_some(Behind { peer, messages })
         };

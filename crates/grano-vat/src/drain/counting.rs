@@ -4,15 +4,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_proto::{PeerId, Stake};
+use grano_proto::PeerId;
 use grano_wire::PublicKey;
 
 use super::losses::is_owed_work;
 use crate::call::{Message, Pending, Promise, Resolver, Route};
-use crate::cap::object::FACET;
 use crate::cap::{Cap, Kind};
 use crate::flat::{self, Section};
-use crate::owed::{Account, Reach, Rounds, Token, Tokens, Unforwarded};
+use crate::owed::{Account, Reach, Rounds, Token, Tokens};
 use crate::peer::Peer;
 use crate::vat::Vat;
 
@@ -33,7 +32,16 @@ impl Reach {
 impl Account {
     pub fn new(vat: Weak<Vat>, peer: Option<(PeerId, PublicKey)>, rounds: Arc<Rounds>) -> Arc<Account> {
         let (peer, key) = peer.unzip();
-        Arc::new(Account { vat, peer, key, tokens: Tokens::new(rounds), promised_sends_resume: 0.into() })
+        let (unforwarded, shut_facets) = Default::default();
+        Arc::new(Account {
+            vat,
+            peer,
+            key,
+            unforwarded,
+            shut_facets,
+            tokens: Tokens::new(rounds),
+            promised_sends_resume: 0.into(),
+        })
     }
 }
 
@@ -53,13 +61,6 @@ impl Cap {
     /// For a message to this that must wait elsewhere first. A call counts too, since its reply may yet be dropped.
     pub(crate) fn token_for_held(&self, message: &Message, sender: Option<&Arc<Peer>>) -> Option<Token> {
         self.account(sender).map(|(account, reach)| account.tokens.token(reach, message.cause))
-    }
-
-    /// For a message that is being queued for a local object.
-    #[inline]
-    pub(crate) fn count_unforwarded(&self, stake: Stake) -> Option<Unforwarded> {
-        let facet = self.object().filter(|it| stake.is_one_way() && it.has(FACET))?;
-        Some(facet.owner()?.owed.tokens.unforwarded())
     }
 
     /// Whose work a message to this is.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Weak;
 use std::sync::atomic::Ordering::SeqCst;
 
+use grano_proto::Stake;
 use grano_wire::{PublicKey, Result};
 
 use crate::call::Message;
@@ -29,7 +30,9 @@ impl Message {
     /// Sends on an accepted message that has been waiting. Its sender cannot hear of a failure, so a stop counts that:
     /// for the sender, or else for `waiter`.
     pub(crate) fn send_on(self, waiter: &Weak<Account>, send: impl FnOnce(Message) -> Result<()>) {
-        let account = self.duty.stake.is_for_one_way().then(|| self.account_or(waiter)).flatten();
+        // A trail counts its own.
+        let counts = self.duty.stake.is_for_one_way() && self.duty.stake != Stake::ForwardedSend;
+        let account = counts.then(|| self.account_or(waiter)).flatten();
         if send(self).is_err()
             && let Some(account) = account
         {
@@ -40,7 +43,7 @@ impl Message {
 
 impl Account {
     /// For work that has held a token until now. What was left at the end of a stop's drain has been counted already.
-    fn note_dropped(&self) {
+    pub(crate) fn note_dropped(&self) {
         if let Some(vat) = self.vat.upgrade().filter(|vat| !vat.rounds.is_counted.load(SeqCst)) {
             vat.note_lost(self.key);
         }

@@ -15,6 +15,7 @@
 mod awaited;
 mod blame;
 mod counting;
+mod facets;
 mod intake;
 mod leaving;
 mod losses;
@@ -25,6 +26,7 @@ mod steps;
 mod unsent;
 
 pub use self::counting::FOR_ARGUMENTS;
+pub(crate) use self::facets::{Feeds, Unforwarded};
 pub use self::intake::host_leaving;
 pub(crate) use self::intake::{Intake, tick};
 pub(crate) use self::leaving::Stopping;

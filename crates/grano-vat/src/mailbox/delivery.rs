@@ -8,8 +8,9 @@ use grano_wire::{ObjectId, TraceContext};
 
 use crate::call::{Payload, Responder};
 use crate::cap::{Cap, Session};
+use crate::drain::Unforwarded;
 use crate::gate::OnItsWay;
-use crate::owed::{Token, Unforwarded};
+use crate::owed::Token;
 use crate::peer::Peer;
 use crate::relay::party::Slip;
 

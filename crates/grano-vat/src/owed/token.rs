@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use grano_proto::PeerId;
-use grano_wire::PublicKey;
+use grano_proto::{PeerId, SessionId};
+use grano_wire::{ObjectId, PublicKey};
 use parking_lot::Mutex;
 
 use crate::gate::tenure::Tenure;
@@ -23,6 +23,10 @@ pub(crate) struct Account {
     pub tokens: Tokens,
     /// Until this [`Time`](crate::Time), its new one-way messages on promises are refused, for another node's sake.
     pub promised_sends_resume: AtomicU64,
+    /// How many one-way messages each sender has at each of its facets. See `drain::facets`.
+    pub unforwarded: Mutex<BTreeMap<(Option<SessionId>, ObjectId), usize>>,
+    /// Those that take none from this node, and for how many of their targets.
+    pub shut_facets: Mutex<BTreeMap<ObjectId, usize>>,
 }
 
 /// One piece of owed work, until it is dropped.
@@ -66,12 +70,6 @@ pub(crate) enum Reach {
 pub(crate) struct Tokens {
     pub rounds: Arc<Rounds>,
     counts: Mutex<Vec<Arc<Count>>>,
-    unforwarded: Arc<()>,
-}
-
-/// A one-way message that is queued or parked at a facet, until this is dropped. It may be for any object.
-pub(crate) struct Unforwarded {
-    _counted: Arc<()>,
 }
 
 /// What a node's tenants share.
@@ -125,7 +123,7 @@ impl Reach {
 
 impl Tokens {
     pub fn new(rounds: Arc<Rounds>) -> Tokens {
-        Tokens { rounds, counts: Mutex::default(), unforwarded: Arc::default() }
+        Tokens { rounds, counts: Mutex::default() }
     }
 
     #[inline]
@@ -144,14 +142,6 @@ impl Tokens {
     /// How many tokens there are of those that `is_meant`.
     pub fn count(&self, is_meant: impl Fn(Count) -> bool) -> usize {
         self.counts.lock().iter().filter(|it| is_meant(***it)).map(|it| Arc::strong_count(it) - 1).sum()
-    }
-
-    pub fn unforwarded(&self) -> Unforwarded {
-        Unforwarded { _counted: self.unforwarded.clone() }
-    }
-
-    pub fn count_unforwarded(&self) -> usize {
-        Arc::strong_count(&self.unforwarded) - 1
     }
 
     pub fn promised(&self) -> Promised {

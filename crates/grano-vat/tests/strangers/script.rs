@@ -178,6 +178,8 @@ pub enum Step<'a> {
     Waiting(Session, Option<Own>, u32),
     Flush(Session),
     Flushed(Session),
+    ShutLane(Session, Own, bool),
+    LaneSent(Session, Own),
     Lull(Session),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
@@ -602,6 +604,12 @@ impl Play<'_> {
                 Frame::Sent { session: session.pair(), number: number.into(), unsent }
             }
             Step::Lull(session) => Frame::Lull { session: session.pair() },
+            Step::ShutLane(session, own, is_shut) => {
+                Frame::ShutLane { session: session.pair(), object: own.object(), number: 0, is_shut }
+            }
+            Step::LaneSent(session, own) => {
+                Frame::LaneSent { session: session.pair(), object: own.object(), number: 0 }
+            }
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {

@@ -105,3 +105,56 @@ async fn a_hold_runs_the_sends_that_a_facet_on_another_node_forwards() -> Result
     assert_eq!((sent, unfinished.len(), worker.done()), (Ok(()), 0, 1));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_has_the_senders_refused_whose_messages_a_facet_forwards_to_it() -> Result<()> {
+    for is_own in [false, true] {
+        let (network, worker) = (Network::new(), Worker::default());
+        let (node, alice, dave) =
+            (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+        let carol = node.transient_peer();
+        let target = give(&carol, &carol.host(worker.clone()), &dave).await?;
+        let facet = dave.host(Facet(target.clone()));
+        let facet = if is_own { facet } else { give(&dave, &facet, &alice).await? };
+        let other = give(&dave, &dave.host(Worker::default()), &alice).await?;
+        let mut accepted = 0;
+        let sending = async {
+            while Ref::failure(&target).is_none() {
+                // So a backlog grows at the facet.
+                _ = facet.oneway().tidy(30);
+                accepted += u32::from(facet.oneway().work(5).is_ok());
+                other.oneway().work(0, Bytes::new())?;
+                sleep(Duration::from_millis(20)).await;
+            }
+            Result::<_>::Ok(())
+        };
+        let stopping = async {
+            sleep(Duration::from_millis(500)).await;
+            node.shutdown().await
+        };
+        let (sent, unfinished) = tokio::join!(sending, stopping);
+        assert_eq!((sent, unfinished.len(), worker.done()), (Ok(()), 0, accepted));
+        sleep(Duration::from_secs(1)).await;
+        facet.oneway().tidy(0)?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_facets_stop_counts_the_forwards_that_it_loses() -> Result<()> {
+    let network = Network::new();
+    let (node, alice, carol) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let dave = node.transient_peer();
+    let (worker, revoker) = Ref::revocable(&carol.host(Worker::default()))?;
+    let facet = dave.host(Facet(give(&carol, &worker, &dave).await?));
+    let facet = give(&dave, &facet, &alice).await?;
+    revoker.revoke().await;
+    // Three are answered with an error, and two then find their reference broken.
+    for count in [3, 2] {
+        facet.oneway().tidy(1000)?;
+        (0..count).try_for_each(|_| facet.oneway().work(0))?;
+    }
+    assert_eq!(node.shutdown().await.iter().map(|it| it.messages).sum::<usize>(), 5);
+    Ok(())
+}

@@ -1,0 +1,15 @@
+# 4.61: a move refused a bystander's send on a promise that had worked
+
+**Found by** the audit, and by a model's outside check.
+
+**How it showed.** A holder had a call answered through a promise. Her next one-way message on it was refused as `Overloaded`, for a move that she had nothing to do with.
+
+**Cause.** A forced lull refuses sends on pending promises. A piped call's reply can come before the lost answer that it was piped on, so such a promise can be pending though it works.
+
+**Fix.** A promise through which a call has returned is exempt from warnings and forced lulls, but not from a host that has shut its session. The audit's excuse for a move's refusals is gone.
+A first form of this took any piped call that had vanished for an answered one, and skipped the leaving host's own warning, which widened [4.60](4.60-cut-guessed-silence.md).
+
+**What remains.** A forced lull still refuses sends on promises that have not worked yet. Beside a stream of those that always overlap, a move must refuse one, lose one or never end, since any may settle on an object that moves.
+[A move waits for a lull](../a-move-waits-for-a-lull.md) has the rules that were tried.
+
+**Test.** `a_forced_lull_spares_a_promise_whose_answer_is_lost_once_a_call_on_it_has_its_reply` in the simulator's `races/promises.rs`.
