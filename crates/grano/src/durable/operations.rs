@@ -32,6 +32,8 @@ pub struct LedgerStatus {
     pub put_off: Option<String>,
     /// Whether this node can open, mint and revoke the peers' tickets right now.
     pub is_serving: bool,
+    /// Whether it has been restored, and waits for the fleet to say which of its peers have moved.
+    pub is_asking_fleet: bool,
     /// False once this node knows that it is not, or is no longer, one of the keepers.
     pub is_member: bool,
     /// Whether this member counts towards a majority: it is in touch with one, and has every write
@@ -56,9 +58,11 @@ impl Durable {
             let group = self.groups.get(&key(status.home));
             let group = group.as_ref();
             let is_away = status.serving.is_some_and(|server| server != status.home);
+            let roll_call = group.and_then(|it| it.roll_call.describe());
             LedgerStatus {
                 home: key(status.home),
-                phase: group.and_then(|it| it.roll_call.describe()).unwrap_or_else(|| status.describe()),
+                is_asking_fleet: roll_call.is_some(),
+                phase: roll_call.unwrap_or_else(|| status.describe()),
                 leader: status.leader.map(key),
                 served_by: status.serving.map(key),
                 is_serving: group.is_some_and(|group| group.leased().is_some()),
@@ -162,11 +166,16 @@ impl Durable {
     pub async fn force_ledger(&self, home: PublicKey) -> Result<()> {
         let (ledger, group) = (self.services.ledger.clone(), self.groups.get(&home));
         let forcing = async move {
-            if group.as_ref().is_some_and(|group| group.roll_call.force(true)) {
-                return Ok(());
+            let roll_call = group.as_ref().map(|group| &group.roll_call);
+            if let Some(outcome) = roll_call.and_then(|it| it.force()) {
+                return outcome;
             }
+            // A force may close the grants, and so cause a roll call.
+            let members =
+                ledger.status().into_iter().filter(|it| it.home.0 == home.0).flat_map(|it| it.members);
+            roll_call.inspect(|it| it.excuse(members.map(|member| PublicKey(member.id.0))));
             let forced = ledger.force(MemberId(home.0)).await.map_err(ledger_error);
-            forced.inspect_err(|_| _ = group.map(|group| group.roll_call.force(false)))
+            forced.inspect_err(|_| _ = roll_call.inspect(|it| it.excuse_nobody()))
         };
         self.services.finish(forcing).await
     }
