@@ -42,6 +42,8 @@ pub struct Arrivals {
     pub through: u64,
     /// The later ones whose unordered frames have.
     pub beyond: Vec<Run>,
+    /// No frame of a later one has been looked at.
+    pub highest: u64,
     pub digest: u64,
     pub lineage: Lineage,
     /// The batch that began with Start, or zero.

@@ -97,6 +97,8 @@ pub struct Session<S> {
     pub unsent_replies: usize,
     /// No later batch has a reply of ours.
     pub last_reply: u64,
+    /// No call of ours in a later batch can have started, once the other side has broken it.
+    pub last_seen: u64,
     /// Their messages that have arrived and not been delivered.
     pub undelivered: usize,
     /// Credit that we have yet to send.
@@ -152,6 +154,7 @@ impl<S> Session<S> {
             next_turns: NextTurns::default(),
             unsent_replies: 0,
             last_reply: 0,
+            last_seen: u64::MAX,
             undelivered: 0,
             owed: 0,
             running: Running::default(),

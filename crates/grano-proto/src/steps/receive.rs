@@ -98,6 +98,7 @@ impl<H: Host> Link<H> {
                 return Ok(());
             }
         }
+        self.arrivals.highest = self.arrivals.highest.max(batch.number);
         let hash = hash(packet);
         let may_run = self.arrivals.lineage.admit(batch, hash)?;
 
@@ -365,7 +366,7 @@ impl<H: Host> Link<H> {
                 }
             }
             Frame::Forget { name } => self.names.unlearn(name, self.last_tick),
-            Frame::Break { session, reason } => self.on_break(parties(session)?, clip(reason)),
+            Frame::Break { session, seen, reason } => self.on_break(parties(session)?, seen, clip(reason)),
             Frame::Broken { session } => self.on_broken(parties(session)?)?,
             Frame::Leaving => self.note_drained(),
             Frame::Drained => self.on_drained(),

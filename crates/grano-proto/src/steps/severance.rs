@@ -65,7 +65,8 @@ impl<H: Host> Link<H> {
         self.end_session(s, Error::not_delivered(why));
         self.totals.sessions_broken += 1;
         self.breaks.await_confirmation(parties, s);
-        self.write_break(parties, |session| Frame::Break { session, reason: clip(why) });
+        let seen = self.arrivals.highest;
+        self.write_break(parties, |session| Frame::Break { session, seen, reason: clip(why) });
         if !Rule::ConfirmSessionBreak.holds() {
             self.report(s);
         }
@@ -106,8 +107,12 @@ impl<H: Host> Link<H> {
         }
     }
 
-    pub(crate) fn on_break(&mut self, parties: Parties, reason: &str) {
+    pub(crate) fn on_break(&mut self, parties: Parties, seen: u64, reason: &str) {
         if let Some(s) = self.sessions.between(parties) {
+            // Another process may have taken a first flight.
+            if self.meeting.flight.is_none() {
+                self.sessions[s].last_seen = seen;
+            }
             self.end_session(s, Error::not_delivered(reason));
             self.totals.sessions_broken += 1;
             self.report(s);
@@ -209,7 +214,7 @@ impl<H: Host> Link<H> {
         while let Some(number) = self.questions.first(s, &mut self.sessions) {
             slice.waiter()?;
             let question = self.remove_question(number).expect("just found");
-            let was_sent = (1..=self.log.sealed).contains(&question.batch);
+            let was_sent = (1..=self.log.sealed.min(self.sessions[s].last_seen)).contains(&question.batch);
             question.pipe.iter().for_each(|pipe| self.end_redemption(pipe, false));
             self.host.complete(question.caller, Err(if was_sent { &unknown } else { error }.clone()), None);
         }

@@ -233,7 +233,7 @@ fn a_lost_frame_that_comes_after_its_sessions_break_is_not_delivered() {
         s.remove_peer(CAROL);
         s.add_peers(2);
         s.wait(2.0);
-        assert_eq!((s.outcome(call), s.delivered(call)), (Some(Err(OutcomeUnknown)), false));
+        assert_eq!((s.outcome(call), s.delivered(call)), (Some(Err(NotDelivered)), false));
         let fresh = s.open(ALICE, CAROL);
         assert_eq!(s.try_out(fresh), Ok(()));
     });

@@ -226,3 +226,19 @@ fn a_move_ends_though_another_node_keeps_sending_on_a_neighbours_slow_answers() 
         assert_eq!(s.lost(&accepted), 0);
     });
 }
+
+#[test]
+fn a_call_that_crosses_the_break_of_its_session_is_known_not_to_have_run() {
+    stage(|s, object| {
+        let started = s.call(object, Op::Later, &[]);
+        s.wait(0.1);
+        s.remove_peer(CAROL);
+        s.wait(0.001);
+        let crossing = s.echo(object);
+        s.wait(0.1);
+        assert_eq!(
+            [started, crossing].map(|it| s.outcome(it)),
+            [OutcomeUnknown, NotDelivered].map(|it| Some(Err(it)))
+        );
+    });
+}
