@@ -98,6 +98,7 @@ impl<H: Host> Link<H> {
                 return Ok(());
             }
         }
+        self.arrivals.highest = self.arrivals.highest.max(batch.number);
         let hash = hash(packet);
         let may_run = self.arrivals.lineage.admit(batch, hash)?;
 
@@ -365,7 +366,7 @@ impl<H: Host> Link<H> {
                 }
             }
             Frame::Forget { name } => self.names.unlearn(name, self.last_tick),
-            Frame::Break { session, reason } => self.on_break(parties(session)?, clip(reason)),
+            Frame::Break { session, seen, reason } => self.on_break(parties(session)?, seen, clip(reason)),
             Frame::Broken { session } => self.on_broken(parties(session)?)?,
             Frame::Leaving => self.note_drained(),
             Frame::Drained => self.on_drained(),
@@ -380,6 +381,12 @@ impl<H: Host> Link<H> {
             Frame::Shut { session, number, is_shut } => self.on_shut(parties(session)?, number, is_shut),
             Frame::Sent { session, number, unsent } => self.on_sent(parties(session)?, number, unsent),
             Frame::Lull { session } => self.on_lull(parties(session)?),
+            Frame::ShutLane { session, object, number, is_shut } => {
+                self.on_shut_lane(parties(session)?, object, number, is_shut)
+            }
+            Frame::LaneSent { session, object, number } => {
+                self.on_lane_sent(parties(session)?, object, number)
+            }
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),

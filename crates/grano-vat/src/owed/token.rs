@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use grano_proto::PeerId;
-use grano_wire::PublicKey;
+use grano_proto::{PeerId, SessionId};
+use grano_wire::{ObjectId, PublicKey};
 use parking_lot::Mutex;
 
 use crate::gate::tenure::Tenure;
@@ -23,6 +23,10 @@ pub(crate) struct Account {
     pub tokens: Tokens,
     /// Until this [`Time`](crate::Time), its new one-way messages on promises are refused, for another node's sake.
     pub promised_sends_resume: AtomicU64,
+    /// How many one-way messages each sender has at each of its facets. See `drain::facets`.
+    pub unforwarded: Mutex<BTreeMap<(Option<SessionId>, ObjectId), usize>>,
+    /// Those that take none from this node, and for how many of their targets.
+    pub shut_facets: Mutex<BTreeMap<ObjectId, usize>>,
 }
 
 /// One piece of owed work, until it is dropped.
