@@ -68,7 +68,7 @@ impl Closing {
                 self.step = Step::Closed(vat.now());
             }
             Step::Closed(since) if vat.is_fenced() && (connections == 0 || vat.now() > *since + GRACE) => {
-                let unconfirmed: usize = vat.links().take_unconfirmed().values().sum();
+                let unconfirmed: usize = vat.take_unconfirmed().values().sum();
                 if self.has_lost || unconfirmed + vat.take_lost().values().sum::<usize>() > 0 {
                     let why = "the client has closed, and some one-way messages may not have started";
                     return Some(Err(Error::new(ErrorKind::OutcomeUnknown, why)));

@@ -1,6 +1,9 @@
 //! What the rest of the program knows of a session, and how it asks the session to act.
 
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use grano_vat::{Cap, Error, ErrorKind, Passage, Payload, Resolver, Responder, Result};
 use tokio::{
@@ -42,7 +45,9 @@ pub(crate) struct Handle {
     pub budget: Arc<Budget>,
     pub sizes: TableSizes,
     pub window: Arc<Semaphore>,
-    /// The endpoint's word that calls should no longer wait for the window.
+    /// How much of that window all our calls have had.
+    pub bytes_called: AtomicUsize,
+    /// The session or the endpoint is ending, so calls should no longer wait for the window.
     pub flushing: CancellationToken,
     pub runtime: runtime::Handle,
     pub commands: UnboundedSender<Command>,
@@ -161,11 +166,20 @@ impl Handle {
     /// Waits until the connection has room for a call of that size.
     pub async fn room(&self, bytes: usize) -> Result<Room> {
         let size = (bytes + CALL_OVERHEAD).min(CALL_WINDOW);
-        tokio::select! {
+        let room = tokio::select! {
             biased;
             room = self.window.clone().acquire_many_owned(size as u32) => room.map(Some).map_err(|_| not_sent()),
             () = self.flushing.cancelled() => Ok(None),
-        }
+        };
+        self.bytes_called.fetch_add(size, Relaxed);
+        room
+    }
+
+    /// There are none once the session has ended.
+    pub async fn proxies(&self) -> Vec<Cap> {
+        let (asker, proxies) = oneshot::channel();
+        self.command(Command::ListProxies(asker));
+        proxies.await.unwrap_or_default()
     }
 
     /// The first verdict stands.

@@ -8,15 +8,16 @@ use std::{
 };
 
 use futures_util::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, OptionFuture},
+    stream,
 };
 use grano_vat::{Call, Cap, Error, ErrorKind, Method, Passage, Payload, Result, Screen, Servant, turn};
 use tokio::sync::Semaphore;
 
 use crate::{
     Value,
-    handle::{Command, Room},
+    handle::{Command, Room, not_sent},
     objects::{Objects, Registration, Role, SessionId, any_method},
     origin::Origin,
     payload, portable,
@@ -25,6 +26,7 @@ use crate::{
 /// A proxy answers this itself, once everything sent to it earlier is on its way. It confers nothing.
 const BARRIER: &str = "$ocapn-barrier";
 const BARRIER_RETRY: Duration = Duration::from_millis(50);
+const BARRIERS_AT_ONCE: usize = 256;
 const SCREEN: Screen = Screen(|payload| sendable(payload.clone()).map(drop));
 
 impl Objects {
@@ -60,6 +62,17 @@ pub(crate) async fn after_earlier_messages(proxy: &Cap) -> Result<()> {
             outcome => return outcome.map(drop),
         }
     }
+}
+
+/// The same for each of them that has not broken.
+pub(crate) async fn after_all_earlier_messages(proxies: Vec<Cap>) {
+    let flush = async |proxy| drop(after_earlier_messages(&proxy).await);
+    stream::iter(proxies).for_each_concurrent(BARRIERS_AT_ONCE, flush).await;
+}
+
+/// From now on, this node accepts no one-way message for it.
+pub(crate) fn refuse_sends(proxy: &Cap) {
+    proxy.keep_until_dropped(Screen(|_| Err(not_sent())));
 }
 
 struct Proxy {

@@ -2,25 +2,23 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, stream};
-use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
-};
+use grano_proto::LONGEST_LEAVE;
+use tokio::time::{sleep, timeout};
 
-use crate::{endpoint::Endpoint, handle::Command, proxy::after_earlier_messages};
+use crate::{endpoint::Endpoint, proxy::after_all_earlier_messages};
 
-/// For peers that keep answering, but do not take in what they were sent.
-const LONGEST_STEP: Duration = Duration::from_secs(30);
+/// For promises that do not settle.
+const LONGEST_FLUSH: Duration = Duration::from_secs(30);
+/// Sessions end this long before their node must, which then knows what they have not delivered.
+const FOR_COUNTING: Duration = Duration::from_secs(2);
 /// A call that leaves may have messages piped on its result, which then need another pass.
 const FLUSH_PASSES: usize = 8;
 const PARKED_RETRY: Duration = Duration::from_millis(5);
-const BARRIERS_AT_ONCE: usize = 256;
 
 impl Endpoint {
     pub async fn shutdown(&self) {
         self.flush().await;
-        self.close().await;
+        self.close(LONGEST_LEAVE).await;
     }
 
     /// Stops in step with the node, whose methods may send until its work is over. A peer that is slow to read
@@ -33,7 +31,7 @@ impl Endpoint {
             self.flush().await;
             drop(flush);
             vat.until_work_stopped().await;
-            self.close().await;
+            self.close(vat.time_to_leave().saturating_sub(FOR_COUNTING)).await;
             drop(wire);
         }
     }
@@ -50,26 +48,22 @@ impl Endpoint {
                 }
                 let sessions: Vec<Arc<_>> = self.directory.lock().sessions.values().cloned().collect();
                 for session in sessions {
-                    let (asker, proxies) = oneshot::channel();
-                    session.command(Command::ListProxies(asker));
-                    let flush = async |proxy| drop(after_earlier_messages(&proxy).await);
-                    let proxies = stream::iter(proxies.await.unwrap_or_default());
-                    proxies.for_each_concurrent(BARRIERS_AT_ONCE, flush).await;
+                    after_all_earlier_messages(session.proxies().await).await;
                 }
             }
         };
-        if timeout(LONGEST_STEP, passes).await.is_err() {
+        if timeout(LONGEST_FLUSH, passes).await.is_err() {
             tracing::warn!(
                 "messages still wait on promises that have not settled, and OCapN stops without them"
             );
         }
     }
 
-    /// Ends each session once its peer has read all that it was sent.
-    async fn close(&self) {
+    /// Ends each session once its peer has read all that it was sent. One that is cut off counts what it has left.
+    async fn close(&self, patience: Duration) {
         self.closing.cancel();
         self.sessions.close();
-        if timeout(LONGEST_STEP, self.sessions.wait()).await.is_err() {
+        if timeout(patience, self.sessions.wait()).await.is_err() {
             tracing::warn!("an OCapN peer has not read all its messages, and is cut off");
         }
         drop(std::mem::take(&mut *self.published.lock()));

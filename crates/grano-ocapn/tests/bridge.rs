@@ -179,3 +179,20 @@ async fn promises_for_data_cross_the_wire() {
     grano_ocapn::send(&resolver, vec![Value::symbol("fulfill"), Value::int(42)]).unwrap();
     grano::testing::assert_same(alice.ocapn.settle(promise).await.unwrap(), Value::int(42));
 }
+
+#[tokio::test]
+async fn a_method_that_returns_a_broken_promise_is_not_said_not_to_have_run() {
+    struct Drawer;
+    #[grano::object]
+    impl Drawer {
+        pub fn take(&self) -> grano::Ref<Doc> {
+            let (promise, resolver) = grano::Promise::<Doc>::pending();
+            resolver.resolve(Err(grano::Error::not_delivered("its node is down")));
+            promise.into_ref()
+        }
+    }
+    let (alice, carol) = tokio::join!(Party::start(), Party::start());
+    let taken = alice.ocapn.open::<Drawer>(&carol.ocapn.publish(&carol.peer.host(Drawer))).take();
+    let why = taken.await.unwrap_err().to_string();
+    assert!(why.contains("outcome unknown: its node is down"), "{why}");
+}

@@ -200,3 +200,40 @@ async fn a_stop_waits_for_an_answer_on_which_the_other_side_has_sent() {
     });
     gets_a_line(&doc).await;
 }
+
+/// Carol's node, once it has accepted three lines for Alice, who reads nothing.
+async fn three_lines_behind() -> (Party, Party, Line, Ref<Bot>, Ref<Doc>) {
+    let (alice, carol) = tokio::join!(Party::start(), Party::start());
+    let (own, doc) = (carol.peer.host(Bot::default()), alice.peer.host(Doc::default()));
+    let line = Line::to(carol.ocapn.publish(&own)).await;
+    let bot = alice.ocapn.open::<Bot>(&line.link).await.unwrap();
+    bot.keep(&doc).await.unwrap();
+    let hers = own.take().await.unwrap().unwrap();
+    line.hold_back();
+    (0..3).for_each(|_| hers.oneway().append("x".repeat(LARGE)).unwrap());
+    (alice, carol, line, bot, doc)
+}
+
+#[tokio::test]
+async fn a_stop_counts_the_sends_that_a_peer_may_have_missed() {
+    let (_alice, carol, line, ..) = three_lines_behind().await;
+    let (unfinished, ()) = tokio::join!(carol.node.shutdown(), async {
+        carol.peer.raw().vat().until_work_stopped().await;
+        line.cut();
+    });
+    let counts: Vec<_> = unfinished.iter().map(|it| (it.name.as_deref(), it.unconfirmed)).collect();
+    assert_eq!(counts, [(Some("gateway"), 3)]);
+}
+
+#[tokio::test]
+async fn a_stop_gives_a_slow_reader_all_its_time() {
+    let (_alice, carol, line, _bot, doc) = three_lines_behind().await;
+    let (unfinished, ()) = tokio::join!(carol.node.shutdown(), async {
+        for _ in 0..17 {
+            sleep(Duration::from_secs(2)).await;
+            line.let_some_back();
+        }
+        line.release();
+    });
+    assert_eq!((unfinished, doc.summary().await.unwrap().lines), (vec![], 3));
+}

@@ -7,7 +7,7 @@ use grano::{Error, Node, Ref};
 use grano_ocapn::Config;
 use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{Gate, GateSpec};
-use support::{Bot, Doc, Party, eventually};
+use support::{Bot, Doc, Party, eventually, line::Line};
 
 #[derive(grano::Trace)]
 struct Desk(Vec<Ref<Bot>>);
@@ -107,4 +107,30 @@ async fn a_session_ends_when_a_third_node_s_gate_breaks_after_its_object_was_rel
     // As a drain does.
     gate.close(Error::not_delivered("the ledger has moved"));
     eventually("Alice is told", || Ref::failure(&desk).is_some()).await;
+}
+
+#[tokio::test]
+async fn a_session_that_ends_for_one_object_first_delivers_what_others_have_sent() {
+    /// Together they are more than the sockets take.
+    const LINES: u32 = 240;
+    for is_sender_far in [false, true] {
+        let (alice, carol, dave) = tokio::join!(client(), Party::start(), Party::start());
+        let (own, gate) = (carol.peer.host(Bot::default()), Gate::new(GateSpec::default()));
+        let moving = Ref::<Bot>::from_cap(carol.peer.host(Bot::default()).as_cap().through(&gate).unwrap());
+        let line = Line::to(carol.ocapn.publish(&carol.peer.host(Desk(vec![own.clone(), moving])))).await;
+        let (desk, doc) = (alice.ocapn.open::<Desk>(&line.link), alice.peer.host(Doc::default()));
+        for bot in 0..2 {
+            desk.bot(bot).keep(&doc).await.unwrap();
+        }
+        let hers = own.take().await.unwrap().unwrap();
+        let hers = if is_sender_far { give(&carol.peer, &hers, &dave.peer).await.unwrap() } else { hers };
+        line.hold_back();
+        (0..LINES).for_each(|_| hers.oneway().append("x".repeat(100_000)).unwrap());
+
+        gate.close(Error::not_delivered("the ledger has moved"));
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        line.release();
+        eventually("Alice is told", || Ref::failure(&desk).is_some()).await;
+        assert_eq!(doc.summary().await.unwrap().lines, LINES);
+    }
 }

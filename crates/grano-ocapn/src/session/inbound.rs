@@ -18,6 +18,17 @@ use crate::{Value, payload, portable};
 /// A reply of this size takes little more than its call did.
 const SMALL_REPLY: usize = 1024;
 
+/// A method that has returned a promise has run, whatever becomes of that. Messages on its answer have not.
+fn returned(mut reply: Reply, outcome: Result<Payload>) -> (Reply, Result<Payload>) {
+    match outcome {
+        Err(why) if matches!(reply.asked, Asked::Call(_)) => {
+            reply.answer.take().into_iter().for_each(|(_, answer)| answer.resolve(value::broken(&why)));
+            (reply, Err(why.for_started()))
+        }
+        outcome => (reply, outcome),
+    }
+}
+
 impl Session {
     pub(super) fn receive(&mut self, op: Op, size: usize) -> Result<(), Violation> {
         match op {
@@ -216,7 +227,8 @@ impl Session {
         if let Some(cap) = outcome.as_ref().ok().and_then(Payload::as_cap)
             && objects.as_object(cap).is_none()
         {
-            self.waits.push(objects.clone().settle(cap.clone()).map(|outcome| (reply, outcome)).boxed());
+            self.waits
+                .push(objects.clone().settle(cap.clone()).map(|outcome| returned(reply, outcome)).boxed());
             return Ok(());
         }
         if matches!(reply.asked, Asked::Fetch | Asked::Withdrawal) && outcome.is_ok() {

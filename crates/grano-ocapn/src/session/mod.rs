@@ -9,6 +9,7 @@ mod connect;
 mod inbound;
 mod marshal;
 mod outbound;
+mod parting;
 mod party;
 mod piped_sends;
 mod pipeline;
@@ -97,6 +98,8 @@ struct Session {
     next_handoff: u64,
     their_handoffs: UsedCounts,
     pressure: Pressure,
+    /// Why it is to end, once its proxies are empty.
+    parting: Option<String>,
     /// Why it is to end, once the peer has read what it was sent.
     closing: Option<String>,
 }
@@ -122,7 +125,8 @@ impl Session {
             budget: Budget::new(&endpoint.config, endpoint.bytes_used.clone()),
             sizes: Default::default(),
             window: Semaphore::new(handle::CALL_WINDOW).into(),
-            flushing: endpoint.flushing.clone(),
+            bytes_called: Default::default(),
+            flushing: endpoint.flushing.child_token(),
             runtime: endpoint.runtime.clone(),
             commands,
         });
@@ -151,6 +155,7 @@ impl Session {
             next_handoff: 0,
             their_handoffs: UsedCounts::default(),
             pressure: Pressure::new(),
+            parting: None,
             closing: None,
         };
         if let Some(hello) = reply {
@@ -175,10 +180,15 @@ impl Session {
             self.calls.party.cut_off()
         }
         // A clean close would tell it that all its one-way messages start.
-        let gap = self.calls.party.gap().now_or_never().or(self.closing.take()).filter(|_| reason.is_none());
+        let chosen = self.closing.take().or(self.parting.take());
+        let gap = self.calls.party.gap().now_or_never().or(chosen).filter(|_| reason.is_none());
         let (why, reason) = gap.map_or((why, reason), |gap| (gap.clone(), Some(gap)));
         let why = grano::internals::redact(&why);
         tracing::info!(peer = %self.handle.locator, by_us = reason.is_some(), ?why, "an OCapN session has ended");
+        if let unconfirmed @ 1.. = self.unconfirmed_sends() {
+            tracing::warn!(peer = %self.handle.locator, unconfirmed, "an OCapN peer may have missed its last one-way messages");
+            self.endpoint.peer.note_unconfirmed(unconfirmed);
+        }
 
         // Unregister first: whoever hears of the break may dial again at once.
         self.endpoint.directory.lock().sessions.remove(&self.handle.id);
@@ -304,14 +314,6 @@ impl Session {
     /// A pong comes behind the peer's other input, so reading cannot pause meanwhile.
     fn awaits_pong(&self) -> bool {
         self.closing.is_some() || self.refusals.is_holding()
-    }
-
-    /// Ends the session in good order. A stop refuses and breaks much by itself, and ends it when its time has come.
-    fn close_for(&self, reason: String) -> Result<(), Violation> {
-        if !self.handle.flushing.is_cancelled() {
-            self.handle.command(Command::Close(reason));
-        }
-        Ok(())
     }
 
     fn encode(&self, op: Op) -> Vec<u8> {

@@ -89,6 +89,9 @@ impl Session {
 
     fn ask(&mut self, to: Target, args: Vec<Syrup>, responder: Responder, room: Room) {
         self.releases.note_sent();
+        if !responder.wants_reply() && to != Target::Export(BOOTSTRAP) {
+            self.releases.note_one_way();
+        }
         // The resolver's position is fresh, so it serves as the answer's too.
         let resolver = if responder.can_pipeline() {
             Some(self.pipeline(responder, to == Target::Export(BOOTSTRAP)))

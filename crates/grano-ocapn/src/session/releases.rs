@@ -42,6 +42,8 @@ pub(super) struct Releases {
     behind_sent: u64,
     /// The gates of the messages before the outstanding ping, and of those after it.
     unread: [HashMap<Gates, (AbortOnDropHandle<()>, Charge)>; 2],
+    /// How many of each are one-way.
+    unread_sends: [usize; 2],
     last_keep_alive: Option<Instant>,
 }
 
@@ -56,6 +58,10 @@ impl Releases {
         self.behind_sent
     }
 
+    pub fn note_one_way(&mut self) {
+        self.unread_sends[1] += 1;
+    }
+
     pub fn is_answered(&self, ping: u64) -> bool {
         self.ponged >= ping
     }
@@ -67,11 +73,17 @@ impl Session {
     /// If that is not known, it is asked.
     pub(super) fn confirm_sent(&mut self) -> bool {
         if !self.has_pings {
-            return self.handle.window.available_permits() == CALL_WINDOW && self.writer.is_empty();
+            return self.handle.window.available_permits() == CALL_WINDOW && self.writer.unwritten() == 0;
         } else if self.releases.behind_sent > self.releases.pinged && self.releases.behind_ping.is_none() {
             self.flush_releases();
         }
         self.releases.is_answered(self.releases.behind_sent)
+    }
+
+    /// How many of our one-way messages the peer is not known to have read. Without pings, writing them must do.
+    pub(super) fn unconfirmed_sends(&self) -> usize {
+        let unread = self.releases.unread_sends.iter().sum();
+        if self.has_pings { unread } else { self.writer.unwritten().min(unread) }
     }
 
     /// Has a revocation wait until the peer has read the message that was just written, or for half a lease.
@@ -110,6 +122,7 @@ impl Session {
             self.releases.behind_ping = Some(self.take_dropped());
             self.releases.pinged += 1;
             self.releases.unread.swap(0, 1);
+            self.releases.unread_sends.swap(0, 1);
             self.writer.ping(Frame::Ping);
         } else if self.pressure.is_paused() && self.releases.last_keep_alive.is_none_or(is_old) {
             // We are reading neither its pings nor its pong, and must not seem silent.
@@ -121,6 +134,7 @@ impl Session {
     pub(super) fn ponged(&mut self) {
         self.releases.ponged = self.releases.pinged;
         self.releases.unread[0].clear();
+        self.releases.unread_sends[0] = 0;
         let imports = self.releases.behind_ping.take().unwrap_or_default();
         self.release_now(&imports);
     }

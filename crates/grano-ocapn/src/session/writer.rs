@@ -40,8 +40,8 @@ impl Writer {
         Self { queue, unwritten, budget, task }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.unwritten.load(Relaxed) == 0
+    pub fn unwritten(&self) -> usize {
+        self.unwritten.load(Relaxed)
     }
 
     pub fn write(&self, message: Vec<u8>, unsent: Unsent) {

@@ -1,6 +1,6 @@
 //! What a node does after its drain: delivering what it has sent, and dropping what is left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
@@ -9,6 +9,7 @@ use std::time::Duration;
 use event_listener::Event;
 use grano_proto::LONGEST_LEAVE;
 use grano_wire::{PublicKey, Time};
+use parking_lot::Mutex;
 
 use crate::gate::tenure::Errand;
 use crate::owed::{Callbacks, Reach};
@@ -27,6 +28,8 @@ pub(crate) struct Stopping {
     /// Each [`Errand`](crate::Errand) is a copy of one of these.
     pub errands: Arc<()>,
     pub other_wires: Arc<()>,
+    /// See [`Peer::note_unconfirmed`].
+    pub unconfirmed: Mutex<BTreeMap<PublicKey, usize>>,
     pub callbacks: Arc<Callbacks>,
     /// A drain has gone on to its next step.
     pub changed: Event,
@@ -87,6 +90,11 @@ impl Vat {
     /// Completes at its cut.
     pub async fn until_work_stopped(&self) {
         until(&self.stopping.changed, || self.has_stopped_work()).await;
+    }
+
+    /// How long a node that has made its cut may go on delivering.
+    pub fn time_to_leave(&self) -> Duration {
+        self.stopping.deadline.get().map_or(LONGEST_LEAVE, |&deadline| deadline - self.now())
     }
 
     /// Makes a stop's cut, and returns when the node must have left. A long drain leaves less time for that.

@@ -23,6 +23,13 @@ impl Peer {
     pub fn note_lost(&self) {
         self.vat.note_lost(Some(self.key()));
     }
+
+    /// Counts one-way messages that it has sent on another wire, and that may not have arrived, if the node is stopping.
+    pub fn note_unconfirmed(&self, count: usize) {
+        if self.vat.stopping.began.get().is_some() {
+            *self.vat.stopping.unconfirmed.lock().entry(self.key()).or_default() += count;
+        }
+    }
 }
 
 impl Message {
@@ -64,6 +71,15 @@ impl Vat {
         if self.stopping.began.get().is_some() {
             *self.rounds.lost.lock().entry(tenant).or_default() += 1;
         }
+    }
+
+    /// Each tenant's one-way messages, on any wire, whose start had not been confirmed when the node left.
+    pub fn take_unconfirmed(&self) -> BTreeMap<PublicKey, usize> {
+        let mut counts = std::mem::take(&mut *self.stopping.unconfirmed.lock());
+        for (tenant, count) in self.links().take_unconfirmed() {
+            *counts.entry(tenant).or_default() += count;
+        }
+        counts
     }
 
     /// Each tenant's count since the stop began. `None` is the program outside any peer.

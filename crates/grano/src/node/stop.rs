@@ -84,7 +84,7 @@ impl Node {
         }
         #[cfg(feature = "ledger")]
         self.0.lock.lock().take();
-        let unconfirmed = self.raw().links().take_unconfirmed();
+        let unconfirmed = self.raw().take_unconfirmed();
         for (key, unconfirmed) in unconfirmed {
             count_of(&mut tenants, Some(key)).unconfirmed = unconfirmed;
         }
