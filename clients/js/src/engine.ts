@@ -147,7 +147,8 @@ export class Engine {
       this.#timerAt = now() + afterMs;
       this.#timer = setTimeout(() => {
         this.#timerAt = Number.POSITIVE_INFINITY;
-        this.#turn();
+        // In a hidden tab, timers that set each other fire only once a minute.
+        this.#network.afterPass(() => this.#turn());
       }, Math.ceil(afterMs));
     }
     for (const event of events) this.#handle(event);

@@ -1,11 +1,10 @@
 // The objects that a client hosts, and the calls on them.
 import type { Engine, Hosting } from './engine.js';
 import { type GranoError, Invalid } from './errors.js';
+import { checkCount, type Method } from './parameters.js';
 import { fromBody, Handle, idIn, targetOf, toBody } from './references.js';
 import type { Delivery, Id, Outcome } from './seam.js';
 import type { Ref, Reference } from './types.js';
-
-type Method = (...values: unknown[]) => unknown;
 
 /** An object's method of this name is called once nothing refers to the object. */
 export const FREED = Symbol('freed');
@@ -131,18 +130,23 @@ export class Objects implements Hosting {
   }
 
   /** The method starts here and now. One that was queued could start after a revocation. */
-  deliver(engine: Engine, [id, object, name, values, wantsReply, caller]: Delivery): void {
+  deliver(engine: Engine, [id, hosted, name, body, wantsReply, caller]: Delivery): void {
     const from = caller ? { peer: caller[0], node: caller[1] } : undefined;
     const call = new Serving(engine, id, from, wantsReply, () => this.#calls.delete(id));
     const answer = (value: unknown) => call.answer(value);
+    let hasStarted = false;
     const fail = (error: unknown) => {
-      call.fail(error);
+      if (hasStarted) call.fail(error);
+      else call.refuse(new Invalid(textOf(error)));
       // Nobody else would hear of it.
       if (!wantsReply) queueMicrotask(() => console.error('grano: a one-way message failed:', name, error));
     };
     try {
-      const method = this.#objects.get(object)?.methods.get(name) as Method;
-      const result = call.run(() => method(...listIn(fromBody(engine, values))));
+      const { object, methods } = this.#objects.get(hosted) as Hosted;
+      const [method, values] = [methods.get(name) as Method, listIn(fromBody(engine, body))];
+      checkCount(name, method, values);
+      hasStarted = true;
+      const result = call.run(() => Reflect.apply(method, object, values));
       if (result === LATER) {
         if (!call.isAnswered) this.#calls.set(id, call);
       } else if (typeof (result as PromiseLike<unknown> | undefined)?.then === 'function') {
@@ -177,8 +181,7 @@ function methodsOf(object: object): Map<string, Method> {
   const seen = new Set(['constructor']);
   for (let layer = object; layer && layer !== Object.prototype; layer = Object.getPrototypeOf(layer)) {
     for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(layer))) {
-      if (typeof value === 'function' && !name.startsWith('_') && !seen.has(name))
-        methods.set(name, value.bind(object));
+      if (typeof value === 'function' && !name.startsWith('_') && !seen.has(name)) methods.set(name, value);
       seen.add(name);
     }
   }

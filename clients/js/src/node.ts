@@ -1,5 +1,7 @@
 import { readFile } from 'node:fs/promises';
+import { uptime } from 'node:os';
 import { type Client, type CommonOptions, startClient } from './client.js';
+import { trustUptime } from './clock.js';
 import { Udp } from './udp.js';
 
 export * from './common.js';
@@ -13,6 +15,7 @@ let module: WebAssembly.Module | undefined;
 
 /** Starts a client, and waits for a relay if it has any. It keeps the process running until it is closed. */
 export async function connect(options: Options = {}): Promise<Client> {
+  trustUptime(() => uptime() * 1e3);
   module ??= await WebAssembly.compile(await readFile(new URL('./core.wasm', import.meta.url)));
   return startClient(module, options, (receive) => new Udp(receive));
 }

@@ -68,7 +68,7 @@ class Reader {
     const object: Record<string, unknown> = {};
     for (let index = 0; index < items.length; index += 2) {
       const key = items[index];
-      if (typeof key !== 'string' || key === '__proto__') return unusualMap(items);
+      if (typeof key !== 'string' || key in object) return unusualMap(items);
       object[key] = items[index + 1];
     }
     return object;
@@ -147,5 +147,7 @@ function unusualMap(items: unknown[]): object {
     { length: items.length / 2 },
     (_, at) => [items[at * 2], items[at * 2 + 1]] as const,
   );
-  return entries.every(([key]) => typeof key === 'string') ? Object.fromEntries(entries) : new Map(entries);
+  const map = new Map(entries);
+  if (map.size < entries.length) throw new RangeError('a map has keys that JavaScript takes for equal');
+  return entries.every(([key]) => typeof key === 'string') ? Object.fromEntries(entries) : map;
 }

@@ -1,4 +1,5 @@
 // What stands behind the types `Ref` and `Reply`. Their own members are symbols, so that any name can be a method's.
+import { mayBeAheadMs, untilSureMs } from './clock.js';
 import type { Engine } from './engine.js';
 import { Cancelled, Failed, Invalid, toError } from './errors.js';
 import { readValue } from './reader.js';
@@ -99,6 +100,8 @@ export class Pending extends Target {
   /** The reference to its result, until that has come. */
   #piped: Id | undefined;
   #isReleased = false;
+  /** Its success says that other nodes have stopped something, as an error may. */
+  #isFenced = false;
   #cleanUp: (() => void) | undefined;
 
   /** An error in making `fields` becomes its result. */
@@ -109,6 +112,7 @@ export class Pending extends Target {
     signal?: AbortSignal,
   ): Pending {
     const pending = new Pending(engine);
+    pending.#isFenced = name === 'Revoke' || name === 'Close';
     try {
       if (signal?.aborted) throw new Cancelled('its signal had been aborted');
       pending.#wait = engine.wait((outcome) => pending.#finish(outcome), name, fields());
@@ -148,18 +152,24 @@ export class Pending extends Target {
   // biome-ignore lint/suspicious/noThenProperty: it is there to be awaited.
   then<T, E>(onValue?: OnValue<T>, onError?: OnValue<E>): Promise<T | E> {
     this.#promise ??= new Promise((resolve, reject) => {
-      this.#settle = (ending) =>
-        this[ENGINE].pace.admit(() => ('error' in ending ? reject(ending.error) : resolve(ending.value)));
+      this.#settle = (ending) => {
+        const wake = () =>
+          this[ENGINE].pace.admit(() => ('error' in ending ? reject(ending.error) : resolve(ending.value)));
+        const delay = 'error' in ending || this.#isFenced ? untilSureMs() : 0;
+        if (delay > 0) setTimeout(wake, delay);
+        else wake();
+      };
       if (this.#ending) this.#settle(this.#ending);
     });
     return this.#promise.then(onValue, onError);
   }
 
-  catch(onError?: OnValue<unknown>): Promise<unknown> {
-    return this.then(null, onError);
+  catch(...values: [OnValue<unknown>?]): Promise<unknown> {
+    return this.then(null, handlerIn('catch', values));
   }
 
-  finally(onEnd?: () => void): Promise<unknown> {
+  finally(...values: [(() => void)?]): Promise<unknown> {
+    const onEnd = handlerIn('finally', values);
     return this.then().finally(onEnd);
   }
 
@@ -176,6 +186,15 @@ export class Pending extends Target {
   }
 }
 
+/** With anything else, its caller meant the object's method of that name, and must not think that it has run. */
+function handlerIn<T>(name: string, values: [T?]): T | undefined {
+  const [handler] = values;
+  if (values.length === 1 && (handler == null || typeof handler === 'function')) return handler;
+  throw new Invalid(
+    `a reply's ${name} takes a function: for the object's method, use call(reply, '${name}')`,
+  );
+}
+
 export function call(target: Target, method: string, values: unknown[], options?: CallOptions): Pending {
   const engine = target[ENGINE];
   const fields = (): Waits['Call'] => [
@@ -183,7 +202,7 @@ export function call(target: Target, method: string, values: unknown[], options?
     method,
     toBody(engine, values),
     options?.timeoutMs,
-    options?.startWithinMs,
+    options?.startWithinMs && options.startWithinMs - mayBeAheadMs(),
   ];
   return Pending.start(engine, 'Call', fields, options?.signal);
 }

@@ -13,6 +13,7 @@ const STALLED_MS = 3000;
 const REDIAL_MS = 1500;
 /** The socket is unused, or is dead though the browser has not noticed. Until then it may only be slow. */
 const SILENT_MS = 8000;
+const LEASE_MS = 10_000;
 
 interface Path {
   socket: WebSocket;
@@ -26,6 +27,9 @@ interface Path {
 export class WebSockets implements Network {
   /** Each URL's sockets, oldest first. */
   readonly #paths = new Map<string, Path[]>();
+  /** When each URL last brought a datagram, for a lease. */
+  readonly #heardAt = new Map<string, number>();
+  readonly #afterPass: (() => void)[] = [];
   readonly #passes = new MessageChannel();
   readonly #tidying = setInterval(() => this.#closeSilentSince(performance.now() - SILENT_MS), 1000);
 
@@ -58,7 +62,9 @@ export class WebSockets implements Network {
         opening = undefined;
       }
     }
-    opening ??= this.#open(to);
+    // A hidden tab tidies only once a minute.
+    if (opening && performance.now() - opening.heardAt > SILENT_MS) opening.socket.close();
+    opening ??= this.#makeWayFor(to[0]) ? this.#open(to) : undefined;
     if (opening) opening.early = [...opening.early, datagram].slice(-MAX_EARLY);
   }
 
@@ -71,12 +77,28 @@ export class WebSockets implements Network {
 
   afterPass(work: () => void): void {
     const { port1, port2 } = this.#passes;
+    this.#afterPass.push(work);
     port1.onmessage = () => {
       // A port that has a listener is never collected.
-      port1.onmessage = null;
-      work();
+      if (this.#afterPass.length === 1) port1.onmessage = null;
+      this.#afterPass.shift()?.();
     };
     port2.postMessage(null);
+  }
+
+  /**
+   * A browser opens one socket to a host at a time, and a proxy may serve many nodes. So one that is silent, whose
+   * handshake may hang, gives way to one that has references to lose. Returns whether `url` may dial now.
+   */
+  #makeWayFor(url: string): boolean {
+    const isLive = (it: string) => performance.now() - (this.#heardAt.get(it) ?? -Infinity) < LEASE_MS;
+    for (const [other, paths] of this.#paths) {
+      const opening = paths.find(({ socket }) => socket.readyState === WebSocket.CONNECTING);
+      if (!opening || isLive(other) === isLive(url) || new URL(other).host !== new URL(url).host) continue;
+      if (isLive(other)) return false;
+      opening.socket.close();
+    }
+    return true;
   }
 
   #open(to: Place): Path | undefined {
@@ -95,6 +117,7 @@ export class WebSockets implements Network {
     };
     socket.onmessage = ({ data }) => {
       path.heardAt = performance.now();
+      this.#heardAt.set(to[0], path.heardAt);
       if (data instanceof ArrayBuffer) this.receive(to, new Uint8Array(data));
     };
     this.#paths.set(to[0], [...(this.#paths.get(to[0]) ?? []), path]);
@@ -108,6 +131,7 @@ export class WebSockets implements Network {
       if (left.length > 0) this.#paths.set(url, left);
       else this.#paths.delete(url);
     }
+    for (const [url, at] of this.#heardAt) if (performance.now() - at > LEASE_MS) this.#heardAt.delete(url);
   }
 
   close(): void {

@@ -35,6 +35,7 @@ class Writer {
     else if (typeof value !== 'object') throw new Invalid(`a ${typeof value} cannot be sent`);
     else if (depth > MAX_DEPTH) throw new Invalid(`the value nests over ${MAX_DEPTH} deep, or holds itself`);
     else if (Array.isArray(value)) {
+      checkNoFields(value, Array);
       this.#count(0x90, 0xdc, value.length);
       for (const item of value) this.value(item, depth + 1, indexOf);
     } else if (value instanceof Uint8Array) {
@@ -49,7 +50,7 @@ class Writer {
       this.#append(Uint8Array.of(0xd6, REFERENCE, index >> 24, index >> 16, index >> 8, index));
     } else if (value instanceof Extension) this.#extension(value.type, value.bytes);
     else if (value instanceof ArrayBuffer) this.value(new Uint8Array(value), depth);
-    else if (value instanceof Set) this.value([...value], depth, indexOf);
+    else if (value instanceof Set) this.value([...checkNoFields(value, Set)], depth, indexOf);
     else {
       const entries = entriesOf(value);
       this.#count(0x80, 0xde, entries.length);
@@ -163,11 +164,21 @@ class Writer {
   }
 }
 
+/** A subclass's own fields would be lost. */
+function checkNoFields<T extends object>(value: T, base: { prototype: object }): T {
+  const isField = (key: string) => !(Array.isArray(value) && /^\d+$/.test(key));
+  if (Object.getPrototypeOf(value) !== base.prototype && Object.keys(value).some(isField))
+    throw notData(value);
+  return value;
+}
+
+function notData(value: object): Invalid {
+  return new Invalid(`a ${value.constructor.name} cannot be sent: send plain data, or host it`);
+}
+
 function entriesOf(value: object): [unknown, unknown][] {
-  if (value instanceof Map) return [...value];
+  if (value instanceof Map) return [...checkNoFields(value, Map)];
   const prototype = Object.getPrototypeOf(value);
-  if (prototype !== null && Object.getPrototypeOf(prototype) !== null) {
-    throw new Invalid(`a ${value.constructor.name} cannot be sent: send plain data, or host it`);
-  }
+  if (prototype !== null && Object.getPrototypeOf(prototype) !== null) throw notData(value);
   return Object.entries(value).filter(([, item]) => item !== undefined);
 }

@@ -4,7 +4,7 @@ import { once } from 'node:events';
 import { existsSync, readFileSync } from 'node:fs';
 import http from 'node:http';
 import https from 'node:https';
-import { type AddressInfo, connect } from 'node:net';
+import { type AddressInfo, connect, type Socket } from 'node:net';
 import { type Duplex, pipeline } from 'node:stream';
 import { test } from 'node:test';
 import type { Browser, Page } from 'playwright-core';
@@ -20,6 +20,7 @@ declare const scenario: typeof Scenario;
 declare const runLoop: typeof Loops.runLoop;
 declare function killCarol(): Promise<void>;
 declare function killRelay(): Promise<void>;
+declare function drop(): Promise<void>;
 declare function stall(): Promise<void>;
 
 const PAGE = `<script type="importmap">{"imports": {"grano": "/node_modules/grano/dist/browser.js"}}</script>
@@ -35,7 +36,7 @@ function serveFile(request: http.IncomingMessage, response: http.ServerResponse)
 }
 
 /** Serves the page over HTTPS, and passes `wss://HOST/PORT` on to the node at that port. */
-function reverseProxy(site: Site, onlyPort?: number): http.Server {
+function reverseProxy(site: Site, onlyPort?: number, others: 'fail' | 'hang' = 'fail'): http.Server {
   const request = 'req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -keyout -';
   const pem = execFileSync('openssl', request.split(' '), { stdio: 'pipe' });
   const server = https.createServer({ key: pem, cert: pem }, (request, response) => {
@@ -43,7 +44,7 @@ function reverseProxy(site: Site, onlyPort?: number): http.Server {
     serveFile(request, response.setHeader('content-security-policy', 'connect-src https: wss:'));
   });
   server.on('upgrade', ({ url = '', headers }, outside) => {
-    if (onlyPort && url !== `/${onlyPort}`) return void outside.destroy();
+    if (onlyPort && url !== `/${onlyPort}`) return void (others === 'fail' ? outside.destroy() : outside.on('error', () => {}).on('end', outside.destroy).resume());
     const inside = connect(Number(url.slice(1)), site.host);
     const lines = Object.entries(headers).map(([name, value]) => `${name}: ${value}\r\n`);
     inside.write(`GET ${url} HTTP/1.1\r\n${lines.join('')}\r\n`);
@@ -57,6 +58,17 @@ async function visit(browser: Browser, scheme: string, server: http.Server): Pro
   const { address, port } = server.address() as AddressInfo;
   const page = await browser.newPage({ ignoreHTTPSErrors: true });
   await page.goto(`${scheme}://${address}:${port}/`);
+  return page;
+}
+
+/** Gives the page `drop`, which closes the sockets that the proxy has answered. */
+async function visitDroppable(browser: Browser, proxy: http.Server): Promise<Page> {
+  const sockets = new Set<Socket>();
+  proxy.on('upgrade', ({ socket }) => sockets.add(socket));
+  const page = await visit(browser, 'https', proxy);
+  await page.exposeFunction('drop', () => {
+    for (const socket of sockets) if (socket.bytesWritten > 0) socket.destroy();
+  });
   return page;
 }
 
@@ -76,6 +88,14 @@ test('in Chromium', { concurrency: true }, async (all) => {
         await each.test(name, () =>
           page.evaluate(([name, site]) => runLoop(name, site), [name, site] as const),
         );
+    }),
+
+    all.test('after a step of the wall clock, no call starts late and no break is told early', async () => {
+      await using site = await startCluster();
+      const page = await plainPage();
+      await page.exposeFunction('stall', () => process.kill(site.carolsPid, 'SIGSTOP'));
+      await page.evaluate((site) => scenario.outlastClockStep(site), site as Site);
+      await page.evaluate((site) => scenario.awaitFenceAfterClockStep(site, stall), site as Site);
     }),
 
     all.test('it follows a takeover', async () => {
@@ -120,6 +140,18 @@ test('in Chromium', { concurrency: true }, async (all) => {
         for (const socket of sockets) socket.unpipe().cork();
       });
       await page.evaluate((site) => scenario.outlastStall(site, stall), site as Site);
+    }),
+
+    all.test('a hidden tab replaces a socket that has closed', async () => {
+      await using site = await startCluster();
+      const page = await visitDroppable(browser, reverseProxy(site));
+      await page.evaluate((site) => scenario.redialWhileHidden(site, drop), site as Site);
+    }),
+
+    all.test('hung nodes do not keep a page from a healthy one behind their proxy', async () => {
+      await using site = await startClusterWithRelays();
+      const page = await visitDroppable(browser, reverseProxy(site, site.firstRelaysPort, 'hang'));
+      await page.evaluate((site) => scenario.redialPastHungNodes(site, drop), site as RelayedSite);
     }),
 
     all.test('so is one that goes on bringing data', async () => {

@@ -163,6 +163,59 @@ export const checks: Record<string, (me: Client, site: Site) => Promise<void>> =
     await fails(desk.take('nothing').read(), grano.Failed, 'the drawer is empty');
   },
 
+  async 'a reply keeps its result though it was taken for a reference'(me, site) {
+    for (const desk of [me.open<Desk>(site.carol), me.host({ echo: (value: unknown) => value })]) {
+      for (const value of [null, 7]) {
+        const found = desk.echo(value);
+        await fails(grano.call(found as never, 'read'), grano.GranoError as never, 'not a reference');
+        same(await found, value);
+      }
+    }
+  },
+
+  async 'a hosted method takes no extra argument but null'(me) {
+    const older = me.host({
+      plain: (path: string) => path,
+      defaults(path = ['),', `(`][0], /* , */ _depth = Math.max(1, 2)) {
+        return path;
+      },
+      rest: (...all: unknown[]) => all.length,
+    });
+    same(await grano.call(older, 'plain', 'a', null), 'a');
+    await fails(grano.call(older, 'plain', 'a', true), grano.Invalid, 'it takes 1, not 2');
+    same(await grano.call(older, 'defaults', 'a', 1, null), 'a');
+    await fails(grano.call(older, 'defaults', 'a', 1, false), grano.Invalid, 'it takes 2, not 3');
+    same(await grano.call(older, 'rest', 'a', true), 2);
+  },
+
+  async 'nothing is dropped in silence'(me, site) {
+    const desk = me.open<Desk>(site.carol);
+    for (const Base of [Array, Map, Set] as (new () => object)[]) {
+      await desk.echo(new (class extends Base {})());
+      await fails(
+        desk.echo(
+          new (class extends Base {
+            unit = 'kg';
+          })(),
+        ),
+        grano.Invalid,
+        'cannot be sent',
+      );
+    }
+    await fails(
+      desk.echo(
+        new Map<unknown, string>([
+          [1, 'number'],
+          [1n, 'bigint'],
+        ]),
+      ),
+      grano.Failed,
+      'for equal',
+    );
+    await fails((async () => desk.catch('trout' as never))(), grano.Invalid, 'use call');
+    await fails((async () => desk.finally())(), grano.Invalid, 'use call');
+  },
+
   async 'it gives a reference, behind its earlier messages'(me, site) {
     using log = await me.open<Desk>(site.carol).new_log();
     for (const line of upTo(200)) grano.oneway(log).append(line);
@@ -345,6 +398,66 @@ export async function useEachDesk(site: RelayedSite): Promise<void> {
   await using me = await grano.connect({ relays: [site.firstRelay] });
   const large = Uint8Array.from(upTo(300_000));
   for (const desk of [site.alice, site.bob, site.carol]) same(await me.open<Desk>(desk).echo(large), large);
+}
+
+/** The wall clock steps ahead, which must not give a call more time to start. No other client may be running. */
+export async function outlastClockStep(site: Site): Promise<void> {
+  await using me = await grano.connect();
+  const log = await me.open<Desk>(site.carol).new_log();
+  const stalled = log.stall();
+  await log.read();
+  const wall = Date.now;
+  Date.now = () => wall() + 3000;
+  const late = grano.withOptions(log, { startWithinMs: 200 }).append(1);
+  await new Promise((resolve) => setTimeout(resolve, 1000));
+  grano.cancel(stalled);
+  await fails(late, grano.Cancelled);
+  same(await log.read(), []);
+}
+
+/** After `cut`, the host hears nothing more, and may go on starting this client's calls for most of a lease. */
+export async function awaitFenceAfterClockStep(site: Site, cut: () => unknown): Promise<void> {
+  await using me = await grano.connect();
+  const desk = await me.open<Desk>(site.carol);
+  await cut();
+  const [wall, start] = [Date.now, performance.now()];
+  Date.now = () => wall() + 60_000;
+  await grano.broken(desk);
+  const waited = performance.now() - start;
+  if (waited < 5000) throw new Error(`the break was told after ${waited} ms`);
+}
+
+/** Timers that set each other are put off, as in a tab that has long been hidden. `drop` closes the sockets. */
+export async function redialWhileHidden(site: Site, drop: () => unknown): Promise<void> {
+  const prompt = globalThis.setTimeout;
+  let depth = 0;
+  globalThis.setTimeout = ((work: () => void, ms: number) => {
+    const level = depth + 1;
+    const nested = () => {
+      depth = level;
+      work();
+      depth = 0;
+    };
+    return prompt(nested, level > 1 ? 60_000 : ms);
+  }) as never;
+  await using me = await grano.connect();
+  const desk = await me.open<Desk>(site.carol);
+  await new Promise((resolve) => prompt(resolve, 1000));
+  await drop();
+  await new Promise((resolve) => prompt(resolve, 11_000));
+  same(await desk.echo(1), 1);
+}
+
+/** Only the first relay's handshakes end. `drop` closes its socket. */
+export async function redialPastHungNodes(site: RelayedSite, drop: () => unknown): Promise<void> {
+  await using me = await grano.connect();
+  const healthy = await me.open(site.firstRelay);
+  using _carol = me.keepOpen(site.carol);
+  using _alice = me.keepOpen(site.alice);
+  using _bob = me.keepOpen(site.bob);
+  await new Promise((resolve) => setTimeout(resolve, 300));
+  await drop();
+  await grano.withOptions(healthy, { timeoutMs: 7000 }).$describe();
 }
 
 /** After `stall`, the sockets that are open carry nothing more. */

@@ -4,7 +4,7 @@ from typing import Any, Generic, Self, TypeVar, cast, overload
 
 from ._hosting import Objects
 from ._maker import Maker
-from ._references import AnyRef, Handle, Ref, ask, start_wait
+from ._references import AnyRef, Handle, Ref, Reply, ask, start_wait
 from ._streams import Stream
 
 R = TypeVar("R", bound=Ref)
@@ -74,12 +74,14 @@ class Client:
         It raises `OutcomeUnknown` if a one-way message may not have started, and waits up to 45 s for a
         reference that one needs. Unlike `flush`, it does not report what a break or a revocation has lost.
         """
-        self._closing = self._closing or asyncio.create_task(self._close())
+        if self._closing is None:
+            # Before the next turn, or a break which that finds would count as an earlier one.
+            self._closing = asyncio.create_task(self._stop_after(start_wait(self._engine, "Close", list)))
         await asyncio.shield(self._closing)
 
-    async def _close(self) -> None:
+    async def _stop_after(self, closed: Reply[None]) -> None:
         try:
-            await start_wait(self._engine, "Close", list)
+            await closed
         finally:
             self._objects.stop()
 

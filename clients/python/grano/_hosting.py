@@ -6,7 +6,7 @@ import inspect
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from functools import cached_property, partialmethod
+from functools import cached_property
 from typing import TypeVar, cast
 
 import msgpack
@@ -14,6 +14,7 @@ import msgpack
 from ._eager import start_now
 from ._engine import Body, Engine
 from ._errors import Error, Invalid
+from ._methods import Method, methods_of
 from ._references import Handle, Pending, Ref, from_body, id_in, to_body
 
 R = TypeVar("R", bound=Ref)
@@ -36,6 +37,7 @@ class _Call:
     method: str
     wants_reply: bool
     caller: Caller | None
+    has_started: bool = False
     is_answered: bool = False
 
     @cached_property
@@ -47,7 +49,7 @@ class _Call:
         self._end({"Ok": to_body(self.engine, value if self.wants_reply else None)})
 
     def fail(self, error: BaseException) -> None:
-        self._end({"Err": ("Failed", text_of(error))})
+        self._end({"Err": ("Failed" if self.has_started else "Invalid", text_of(error))})
         # Nobody else would hear of a one-way message's failure.
         level = logging.DEBUG if self.wants_reply else logging.ERROR
         _log.log(level, "the method %s failed", self.method, exc_info=error)
@@ -82,12 +84,6 @@ def text_of(error: BaseException) -> str:
         return type(error).__name__
 
 
-def _is_method(member: object) -> bool:
-    """A decorator such as `functools.cache` makes one that is no function. A property is none."""
-    is_decorated = callable(member) and inspect.ismethoddescriptor(member) and hasattr(member, "__wrapped__")
-    return inspect.isfunction(member) or isinstance(member, classmethod | partialmethod) or is_decorated
-
-
 def _raise(error: BaseException) -> None:
     raise error
 
@@ -98,16 +94,12 @@ _serving: contextvars.ContextVar[_Call | None] = contextvars.ContextVar("grano c
 class Objects:
     def __init__(self, public_only: bool, relays: Sequence[str]) -> None:
         self.engine = Engine(self, public_only, relays)
-        self._objects: dict[int, dict[str, Callable[..., object]]] = {}
+        self._objects: dict[int, dict[str, Method]] = {}
         self._on_free: dict[int, Callable[[], None]] = {}
         self._late: dict[int, tuple[_Call, asyncio.Task[None]]] = {}
 
     def host(self, hosted: object, on_free: Callable[[], None] | None = None) -> Handle:
-        methods = {
-            name: getattr(hosted, name)
-            for name, member in inspect.getmembers_static(hosted)
-            if name[:1] != "_" and _is_method(member)
-        }
+        methods = methods_of(hosted)
         new = self.engine.make("Host", type(hosted).__name__, list(methods))
         self._objects[new] = methods
         if on_free is not None:
@@ -121,7 +113,9 @@ class Objects:
         context = contextvars.copy_context()
         context.run(_serving.set, call)
         try:
-            result = context.run(self._objects[hosted][method], *from_body(self.engine, body))
+            start = self._objects[hosted][method].bind(from_body(self.engine, body))
+            call.has_started = True
+            result = context.run(start)
             if inspect.isawaitable(result) and not isinstance(result, Handle):
                 task = start_now(call.answer_later(result), context)
                 self._late[number] = call, task

@@ -49,6 +49,16 @@ class _View(Ref):
         return self._send(method, values)
 
 
+class _WithOptions(_View):
+    __slots__ = ()
+
+
+def _bare(reference: Ref) -> Ref:
+    if isinstance(reference, _WithOptions):
+        raise Invalid("options apply only to calls: give the reference itself, and use asyncio.timeout")
+    return reference
+
+
 def release(reference: Ref) -> None:
     """Lets go of a reference now, as `with` does."""
     reference._release()
@@ -66,7 +76,9 @@ def with_options(reference: R, *, timeout: float | None = None, start_within: fl
     It never starts later than `start_within`, and a late one fails with `Cancelled`.
     """
     times = [None if seconds is None else seconds * 1e3 for seconds in (timeout, start_within)]
-    return cast(R, _View(reference, lambda method, values: start_call(reference, method, values, *times)))
+    return cast(
+        R, _WithOptions(reference, lambda method, values: start_call(reference, method, values, *times))
+    )
 
 
 def oneway(reference: Ref) -> Any:
@@ -101,12 +113,12 @@ def broken(reference: Ref) -> Coroutine[Any, Any, Error]:
 
 def ready(reference: Ref) -> Reply[None]:
     """Waits until there is room for a message."""
-    return ask("Ready", reference)
+    return ask("Ready", _bare(reference))
 
 
 def flush(reference: Ref) -> Reply[None]:
     """Confirms that every message which was sent on the reference before has started."""
-    return ask("Flush", reference)
+    return ask("Flush", _bare(reference))
 
 
 async def identity(reference: Ref) -> Identity:

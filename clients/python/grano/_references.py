@@ -196,7 +196,7 @@ def start_call(
             "Call",
             target._get_id(),
             method,
-            to_body(engine, values),
+            to_body(engine, list(values)),
             timeout_ms,
             start_within_ms,
         )
@@ -238,17 +238,26 @@ def to_body(engine: Engine, value: object) -> Body:
             ids.append(id_in(engine, item))
             return msgpack.ExtType(_REFERENCE, (len(ids) - 1).to_bytes(4))
         if isinstance(item, int):
+            if -(1 << 63) <= item < 1 << 64:
+                return int.__int__(item)
             return msgpack.ExtType(
                 _BIG_INTEGER, item.to_bytes(max(item, ~item).bit_length() // 8 + 1, signed=True)
             )
-        if isinstance(item, set | frozenset):
-            return list(item)
+        if isinstance(item, str):
+            return str.__str__(item)
+        if isinstance(item, float):
+            return float(item)
+        if isinstance(item, bytes | bytearray):
+            return memoryview(item)
+        # A subclass's own fields would be lost.
+        if isinstance(item, list | tuple | set | frozenset | dict) and not getattr(item, "__dict__", None):
+            return dict(item.items()) if isinstance(item, dict) else list(item)
         if dataclasses.is_dataclass(item) and not isinstance(item, type):
             return {field.name: getattr(item, field.name) for field in dataclasses.fields(item)}
         raise Invalid(f"a {type(item).__name__} cannot be sent: send plain data, or host it")
 
     try:
-        return msgpack.packb(value, default=plain), ids
+        return msgpack.packb(value, default=plain, strict_types=True), ids
     except ValueError as error:
         raise Invalid(f"the value cannot be sent: {error}") from error
 
@@ -284,7 +293,10 @@ def _check_some(inner: bytes) -> None:
 
 
 def _to_dict(pairs: list[tuple[object, object]]) -> dict[object, object]:
-    return {_to_key(key): value for key, value in pairs}
+    entries = {_to_key(key): value for key, value in pairs}
+    if len(entries) < len(pairs):
+        raise ValueError("a map has keys that Python takes for equal")
+    return entries
 
 
 def _to_key(key: object) -> object:

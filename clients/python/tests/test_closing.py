@@ -1,4 +1,5 @@
 import asyncio
+import time
 import weakref
 
 import pytest
@@ -37,3 +38,24 @@ async def test_a_promise_that_had_messages_does_not_keep_its_object(me: grano.Cl
 
     grano.oneway(me.host(Maker()).make()).ring()
     await freed.wait()
+
+
+async def test_a_close_fails_if_the_script_has_blocked_past_its_lease(site: Site) -> None:
+    sender = await grano.connect()
+    desk = await sender.open(site["carol"], Desk)
+    time.sleep(12)
+    grano.oneway(desk).echo(0)
+    with pytest.raises(grano.OutcomeUnknown, match="may not have started"):
+        await sender.close()
+
+
+async def test_a_cancelled_wait_drops_no_message_on_its_result(me: grano.Client, site: Site) -> None:
+    desk = me.open(site["carol"], Desk)
+    await desk.put("cancelled", log := await desk.new_log())
+    async with grano.connect() as sender:
+        promised = sender.keep_open(site["carol"], Desk).get()
+        grano.oneway(promised.take("cancelled")).append(1)
+        grano.cancel(promised)
+        with pytest.raises(grano.Cancelled):
+            await promised
+    assert await log.read() == [1]

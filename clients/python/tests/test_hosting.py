@@ -159,3 +159,28 @@ async def test_with_and_the_collector_both_release(me: grano.Client, site: Site)
         assert await freed.get() == "collected"
         assert await kept.read() == [7]
     assert await freed.get() == "with"
+
+
+async def test_a_function_that_an_instance_holds_cannot_be_called(me: grano.Client) -> None:
+    class Door:
+        def __init__(self) -> None:
+            self.on_open = lambda: "a secret"
+
+    with pytest.raises(grano.Invalid):
+        await me.host(Door()).on_open()
+
+
+async def test_a_method_takes_no_extra_argument_but_none(me: grano.Client) -> None:
+    class Older:
+        def remove(self, path: str, depth: int = 0) -> str:
+            return path
+
+        def count(self, *values: object) -> int:
+            return len(values)
+
+    older = me.host(Older())
+    assert await older.remove("a") == await older.remove("a", 1, None) == "a"
+    assert await older.count(1, None) == 2
+    for values in [(), ("a", 1, False)]:
+        with pytest.raises(grano.Invalid, match="arguments"):
+            await older.remove(*values)

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use grano_vat::turn::{self, Options, Scope};
 use grano_vat::{Cap, Error, ErrorKind, Payload, Peer, Result, Time};
@@ -70,7 +71,7 @@ impl Calls {
     fn send(self: &Arc<Self>, Unsent { wait, target, message, options, end, scope }: Unsent, is_piped: bool) {
         let send = || {
             turn::with_options(options, || match is_piped {
-                true => Either::Left(target.call_for_cap(message)),
+                true => Either::Left(target.call_for_any(message)),
                 false => Either::Right(target.call(message)),
             })
         };
@@ -82,14 +83,17 @@ impl Calls {
                 controls.iter().for_each(|control| control.give_up());
             })
         });
-        let promise = if let Either::Left(promise) = &result { Some(promise.clone()) } else { None };
-        let row = Wait { controls: Some(controls), tasks: Vec::from_iter(timer), promise, resolver: None };
+        let promise = if let Either::Left((promise, _)) = &result { Some(promise.clone()) } else { None };
+        let row = Wait { controls: Some(controls), tasks: Vec::from_iter(timer), promise, ..Wait::default() };
         self.tables.put(wait, Row::Waiting(row));
         let this = self.clone();
         match result {
-            Either::Left(promise) => {
-                self.finish_with(wait, async move { this.returned(promise.result().await?, end).await });
-            }
+            Either::Left((promise, data)) => self.finish_with(wait, async move {
+                match promise.result().await {
+                    Ok(cap) => this.returned(cap, end).await,
+                    Err(error) => data.now_or_never().and_then(Result::ok).ok_or(error),
+                }
+            }),
             Either::Right(reply) => {
                 reply.on_reply(move |result| match result.as_ref().ok().and_then(Payload::as_cap).cloned() {
                     Some(cap) => this.clone().finish_with(wait, async move { this.returned(cap, end).await }),
@@ -140,7 +144,7 @@ impl Calls {
     pub fn cancel(&self, wait: Id) {
         match self.tables.with_wait(wait, |wait| wait.controls.clone()).flatten() {
             Some(controls) => controls.iter().for_each(|control| control.cancel()),
-            None => self.tables.finish(wait, Err(Error::new(ErrorKind::Cancelled, "the wait was cancelled"))),
+            None => self.tables.give_up(wait),
         }
     }
 }

@@ -35,6 +35,8 @@ pub struct Wait {
     /// What stands for its result, and what settles that unless the vat does.
     pub promise: Option<Cap>,
     pub resolver: Option<Resolver>,
+    /// The binding has heard of its end, and it goes on only for that promise.
+    pub is_given_up: bool,
 }
 
 /// A call whose method has returned without an answer.
@@ -135,7 +137,21 @@ impl Tables {
             }
             None => result,
         };
-        self.tell(Event::Done { wait, outcome: self.outcome(result) });
+        if !ended.is_given_up {
+            self.tell(Event::Done { wait, outcome: self.outcome(result) });
+        }
+    }
+
+    /// Fails a wait that is no call. Messages that have been accepted for its result still get there.
+    pub fn give_up(&self, id: Id) {
+        let cancelled = Err(Error::new(ErrorKind::Cancelled, "the wait was cancelled"));
+        let was_given_up =
+            |wait: &mut Wait| wait.resolver.is_some().then(|| std::mem::replace(&mut wait.is_given_up, true));
+        match self.with_wait(id, was_given_up).flatten() {
+            None => self.finish(id, cancelled),
+            Some(false) => self.tell(Event::Done { wait: id, outcome: self.outcome(cancelled) }),
+            Some(true) => {}
+        }
     }
 
     pub fn tell(&self, event: Event) {

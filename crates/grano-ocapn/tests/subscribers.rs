@@ -134,3 +134,27 @@ async fn a_session_that_ends_for_one_object_first_delivers_what_others_have_sent
         assert_eq!(doc.summary().await.unwrap().lines, LINES);
     }
 }
+
+#[tokio::test]
+async fn it_also_starts_what_the_peer_has_sent_to_other_objects() {
+    let (alice, carol) = tokio::join!(client(), Party::start());
+    let (doc, gate) = (carol.peer.host(Doc::default()), Gate::new(GateSpec::default()));
+    let moving = Ref::<Bot>::from_cap(carol.peer.host(Bot::default()).as_cap().through(&gate).unwrap());
+    let link = carol.ocapn.publish(&carol.peer.host(Desk(vec![moving])));
+    let desk = alice.ocapn.open::<Desk>(&link);
+    let (bot, hers) = (desk.bot(0).await.unwrap(), alice.ocapn.open::<Doc>(&carol.ocapn.publish(&doc)).await.unwrap());
+    bot.oneway().take().unwrap();
+    bot.take().await.unwrap();
+    let busy = doc.as_cap().pause();
+    (0..20).for_each(|_| hers.oneway().append("x").unwrap());
+    // Until the node has read them.
+    for _ in 0..50 {
+        desk.ping().await.unwrap();
+    }
+
+    gate.close(Error::not_delivered("the ledger has moved"));
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    drop(busy);
+    eventually("Alice is told", || Ref::failure(&desk).is_some()).await;
+    assert_eq!(doc.summary().await.unwrap().lines, 20);
+}

@@ -98,7 +98,7 @@ struct Session {
     next_handoff: u64,
     their_handoffs: UsedCounts,
     pressure: Pressure,
-    /// Why it is to end, once its proxies are empty.
+    /// Why it is to end, once the accepted messages have gone.
     parting: Option<String>,
     /// Why it is to end, once the peer has read what it was sent.
     closing: Option<String>,

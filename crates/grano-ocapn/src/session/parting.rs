@@ -1,10 +1,11 @@
-//! The end of a session that grano chooses, while the connection works. What has been accepted for the peer goes first.
+//! The end of a session that grano chooses, while the connection works. Accepted messages go first, both ways.
 
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
+use futures_util::FutureExt;
 use tokio::time::{sleep, timeout};
 
-use super::{Session, Violation};
+use super::{Party, Session, Violation};
 use crate::{
     handle::{CALL_WINDOW, Command, Handle},
     proxy::{after_all_earlier_messages, refuse_sends},
@@ -20,12 +21,12 @@ impl Session {
     pub(super) fn close_for(&mut self, reason: String) -> Result<(), Violation> {
         if self.parting.is_none() && !self.endpoint.flushing.is_cancelled() {
             self.parting = Some(reason.clone());
-            let handle = self.handle.clone();
-            if self.proxies.is_empty() {
+            let (handle, party) = (self.handle.clone(), self.calls.party.clone());
+            if self.proxies.is_empty() && !has_sends_to_start(&party) {
                 handle.command(Command::Close(reason));
             } else {
                 self.endpoint.spawn(async move {
-                    empty_proxies(&handle).await;
+                    finish_sends(&handle, &party).await;
                     handle.command(Command::Close(reason));
                 });
             }
@@ -34,13 +35,19 @@ impl Session {
     }
 }
 
-async fn empty_proxies(session: &Arc<Handle>) {
+/// None starts behind a gap.
+fn has_sends_to_start(party: &Arc<Party>) -> bool {
+    party.has_waiting_sends() && party.gap().now_or_never().is_none()
+}
+
+async fn finish_sends(session: &Handle, party: &Arc<Party>) {
     let backlogs = async {
         loop {
             let before = session.bytes_called.load(Relaxed);
             sleep(REFILL).await;
             after_all_earlier_messages(session.proxies().await).await;
-            if session.bytes_called.load(Relaxed).wrapping_sub(before) < CALL_WINDOW / 16 {
+            let is_trickle = session.bytes_called.load(Relaxed).wrapping_sub(before) < CALL_WINDOW / 16;
+            if is_trickle && !has_sends_to_start(party) {
                 break;
             }
         }

@@ -90,6 +90,8 @@ pub(crate) struct RarelyPending {
     pub held: Vec<Weak<Payload>>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
+    /// See [`Cap::call_for_any`].
+    pub on_data: Option<super::Responder>,
 }
 
 /// Waiting bytes on a peer's account, until this is dropped.

@@ -146,7 +146,13 @@ impl Desk {
 
 impl FirstCall {
     /// Fails with the answer to the running call, if its method must not run.
-    pub fn check(key: &CallKey, message: Hash, wants_reply: bool) -> Result<Self, Result<Payload>> {
+    ///
+    /// Receipts from before version 0.5.0 have the hash of the message `as_sent`.
+    pub fn check(
+        key: &CallKey,
+        [message, as_sent]: [Hash; 2],
+        wants_reply: bool,
+    ) -> Result<Self, Result<Payload>> {
         if key.as_str().is_empty() {
             return Err(Err(invalid("this call's key is empty")));
         }
@@ -154,7 +160,7 @@ impl FirstCall {
             let call = Topic::Call(&desk.outbox.name, key.as_str()).hash();
             Err(match desk.note(&call).map_err(Err)? {
                 None => return desk.admit(key, call, message, wants_reply).map_err(Err),
-                Some(Note::Receipt { message: first, result }) if first == message => {
+                Some(Note::Receipt { message: first, result }) if first == message || first == as_sent => {
                     result.map(|it| Payload::of_bytes(it.into())).map_err(Error::failed)
                 }
                 Some(Note::Receipt { .. }) => {

@@ -3,18 +3,41 @@
 use grano_vat::{Error, ErrorKind, Payload};
 
 use super::keyed::{FirstCall, hash};
+use crate::data::Head;
 use crate::glue::{Answer, ByteString, Request, failed};
 use crate::{CallKey, Data, Result, data};
 
 /// Tells a repeat from another call with the same key. A call that brings a reference has none.
-pub struct Print(Option<[u8; 24]>);
+pub struct Print(Option<[[u8; 24]; 2]>);
 
 pub struct FirstAnswer(Answer, FirstCall);
 
 impl Request {
     pub fn print(&self) -> Print {
-        Print(self.payload.caps.is_empty().then(|| hash(&self.payload.bytes)))
+        let Payload { bytes, caps } = &self.payload;
+        Print(caps.is_empty().then(|| [hash(&shortest(bytes)), hash(bytes)]))
     }
+}
+
+/// One spelling for what each language writes in its own way. JavaScript cannot tell 2.0 from 2.
+fn shortest(mut message: &[u8]) -> Vec<u8> {
+    let number = |float: f64| match float as i64 {
+        whole if whole.unsigned_abs() < 1 << 53 && (whole as f64).to_bits() == float.to_bits() => {
+            Head::Signed(whole)
+        }
+        _ => Head::F64(float),
+    };
+    let mut out = Vec::with_capacity(message.len());
+    while !message.is_empty()
+        && let Ok(head) = Head::read(&mut message)
+    {
+        match head {
+            Head::F32(float) => number(float.into()).write(&mut out),
+            Head::F64(float) => number(float).write(&mut out),
+            other => other.write(&mut out),
+        }
+    }
+    out
 }
 
 impl Answer {
