@@ -31,6 +31,13 @@ test('in Node', { concurrency: true }, async (all) => {
       await fails(connect({ relays: site.plan as never }), Invalid, 'an array');
     }),
 
+    all.test("a keyed call's repeat may come from another language", async () => {
+      await using me = await connect();
+      await exec(GRANO, ['call', site.carol, 'pay', 'café', '300.0']);
+      assert.equal(await me.open(site.carol).pay('café', 300), 300);
+      await fails(me.open(site.carol).pay('café', 301), Invalid, 'other arguments');
+    }),
+
     all.test('it can keep to public addresses', async () => {
       await using me = await connect({ publicOnly: true });
       await fails(me.open(site.carol), NotDelivered, 'dial policy');

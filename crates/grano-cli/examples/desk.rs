@@ -1,8 +1,10 @@
 //! The `grano` command with one more kind of object, against which the packages in `clients/` are tested.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use grano::{Any, Bytes, Data, Error, ErrorKind, Identity, Ref, Reply, Result, Stream, This, Unsaved, Value};
+use grano::{Any, Bytes, CallKey, Data, Error, ErrorKind, Identity, Ref, Reply, Result, Stream, This, Unsaved, Value};
+use tokio::sync::mpsc;
 
 #[derive(Default, Data)]
 struct Desk {
@@ -47,6 +49,27 @@ impl Desk {
             whole.extend(chunk);
         }
         Ok(whole.into())
+    }
+
+    /// Its stream has 1 and 2, and then does as `then` says.
+    pub fn source(&self, then: String) -> (Stream<Value>, Ref<Feed>) {
+        let (sender, receiver) = mpsc::channel(8);
+        let rest = match &*then {
+            "ends" => vec![Ok(None)],
+            "fails" => vec![Err(Error::failed("a bad sector"))],
+            "is unsendable" => vec![Ok(Some(Value::Some(Value::Int(3).into()))), item(4), Ok(None)],
+            _ => Vec::new(),
+        };
+        [item(1), item(2)].into_iter().chain(rest).for_each(|it| drop(sender.try_send(it)));
+        (receiver.into(), Ref::new(Feed(Some(sender).filter(|_| then != "dies"))))
+    }
+
+    pub fn reader(&self, stream: Stream<u32>) -> Ref<Reader> {
+        Ref::new(Reader(stream))
+    }
+
+    pub fn pay(&mut self, #[once] key: CallKey, amount: f64) -> f64 {
+        amount
     }
 
     pub fn put(&mut self, name: String, item: Ref<Any>) {
@@ -96,6 +119,49 @@ impl Log {
     pub async fn stall(&self) -> String {
         grano::caller_gone().await;
         "gone".into()
+    }
+}
+
+fn item(number: i128) -> Result<Option<Value>> {
+    Ok(Some(Value::Int(number)))
+}
+
+#[derive(grano::Trace)]
+struct Feed(#[trace(skip)] Option<mpsc::Sender<Result<Option<Value>>>>);
+
+#[grano::object]
+impl Feed {
+    /// Gives 3, and the end.
+    pub fn resume(&self) {
+        for next in [item(3), Ok(None)] {
+            self.0.iter().for_each(|sender| drop(sender.try_send(next.clone())));
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.as_ref().is_none_or(mpsc::Sender::is_closed)
+    }
+}
+
+#[derive(grano::Trace)]
+struct Reader(#[trace(skip)] Stream<u32>);
+
+#[grano::object]
+impl Reader {
+    pub async fn read(&mut self) -> String {
+        match self.0.next().await {
+            Ok(Some(item)) => item.to_string(),
+            Ok(None) => "end".into(),
+            Err(error) => format!("{:?}: {}", error.kind(), error.message()),
+        }
+    }
+
+    pub async fn give_up(&mut self) {
+        let _ = tokio::time::timeout(Duration::from_millis(300), self.0.next()).await;
+    }
+
+    pub fn close(&mut self) {
+        self.0 = Stream::iter([]);
     }
 }
 

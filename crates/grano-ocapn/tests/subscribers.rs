@@ -142,7 +142,8 @@ async fn it_also_starts_what_the_peer_has_sent_to_other_objects() {
     let moving = Ref::<Bot>::from_cap(carol.peer.host(Bot::default()).as_cap().through(&gate).unwrap());
     let link = carol.ocapn.publish(&carol.peer.host(Desk(vec![moving])));
     let desk = alice.ocapn.open::<Desk>(&link);
-    let (bot, hers) = (desk.bot(0).await.unwrap(), alice.ocapn.open::<Doc>(&carol.ocapn.publish(&doc)).await.unwrap());
+    let (bot, hers) =
+        (desk.bot(0).await.unwrap(), alice.ocapn.open::<Doc>(&carol.ocapn.publish(&doc)).await.unwrap());
     bot.oneway().take().unwrap();
     bot.take().await.unwrap();
     let busy = doc.as_cap().pause();
