@@ -52,9 +52,12 @@ const twice = (pattern: string) => [pattern, pattern];
 
 const cases: Record<string, [Then, (pair: Pair) => Promise<void>, readers?: number]> = {
   'an end': ['ends', ({ reader }) => reads(reader, '1', '2', ...twice('end'))],
-  'an error, and a read after it': ['fails', ({ reader }) => reads(reader, '1', '2', ...twice('Failed: a bad sector'))],
+  'an error, and a read after it': [
+    'fails',
+    ({ reader }) => reads(reader, '1', '2', ...twice('Failed: a bad sector')),
+  ],
   "the producer's death": ['dies', ({ reader }) => reads(reader, '1', '2', ...twice('Failed'))],
-  'an unsendable item': ['is unsendable', ({ reader }) => reads(reader, '1', '2', ...twice('.*cannot be'))],
+  'an unsendable item': ['is unsendable', ({ reader }) => reads(reader, '1', '2', ...twice('.*(cannot be sent|could not be encoded)'))],
   'a cancelled wait': [
     'waits',
     async ({ reader, feed, readsIn }) => {
@@ -126,7 +129,9 @@ test('streams across languages', { concurrency: true, timeout: 120_000 }, async 
 
   await Promise.all(
     Object.entries(cases).flatMap(([name, [then, check, count]]) =>
-      crossings.map(({ title, pair }) => all.test(`${title}: ${name}`, async () => check(await pair(then, count)))),
+      crossings.map(({ title, pair }) =>
+        all.test(`${title}: ${name}`, async () => check(await pair(then, count))),
+      ),
     ),
   );
 
@@ -134,6 +139,8 @@ test('streams across languages', { concurrency: true, timeout: 120_000 }, async 
     const pairs = await Promise.all(crossings.map(({ pair }) => pair('waits')));
     for (const { reader } of pairs) await reads(reader, '1', '2');
     for (const [, { exit }] of makers) exit();
-    await Promise.all(pairs.map(({ reader }) => reads(reader, ...twice('NotDelivered|OutcomeUnknown|Failed'))));
+    await Promise.all(
+      pairs.map(({ reader }) => reads(reader, ...twice('NotDelivered|OutcomeUnknown|Failed'))),
+    );
   });
 });

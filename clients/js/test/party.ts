@@ -9,7 +9,12 @@ async function* numbers(then: string): AsyncGenerator<unknown> {
   yield* [1, 2];
   if (then === 'fails') throw new Error('a bad sector');
   if (then === 'is unsendable') yield* [new Date(), 4];
-  if (then === 'dies') yield* new Readable({ read() { this.destroy(); } });
+  if (then === 'dies')
+    yield* new Readable({
+      read() {
+        this.destroy();
+      },
+    });
 }
 
 const party = {

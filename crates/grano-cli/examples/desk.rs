@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use grano::{Any, Bytes, CallKey, Data, Error, ErrorKind, Identity, Ref, Reply, Result, Stream, This, Unsaved, Value};
+use grano::{
+    Any, Bytes, CallKey, Data, Error, ErrorKind, Identity, Ref, Reply, Result, Stream, This, Unsaved, Value,
+};
 use tokio::sync::mpsc;
 
 #[derive(Default, Data)]

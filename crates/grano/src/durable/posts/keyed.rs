@@ -175,7 +175,11 @@ impl FirstCall {
     /// Fails with the answer to the running call, if its method must not run.
     ///
     /// Receipts from before version 0.5.0 have the hash of the message `as_sent`.
-    pub fn check(key: &CallKey, [message, as_sent]: [Hash; 2], wants_reply: bool) -> Result<Self, Result<Payload>> {
+    pub fn check(
+        key: &CallKey,
+        [message, as_sent]: [Hash; 2],
+        wants_reply: bool,
+    ) -> Result<Self, Result<Payload>> {
         if key.as_str().is_empty() {
             return Err(Err(invalid("this call's key is empty")));
         }
