@@ -47,7 +47,7 @@ export function serving(): Serving {
 export class Serving implements Call {
   isAnswered = false;
   readonly #engine: Engine;
-  readonly #onEnd: () => void;
+  readonly #onEnd: (outcome: Outcome) => void;
   #controller: AbortController | undefined;
 
   constructor(
@@ -55,7 +55,7 @@ export class Serving implements Call {
     readonly id: Id,
     readonly caller: Call['caller'],
     readonly wantsReply: boolean,
-    onEnd: () => void,
+    onEnd: (outcome: Outcome) => void,
   ) {
     this.#engine = engine;
     this.#onEnd = onEnd;
@@ -79,7 +79,7 @@ export class Serving implements Call {
   #end(outcome: Outcome): void {
     this.#engine.tell('Answer', this.id, outcome);
     this.isAnswered = true;
-    this.#onEnd();
+    this.#onEnd(outcome);
   }
 
   get controller(): AbortController {
@@ -132,7 +132,7 @@ export class Objects implements Hosting {
   /** The method starts here and now. One that was queued could start after a revocation. */
   deliver(engine: Engine, [id, hosted, name, body, wantsReply, caller]: Delivery): void {
     const from = caller ? { peer: caller[0], node: caller[1] } : undefined;
-    const call = new Serving(engine, id, from, wantsReply, () => this.#calls.delete(id));
+    const call = new Serving(engine, id, from, wantsReply, (outcome) => this.#ended(engine, id, outcome));
     const answer = (value: unknown) => call.answer(value);
     let hasStarted = false;
     const fail = (error: unknown) => {
@@ -156,6 +156,12 @@ export class Objects implements Hosting {
     } catch (error) {
       fail(error);
     }
+  }
+
+  /** A stream moves with the answer. Its method could not release it, and the collector may take any time. */
+  #ended(engine: Engine, call: Id, { Ok }: Outcome): void {
+    this.#calls.delete(call);
+    for (const id of Ok?.[1] ?? []) if (this.#objects.get(id)?.object[FREED]) engine.tell('Drop', id);
   }
 
   callerGone(call: Id, why: GranoError): void {

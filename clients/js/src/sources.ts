@@ -33,7 +33,9 @@ function ofIterator<T>(iterator: Iterator<T> | AsyncIterator<T>): Source<T> {
   return {
     async next() {
       isHolding = true;
-      return unlessCut(iterator, await iterator.next());
+      const result = await iterator.next();
+      if (result.done && cut.has(iterator)) throw new Error('an earlier stream has closed this source: open it again');
+      return result;
     },
     async close() {
       if (!isHolding || !iterator.return) return;
@@ -45,23 +47,11 @@ function ofIterator<T>(iterator: Iterator<T> | AsyncIterator<T>): Source<T> {
 
 /** Its iterator would be closed only after the item that it waits for. */
 function ofWebStream<T>(stream: ReadableStream<T>): Source<T> {
-  let reader: ReadableStreamDefaultReader<T> | undefined;
+  // At once, since Node cancels a body that is still unlocked when its response is collected.
+  const reader = stream.getReader();
   return {
-    async next() {
-      reader ??= stream.getReader();
-      return unlessCut(stream, await reader.read());
-    },
-    async close() {
-      if (!reader && stream.locked) return;
-      cut.add(stream);
-      // It rejects if the stream has failed, which its reader has heard or never will.
-      await (reader ?? stream).cancel().catch(() => {});
-    },
+    next: () => reader.read(),
+    // It rejects if the stream has failed, which its reader has heard or never will.
+    close: () => reader.cancel().catch(() => {}),
   };
-}
-
-function unlessCut<R extends { done?: boolean }>(source: object, result: R): R {
-  if (result.done && cut.has(source))
-    throw new Error('an earlier stream has closed this source: open it again');
-  return result;
 }

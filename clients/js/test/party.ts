@@ -33,7 +33,6 @@ const party = {
       },
     });
     const stream = me.stream(then === 'waits' ? waiting : numbers(then));
-    queueMicrotask(() => release(stream));
     return [stream, me.host({ resume: () => resume(), is_closed: () => isClosed })];
   },
 

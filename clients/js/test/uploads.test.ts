@@ -54,6 +54,22 @@ test('streams that a client makes', async (all) => {
     assert.deepEqual([await lines.next(), await lines.next(), await lines.next()], [['one'], ['two'], null]);
   });
 
+  await all.test("a response's body is not left for Node to cancel", soon, async () => {
+    const body = new Response('a report').body as ReadableStream<Uint8Array>;
+    const stream = me.stream(body);
+    // As `fetch` does once the response has been collected.
+    if (!body.locked) await body.cancel();
+    assert.equal(Buffer.from(await desk.join(stream)).toString(), 'a report');
+  });
+
+  await all.test('a stream that a method returns is closed when its reader leaves', soon, async () => {
+    const [closed, cancel] = latch();
+    const uncollected = me.stream(new ReadableStream({ cancel }));
+    release(await me.host({ follow: () => uncollected }).follow());
+    await closed;
+    await fails(uncollected.next(), Invalid);
+  });
+
   await all.test('so is its error', soon, async () => {
     const file = createReadStream('missing');
     const stream = me.stream(file);
@@ -103,7 +119,10 @@ test('streams that a client makes', async (all) => {
     const sources: AsyncIterable<unknown>[] = [file, new ReadableStream({ cancel }), on(bell, 'ring')];
     for (const source of sources) release(me.stream(source));
     await Promise.all([once(file, 'close'), cancelled, once(bell, 'removeListener')]);
-    for (const source of sources) await fails(me.stream(source).next(), Failed);
+    for (const source of sources) {
+      if (source instanceof ReadableStream) assert.throws(() => me.stream(source), /locked/);
+      else await fails(me.stream(source).next(), Failed);
+    }
 
     const other = await connect();
     const held = createReadStream(process.execPath);

@@ -53,6 +53,8 @@ class Engine:
         self._lookups: set[asyncio.Task[None]] = set()
         self._is_turn_due = False
         self._timer: asyncio.TimerHandle | None = None
+        # uvloop's handle does not always know that.
+        self._timer_at = 0.0
         _engines.add(self)
 
     async def start(self) -> None:
@@ -112,9 +114,10 @@ class Engine:
         events, after_ms = msgpack.unpackb(self._core.command(b"\xa4Turn"))
         self._is_turn_due = False
         due = self.loop.time() + after_ms / 1e3
-        if self._timer is None or due < self._timer.when() - 1e-3:
+        if self._timer is None or due < self._timer_at - 1e-3:
             if self._timer is not None:
                 self._timer.cancel()
+            self._timer_at = due
             self._timer = self.loop.call_at(due, self._wake, context=self._context)
         for event in events:
             self._handle(*event.popitem())

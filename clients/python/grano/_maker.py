@@ -1,7 +1,9 @@
 """The object that stands for a stream at its maker."""
 
 import asyncio
+import inspect
 import itertools
+import weakref
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterable, Iterator
 from typing import Any, Generic, TypeVar
 
@@ -11,6 +13,9 @@ from ._hosting import current_call, text_of
 T = TypeVar("T")
 
 _TAKEN = "items of this stream went to another reader, or to a call that was given up"
+
+# Generators that a cancellation or an error has finished would tell a second stream that they are done.
+_cut: weakref.WeakSet[object] = weakref.WeakSet()
 
 
 class Maker(Generic[T]):
@@ -54,12 +59,18 @@ class Maker(Generic[T]):
                 self._given, self._batch, self._pull = self._given + 1, None, None
 
     async def _take(self) -> None:
+        items = self._source.items if isinstance(self._source, _AsyncSource) else self._source
+        is_generator = inspect.isgenerator(items) or inspect.isasyncgen(items)
         try:
             if isinstance(self._source, _AsyncSource):
                 self._batch = await self._source.take()
             elif self._source is not None:
                 self._batch = list(itertools.islice(self._source, 1))
+            if self._batch == [] and is_generator and items in _cut:
+                raise Failed("an earlier stream has ended this generator: make a new one")
         except BaseException as error:
+            if is_generator:
+                _cut.add(items)
             self._fail(error)
             if not isinstance(error, Exception):
                 raise
@@ -88,13 +99,13 @@ class _AsyncSource(Generic[T]):
     """
 
     def __init__(self, items: AsyncIterator[T]) -> None:
-        self._items = items
+        self.items = items
         self._generator = _endless()
         self._task = asyncio.get_running_loop().create_task(_idle(self._generator))
 
     async def take(self) -> list[T]:
         try:
-            return [await anext(self._items)]
+            return [await anext(self.items)]
         except StopAsyncIteration:
             if self._task.cancelling() or not await anext(self._generator, False):
                 raise Failed("the program that makes this stream has cancelled it, or is exiting") from None

@@ -101,3 +101,13 @@ async def test_one_pass_of_the_loop_reads_all_that_has_come() -> None:
         await asyncio.sleep(0)
     udp.close()
     assert len(received) == 100
+
+
+async def test_a_timer_need_not_know_its_time(monkeypatch: pytest.MonkeyPatch) -> None:
+    """As under uvloop."""
+    loop, errors = asyncio.get_running_loop(), list[object]()
+    loop.set_exception_handler(lambda _, context: errors.append(context))
+    monkeypatch.delattr(asyncio.TimerHandle, "when")
+    async with asyncio.timeout(20), grano.connect() as me:
+        assert await me.stream([1]).next() == [1]
+    assert errors == []

@@ -125,3 +125,22 @@ async def test_a_reader_who_has_gone_takes_no_item(me: grano.Client) -> None:
         await closed.wait()
         queue.put_nowait("job")
         assert await me.stream(jobs()).next() == ["job"]
+
+
+async def test_a_generator_that_was_cancelled_never_passes_for_an_empty_one(me: grano.Client) -> None:
+    asked, closed = asyncio.Event(), asyncio.Event()
+
+    async def slow() -> AsyncIterator[int]:
+        try:
+            asked.set()
+            yield await asyncio.Future[int]()
+        finally:
+            closed.set()
+
+    with me.stream(chunks := slow()) as stream:
+        first = stream.next()
+        await asked.wait()
+        grano.cancel(first)
+    await asyncio.wait_for(closed.wait(), 20)
+    with pytest.raises(grano.Failed, match="an earlier stream"):
+        await me.stream(chunks).next()
