@@ -15,6 +15,8 @@ mod copying;
 mod departure;
 mod fitness;
 mod neighbours;
+mod outdated;
+mod rehearsal;
 mod restoring;
 mod roll_call;
 mod rows;
@@ -38,7 +40,7 @@ pub(super) use self::departure::{move_tenant, outcome};
 pub(super) use self::fitness::Offer;
 pub use self::restoring::PeerRestore;
 pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
-pub(super) use self::rows::{Arrival, Gone, Tail};
+pub(super) use self::rows::{Arrival, Away, Gone, Tail};
 pub(super) use self::traces::traces;
 use super::term::LeaderTerm;
 
@@ -58,6 +60,8 @@ pub(super) struct Moves {
     swept: Mutex<Vec<Vec<u8>>>,
     /// Held from reading where a tenant is until a change to that has committed.
     deciding: AsyncMutex<()>,
+    /// Held while a copy is forced, from before the fleet is asked.
+    forcing: AsyncRwLock<()>,
     /// Held while the ledger's node retires.
     pub retiring: AsyncRwLock<()>,
 }
@@ -97,6 +101,8 @@ enum Step {
     GoneSaved,
     /// At the destination, before it serves.
     HomeSaved,
+    /// The fleet has answered a force.
+    ForceAllowed,
 }
 
 impl Attempt {
