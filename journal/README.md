@@ -124,6 +124,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 ### Clients and OCapN
 
 - [Clients run the core](client-seam.md)
+- [Clients count time](clients-count-time.md)
 - [The JavaScript and Python packages](client-packages.md)
 - [Why Node misses its speed, and the page its size](client-speed-and-size.md)
 - [The workspace's page](workspace-page.md)

@@ -1,9 +1,11 @@
-# 11.35: Python's `close` succeeds for a lost message
+# 11.35: Python's `close` hid a lost message
 
 **Found by** a model testing the clients and connectors.
 
-**How it showed.** A script blocked for 12 s, sent a line one way, and left `async with`. Nothing was raised, and the line was lost. JavaScript's `close` fails there.
+**How it showed.** A script blocked for 12 s, sent one way and closed. Nothing raised, and the message was lost.
 
-**Cause.** `Client.close` acts from a new task. The turn that the send scheduled runs first and finds the break, which then counts as an earlier one.
+**Cause.** `Close` was given from a new task, after the turn that found the break, which so counted as an earlier one.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/client_close_hides_loss.py`.
+**Fix.** `close` gives it at once. Breaks from before the close are still not counted: programs that had recovered would fail at exit.
+
+**Test.** `test_a_close_fails_if_the_script_has_blocked_past_its_lease`.

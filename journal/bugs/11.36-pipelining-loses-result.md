@@ -1,9 +1,11 @@
-# 11.36: pipelining on a reply turns its result into `Failed`
+# 11.36: pipelining turned a good result into `Failed`
 
 **Found by** a model testing the clients and connectors.
 
-**How it showed.** After `found = desk.find('x'); found.read()`, awaiting `found` gave `Failed` where the method had returned `None`.
+**How it showed.** `found.read(); await found` failed where `found` was null.
 
-**Cause.** `Calls::send` then asks for a reference, and keeps no other result.
+**Cause.** A piped call was sent as one for a reference, which keeps no other result.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/client_pipelining_loses_result.py`.
+**Fix.** `Cap::call_for_any` gives any other result to the caller, and only the messages on the promise fail.
+
+**Test.** "A reply keeps its result though it was taken for a reference", in both languages.

@@ -1,9 +1,11 @@
-# 11.38: Python merges a map's keys 1 and `true`
+# 11.38: Python merged a map's keys
 
 **Found by** a model testing the clients and connectors.
 
-**How it showed.** A map with those two keys arrived with one entry.
+**How it showed.** A map with the keys 1 and `true` arrived as `{1: 'yes'}`.
 
-**Cause.** `_to_dict` does not compare the dictionary's length with the number of pairs.
+**Cause.** A `dict` takes them for equal. JavaScript's `Map` did the same with 1 and 1.0.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/client_merges_keys.py`.
+**Fix.** Both readers refuse a map that has fewer entries than pairs.
+
+**Test.** `test_a_map_whose_keys_would_merge_is_refused`, and "nothing is dropped in silence".

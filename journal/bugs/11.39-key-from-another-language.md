@@ -1,9 +1,11 @@
-# 11.39: a keyed call's repeat from another language is `Invalid`
+# 11.39: a keyed call's repeat from another language was `Invalid`
 
 **Found by** a model testing the clients and connectors.
 
-**How it showed.** `grano call` ran a keyed call with the amount 300. JavaScript's repeat was told that it did not run, and that its arguments differed.
+**How it showed.** `grano call` ran a keyed call with the amount 300. JavaScript's repeat was told that its arguments differed.
 
-**Cause.** The receipt hashes the arguments' bytes. JavaScript writes integers from 128, and short text that is not ASCII, in longer forms than Rust does.
+**Cause.** The receipt hashed the arguments' bytes, and JavaScript writes some numbers and text in longer forms.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/client_repeats_key.py`.
+**Fix.** The host hashes one spelling of each value, in which 2.0 is 2. A repeat also matches by its bytes as sent, so stored receipts match what they did before. Shortening JavaScript's forms instead would have broken those. The cost is a copy and a second hash for each keyed call.
+
+**Test.** "A keyed call's repeat may come from another language", in `node.test.ts`.

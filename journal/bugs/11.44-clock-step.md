@@ -1,9 +1,12 @@
-# 11.44: after a step of its wall clock, a JavaScript client's calls start late
+# 11.44: a step of JavaScript's wall clock let calls start late
 
 **Found by** a model testing the clients and connectors.
 
-**How it showed.** After a step of 3 s, a call with `startWithinMs: 500` started after 2 s. After one of 60 s, with a second of lost packets, a call started after its `OutcomeUnknown`.
+**How it showed.** After a step of 3 s, a call with `startWithinMs: 500` started after 2 s. After one of 60 s, a call started once its caller had been told of the break.
 
-**Cause.** `now()` takes each jump for a sleep, and adds it to the core's only clock. That is safe for stopping oneself, but not for judging that the other side has stopped, or for deadlines that the host converts.
+**Cause.** Each step was taken for a sleep. That is safe for ending the client's own lease, but not for judging how much time has passed on other nodes.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/client_clock_steps.py`. That shows the deadline.
+**Fix.** Node asks the system's uptime, which counts sleep and no step. A page has no such clock, so for 10.5 s after a jump it allows for both: it takes the jump off each `startWithinMs`, and holds back errors, `revoke` and `close` for as long.
+The cost: a page that wakes hears of its breaks up to 10.5 s later. That wait fits the default lease, and a host with a longer one outlasts it.
+
+**Test.** `outlastClockStep` and `awaitFenceAfterClockStep`, in Node and in Chromium.

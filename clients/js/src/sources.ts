@@ -34,7 +34,8 @@ function ofIterator<T>(iterator: Iterator<T> | AsyncIterator<T>): Source<T> {
     async next() {
       isHolding = true;
       const result = await iterator.next();
-      if (result.done && cut.has(iterator)) throw new Error('an earlier stream has closed this source: open it again');
+      if (result.done && cut.has(iterator))
+        throw new Error('an earlier stream has closed this source: open it again');
       return result;
     },
     async close() {

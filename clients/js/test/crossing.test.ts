@@ -57,7 +57,10 @@ const cases: Record<string, [Then, (pair: Pair) => Promise<void>, readers?: numb
     ({ reader }) => reads(reader, '1', '2', ...twice('Failed: a bad sector')),
   ],
   "the producer's death": ['dies', ({ reader }) => reads(reader, '1', '2', ...twice('Failed'))],
-  'an unsendable item': ['is unsendable', ({ reader }) => reads(reader, '1', '2', ...twice('.*(cannot be sent|could not be encoded)'))],
+  'an unsendable item': [
+    'is unsendable',
+    ({ reader }) => reads(reader, '1', '2', ...twice('.*(cannot be sent|could not be encoded)')),
+  ],
   'a cancelled wait': [
     'waits',
     async ({ reader, feed, readsIn }) => {

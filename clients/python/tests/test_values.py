@@ -40,3 +40,8 @@ async def test_a_reply_keeps_its_result_though_it_was_taken_for_a_reference(
     with pytest.raises(grano.Error, match="not a reference"):
         await found.read()
     assert await found == 7
+
+
+async def test_a_flush_refuses_options_that_it_would_ignore(me: grano.Client) -> None:
+    with pytest.raises(grano.Invalid, match="only to calls"):
+        grano.flush(grano.with_options(me.host(object()), timeout=1))
