@@ -188,17 +188,37 @@ fn a_full_ticket_admits_a_guest_once_another_has_left() {
     });
 }
 
+struct Tally(Arc<AtomicUsize>);
+
+#[grano::object]
+impl Tally {
+    pub fn add(&self, _padding: Bytes) {
+        self.0.fetch_add(1, SeqCst);
+    }
+}
+
+#[test]
+fn a_guest_that_stops_stays_attached_for_as_long_as_it_delivers() {
+    on_own_machine(async {
+        build_internet();
+        let relay = Server::at("203.0.113.1:7000", "bytes_per_second=200000").await?;
+        // Her link to the relay is empty during the stop, and must not end as idle.
+        let config = grano::Config { idle_link: secs(1), ..Default::default() };
+        let alice = attached(start_at_home(1, relay.guest().config(config)).await?).await?;
+        let (carol, count) = (start_at_home(2, host()).await?, Arc::<AtomicUsize>::default());
+        carol.dial(&alice.node.contact()).await?;
+        let tally =
+            grano::testing::give(&carol.peer, &carol.peer.host(Tally(count.clone())), &alice.peer).await?;
+        // These take 15 s, and a relay keeps a guest for only 10 s after its link has ended.
+        (0..75).try_for_each(|_| tally.oneway().add(Bytes::from(vec![0; 40_000])))?;
+        let unfinished = alice.node.shutdown().await;
+        assert_eq!((count.load(SeqCst), unfinished.len()), (75, 0));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_guest_that_stops_delivers_what_it_has_sent_and_says_goodbye() {
-    struct Tally(Arc<AtomicUsize>);
-
-    #[grano::object]
-    impl Tally {
-        pub fn add(&self, _padding: Bytes) {
-            self.0.fetch_add(1, SeqCst);
-        }
-    }
-
     case(async {
         let (relay, count) = (Server::at("127.0.0.1:0", "default").await?, Arc::<AtomicUsize>::default());
         let guest = async || attached(Site::at("127.0.0.1:0", relay.guest()).await?).await;
