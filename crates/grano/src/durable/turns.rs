@@ -15,7 +15,7 @@ use super::outbox::{Outbox, pause_this};
 use super::parcel::{Parcel, Stake};
 use super::posts::{self, Books, Desk};
 use super::records::{ObjectName, Space};
-use super::saved_refs::no_posts;
+use super::saved_refs::{self, no_posts};
 use super::state::{Image, References};
 use super::term::LeaderTerm;
 use super::updates;
@@ -59,10 +59,12 @@ pub(super) fn load<O: Stored>(outbox: Arc<Outbox>, name: ObjectName) -> Result<R
     Ok(host(outbox, object, image))
 }
 
-/// Migrates an object in memory, and drops it.
+/// Migrates an object in memory, makes the save that [`load`] would write, and drops both.
 pub(super) fn try_migrating<O: Stored>(term: Arc<LeaderTerm>, space: Space, name: &ObjectName) -> Result<()> {
-    contain("migrated", || match Image::load::<O>(term, space, name, References::default())? {
-        Some((object, mut image)) => image.save(&object).map(drop),
+    contain("migrated", || match Image::load::<O>(term.clone(), space, name, References::default())? {
+        Some((object, mut image)) => {
+            saved_refs::save(&mut image, &object, &term, space, name, no_posts).map(drop)
+        }
         None => Ok(()),
     })
 }

@@ -83,7 +83,7 @@ pub(in crate::durable) fn save(
     let (batches, decisive) = image.save_with(state, |Uses { gained, lost }, batch| {
         mail = post(batch)?;
         if gained.is_empty() && lost.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let handles = &term.memory(space).saved_refs.handles;
         for id in gained {
@@ -96,11 +96,9 @@ pub(in crate::durable) fn save(
             }
             batch.put(&space.use_by(&id, name), &[]);
         }
-        for id in lost {
-            pins.push(Pin::new(handles, id));
-            batch.delete(&space.use_by(&id, name));
-        }
-        Ok(())
+        pins.extend(lost.iter().map(|&id| Pin::new(handles, id)));
+        // An entry that goes late only keeps its row for longer. One that came late would let a row in use be released.
+        Ok(lost.iter().map(|id| space.use_by(id, name)).collect())
     })?;
     pins.append(&mut mail.pins);
     Ok(Save { batches, decisive, pins, mail })

@@ -165,14 +165,16 @@ impl Image {
     ///
     /// They must be written in order. If only some are, the object loads with all of the save or none of it.
     pub fn save<T: OwnedData>(&mut self, state: &T) -> Result<Vec<Batch>> {
-        Ok(self.save_with(state, |_, _| Ok(()))?.0)
+        Ok(self.save_with(state, |_, _| Ok(Vec::new()))?.0)
     }
 
     /// `add` can put more in the batch that makes the save take effect. The number is that batch's index.
+    ///
+    /// `add` returns any number of keys to delete, in that batch or, if they are many, after it.
     pub fn save_with<T: OwnedData>(
         &mut self,
         state: &T,
-        add: impl FnOnce(Uses, &mut Batch) -> Result<()>,
+        add: impl FnOnce(Uses, &mut Batch) -> Result<Vec<Vec<u8>>>,
     ) -> Result<(Vec<Batch>, usize)> {
         let before = take(&mut self.tables);
         let mut saving = self.saving(before);
@@ -199,8 +201,9 @@ impl Image {
             self.references.set(&key, row.map(|row| row.caps).unwrap_or_default());
             Change(key, value)
         };
-        let changes = Vec::from_iter(rows.into_iter().map(change));
-        add(self.saved_refs.take_uses(), &mut head)?;
+        let mut changes = Vec::from_iter(rows.into_iter().map(change));
+        let stale = add(self.saved_refs.take_uses(), &mut head)?;
+        redo::delete(stale, &mut head, &mut changes);
         let (batches, decisive) = self.log.batches(head, &changes)?;
         let owed = if batches.is_empty() { Vec::new() } else { take(&mut self.owed) };
         let decisive = owed.len() + decisive;
@@ -306,7 +309,7 @@ mod tests {
         let mut uses = Uses::default();
         let (batches, _) = image.save_with(state, |found, _| {
             uses = found;
-            Ok(())
+            Ok(Vec::new())
         })?;
         for batch in batches {
             term.write(batch)?.await?;

@@ -101,6 +101,16 @@ impl Log {
     }
 }
 
+/// Deletes `keys` in `head` if that stays small, so that no crash leaves them until the next save. Else they join `rows`.
+pub fn delete(keys: Vec<Vec<u8>>, head: &mut Batch, rows: &mut Vec<Change>) {
+    let changes = Vec::from_iter(keys.into_iter().map(|key| Change(key.into(), None)));
+    if head.size() + changes.iter().map(Change::size).sum::<usize>() <= MAX_BATCH / 2 {
+        apply(&changes, head);
+    } else {
+        rows.extend(changes);
+    }
+}
+
 fn batch(fill: impl FnOnce(&mut Batch)) -> Batch {
     let mut batch = Batch::new();
     fill(&mut batch);
