@@ -178,6 +178,9 @@ pub enum Step<'a> {
     Waiting(Session, Option<Own>, u32),
     Flush(Session),
     Flushed(Session),
+    Lull(Session),
+    Shut(Session, u8, bool),
+    Sent(Session, u8, Option<u32>),
     Chunk {
         upload: u8,
         first: bool,
@@ -419,7 +422,7 @@ impl Play<'_> {
             Noted::None => None,
             Noted::Genuine(recent) => heard(recent),
             Noted::Altered(recent, guard, bits) => Some(Note {
-                guard: Vec::from_iter(guard.map(|guard| self.gate(guard))),
+                guard: named(guard.map(|guard| self.gate(guard)).as_slice()),
                 seal: heard(recent).map_or([0; 16], |note| note.seal).map(|byte| byte ^ (bits % 2)),
                 inherited: if bits < 128 { Vec::new() } else { named(&[gate_of(seed(bits), 0)]) },
             }),
@@ -592,6 +595,13 @@ impl Play<'_> {
                 object: own.map(Own::object),
                 ration: ration.map(|(messages, shares, is_firm)| Ration { messages, shares, is_firm }),
             },
+            Step::Shut(session, number, is_shut) => {
+                Frame::Shut { session: session.pair(), number: number.into(), is_shut }
+            }
+            Step::Sent(session, number, unsent) => {
+                Frame::Sent { session: session.pair(), number: number.into(), unsent }
+            }
+            Step::Lull(session) => Frame::Lull { session: session.pair() },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {

@@ -30,7 +30,9 @@ impl Durable {
             let _not_retiring = term.may_add_peer()?;
             if stored.is_none() {
                 term.check_unclaimed(&name)?;
-                term.write(entering(&term, &name, seed)?)?.await?;
+                let mut batch = entering(&term, &name, seed)?;
+                term.note_newcomer(&SecretKey::from_seed(seed).public(), &mut batch);
+                term.write(batch)?.await?;
             }
             group.adopt(&term, name, SecretKey::from_seed(seed))
         };
@@ -69,7 +71,7 @@ impl Durable {
 /// heard of may come back, along with the data that the node is missing.
 pub(super) fn was_removed(term: &LeaderTerm, peer: &PublicKey) -> Result<bool> {
     if term.has_removed(peer)? {
-        return Ok(true);
+        return term.has_removed_for_good(peer);
     }
     // In a ledger from before tombstones, absence is the only sign.
     Ok(term.read::<()>(records::RECORDS_REMOVALS)?.is_none() && has_peers(term)? && !term.is_ready(peer)?)

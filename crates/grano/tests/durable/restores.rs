@@ -7,7 +7,7 @@ use crate::rehoming::Estate;
 use crate::saved_refs::{Drawer, Paper};
 use crate::tickets::assert_refused;
 
-async fn back_up(peer: &Peer) -> Result<Vec<u8>> {
+pub async fn back_up(peer: &Peer) -> Result<Vec<u8>> {
     Ok(peer.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat())
 }
 
@@ -21,7 +21,7 @@ async fn mint(owner: &Peer) -> Result<Ticket> {
 }
 
 /// A tenant with a paper, and a ticket for that.
-async fn tenant(node: &Node, name: &str) -> Result<(Peer, Ticket)> {
+pub async fn tenant(node: &Node, name: &str) -> Result<(Peer, Ticket)> {
     let peer = node.peer(name).await?;
     peer.create("paper", Paper::default()).await?;
     mint(&peer).await.map(|ticket| (peer, ticket))
@@ -35,11 +35,11 @@ async fn drawer(owner: &Peer, item: Ref<Any>) -> Result<[Ticket; 2]> {
 }
 
 /// The drawer of `owner` holds the paper of `host`, by no ticket.
-async fn drawer_with_paper(owner: &Peer, host: &Peer) -> Result<[Ticket; 2]> {
+pub async fn drawer_with_paper(owner: &Peer, host: &Peer) -> Result<[Ticket; 2]> {
     drawer(owner, give(host, &host.load::<Paper>("paper").await?, owner).await?.cast()).await
 }
 
-fn paper_in(holder: &Peer, drawer: &Ticket) -> Ref<Paper> {
+pub fn paper_in(holder: &Peer, drawer: &Ticket) -> Ref<Paper> {
     holder.open::<Drawer>(drawer).get("paper").into_ref().cast()
 }
 
@@ -166,6 +166,18 @@ async fn an_arrival_decides_nothing_about_the_grants_that_its_new_home_has_close
     it.send(&it.nodes[0].peer("dave").await?, 1).await?;
     assert!(!it.nodes[1].are_grants_closed(), "it was empty when it was restored");
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_tenant_decides_nothing_about_an_earlier_restore() -> Result<()> {
+    let mut it = Estate::new(1).await?;
+    let (_, carols) = tenant(&it.nodes[0], "carol").await?;
+    it.restart_from_a_copy(0).await?;
+    tenant(&it.nodes[0], "dave").await?;
+    assert!(it.nodes[0].are_grants_closed());
+    it.restart_from_a_copy(0).await?;
+    assert_eq!(it.nodes[0].reopen_grants().await?, 2);
+    it.alice.open::<Paper>(&carols).edit().await.map(drop)
 }
 
 #[tokio::test(start_paused = true)]
