@@ -13,4 +13,4 @@ Shutting senders and marking forwards both touch the path of every message, so t
 
 The median of `call` is 17% lower, and that of `share` 45% higher. But the ranges overlap in every case, and one commit's runs differ by up to 89%, so these show no change either way.
 
-Not measured: forwards, the clients' calls a second, and a move's pause with many sessions.
+That commit lacks the later fixes of 4.56, 4.63 and 4.66. Not measured: forwards, the clients' calls a second, and a move's pause with many sessions.

@@ -17,6 +17,6 @@ A failed stream gives its error again when it is passed on, wrapped in `Stream::
 So one case rests with the program: if it takes the error as a `futures` stream, and then passes on an *adapter* of what is left, that adapter is an empty stream.
 A pipe, or a plain channel inside `Stream::new`, ends with no sign of why.
 
-**Cost.** Programs that use `Stream::from(receiver)` must be edited.
+**Cost.** Programs that use `Stream::from(receiver)` must be edited. Commit `f32cc6db` has that edit for the outside checks, as a patch.
 
 **Tests.** In `api/streams.rs`, `a_channel_ends_only_when_its_producer_says_so` and `a_failed_stream_that_is_passed_on_fails_again`. `misuse/calls.rs` has the compile error.
