@@ -10,3 +10,7 @@ That fix had tried this very case and passed, but only with the document on a no
 **Cost.** A guarded reference's note is longer by its makers' addresses.
 
 **Test.** `a_document_that_came_in_through_two_shares_is_not_tied_to_its_mover`, in `sharing/moves.rs`, with the document on Alice's node.
+The simulator's model had excused this case, and no longer does.
+
+**What failed.** The first version restored the reference whatever the makers said, and left the rest to its guard. But messages had passed that guard while it only looked open.
+The simulator's seed 2552, with `--threads`, delivered one through an expired grant. A closed gate now breaks the reference.

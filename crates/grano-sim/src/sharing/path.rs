@@ -300,8 +300,6 @@ impl Family {
             return guarded();
         };
         let (gates, is_remote) = (crossing.guard_before.clone(), peer.0 != path.host.0);
-        // A note names a guard, which its peer may have stopped holding.
-        let may_forget = gates.difference(&membrane.gates).any(|gate| self.0[gate].node != peer.0);
         let restored = Path {
             gates: crossing.gates_before.clone(),
             guards: Vec::from_iter((!gates.is_empty()).then_some(gates)),
@@ -311,7 +309,7 @@ impl Family {
             may_stay: is_remote,
             ..path.clone()
         };
-        let may_stay = is_remote && (path.may_stay || may_forget);
+        let may_stay = is_remote && path.may_stay;
         [restored].into_iter().chain(may_stay.then(guarded).into_iter().flatten()).collect()
     }
 }

@@ -202,7 +202,10 @@ impl Membrane {
         let (import, awaited) = (import.clone(), gates.clone());
         let restore = async move {
             let back = |()| peer.take_import(&import, Some(Change::Back), inherited);
-            resolver.resolve(peer.await_makers(&awaited).await.map_or_else(Cap::broken, back));
+            // Messages may have passed the guard meanwhile, and only a break stops those.
+            let is_open = |()| awaited.failure(peer.vat.now()).map_or(Ok(()), Err);
+            resolver
+                .resolve(peer.await_makers(&awaited).await.and_then(is_open).map_or_else(Cap::broken, back));
         };
         self.peer.spawn(restore).detach();
         Ok((restored, gates))
