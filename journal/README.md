@@ -79,6 +79,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [The fleet, measured](the-fleet-measured.md)
 - [A stop counts its work](a-stop-counts-its-work.md)
 - [A host shuts its senders](shutting-senders.md)
+- [Only a grant's host says whether it is closed](who-judges-a-grant.md)
+- [A restored tenant is served only after a census](asking-the-fleet.md)
 - [A stop counts the messages on a promise that breaks](stop-counts-broken-promises.md)
 - [Whom a move refuses](whom-a-move-refuses.md)
 - [A move waits for a lull](a-move-waits-for-a-lull.md)
@@ -124,6 +126,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 ### Clients and OCapN
 
 - [Clients run the core](client-seam.md)
+- [Clients count time](clients-count-time.md)
 - [The JavaScript and Python packages](client-packages.md)
 - [Why Node misses its speed, and the page its size](client-speed-and-size.md)
 - [The workspace's page](workspace-page.md)
@@ -210,6 +213,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [Where the port misses its goals](the-ports-misses.md)
 - [Link locks and workers, measured](workers-measured.md)
 - [0.4.0, measured](the-release-measured.md)
+- [What 0.5.0's fixes cost calls and shares](cost-of-the-fixes.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
 
 ## Faults that were traced

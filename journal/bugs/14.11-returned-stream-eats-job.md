@@ -1,9 +1,11 @@
-# 14.11: a stream that a JavaScript method returns outlives its reader
+# 14.11: a stream that a JavaScript method returned ate a job after its reader had left
 
-**Found by** a model trying to break the clients' fixes.
+**Found by** a model testing the fixes of the clients' streams and loops.
 
-**How it showed.** A reader left a bot's stream of jobs. Jobs 1, 2 and 3 were added 3 s later, and the next reader got 2 and 3.
+**How it showed.** The next reader got jobs 2 and 3.
 
-**Cause.** The handle that `me.stream` returned holds the maker until it is collected, and a method cannot release what it returns.
+**Cause.** The method's own handle kept the maker until it was collected, and a method cannot release what it returns.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/client_returned_stream.py`.
+**Fix.** The handle is dropped once it has left in an answer.
+
+**Test.** "A stream that a method returns is closed when its reader leaves", and the drops in `crossing.test.ts`.

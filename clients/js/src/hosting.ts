@@ -1,11 +1,10 @@
 // The objects that a client hosts, and the calls on them.
 import type { Engine, Hosting } from './engine.js';
 import { type GranoError, Invalid } from './errors.js';
+import { checkCount, type Method } from './parameters.js';
 import { fromBody, Handle, idIn, targetOf, toBody } from './references.js';
 import type { Delivery, Id, Outcome } from './seam.js';
 import type { Ref, Reference } from './types.js';
-
-type Method = (...values: unknown[]) => unknown;
 
 /** An object's method of this name is called once nothing refers to the object. */
 export const FREED = Symbol('freed');
@@ -48,7 +47,7 @@ export function serving(): Serving {
 export class Serving implements Call {
   isAnswered = false;
   readonly #engine: Engine;
-  readonly #onEnd: () => void;
+  readonly #onEnd: (outcome: Outcome) => void;
   #controller: AbortController | undefined;
 
   constructor(
@@ -56,7 +55,7 @@ export class Serving implements Call {
     readonly id: Id,
     readonly caller: Call['caller'],
     readonly wantsReply: boolean,
-    onEnd: () => void,
+    onEnd: (outcome: Outcome) => void,
   ) {
     this.#engine = engine;
     this.#onEnd = onEnd;
@@ -80,7 +79,7 @@ export class Serving implements Call {
   #end(outcome: Outcome): void {
     this.#engine.tell('Answer', this.id, outcome);
     this.isAnswered = true;
-    this.#onEnd();
+    this.#onEnd(outcome);
   }
 
   get controller(): AbortController {
@@ -131,18 +130,23 @@ export class Objects implements Hosting {
   }
 
   /** The method starts here and now. One that was queued could start after a revocation. */
-  deliver(engine: Engine, [id, object, name, values, wantsReply, caller]: Delivery): void {
+  deliver(engine: Engine, [id, hosted, name, body, wantsReply, caller]: Delivery): void {
     const from = caller ? { peer: caller[0], node: caller[1] } : undefined;
-    const call = new Serving(engine, id, from, wantsReply, () => this.#calls.delete(id));
+    const call = new Serving(engine, id, from, wantsReply, (outcome) => this.#ended(engine, id, outcome));
     const answer = (value: unknown) => call.answer(value);
+    let hasStarted = false;
     const fail = (error: unknown) => {
-      call.fail(error);
+      if (hasStarted) call.fail(error);
+      else call.refuse(new Invalid(textOf(error)));
       // Nobody else would hear of it.
       if (!wantsReply) queueMicrotask(() => console.error('grano: a one-way message failed:', name, error));
     };
     try {
-      const method = this.#objects.get(object)?.methods.get(name) as Method;
-      const result = call.run(() => method(...listIn(fromBody(engine, values))));
+      const { object, methods } = this.#objects.get(hosted) as Hosted;
+      const [method, values] = [methods.get(name) as Method, listIn(fromBody(engine, body))];
+      checkCount(name, method, values);
+      hasStarted = true;
+      const result = call.run(() => Reflect.apply(method, object, values));
       if (result === LATER) {
         if (!call.isAnswered) this.#calls.set(id, call);
       } else if (typeof (result as PromiseLike<unknown> | undefined)?.then === 'function') {
@@ -152,6 +156,12 @@ export class Objects implements Hosting {
     } catch (error) {
       fail(error);
     }
+  }
+
+  /** A stream moves with the answer. Its method could not release it, and the collector may take any time. */
+  #ended(engine: Engine, call: Id, { Ok }: Outcome): void {
+    this.#calls.delete(call);
+    for (const id of Ok?.[1] ?? []) if (this.#objects.get(id)?.object[FREED]) engine.tell('Drop', id);
   }
 
   callerGone(call: Id, why: GranoError): void {
@@ -177,8 +187,7 @@ function methodsOf(object: object): Map<string, Method> {
   const seen = new Set(['constructor']);
   for (let layer = object; layer && layer !== Object.prototype; layer = Object.getPrototypeOf(layer)) {
     for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(layer))) {
-      if (typeof value === 'function' && !name.startsWith('_') && !seen.has(name))
-        methods.set(name, value.bind(object));
+      if (typeof value === 'function' && !name.startsWith('_') && !seen.has(name)) methods.set(name, value);
       seen.add(name);
     }
   }

@@ -175,7 +175,11 @@ impl Mallory {
 
     fn note(&self, rng: &mut Rng) -> Option<Note> {
         rng.bool().then(|| Note {
-            guard: Vec::from_iter(rng.bool().then(|| self.gate(rng))),
+            guard: if rng.bool() {
+                grano_vat::wire::encode(&NamedGate { name: self.gate(rng), hints: "" })
+            } else {
+                Vec::new()
+            },
             inherited: self.some_gates(rng),
             seal: [rng.u8(..2); 16],
         })
@@ -285,7 +289,7 @@ impl Mallory {
             12 => Frame::Watch { export },
             13 => Frame::Gone { session, export, object, fault: LIE },
             14 => Frame::Forget { name: rng.u32(..=self.names) },
-            15 => Frame::Break { session, reason: "spite" },
+            15 => Frame::Break { session, seen: u64::MAX, reason: "spite" },
             16 => Frame::Broken { session },
             17 => Frame::Leaving,
             18 => Frame::Drained,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::stream::poll_fn;
-use grano::{CallKey, Forward, Peer, Ref, Result, SavedRef, Stream, This, Ticket, Unsaved};
+use grano::{Forward, Peer, Ref, Result, SavedRef, Stream, This, Ticket, Unsaved};
 use tokio::sync::mpsc;
 
 #[derive(Default, grano::Data)]
@@ -24,10 +24,6 @@ impl Account {
     pub fn deposit(&mut self, amount: u64) {
         self.balance += amount;
         self.watchers.retain(|watcher| watcher.try_send(Ok(self.balance)).is_ok());
-    }
-
-    pub fn deposit_once(&mut self, #[once] _key: CallKey, amount: u64) {
-        self.deposit(amount);
     }
 
     /// Each new balance.

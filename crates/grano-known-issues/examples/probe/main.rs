@@ -6,7 +6,7 @@ mod releases;
 
 use std::time::Duration;
 
-use grano::{Error, ErrorKind, Peer, Promise, Ref, Result, Value};
+use grano::{Error, Peer, Result};
 
 /// It takes its time.
 struct Probe {
@@ -26,16 +26,6 @@ impl Probe {
         tokio::time::sleep(Duration::from_secs(seconds)).await;
         self.naps += 1;
         self.naps - 1
-    }
-
-    pub fn broken_promise(&self) -> Ref<Probe> {
-        let (promise, resolver) = Promise::<Probe>::pending();
-        resolver.resolve(Err(Error::new(ErrorKind::NotDelivered, "its node is down")));
-        promise.into_ref()
-    }
-
-    pub fn map_of(&self, keys: Vec<Value>) -> Value {
-        Value::Map(keys.into_iter().map(|key| (key.clone(), key)).collect())
     }
 }
 

@@ -74,12 +74,12 @@ class Client:
     """One OCapN session over WebSocket."""
 
     LISTENER = Rec("desc:import-object", 1)
-    """An object of the client's own, whose messages count as `notes`."""
+    """An object of the client's own, which takes no message."""
 
     task: asyncio.Task[None]
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self.r, self.w, self.key, self.next, self.notes = reader, writer, Key(), 1, 0
+        self.r, self.w, self.key, self.next = reader, writer, Key(), 1
         self.objects: dict[int, asyncio.Future[Any]] = {}
         self.ended: str | None = None
 
@@ -145,9 +145,7 @@ class Client:
                 m = await self.message()
                 if m.label == "op:abort":
                     raise EOFError("op:abort: " + m.fields[0])
-                if m.label.startswith("op:deliver") and m.fields[0].fields == self.LISTENER.fields:
-                    self.notes += 1
-                elif m.label == "op:deliver":
+                if m.label == "op:deliver":
                     to, (how, value), _, _ = m.fields
                     result = self.objects.pop(to.fields[0])
                     if how == "fulfill":
@@ -159,11 +157,6 @@ class Client:
             for target in self.objects.values():
                 if not target.done():
                     target.set_exception(Broken("the session ended: " + self.ended))
-
-    async def await_notes(self, count: int) -> None:
-        """Waits for so many, or for the session's end."""
-        while self.notes < count and not self.task.done():
-            await asyncio.sleep(0.1)
 
     def host(self, target: asyncio.Future[Any]) -> Rec:
         self.next += 1

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use grano_wire::PublicKey;
+use grano_wire::{ObjectId, PublicKey};
 
 use crate::host::Host;
 use crate::ids::{LinkId, PeerId, SessionId};
@@ -126,6 +126,20 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
+    /// Has one sender accept no more for one object, until [`Self::open_lane`] has been called as often.
+    pub fn shut_lane(&mut self, lane: (SessionId, ObjectId)) {
+        self.on(lane.0.link, |link| link.shut_lane(lane));
+    }
+
+    pub fn open_lane(&mut self, lane: (SessionId, ObjectId)) {
+        self.on(lane.0.link, |link| link.open_lane(lane));
+    }
+
+    /// Whether it may have accepted messages that have yet to be queued here.
+    pub fn awaits_lane(&mut self, lane: (SessionId, ObjectId)) -> bool {
+        self.on(lane.0.link, |link| link.awaits_lane(lane)).unwrap_or_default()
+    }
+
     /// [`Host::unsent`] has changed for a session that is shut.
     pub fn say_unsent(&mut self, session: SessionId) {
         self.on(session.link, |link| link.sessions.find(session).map(|s| link.say_unsent(s)));
@@ -154,6 +168,11 @@ impl<H: Host> Endpoint<H> {
     fn leave_links(&mut self, spared: Option<Spared>) {
         self.meet(|this| this.node.closing.begin(spared));
         self.on_each(Link::leave);
+    }
+
+    /// Has the links to these nodes end last, since the others may run through them.
+    pub fn set_relays(&self, relays: &[PublicKey]) {
+        self.node.closing.set_relays(relays);
     }
 
     /// Whether every link has ended.

@@ -233,7 +233,7 @@ fn a_lost_frame_that_comes_after_its_sessions_break_is_not_delivered() {
         s.remove_peer(CAROL);
         s.add_peers(2);
         s.wait(2.0);
-        assert_eq!((s.outcome(call), s.delivered(call)), (Some(Err(OutcomeUnknown)), false));
+        assert_eq!((s.outcome(call), s.delivered(call)), (Some(Err(NotDelivered)), false));
         let fresh = s.open(ALICE, CAROL);
         assert_eq!(s.try_out(fresh), Ok(()));
     });
@@ -269,6 +269,35 @@ fn a_goodbye_does_not_overtake_what_a_leaving_node_had_accepted() {
         s.wait(3.0);
         assert!(s.peer(ALICE).is_none(), "it has left");
         assert!(s.delivered(first) && rest.iter().all(|message| s.delivered(*message)));
+    });
+}
+
+#[test]
+fn a_leaving_node_waits_out_any_outage_that_its_lease_outlasts() {
+    stage(|s, object| {
+        s.cut(0, 2, secs(6.0));
+        s.cut(2, 0, secs(6.0));
+        let sent = s.send(object, Op::Echo, &[], 0);
+        s.leave(0);
+        s.wait(9.0);
+        assert!(s.delivered(sent));
+        assert!(s.peer(ALICE).is_none(), "it has left");
+    });
+}
+
+#[test]
+fn a_leaving_node_waits_out_an_outage_for_a_call_that_has_arrived_and_not_started() {
+    stage(|s, object| {
+        s.throttle(CAROL, Some(0.0));
+        let call = s.echo(object);
+        s.wait(3.0);
+        s.harmless_outage(0, 2, secs(2.0));
+        s.leave(0);
+        s.wait(4.0);
+        s.throttle(CAROL, None);
+        s.wait(2.0);
+        assert!(s.delivered(call));
+        assert!(s.peer(ALICE).is_none(), "it has left");
     });
 }
 

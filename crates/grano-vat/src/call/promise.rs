@@ -93,6 +93,8 @@ pub(crate) struct RarelyPending {
     pub unsent: Vec<UnsentSend>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
+    /// See [`Cap::call_for_any`].
+    pub on_data: Option<super::Responder>,
 }
 
 /// Waiting bytes on a peer's account, until this is dropped.
@@ -184,7 +186,7 @@ impl Promise {
         let mut admit = || {
             is_new_send.then(|| pending.admit_one_way(&message)).transpose()?;
             let unsent =
-                if message.duty.stake.is_unheard() { pending.admit_unsent(message.duty)? } else { None };
+                if message.duty.stake.is_one_way() { pending.admit_unsent(message.duty)? } else { None };
             pending.charge(&message).map(|()| unsent)
         };
         let unsent = match admit() {

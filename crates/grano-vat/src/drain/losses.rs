@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Weak;
 use std::sync::atomic::Ordering::SeqCst;
 
+use grano_proto::Stake;
 use grano_wire::{PublicKey, Result};
 
 use crate::call::Message;
@@ -23,13 +24,22 @@ impl Peer {
     pub fn note_lost(&self) {
         self.vat.note_lost(Some(self.key()));
     }
+
+    /// Counts one-way messages that it has sent on another wire, and that may not have arrived, if the node is stopping.
+    pub fn note_unconfirmed(&self, count: usize) {
+        if self.vat.stopping.began.get().is_some() {
+            *self.vat.stopping.unconfirmed.lock().entry(self.key()).or_default() += count;
+        }
+    }
 }
 
 impl Message {
     /// Sends on an accepted message that has been waiting. Its sender cannot hear of a failure, so a stop counts that:
     /// for the sender, or else for `waiter`.
     pub(crate) fn send_on(self, waiter: &Weak<Account>, send: impl FnOnce(Message) -> Result<()>) {
-        let account = self.duty.stake.is_for_one_way().then(|| self.account_or(waiter)).flatten();
+        // A trail counts its own.
+        let counts = self.duty.stake.is_for_one_way() && self.duty.stake != Stake::ForwardedSend;
+        let account = counts.then(|| self.account_or(waiter)).flatten();
         if send(self).is_err()
             && let Some(account) = account
         {
@@ -40,7 +50,7 @@ impl Message {
 
 impl Account {
     /// For work that has held a token until now. What was left at the end of a stop's drain has been counted already.
-    fn note_dropped(&self) {
+    pub(crate) fn note_dropped(&self) {
         if let Some(vat) = self.vat.upgrade().filter(|vat| !vat.rounds.is_counted.load(SeqCst)) {
             vat.note_lost(self.key);
         }
@@ -64,6 +74,15 @@ impl Vat {
         if self.stopping.began.get().is_some() {
             *self.rounds.lost.lock().entry(tenant).or_default() += 1;
         }
+    }
+
+    /// Each tenant's one-way messages, on any wire, whose start had not been confirmed when the node left.
+    pub fn take_unconfirmed(&self) -> BTreeMap<PublicKey, usize> {
+        let mut counts = std::mem::take(&mut *self.stopping.unconfirmed.lock());
+        for (tenant, count) in self.links().take_unconfirmed() {
+            *counts.entry(tenant).or_default() += count;
+        }
+        counts
     }
 
     /// Each tenant's count since the stop began. `None` is the program outside any peer.

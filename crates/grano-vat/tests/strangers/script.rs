@@ -178,6 +178,8 @@ pub enum Step<'a> {
     Waiting(Session, Option<Own>, u32),
     Flush(Session),
     Flushed(Session),
+    ShutLane(Session, Own, bool),
+    LaneSent(Session, Own),
     Lull(Session),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
@@ -422,7 +424,7 @@ impl Play<'_> {
             Noted::None => None,
             Noted::Genuine(recent) => heard(recent),
             Noted::Altered(recent, guard, bits) => Some(Note {
-                guard: Vec::from_iter(guard.map(|guard| self.gate(guard))),
+                guard: named(guard.map(|guard| self.gate(guard)).as_slice()),
                 seal: heard(recent).map_or([0; 16], |note| note.seal).map(|byte| byte ^ (bits % 2)),
                 inherited: if bits < 128 { Vec::new() } else { named(&[gate_of(seed(bits), 0)]) },
             }),
@@ -602,6 +604,12 @@ impl Play<'_> {
                 Frame::Sent { session: session.pair(), number: number.into(), unsent }
             }
             Step::Lull(session) => Frame::Lull { session: session.pair() },
+            Step::ShutLane(session, own, is_shut) => {
+                Frame::ShutLane { session: session.pair(), object: own.object(), number: 0, is_shut }
+            }
+            Step::LaneSent(session, own) => {
+                Frame::LaneSent { session: session.pair(), object: own.object(), number: 0 }
+            }
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {
@@ -622,7 +630,7 @@ impl Play<'_> {
             },
             Step::Name(name) => side.stranger.name(u32::from(name % 16), u32::from(name % 4)),
             Step::Forget(name) => Frame::Forget { name: u32::from(name % 16) },
-            Step::Break(session) => Frame::Break { session: session.pair(), reason: "over" },
+            Step::Break(session) => Frame::Break { session: session.pair(), seen: u64::MAX, reason: "over" },
             Step::Broken => match side.stranger.heard.breaks.pop() {
                 Some(session) => Frame::Broken { session },
                 None => return,
