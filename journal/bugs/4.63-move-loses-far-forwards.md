@@ -21,3 +21,5 @@ When it is [shut](../shutting-senders.md), it shuts those senders' lanes to thos
 And a facet that holds a plain reference accepts messages after its target has gone. In each case the sender's reference breaks, and her `flush` fails.
 
 **Tests.** In `durable/senders.rs`, `a_hold_runs_the_sends_that_a_facet_on_another_node_forwards` and `a_stop_has_the_senders_refused_whose_messages_a_facet_forwards_to_it`.
+
+**A part is open.** Through two facets on other nodes, a model that reran the case still lost three or four messages in each move. Its expected failure is `grano-known-issues/examples/case/cases/move_loses_chained_forward.rs`.

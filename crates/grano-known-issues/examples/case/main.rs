@@ -9,6 +9,7 @@ mod cases {
     pub mod cancelled_call_keeps_arguments;
     pub mod cycle_outlives_dropped_node;
     pub mod cycle_through_shared_state;
+    pub mod dying_holders_block_move;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
     pub mod forward_waits_for_later_call;
@@ -19,7 +20,12 @@ mod cases {
     pub mod light_tenant_refused;
     pub mod listener_hears_late;
     pub mod move_hides_own_ancestors;
+    pub mod move_loses_chained_forward;
+    pub mod move_loses_dropped_reply;
+    pub mod move_loses_held_forward;
+    pub mod move_loses_recipients_send;
     pub mod move_refuses_bystander;
+    pub mod new_holders_block_move;
     pub mod outages_break_quiet_link;
     pub mod parked_forward_holds_everybody;
     pub mod posts_undo_sound_state;
@@ -47,6 +53,7 @@ fn main() -> Fallible<()> {
         "cancelled_call_keeps_arguments" => finish(virtual_time()?, cancelled_call_keeps_arguments::run()),
         "cycle_outlives_dropped_node" => finish(virtual_time()?, cycle_outlives_dropped_node::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
+        "dying_holders_block_move" => finish(virtual_time()?, dying_holders_block_move::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
         "forward_waits_for_later_call" => finish(virtual_time()?, forward_waits_for_later_call::run()),
@@ -57,7 +64,12 @@ fn main() -> Fallible<()> {
         "light_tenant_refused" => finish(real_time()?, light_tenant_refused::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "move_hides_own_ancestors" => finish(virtual_time()?, move_hides_own_ancestors::run()),
+        "move_loses_chained_forward" => finish(virtual_time()?, move_loses_chained_forward::run()),
+        "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
+        "move_loses_held_forward" => finish(virtual_time()?, move_loses_held_forward::run()),
+        "move_loses_recipients_send" => finish(virtual_time()?, move_loses_recipients_send::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
+        "new_holders_block_move" => finish(virtual_time()?, new_holders_block_move::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "parked_forward_holds_everybody" => finish(virtual_time()?, parked_forward_holds_everybody::run()),
         "posts_undo_sound_state" => finish(virtual_time()?, posts_undo_sound_state::run()),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use grano::testing::Network;
 use grano::{
-    Contact, Forward, GrantId, Log, Node, NodeBuilder, Peer, Position, Promise, Ref, Result, SavedRef,
+    Contact, Fleet, Forward, GrantId, Log, Node, NodeBuilder, Peer, Position, Promise, Ref, Result, SavedRef,
     SecretKey, Stream, Table, This, Ticket,
 };
 
@@ -56,6 +56,16 @@ impl Page {
         self.entries.get(&name).expect("an entry's name").get()
     }
 
+    pub fn add_to(&self, name: String, line: String) -> Forward<()> {
+        self.get(name).forward().add(line)
+    }
+
+    /// Saves a line, and has an entry add it too.
+    pub fn tell(&mut self, name: String) {
+        self.lines.push("News.".into());
+        drop(self.get(name).add("News."));
+    }
+
     pub fn follow_entry(&self, name: String, after: Position) -> Forward<Stream<(Position, String)>> {
         self.get(name).forward().follow(after)
     }
@@ -105,4 +115,12 @@ pub async fn ring(network: &Network) -> Result<Vec<Node>> {
 /// Waits for long enough that a keeper replaces a paused home, or in the control for too short a time.
 pub async fn await_takeover() {
     pause(if is_control() { 2_000 } else { 6_500 }).await;
+}
+
+/// Two nodes of one fleet, with no keepers.
+pub async fn pair(network: &Network) -> Result<[Node; 2]> {
+    let nodes = [network.node(builder()).await?, network.node(builder()).await?];
+    let fleet = Fleet { seeds: nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
+    nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+    Ok(nodes)
 }

@@ -4,8 +4,14 @@ use grano_cli::App;
 
 pub fn add_to(app: App) -> App {
     match std::env::var("RELEASE").as_deref() {
-        Ok("1") => app.saved::<first::Customer>("customer").saved::<first::Refund>("refund"),
-        Ok("2") => app.saved::<second::Customer>("customer").saved::<second::Refund>("refund"),
+        Ok("1") => app
+            .saved::<first::Customer>("customer")
+            .saved::<first::Refund>("refund")
+            .saved::<first_till::Till>("till"),
+        Ok("2") => app
+            .saved::<second::Customer>("customer")
+            .saved::<second::Refund>("refund")
+            .saved::<second_till::Till>("till"),
         Ok("3") => app.saved::<third::Refund>("refund"),
         _ => app,
     }
@@ -73,3 +79,53 @@ mod third {
     #[grano::object]
     impl Refund {}
 }
+
+/// Defines a till whose takings serde reads, with these variants as their keys.
+macro_rules! till {
+    ($release:ident, $version:meta, { $($variants:tt)* }, $takings:expr) => {
+        mod $release {
+            use std::collections::BTreeMap;
+
+            use serde::{Deserialize, Serialize};
+
+            #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+            enum Means { $($variants)* }
+
+            #[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
+            #[data(serde)]
+            struct Takings {
+                by: BTreeMap<Means, u64>,
+            }
+
+            #[derive(grano::Data)]
+            #[$version]
+            pub struct Till {
+                takings: Takings,
+            }
+
+            impl Default for Till {
+                fn default() -> Self {
+                    Self { takings: Takings { by: $takings.into() } }
+                }
+            }
+
+            #[grano::object]
+            impl Till {
+                pub fn total(&self) -> u64 {
+                    self.takings.by.values().sum()
+                }
+            }
+        }
+    };
+}
+
+till!(first_till, data(version = 1), { Card, Debit }, [(Means::Card, 300), (Means::Debit, 20)]);
+till!(
+    second_till,
+    data(version = 2, since = 1),
+    {
+        #[serde(alias = "Debit")]
+        Card
+    },
+    []
+);

@@ -3,17 +3,15 @@
 //! Bob has Dave's folder. It holds one of Carol's, which holds Dave's plan. Bob invites Frank to Carol's folder,
 //! and Frank invites Gina to the plan.
 
+use grano::Fallible;
 use grano::testing::Network;
-use grano::{Fallible, Fleet, Node};
 
-use crate::pages::{Page, builder, make};
+use crate::pages::{Page, make, pair};
 use crate::stage::{check, is_control};
 
 pub async fn run() -> Fallible<()> {
     let network = Network::new();
-    let nodes = [network.node(builder()).await?, network.node(builder()).await?];
-    let fleet = Fleet { seeds: nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
-    nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+    let nodes = pair(&network).await?;
     let (carol, dave) = (nodes[0].peer("carol").await?, nodes[0].peer("dave").await?);
     let open = async |ticket| network.peer().await.open::<Page>(ticket).await;
 

@@ -3,9 +3,10 @@
 //! Dave keeps sending on the promises of Erin's slow folder, which is on another node. His neighbour Carol moves.
 
 use grano::testing::Network;
-use grano::{Fallible, Fleet, Node, Ref, Result};
+use grano::{Fallible, Ref, Result};
 
 use crate::forwards::Doc;
+use crate::pages::pair;
 use crate::stage::{check, is_control, offer, pause};
 
 struct SlowFolder;
@@ -28,10 +29,7 @@ async fn keep_sending(folder: Ref<SlowFolder>) -> Result<()> {
 
 pub async fn run() -> Fallible<()> {
     let network = Network::new();
-    let start = || network.node(Node::builder().temporary());
-    let (nodes, erin) = ([start().await?, start().await?], network.peer().await);
-    let fleet = Fleet { seeds: nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
-    nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+    let (nodes, erin) = (pair(&network).await?, network.peer().await);
     let (carol, dave) = (nodes[0].peer("carol").await?, nodes[0].peer("dave").await?);
     let sending = dave.spawn(keep_sending(offer(&erin, SlowFolder, &dave).await?));
     pause(500).await;
