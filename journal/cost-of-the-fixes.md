@@ -13,4 +13,14 @@ Shutting senders and marking forwards both touch the path of every message, so t
 
 The median of `call` is 17% lower, and that of `share` 45% higher. But the ranges overlap in every case, and one commit's runs differ by up to 89%, so these show no change either way.
 
-That commit lacks the later fixes of 4.56, 4.63 and 4.66. Not measured: forwards, the clients' calls a second, and a move's pause with many sessions.
+That commit lacks the later fixes of 4.56, 4.63 and 4.66. `8900be2c` has them. `grano-instructions`, in a release build, counts these for one operation:
+
+| Operation | `5236d931` | `8900be2c` |
+|---|---|---|
+| `call` | 11,966 | 12,087 |
+| `oneway` | 7,672 | 7,648 |
+| `share` | 74,454 | 74,425 |
+| `create` | 36,146 | 36,383 |
+| `local` | 5,086 | 5,130 |
+
+Not measured: forwards, the clients' calls a second, and a move's pause with many sessions.
