@@ -7,7 +7,7 @@ const work = () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 
 let left = 60, finish;
 const finished = new Promise((resolve) => { finish = resolve; });
 await board.subscribe(me.host({
-  async note() {
+  async note(_text) {
     if (args[1] === 'awaits') await null;
     work();
     if (--left === 0) finish('whole');

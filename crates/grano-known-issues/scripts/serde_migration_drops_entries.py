@@ -2,7 +2,7 @@
 
 import os
 
-from rig import CONTROL, PROBE, bug, call, lone, must
+from rig import CONTROL, PROBE, bug, call, lone, must, soon
 
 os.environ["RELEASE"] = "1"
 node = lone(PROBE)
@@ -11,6 +11,6 @@ before = must(call(till, "total"))
 node.stop()
 
 os.environ["RELEASE"] = "1" if CONTROL else "2"
-node.start()
+assert soon(node.start().tenants)
 if (after := call(till, "total")).returncode == 0 and after.said != before:
     bug(f"takings of {before} became {after.said}")

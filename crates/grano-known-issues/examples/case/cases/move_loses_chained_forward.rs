@@ -17,7 +17,7 @@ pub async fn run() -> Fallible<()> {
     outer.oneway().append(1, 0)?;
     pause(500).await;
 
-    network.cut(&bob, &erin);
+    network.cut(&alice, &bob);
     outer.oneway().append(2, 0)?;
     let (moved, ()) = tokio::join!(nodes[0].move_peer(&carol, nodes[1].key()), async {
         pause(3_000).await;
