@@ -6,6 +6,7 @@ mod stage;
 
 mod cases {
     pub mod alarm_ends_with_outage;
+    pub mod busy_facet_blocks_move;
     pub mod cancelled_call_keeps_arguments;
     pub mod cycle_outlives_dropped_node;
     pub mod cycle_through_shared_state;
@@ -50,6 +51,7 @@ use tokio::runtime::{Builder, Runtime};
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "alarm_ends_with_outage" => finish(virtual_time()?, alarm_ends_with_outage::run()),
+        "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cancelled_call_keeps_arguments" => finish(virtual_time()?, cancelled_call_keeps_arguments::run()),
         "cycle_outlives_dropped_node" => finish(virtual_time()?, cycle_outlives_dropped_node::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
