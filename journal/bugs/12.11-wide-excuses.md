@@ -6,4 +6,4 @@
 
 **Cause.** `is_refused_for_a_move`, `is_late` and `may_have_lost_a_gate` do not ask whether that event could have had this effect.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/audit_excuses_late_post.py`. That plants a late post in a record.
+**It is open,** but for the first excuse, which is gone. Its expected failure is `grano-known-issues/scripts/audit_excuses_late_post.py`. That plants a late post in a record.

@@ -10,4 +10,4 @@
 
 **Cost.** If a crash cuts such a save short, the dropped files are kept until the object has saved again and a later term has begun.
 
-**Tests.** The two in `grano/src/durable/files/migration_tests.rs`.
+**Tests.** The two in `grano/src/durable/files/tests/migrations.rs`.

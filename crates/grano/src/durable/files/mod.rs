@@ -4,8 +4,6 @@
 //! moves and erasure know nothing of files. Saved state names only the row. Its uses are counted as a
 //! [saved reference's](super::saved_refs) are, and a file that nothing uses is deleted.
 
-#[cfg(test)]
-mod migration_tests;
 mod pace;
 mod quota;
 mod salvage;

@@ -1,5 +1,7 @@
 //! What files leave in the ledger. `tests/durable/files.rs` takes them through takeovers, moves and restores.
 
+mod migrations;
+
 use std::time::Duration;
 
 use tempfile::TempDir;
