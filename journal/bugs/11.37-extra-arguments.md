@@ -10,3 +10,5 @@
 Where that is in doubt, as for a bound function, `arguments` or a pattern among the defaults, the call passes as before. The cost: a listener that leaves out parameters which it is sent must now declare them.
 
 **Test.** "A hosted method takes no extra argument but null", and `test_a_method_takes_no_extra_argument_but_none`.
+
+**The rest is open.** Its expected failure is `grano-known-issues/scripts/client_bound_method.py`.

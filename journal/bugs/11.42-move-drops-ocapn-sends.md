@@ -12,3 +12,5 @@ The cost: the peer hears of the break half a second later, and up to 60 s behind
 **What stays.** The references do break in the end. So another node's message that is on its way at that moment is lost, as is what waits at other nodes or at busy objects after 60 s. `flush` then fails. Closing that gap needs those nodes' word that they have stopped, as a move has for its own objects.
 
 **Test.** `a_session_that_ends_for_one_object_first_delivers_what_others_have_sent` and `it_also_starts_what_the_peer_has_sent_to_other_objects`.
+
+**The rest is open.** Its expected failure is `grano-known-issues/scripts/ocapn_move_cuts_backlog.py`.

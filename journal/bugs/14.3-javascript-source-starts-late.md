@@ -13,3 +13,5 @@ Closing unread sources opens a hole of its own: a program that tries again with 
 **What stays.** A program's own generator around `child.stdout` still starts late, and nothing can see that.
 
 **Tests.** In `uploads.test.ts`: "what a source gives before it is read is kept", "so is its error", and "a source is closed unread, and never passes for an empty one".
+
+**The rest is open.** Its expected failure is `grano-known-issues/scripts/client_generator_starts_late.py`.

@@ -13,3 +13,5 @@ That at first failed a reader who had only her call left: the core freed an obje
 **What stays.** JavaScript cannot close a generator that is awaiting, so such a one still takes its next item. A `ReadableStream`, a Node stream and `events.on` are closed at once.
 
 **Tests.** `test_a_reader_who_has_gone_takes_no_item`, and in `uploads.test.ts` "a wait can be given up, and its item is kept" and "a source is closed while it waits".
+
+**The rest is open.** Its expected failure is `grano-known-issues/scripts/client_generator_eats_item.py`.

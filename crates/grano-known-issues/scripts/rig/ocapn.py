@@ -74,7 +74,7 @@ class Client:
     """One OCapN session over WebSocket."""
 
     LISTENER = Rec("desc:import-object", 1)
-    """An object of the client's own, which takes no message."""
+    """An object of the client's own, whose one-way messages `notes` counts."""
 
     task: asyncio.Task[None]
 
@@ -82,6 +82,7 @@ class Client:
         self.r, self.w, self.key, self.next = reader, writer, Key(), 1
         self.objects: dict[int, asyncio.Future[Any]] = {}
         self.ended: str | None = None
+        self.notes = 0
 
     @classmethod
     async def dial(cls, node: Server) -> Self:
@@ -145,7 +146,12 @@ class Client:
                 m = await self.message()
                 if m.label == "op:abort":
                     raise EOFError("op:abort: " + m.fields[0])
-                if m.label == "op:deliver":
+                if (
+                    m.label in ("op:deliver", "op:deliver-only")
+                    and m.fields[0].fields == self.LISTENER.fields
+                ):
+                    self.notes += 1
+                elif m.label == "op:deliver":
                     to, (how, value), _, _ = m.fields
                     result = self.objects.pop(to.fields[0])
                     if how == "fulfill":
