@@ -1,9 +1,24 @@
-# 5.57: a migration merges the keys of a map that serde reads
+# 5.57: a migration merged the keys of a map that serde reads
 
 **Found by** a model trying to break the fixes of restores, forwards and migrations.
 
 **How it showed.** Version 2 read `Debit` as `Card`. The trial passed, and takings of 321 became 301.
 
-**Cause.** Serde's own code builds that map, so the check of 5.50 never sees it.
+**Cause.** Serde's own code builds that map, so the check of 5.50 never saw it. Sets merged in the same way, and a struct dropped the fields that it did not know.
+In a message, even derived code merged keys.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/serde_migration_drops_entries.py`.
+**Fix.** A migration writes such a value back, and compares the two place by place. Each stored list or map needs one that is at least as long. Entries whose key has changed are compared as one pool, which may not have fewer values that are not blank.
+Otherwise the trial fails. Derived code now refuses a message's merged keys too, but lets a list repeat an item of a set.
+
+**Rejected.**
+
+| Option | Why not |
+|---|---|
+| Note lengths in `deserialize_map` | A tagged, untagged or flattened type is read from serde's buffer, and never calls it. |
+| Read again in reverse order, and compare | It misses sets, and equal values. |
+| Leave each entry out, and see whether the value changes | Quadratic. |
+| The same check for arguments that serde reads | Those may pass over unknown fields and unreadable items, which looks the same. Their `Deserialize` decides. |
+
+**Cost.** A migration that means to drop a field or an item inside a serde type, or to turn a list into something shorter, needs a `From`.
+
+**Tests.** `one_that_would_lose_a_key_an_item_or_a_field_fails_its_trial`, `a_message_whose_keys_would_merge_is_refused`.

@@ -1,9 +1,9 @@
 //! Keys whose `Ord` disagrees with their bytes.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use grano::{Data, Result, Table};
+use grano::{Data, Result, Table, Value};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::TestRunner;
@@ -192,5 +192,16 @@ async fn a_migration_that_takes_two_keys_for_one_fails_its_trial() -> Result<()>
             .await?;
         assert_says(disk.show::<aliased::Till>().await?, "{Cash: 1, Card: 300}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_message_whose_keys_would_merge_is_refused() -> Result<()> {
+    let map = Value::of(&BTreeMap::from([(Means::Credit, 20), (Means::Debit, 300)]))?;
+    assert_says(map.to::<BTreeMap<Fewer, u32>>().unwrap_err(), "takes two of its keys for one");
+    assert_says(map.to::<Table<Fewer, u32>>().unwrap_err(), "takes two of its keys for one");
+    let set = |items: &[Means]| Value::of(&items)?.to::<BTreeSet<Fewer>>();
+    assert_says(set(&[Means::Debit, Means::Debit, Means::Credit]).unwrap_err(), "takes two of its keys for one");
+    assert_eq!(set(&[Means::Debit, Means::Cash, Means::Debit])?, [Fewer::Cash, Fewer::Card].into());
     Ok(())
 }

@@ -40,13 +40,28 @@ impl<'de> Reader<'de> {
         })
     }
 
-    /// A set or a map must not merge what was saved apart. Only version 0.1.0 saved two keys as the same bytes.
+    /// A set or a map must not merge what came apart. Only version 0.1.0 saved two keys as the same bytes.
     pub(crate) fn check_count(&self, stored: usize, kept: usize) -> Result<()> {
-        match stored == kept || self.mode == Mode::Call || self.is_compact && self.converts() {
-            true => Ok(()),
-            false => Err(Fault::merged_keys()),
+        match self.mode {
+            _ if stored <= kept || self.is_compact && self.converts() => Ok(()),
+            Mode::Call => Err(Fault::new("this program takes two of its keys for one")),
+            _ => Err(Fault::merged_keys()),
         }
     }
+}
+
+/// How many items of a list differ in their bytes, counted up to `most`.
+#[cold]
+fn count_distinct(mut list: &[u8], most: usize) -> Result<usize> {
+    let (head, mut items) = (Head::read(&mut list)?, HashSet::new());
+    for _ in 0..head.parts() {
+        let start = list;
+        Head::skip(&mut list, 1)?;
+        if items.insert(&start[..start.len() - list.len()]) && items.len() == most {
+            break;
+        }
+    }
+    Ok(items.len())
 }
 
 /// A collection that lists its bounds gets a `Read` too.
@@ -75,8 +90,12 @@ macro_rules! lists {
     (@read [$($params:tt)*] $ty:ty, [$($bounds:tt)*]) => {
         impl<'de, T: Read<'de>, $($params)*> Read<'de> for $ty where $($bounds)* {
             fn read(from: &mut Reader<'de>) -> Result<Self> {
-                let items = Vec::<T>::read(from)?;
-                let (count, all) = (items.len(), Self::from_iter(items));
+                let (list, items) = (from.input, Vec::<T>::read(from)?);
+                let (mut count, all) = (items.len(), Self::from_iter(items));
+                // A caller's list loses nothing by its repeats.
+                if count > all.len() && from.mode == Mode::Call {
+                    count = count_distinct(list, all.len() + 1)?;
+                }
                 from.check_count(count, all.len()).map(|()| all)
             }
         }

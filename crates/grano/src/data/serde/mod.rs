@@ -4,6 +4,7 @@
 
 mod decoder;
 mod encoder;
+mod entries;
 pub mod unused;
 
 use std::fmt::Debug;
@@ -129,6 +130,11 @@ impl<T: Comparable> With<T> {
             if again != bytes && unordered(&mut &again[..])? != unordered(&mut { bytes })? {
                 return Err(Fault::new("its `Deserialize` changes what was saved: raise the type's version"));
             }
+        } else if from.mode != Mode::Call && !from.is_compact && !entries::are_kept(&[bytes], &[&again()?])? {
+            return Err(Fault::new(
+                "its `Deserialize` drops or merges saved fields, keys or items: do that in a migration `from` a type \
+                 that reads them all",
+            ));
         } else if let wide @ 1.. = count(bytes, is_too_wide) {
             // Serde narrows what it has buffered by a cast, out of the decoder's sight.
             let again = again()?;

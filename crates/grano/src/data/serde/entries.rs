@@ -1,0 +1,77 @@
+//! Finds out whether a migration has lost entries inside what serde reads, by what the value writes back.
+//!
+//! Serde's own code fills its maps and sets, often from a buffer of its own, so the decoder sees no merging.
+
+use std::collections::HashMap;
+
+use crate::data::{Head, Result};
+
+/// Whether each stored field, key and item has one that stands for it. Names and scalars may have changed.
+///
+/// It compares all the values that are at one place, such as a list's items, since any list may be a hash set.
+pub(super) fn are_kept(stored: &[&[u8]], written: &[&[u8]]) -> Result<bool> {
+    let stored = Place::of(stored)?;
+    if stored.parts.is_empty() {
+        return Ok(true);
+    }
+    let mut written = Place::of(written)?;
+    if stored.lengths.iter().enumerate().any(|(rank, length)| written.lengths.get(rank) < Some(length)) {
+        return Ok(false);
+    }
+    let mut renamed = Vec::new();
+    for (key, values) in stored.parts {
+        match written.parts.get(&key).filter(|same| same.len() == values.len()) {
+            Some(same) if !are_kept(&values, same)? => return Ok(false),
+            Some(_) => _ = written.parts.remove(&key),
+            None => renamed.extend(values),
+        }
+    }
+    // A new field's blank must not pass for one that was dropped.
+    let new = Vec::from_iter(written.parts.into_values().flatten());
+    Ok(filled(&new) >= filled(&renamed) && are_kept(&renamed, &new)?)
+}
+
+#[derive(Default)]
+struct Place<'a> {
+    /// Those of its lists and maps, the longest first. A byte string will do for a list.
+    lengths: Vec<usize>,
+    /// The maps' values by their keys. The keys themselves, and the lists' items, have none.
+    parts: HashMap<Option<&'a [u8]>, Vec<&'a [u8]>>,
+}
+
+impl<'a> Place<'a> {
+    fn of(values: &[&'a [u8]]) -> Result<Self> {
+        let mut place = Self::default();
+        for mut input in values.iter().copied() {
+            let head = Head::read(&mut input)?;
+            place.lengths.extend(length(head).filter(|length| *length > 0));
+            let mut key = None;
+            for _ in 0..head.parts() {
+                let start = input;
+                Head::skip(&mut input, 1)?;
+                let part = &start[..start.len() - input.len()];
+                place.parts.entry(key).or_default().push(part);
+                key = (key.is_none() && matches!(head, Head::Map(_))).then_some(part);
+            }
+        }
+        place.lengths.sort_unstable_by(|one, other| other.cmp(one));
+        Ok(place)
+    }
+}
+
+fn length(head: Head<'_>) -> Option<usize> {
+    match head {
+        Head::List(length) | Head::Map(length) => Some(length),
+        Head::Bytes(bytes) => Some(bytes.len()),
+        _ => None,
+    }
+}
+
+/// How many of these are not blank.
+fn filled(values: &[&[u8]]) -> usize {
+    let is_blank = |head| match head {
+        Head::Nil | Head::Bool(false) | Head::Unsigned(0) | Head::F32(0.0) | Head::F64(0.0) | Head::Text([]) => true,
+        other => length(other) == Some(0),
+    };
+    values.iter().filter(|value| !Head::read(&mut { **value }).is_ok_and(is_blank)).count()
+}
