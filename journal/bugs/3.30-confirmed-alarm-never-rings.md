@@ -1,23 +1,22 @@
-# 3.30: a confirmed keyed call's alarm never rang
+# 3.30: an alarm never rang if a sharer's node was silent when it was set
 
 **Found by** a model testing saved state.
 
 **How it showed.** A guest reached an object through a share on another node, which was killed. She set an alarm by a keyed call under `grano::retry`, and got `Ok`. Nobody was revoked, and the alarm was undelivered.
 
-**Cause.** The save asks the sharer's node for its grant's lasting name, and gives up after 5 s. That was told only to the waiting caller. The key's receipt still said `Ok`, and `retry` repeats after one `Failed`.
+**Cause.** The host knew that share only by a gate's name, which lives in its maker's memory. The save asked the maker for a lasting name, and gave up after 5 s.
 
-**Fix.** A key's receipt is the answer that its first caller got. The failure is a `Verdict`, which is written over the receipt in the batch that makes the save take effect. In a large save that is not the first.
-The first caller and every repeat that comes meanwhile hear the verdict once the save has committed.
+**Fix.** The lasting name comes with the gate, in the frame that opens it. No method starts through a gate before that frame, so a turn never has to ask anybody.
+This deletes the wait, the alarm's second record, and the writes that queued behind it. A guest with a silent node can no longer delay other callers' replies. Alarms of format 5 are read as they were.
 
-**Rejected.**
+**What failed.** The first fix only made the key's receipt say that the alarm was lost. It avoided a change of the protocol, and left the loss. It is gone too.
 
 | Option | Why not |
 |---|---|
+| Go on asking | A maker that restarts has forgotten the gate's name, and so has a host that restarts. |
+| Ask at the first call through the gate | That call may be the one that sets the alarm. |
 | Undo the turn | That unloads the object, so any guest with a silent node could break everybody's references. |
-| Answer early repeats with `TimedOut` | They would fail although no node had. Their replies wait for the same commit anyway. |
 
-**Cost.** The first caller hears after the commit, not before it.
+**Cost.** Open carries the ledger's address, a few hundred bytes, which both nodes keep while the gate is held. Each such alarm counts those against its turn's 4 MiB.
 
-**Still open.** The alarm itself is undelivered: it falls back or is listed, and its caller is told. An outage of a node whose share still stands should only delay it.
-
-**Test.** `a_keys_repeats_are_told_of_its_alarm_as_its_first_caller_was`.
+**Tests.** `one_that_is_set_while_its_sharer_is_silent_lasts_as_long_as_her_share`, `a_keys_alarm_rings_once_though_its_sharer_is_silent`.

@@ -30,7 +30,13 @@ pub enum Page {
     },
 }
 
-runs!(old, Till { #[data(serde)] pages: Json });
+runs!(
+    old,
+    Till {
+        #[data(serde)]
+        pages: Json
+    }
+);
 runs!(new, #[data(version = 2, since = 1)] Till { #[data(serde)] pages: Vec<Page> });
 
 async fn migrate(pages: Json) -> Result<String> {

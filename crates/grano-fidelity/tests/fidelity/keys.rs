@@ -201,7 +201,10 @@ fn a_message_whose_keys_would_merge_is_refused() -> Result<()> {
     assert_says(map.to::<BTreeMap<Fewer, u32>>().unwrap_err(), "takes two of its keys for one");
     assert_says(map.to::<Table<Fewer, u32>>().unwrap_err(), "takes two of its keys for one");
     let set = |items: &[Means]| Value::of(&items)?.to::<BTreeSet<Fewer>>();
-    assert_says(set(&[Means::Debit, Means::Debit, Means::Credit]).unwrap_err(), "takes two of its keys for one");
+    assert_says(
+        set(&[Means::Debit, Means::Debit, Means::Credit]).unwrap_err(),
+        "takes two of its keys for one",
+    );
     assert_eq!(set(&[Means::Debit, Means::Cash, Means::Debit])?, [Fewer::Cash, Fewer::Card].into());
     Ok(())
 }

@@ -79,9 +79,9 @@ impl<G: Gatekeeper> Gates<G> {
     }
 
     /// The hold that its maker has just said is open.
-    pub fn opened(&mut self, hold: u64) -> Option<&G::Held> {
+    pub fn opened(&mut self, hold: u64, voucher_bytes: usize) -> Option<&G::Held> {
         let row = self.holds.rows.get_mut(&hold)?;
-        row.charge.get_or_insert_with(|| row.tab.charge(ROW_BYTES));
+        row.charge.get_or_insert_with(|| row.tab.charge(ROW_BYTES + voucher_bytes));
         Some(&row.gate)
     }
 }

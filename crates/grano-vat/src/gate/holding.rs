@@ -58,7 +58,7 @@ impl Gatekeeper for Tables {
     }
 
     fn expect_gate(&mut self, name: GateName) -> Arc<Gate> {
-        let held = Held { term: Term::new(expired), release: OnceLock::new() };
+        let held = Held { term: Term::new(expired), release: OnceLock::new(), voucher: OnceLock::new() };
         let gate = Gate::with_terms(GateSpec { is_membrane: true, ..GateSpec::default() }, Some(held));
         gate.name.get_or_init(|| self.vat().list_gate(name, &gate));
         gate
@@ -83,8 +83,12 @@ impl Gatekeeper for Tables {
         Arc::downgrade(gate)
     }
 
-    fn open_gate(&mut self, gate: &Weak<Gate>, until: Time) {
-        let term = gate.upgrade().and_then(|gate| Some(gate.held.as_ref()?.term.clone()));
+    fn open_gate(&mut self, gate: &Weak<Gate>, until: Time, voucher: &[u8]) {
+        let term = gate.upgrade().and_then(|gate| {
+            let held = gate.held.as_ref()?;
+            held.voucher.get_or_init(|| voucher.into());
+            Some(held.term.clone())
+        });
         if let Some(term) = term.filter(|term| term.renew(until, self.env.now())) {
             self.push(Effect::Chore(Box::new(move || notify_all(&term.changed))));
         }

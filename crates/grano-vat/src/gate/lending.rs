@@ -50,14 +50,16 @@ impl Lenders {
 impl Vat {
     /// Serves one hold. The endpoint drops this once the holder can start nothing through the gate.
     pub(crate) async fn lend(self: Arc<Self>, gate: Arc<Gate>, hold: HoldId) {
-        let opened = match Gates::NONE.with(&gate) {
-            Ok(gates) => self.open_loan(&gates, hold).await.map(|opened| (gates, opened)),
-            Err(error) => Err(error),
+        let opened = async {
+            let (gates, voucher) = (Gates::NONE.with(&gate)?, gate.voucher());
+            // A tenant that has gone vouches for nothing, but its gate says why.
+            let voucher = voucher.map_err(|error| gates.failure(self.now()).unwrap_or(error))?;
+            self.open_loan(&gates, hold, &voucher).await.map(|opened| (gates, voucher, opened))
         };
-        let _lent = match opened {
-            Ok((gates, (lent, _counted))) => {
+        let _lent = match opened.await {
+            Ok((gates, voucher, (lent, _counted))) => {
                 let holders: Vec<_> = gates.tenures().map(|tenure| tenure.holders.clone()).collect();
-                let why = self.keep_open(&gates, hold).await;
+                let why = self.keep_open(&gates, hold, &voucher).await;
                 self.lock().close_loan(hold, gate, why);
                 Rule::AwaitHolders.holds().then_some((lent, holders))
             }
@@ -70,12 +72,17 @@ impl Vat {
     }
 
     /// Says that the gate is open, once that is certain. The results count the loan in the gate, and in its ledger.
-    async fn open_loan(self: &Arc<Self>, gates: &Gates, hold: HoldId) -> Result<(Lent, impl Send + use<>)> {
+    async fn open_loan(
+        self: &Arc<Self>,
+        gates: &Gates,
+        hold: HoldId,
+        voucher: &[u8],
+    ) -> Result<(Lent, impl Send + use<>)> {
         loop {
             let mut changes: Vec<_> =
                 gates.tenures().map(|tenure| tenure.whole().loans_changed.listen()).collect();
             changes.extend(gates.changes().chain([self.ticked.listen()]));
-            if let Some(opened) = self.try_to_open(gates, hold)? {
+            if let Some(opened) = self.try_to_open(gates, hold, voucher)? {
                 return Ok(opened);
             }
             mark("a loan waited for its ledger");
@@ -88,6 +95,7 @@ impl Vat {
         self: &Arc<Self>,
         gates: &Gates,
         hold: HoldId,
+        voucher: &[u8],
     ) -> Result<Option<(Lent, impl Send + use<>)>> {
         let (lent, vat) = (Lent::new(gates), self.clone());
         let mut counted = scopeguard::guard(Vec::<Arc<Tenure>>::new(), move |tenures| {
@@ -107,12 +115,12 @@ impl Vat {
         if !gates.tenures().all(|tenure| tenure.holds_at(now)) {
             return Ok(None);
         }
-        self.lock().open_loan(hold, gates.expiry());
+        self.lock().open_loan(hold, gates.expiry(), voucher);
         Ok(Some((lent, counted)))
     }
 
     /// Returns why the gate has closed.
-    async fn keep_open(&self, gates: &Gates, hold: HoldId) -> Error {
+    async fn keep_open(&self, gates: &Gates, hold: HoldId, voucher: &[u8]) -> Error {
         let tenures = || gates.tenures().filter(|_| Rule::RenewWhileLeading.holds());
         loop {
             let (mut changes, now): (Vec<_>, _) = (gates.changes().collect(), self.now());
@@ -131,7 +139,7 @@ impl Vat {
             let next = if is_far { now + (expiry - now) / 2 } else { expiry };
             either(any(&mut changes), self.timers.until(next.min(long_lapse))).await;
             if (is_far || gates.expiry() > expiry) && gates.failure(self.now()).is_none() {
-                self.lock().open_loan(hold, gates.expiry());
+                self.lock().open_loan(hold, gates.expiry(), voucher);
             }
         }
     }

@@ -70,6 +70,8 @@ pub(crate) struct Held {
     pub term: Arc<Term>,
     /// Tells the maker, once that has been asked, when the gate is dropped.
     pub release: OnceLock<Box<dyn Send + Sync>>,
+    /// It comes with the maker's answer.
+    pub voucher: OnceLock<Box<[u8]>>,
 }
 
 pub(crate) fn expired() -> Error {

@@ -73,6 +73,16 @@ impl Gate {
         self.held.as_ref().and(self.name.get()).map(|(name, _)| *name)
     }
 
+    /// What names it after a restart, or no bytes if it lives only in memory. No node has to be asked.
+    pub fn voucher(self: &Arc<Self>) -> Result<Vec<u8>> {
+        let Self { held, spec, .. } = &**self.original();
+        match (held, spec.tenure.as_ref().and_then(|tenure| tenure.notary.get())) {
+            (Some(held), _) => Ok(held.voucher.get().map(|it| it.to_vec()).unwrap_or_default()),
+            (None, Some(notary)) if spec.tag != 0 => notary.voucher(spec.tag),
+            (None, _) => Ok(Vec::new()),
+        }
+    }
+
     /// False while another node's gate waits for its maker's word.
     pub(crate) fn is_answered(&self) -> bool {
         self.held.as_ref().is_none_or(|held| held.term.has_begun())

@@ -1,6 +1,7 @@
 //! The lease that a ledger's gates depend on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, fence};
 use std::sync::{Arc, OnceLock, Weak};
@@ -9,7 +10,7 @@ use std::time::Duration;
 use event_listener::Event;
 use grano_proto::rules::Rule;
 use grano_proto::{LinkId, PeerId};
-use grano_wire::{Error, Time};
+use grano_wire::{Error, Result, Time};
 use parking_lot::Mutex;
 
 use crate::Peer;
@@ -44,6 +45,14 @@ pub struct Tenure {
     errands: Arc<()>,
     /// So is each loan, until its holder can start nothing through it.
     pub(crate) holders: Arc<()>,
+    /// Without one, nothing that is saved can depend on its gates.
+    pub notary: OnceLock<Box<dyn Notary>>,
+}
+
+/// Makes the [vouchers](crate::Gate::voucher) of a tenure's gates.
+pub trait Notary: fmt::Debug + Send + Sync {
+    /// For the gate with this tag, in [`MAX_VOUCHER`](grano_wire::MAX_VOUCHER) bytes at most.
+    fn voucher(&self, tag: u128) -> Result<Vec<u8>>;
 }
 
 /// Its gates that other nodes hold.

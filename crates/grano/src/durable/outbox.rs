@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared};
+use futures_util::future::Shared;
 use grano_ledger::Batch;
 use grano_vat::turn::{self, WeakPromise};
 use grano_vat::{
@@ -21,7 +21,7 @@ use tokio::sync::{Notify, oneshot};
 use super::admission::{Admission, Place};
 use super::group::Tenant;
 use super::parcel::{Parcel, Stake};
-use super::posts::{Amendment, Mail};
+use super::posts::Mail;
 use super::records::ObjectName;
 use super::saved_refs::{self, Pin, Save};
 use super::state::Image;
@@ -51,10 +51,8 @@ struct State {
     /// Present while there are steps to take, for a shutdown and for a move.
     errand: Option<[Errand; 2]>,
     /// Writes that wait for room in the ledger, and where each one's commit is awaited.
-    waiting: VecDeque<(Waiting, oneshot::Sender<Commit>)>,
+    waiting: VecDeque<(Write, oneshot::Sender<Commit>)>,
     admitting: bool,
-    /// Present while writes wait and the object goes on. It hands the pause to the task that admits them.
-    unpaused: Option<oneshot::Sender<Pause>>,
     promises: Vec<WeakPromise>,
     object: WeakCap,
     /// Present once it has made a promise. See [`Outbox::drop_state_at_the_end`].
@@ -65,22 +63,12 @@ struct State {
     failure: Option<Error>,
 }
 
-/// How many writes may wait behind [`Waiting::Vouchers`] before the object is paused.
-const BEHIND_VOUCHERS: usize = 64;
-
-enum Waiting {
-    Room(Write),
-    /// Other nodes have yet to say what it holds. A caller can choose those, so this alone pauses nothing.
-    Vouchers(BoxFuture<'static, Batch>),
-}
-
 struct Write {
     batch: Batch,
     /// Once the first write of a save is queued, the save may take effect.
     is_first: bool,
     has_posts: bool,
     pins: Option<Arc<Vec<Pin>>>,
-    amendment: Option<Box<Amendment>>,
 }
 
 enum Step {
@@ -206,11 +194,8 @@ impl Outbox {
     }
 
     /// Queues a turn's changes. Whatever is queued later waits for them to commit.
-    pub fn save(self: &Arc<Self>, mut changes: Result<Save>) {
-        if let Some(save) = changes.as_mut().ok().filter(|save| save.batches.is_empty()) {
-            if let Some(announce) = save.mail.announce.take() {
-                self.lock_for_work().steps.push_back(Step::Announce(announce));
-            }
+    pub fn save(self: &Arc<Self>, changes: Result<Save>) {
+        if changes.as_ref().is_ok_and(|save| save.batches.is_empty()) {
             return;
         }
         let mut state = self.lock_for_work();
@@ -221,15 +206,12 @@ impl Outbox {
         } else {
             changes
         } {
-            Ok(Save { batches, decisive, pins, mut mail }) => {
+            Ok(Save { batches, pins, mail }) => {
                 let has_posts = mail.announce.is_some();
-                if let Some(vouchers) = mail.vouchers {
-                    self.put_off(&mut state, Waiting::Vouchers(vouchers));
-                }
                 let pins = (!pins.is_empty()).then(|| Arc::new(pins));
                 for (index, batch) in batches.into_iter().enumerate() {
-                    let (pins, amendment) = (pins.clone(), mail.amendment.take_if(|_| index == decisive));
-                    self.admit(&mut state, Write { batch, is_first: index == 0, has_posts, pins, amendment });
+                    let pins = pins.clone();
+                    self.admit(&mut state, Write { batch, is_first: index == 0, has_posts, pins });
                 }
                 state.steps.extend(mail.announce.map(Step::Announce));
             }
@@ -257,38 +239,21 @@ impl Outbox {
             let commit = self.write(state, place, write);
             return state.steps.push_back(Step::Wait(commit));
         }
-        self.put_off(state, Waiting::Room(write));
-    }
-
-    fn put_off(self: &Arc<Self>, state: &mut State, write: Waiting) {
-        let lacks_room = !state.admitting && matches!(write, Waiting::Room(_));
         let (written, commit) = oneshot::channel();
         state.waiting.push_back((write, written));
         state.steps.push_back(Step::Admit(commit));
         if !std::mem::replace(&mut state.admitting, true) {
-            let (unpaused, pause) = oneshot::channel();
-            state.unpaused = Some(unpaused);
-            self.peer.spawn(self.clone().admit_waiting(pause));
-        }
-        let must_pause = lacks_room || state.waiting.len() > BEHIND_VOUCHERS;
-        if let Some(unpaused) = state.unpaused.take_if(|_| must_pause) {
-            let _ = unpaused.send(pause_this());
+            self.peer.spawn(self.clone().admit_waiting(pause_this()));
         }
     }
 
-    async fn admit_waiting(self: Arc<Self>, _pause: oneshot::Receiver<Pause>) {
+    async fn admit_waiting(self: Arc<Self>, _pause: Pause) {
         let next = || {
             let mut state = self.state.lock();
             state.admitting = !state.waiting.is_empty();
             state.waiting.pop_front()
         };
         while let Some((write, written)) = next() {
-            let write = match write {
-                Waiting::Room(write) => write,
-                Waiting::Vouchers(batch) => {
-                    Write { batch: batch.await, is_first: true, has_posts: true, pins: None, amendment: None }
-                }
-            };
             let place = self.admission.admit(&write.batch).await;
             let _ = written.send(self.write(&self.state.lock(), place, write));
         }
@@ -299,9 +264,8 @@ impl Outbox {
         &self,
         state: &State,
         place: Place,
-        Write { mut batch, is_first, has_posts, pins: _pins, amendment }: Write,
+        Write { batch, is_first, has_posts, pins: _pins }: Write,
     ) -> Commit {
-        amendment.into_iter().for_each(|it| it.add_to(self.tenant.space, &mut batch));
         let unsaved = move |error: Error| if is_first { undone(&error) } else { cut_short(&error) };
         let closed = || Error::failed("the object was unloaded");
         let writing = match &state.deletion {

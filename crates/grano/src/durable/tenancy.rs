@@ -11,6 +11,7 @@ use grano_vat::{PublicKey, Tenure};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::grants::TenantsNotary;
 use super::group::Tenant;
 use super::loans::longest_loan;
 use super::moves::Arrival;
@@ -84,7 +85,9 @@ impl LeaderTerm {
         term.tenancy = Some(Arc::new(tenancy));
         // Its generation goes on from the one that it arrived with, so that a move rewrites no record.
         (term.generation, term.mark) = (arrival.generation_at(self.generation), rand::random());
-        Arc::new(term)
+        let term = Arc::new(term);
+        term.tenure.notary.get_or_init(|| Box::new(TenantsNotary(key, Arc::downgrade(&term))));
+        term
     }
 
     /// The term of the tenant that has this space.

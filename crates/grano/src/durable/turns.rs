@@ -128,18 +128,12 @@ impl<O: Stored> Saved<O> {
     }
 
     /// Ends a turn that could change the state: saves that, or undoes it after a panic. Says whether it has changed.
-    pub fn settle(
-        &mut self,
-        turn: &mut Turn<'_>,
-        desk: RefCell<Desk>,
-        stake: &Arc<Stake>,
-        has_panicked: bool,
-    ) -> bool {
+    pub fn settle(&mut self, turn: &mut Turn<'_>, desk: RefCell<Desk>, has_panicked: bool) -> bool {
         let Self { object, image, books, home } = self;
         let mut desk = scopeguard::guard(desk.into_inner(), |desk| *books = desk.into_books());
         home.warmer.warm_this();
         if !has_panicked {
-            let post = |batch: &mut _| desk.write(batch, stake);
+            let post = |batch: &mut _| desk.write(batch);
             let changes = contain("saved", || home.order.outbox.changes(image, &object.0, post));
             let has_changed = !changes.as_ref().is_ok_and(|save| save.batches.is_empty());
             home.order.outbox.save(changes);
@@ -226,7 +220,7 @@ impl<O: Stored> Servant for Saved<O> {
         let (outcome, mut output) =
             attempt(|| Desk::attend(&desk, || posts::open(&desk, &mut self.object.0, call)));
         turn.take_over(&stake, &mut output);
-        let has_changed = self.settle(&mut turn, desk, &stake, outcome.is_err());
+        let has_changed = self.settle(&mut turn, desk, outcome.is_err());
         end(turn, stake, &outcome, output, has_changed);
     }
 

@@ -22,8 +22,7 @@ use crate::this::{State, Step};
 /// What the method sends joins the object's other output each time that it waits.
 pub(super) async fn run<O: Stored>(order: Arc<Order>, stake: Arc<Stake>, call: Call) {
     let object = turn::this().expect("a method is running");
-    let (this, epoch) =
-        (This::<O>::new(Steps { order: order.clone(), object, stake: stake.clone() }), order.enter().epoch());
+    let (this, epoch) = (This::<O>::new(Steps { order: order.clone(), object }), order.enter().epoch());
     let mut method =
         pin!(AssertUnwindSafe(O::Interface::call_detached(&this, Incoming(call))).catch_unwind());
     poll_fn(|cx| {
@@ -46,7 +45,6 @@ pub(super) async fn run<O: Stored>(order: Arc<Order>, stake: Arc<Stake>, call: C
 struct Steps {
     order: Arc<Order>,
     object: Cap,
-    stake: Arc<Stake>,
 }
 
 enum Progress<'a, O> {
@@ -100,8 +98,7 @@ impl Steps {
             None => step.run(&mut saved.object.0),
         });
         saved.keep_warm();
-        let has_changed =
-            desk.is_some_and(|desk| saved.settle(&mut turn, desk, &self.stake, outcome.is_err()));
+        let has_changed = desk.is_some_and(|desk| saved.settle(&mut turn, desk, outcome.is_err()));
         let is_saved = (outcome.is_ok() && !(output.is_empty() && outbox.is_idle())).then(|| {
             let (responder, reply) = Responder::pair();
             output.append(turn::hold_output(|| responder.reply(Ok(Payload::default()))).1);

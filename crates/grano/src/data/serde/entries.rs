@@ -70,7 +70,12 @@ fn length(head: Head<'_>) -> Option<usize> {
 /// How many of these are not blank.
 fn filled(values: &[&[u8]]) -> usize {
     let is_blank = |head| match head {
-        Head::Nil | Head::Bool(false) | Head::Unsigned(0) | Head::F32(0.0) | Head::F64(0.0) | Head::Text([]) => true,
+        Head::Nil
+        | Head::Bool(false)
+        | Head::Unsigned(0)
+        | Head::F32(0.0)
+        | Head::F64(0.0)
+        | Head::Text([]) => true,
         other => length(other) == Some(0),
     };
     values.iter().filter(|value| !Head::read(&mut { **value }).is_ok_and(is_blank)).count()

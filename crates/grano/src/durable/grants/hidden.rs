@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use grano_ledger::Batch;
+use grano_vat::wire::MAX_VOUCHER;
 use grano_vat::{
     BoxFuture, Call, Cap, Contact, Error, ErrorKind, Method, NO_ROOT, Payload, Result, Servant, turn,
 };
 use parking_lot::Mutex;
 
 use super::open::unknown;
-use super::remote::{MAX_VOUCHER_BYTES, Probe, has_ended};
+use super::remote::{Probe, has_ended};
 use super::{SavedAccess, Stored};
 use crate::durable::grant_record::{GrantRecord, Hidden};
 use crate::durable::group::Tenant;
@@ -42,7 +43,7 @@ pub(in crate::durable) async fn offer_of_host(holder: &Peer, reference: Cap, row
         saver.call(Payload { caps: vec![reference], ..request(OFFER, &[row.to_string().as_bytes()]) }).await;
     let mut offer = offer.map_err(|error| if error.message() == NO_ROOT { not_savable() } else { error })?;
     let unwritten = offer.caps.pop().ok_or_else(not_savable)?;
-    if offer.bytes.len() > MAX_VOUCHER_BYTES {
+    if offer.bytes.len() > MAX_VOUCHER {
         return Err(Error::failed("the ticket that this reference's host has offered is too long"));
     }
     Ok(Offer { ticket: data::decode::<String>(offer)?.parse()?, unwritten })
@@ -112,7 +113,7 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
     let invalid = |why: String| Error::new(ErrorKind::Invalid, why);
     let holder = String::from_utf8_lossy(arguments::<1>(&call)?[0]).into_owned();
     let named = holder.parse::<Ticket>()?.host();
-    if holder.len() > MAX_VOUCHER_BYTES || turn::caller().is_some_and(|caller| caller.peer != named) {
+    if holder.len() > MAX_VOUCHER || turn::caller().is_some_and(|caller| caller.peer != named) {
         return Err(invalid("a reference is saved only for the tenant that asks".into()));
     }
     let live =

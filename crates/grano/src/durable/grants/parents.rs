@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::remote::{self, RemoteParent};
 use crate::durable::grant_record::GrantKey;
 use crate::durable::group::Tenant;
-use crate::durable::serving;
 use crate::durable::term::LeaderTerm;
+use crate::durable::{records, serving};
 
 /// It leaves room for the gates that an open and the application add.
 const MAX_ANCESTORS: usize = 1000;
@@ -52,10 +52,14 @@ impl Tenant {
         Ok(self.access_under(self.parents_among(term, gates).await?, gates))
     }
 
-    /// The same, if no other ledger has to be asked.
-    pub fn access_if_local(&self, term: &LeaderTerm, gates: &Gates) -> Result<Option<SavedAccess>> {
-        let (parents, others) = local_parents(term, gates)?;
-        Ok(others.is_empty().then(|| self.access_under(parents, gates)))
+    /// The same by the vouchers that came with the gates, for code that cannot wait for their makers.
+    pub fn access_as_vouched(&self, term: &LeaderTerm, gates: &Gates) -> Result<SavedAccess> {
+        let (mut parents, others) = local_parents(term, gates)?;
+        for gate in others {
+            let voucher = Some(gate.voucher()?).filter(|it| !it.is_empty()).ok_or_else(only_in_memory)?;
+            parents.remote.push(records::from_bytes(&voucher)?);
+        }
+        Ok(self.access_under(parents, gates))
     }
 
     fn access_under(&self, parents: Parents, gates: &Gates) -> SavedAccess {
@@ -100,11 +104,7 @@ fn local_parents<'a>(term: &LeaderTerm, gates: &'a Gates) -> Result<(Parents, Ve
 
 /// Whether anything that outlasts a restart can depend on this gate of this node.
 pub(super) fn check(gate: &Arc<Gate>) -> Result<()> {
-    let Some(tenure) = &gate.spec().tenure else {
-        let why =
-            "this access is revocable only in memory, and what is saved under it would outlast a restart";
-        return Err(Error::new(ErrorKind::Invalid, why));
-    };
+    let tenure = gate.spec().tenure.as_ref().ok_or_else(only_in_memory)?;
     if let Some(moved) = tenure.failure() {
         return Err(moved);
     }
@@ -114,4 +114,9 @@ pub(super) fn check(gate: &Arc<Gate>) -> Result<()> {
     // An ancestor in another ledger also closes when that ledger moves.
     let revoked = || Error::new(ErrorKind::Revoked, "the grant that this access came through was revoked");
     Err(gate.spec().parents.closing().filter(Error::is_broken).unwrap_or_else(revoked))
+}
+
+fn only_in_memory() -> Error {
+    let why = "this access is revocable only in memory, and what is saved under it would outlast a restart";
+    Error::new(ErrorKind::Invalid, why)
 }

@@ -2,15 +2,17 @@
 //!
 //! A mint asks the node that made a gate to *vouch* for it, which writes nothing there. Each later open shows the
 //! answer to the parent's tenant, and holds the gates that it lends, as for any reference that was shared with it.
+//! An alarm is set in a turn, which cannot wait, so it takes the voucher that came with the gate.
 
 use std::collections::HashMap;
+use std::fmt;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use grano_vat::wire::{GateId, GateName};
+use grano_vat::wire::{GateId, GateName, MAX_VOUCHER};
 use grano_vat::{
-    Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Payload, PublicKey, Result, SecretKey,
+    Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Notary, Payload, PublicKey, Result, SecretKey,
     Servant, Vat,
 };
 use parking_lot::Mutex;
@@ -28,9 +30,6 @@ use crate::tickets::address::Address;
 use crate::tickets::requests::{NO_PARENT, PARENT, request};
 use crate::tickets::{GrantId, Secret, Ticket};
 use crate::{Peer, data};
-
-/// The most that another node can make each grant's record take.
-pub(super) const MAX_VOUCHER_BYTES: usize = 4096;
 
 /// How long a listing or a sweep waits for a parent's tenant, and for how many at once.
 const ASKING: Duration = Duration::from_secs(2);
@@ -97,6 +96,25 @@ pub(in crate::durable) async fn answer_holder(core: &Vat, id: GateId) -> Result<
     data::encode(&bytes::Bytes::from(records::to_bytes(&vouch(core, gate.original()).await?)))
 }
 
+/// Vouches for the gates of one tenant's term, which holds it.
+pub(in crate::durable) struct TenantsNotary(pub PublicKey, pub Weak<LeaderTerm>);
+
+impl Notary for TenantsNotary {
+    fn voucher(&self, tag: u128) -> Result<Vec<u8>> {
+        let (term, id) = self.1.upgrade().zip(GrantId::of_gate_tag(tag)).ok_or_else(moved)?;
+        let host = term.core.peer(&self.0).map(Peer::from_raw).ok_or_else(moved)?;
+        let voucher = records::to_bytes(&Tenant::of(&host)?.voucher(&term, id)?);
+        // The gate can still be held.
+        Ok(if voucher.len() > MAX_VOUCHER { Vec::new() } else { voucher })
+    }
+}
+
+impl fmt::Debug for TenantsNotary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 /// The gates of remote parents that are still held for other opens. It keeps none alive.
 #[derive(Default)]
 pub(super) struct HeldParents(Mutex<HashMap<RemoteParent, Vec<Weak<Gate>>>>);
@@ -136,7 +154,7 @@ impl Tenant {
         let asking = async move {
             let voucher: bytes::Bytes = data::decode(root.call(vouch_call(id)).await?)?;
             match voucher.len() {
-                ..=MAX_VOUCHER_BYTES => records::from_bytes(&voucher),
+                ..=MAX_VOUCHER => records::from_bytes(&voucher),
                 _ => Err(Error::failed("its answer is too long")),
             }
         };

@@ -3,28 +3,20 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::mem::{replace, take};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
-use grano_vat::{Error, Gates, Result};
+use grano_vat::Result;
 
 use super::alarms::Firsts;
-use super::drafts::{Cause, Desk, Draft, Terms};
+use super::drafts::{Cause, Desk, Draft};
 use super::office::{Job, News, Queue};
 use super::receipts::Receipts;
 use super::rows::{self, Alarm, AlarmId, Alarms, Keys, Letter, Run, Stream, Under};
 use super::{failures, keyed, millis};
 use crate::durable::outbox::Outbox;
-use crate::durable::parcel::Stake;
+use crate::durable::records;
 use crate::durable::saved_refs::Pin;
 use crate::durable::state::SavedId;
-use crate::durable::{records, task_error};
-
-/// How long a save waits for other ledgers to name the grants that its alarms end with.
-const VOUCHING: Duration = Duration::from_secs(5);
 
 /// How many entries the books keep without need.
 const REMEMBERED: usize = 1024;
@@ -51,18 +43,9 @@ struct Outgoing {
     floor: u64,
 }
 
-/// What a turn's caller is told in place of its result, if the access of its alarms could not be saved.
-///
-/// That is decided after the turn, and before its save is written.
-pub(super) type Verdict = Arc<OnceLock<Error>>;
-
 /// What a save has to do for its posts, besides writing them.
 #[derive(Default)]
 pub(in crate::durable) struct Mail {
-    /// A write that must come before the save's own.
-    pub vouchers: Option<BoxFuture<'static, Batch>>,
-    /// Add this to the batch that makes the save take effect, once that write is known.
-    pub amendment: Option<Box<keyed::Amendment>>,
     /// Run this once the save and all before it have committed, and before the turn's output leaves.
     pub announce: Option<Box<dyn FnOnce() + Send>>,
     /// Keep these until it has been queued.
@@ -133,18 +116,17 @@ impl Desk {
         self.books
     }
 
-    /// Adds the turn's posts to the batch that makes its save take effect. `caller` is told if an alarm is lost.
-    pub fn write(&mut self, batch: &mut Batch, caller: &Arc<Stake>) -> Result<Mail> {
+    /// Adds the turn's posts to the batch that makes its save take effect.
+    pub fn write(&mut self, batch: &mut Batch) -> Result<Mail> {
         let mut mail = Mail::default();
         if self.cause.is_none() && self.drafts.is_empty() && self.keyed.is_none() {
-            mail.announce = self.repeated.take().map(|verdict| Box::new(teller(verdict, caller)) as _);
             return Ok(mail);
         }
         let Self { outbox, books, .. } = self;
         books.forget_what_is_committed(outbox);
         let (space, sender) = (outbox.tenant.space, &outbox.name);
         let (keys, mut firsts) = (Keys::of(space, sender), Firsts::default());
-        let (mut streams, mut unvouched, mut has_counted) = (HashMap::new(), None, false);
+        let (mut streams, mut has_counted) = (HashMap::new(), false);
         match self.cause.take().map(|cause| *cause) {
             None => {}
             Some(Cause::Letter(receipt)) => receipt.write(books.pages(), batch),
@@ -176,14 +158,7 @@ impl Desk {
                     let counts = books.alarms(outbox)?;
                     let id = AlarmId { time, serial: counts.set.into() };
                     (counts.set, has_counted) = (counts.set + 1, true);
-                    let under = match under {
-                        Terms::Known(access) => Under::Known(access),
-                        Terms::Unvouched(gates) => {
-                            // One turn has one access.
-                            unvouched.get_or_insert((gates, Vec::new())).1.push(keys.access(id));
-                            Under::Vouched
-                        }
-                    };
+                    let under = Under::Known(under);
                     Alarm { to: to.as_ref().map(|to| to.id), under, content }.put(space, sender, id, batch);
                     // One from an earlier term may be waiting still, and must not be passed.
                     let is_first = time == 0 && !replace(&mut books.pages().has_posted_to_itself, true);
@@ -203,41 +178,10 @@ impl Desk {
             news.push(News::Letters(Queue { sender: sender.clone(), job: Job::Deliver(to) }, first));
         }
         let (term, tenant) = (outbox.term.clone(), outbox.tenant.clone());
-        let verdict;
-        (mail.vouchers, verdict) = unvouched.map(|(gates, keys)| vouchers(outbox, gates, keys)).unzip();
         if let Some(entry) = self.keyed.take() {
-            mail.amendment = books.pages().keyed.write(*entry, verdict.clone(), outbox, batch);
+            books.pages().keyed.write(*entry, outbox, batch);
         }
-        let tell = verdict.map(|verdict| teller(verdict, caller));
-        mail.announce = Some(Box::new(move || {
-            news.into_iter().for_each(|it| term.posts.tell(&tenant, it));
-            tell.into_iter().for_each(|tell| tell());
-        }));
+        mail.announce = Some(Box::new(move || news.into_iter().for_each(|it| term.posts.tell(&tenant, it))));
         Ok(mail)
     }
-}
-
-fn teller(verdict: Verdict, caller: &Arc<Stake>) -> impl FnOnce() + Send + use<> {
-    let caller = caller.clone();
-    move || verdict.get().into_iter().for_each(|why| caller.answer(Err(why.clone())))
-}
-
-/// Starts asking other ledgers for their grants. The result puts the access under each of `keys`.
-fn vouchers(outbox: &Outbox, gates: Gates, keys: Vec<Vec<u8>>) -> (BoxFuture<'static, Batch>, Verdict) {
-    let (term, tenant, verdict) = (outbox.term.clone(), outbox.tenant.clone(), Verdict::default());
-    let asking = outbox.tenant.services().runtime.spawn(async move {
-        let late = |_| Error::failed(format_args!("a sharer's node did not answer within {VOUCHING:?}"));
-        tokio::time::timeout(VOUCHING, tenant.save_access(&term, &gates)).await.map_err(late)?
-    });
-    let decided = verdict.clone();
-    let write = asking.map(move |access| {
-        let access = access.map_err(task_error).flatten().inspect_err(|why| {
-            let what = "the method ran, but an alarm that it set under this access is undelivered";
-            decided.get_or_init(|| Error::failed(format_args!("{what}: {}", why.message())));
-        });
-        let (access, mut batch) = (records::to_bytes(&access.ok()), Batch::new());
-        keys.iter().for_each(|key| batch.put(key, &access));
-        batch
-    });
-    (write.boxed(), verdict)
 }

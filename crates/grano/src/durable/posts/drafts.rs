@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use grano_vat::{Error, Gates, Payload, Result, turn};
+use grano_vat::{Error, Payload, Result, turn};
 
-use super::books::{Books, Verdict};
+use super::books::Books;
 use super::office::News;
 use super::receipts::Receipt;
 use super::rows::{Alarm, AlarmId, Content};
@@ -38,14 +38,12 @@ pub(in crate::durable) struct Desk {
     bytes: usize,
     /// Present if the turn is a post's.
     pub(super) cause: Option<Box<Cause>>,
-    /// That post's access, which need not be vouched for again.
-    pub(super) access: Option<SavedAccess>,
+    /// Set before that post's method runs.
+    pub(super) is_for_post: bool,
     /// Why the method did not start or has failed, if nobody waits for its answer.
     pub(super) failure: Option<Error>,
     /// Present if its call has a new key.
     pub(super) keyed: Option<Box<keyed::Entry>>,
-    /// Present if its call repeats a recent one that has such a verdict.
-    pub(super) repeated: Option<Verdict>,
 }
 
 /// What the turn of a post records about that.
@@ -56,21 +54,15 @@ pub(super) enum Cause {
 
 pub(super) enum Draft {
     Letter { to: Pin, is_for_share: bool, content: Content },
-    Alarm { to: Option<Pin>, time: Millis, under: Terms, content: Content },
-}
-
-pub(super) enum Terms {
-    Known(SavedAccess),
-    /// Some of these are other ledgers'.
-    Unvouched(Gates),
+    Alarm { to: Option<Pin>, time: Millis, under: SavedAccess, content: Content },
 }
 
 scoped_tls::scoped_thread_local!(static DESK: RefCell<Desk>);
 
 impl Desk {
     pub fn new(outbox: Arc<Outbox>, books: Books) -> RefCell<Self> {
-        let (drafts, bytes, cause, access, failure, keyed, repeated) = Default::default();
-        RefCell::new(Self { outbox, books, drafts, bytes, cause, access, failure, keyed, repeated })
+        let (drafts, bytes, cause, is_for_post, failure, keyed) = Default::default();
+        RefCell::new(Self { outbox, books, drafts, bytes, cause, is_for_post, failure, keyed })
     }
 
     /// Runs the program's code, which may post.
@@ -108,10 +100,8 @@ impl Desk {
                         term.core.date().checked_add(wait).map_or(Millis::MAX, millis).saturating_add(1)
                     }
                 };
-                let under = if is_outright { Terms::Known(SavedAccess::default()) } else { self.terms()? };
-                if let Terms::Known(access) = &under {
-                    bytes += records::to_bytes(access).len();
-                }
+                let under = if is_outright { SavedAccess::default() } else { self.access()? };
+                bytes += records::to_bytes(&under).len();
                 let alarms = self.books.alarms(&self.outbox)?;
                 (alarms.set - alarms.rung < room, Draft::Alarm { to, time, under, content })
             }
@@ -130,7 +120,7 @@ impl Desk {
     }
 
     /// The running call's access.
-    fn terms(&self) -> Result<Terms> {
+    fn access(&self) -> Result<SavedAccess> {
         let unknown = |_| {
             invalid(
                 "this post would outlast its caller's share, which is unknown here: post it in the shared method \
@@ -138,8 +128,7 @@ impl Desk {
             )
         };
         let gates = crate::access().map_err(unknown)?.all_gates()?;
-        let known = self.outbox.tenant.access_if_local(&self.outbox.term, &gates)?;
-        Ok(known.or_else(|| self.access.clone()).map_or(Terms::Unvouched(gates), Terms::Known))
+        self.outbox.tenant.access_as_vouched(&self.outbox.term, &gates)
     }
 }
 

@@ -13,7 +13,6 @@ use grano_ledger::Batch;
 use grano_vat::{Error, Payload, Result, turn};
 use serde::{Deserialize, Serialize};
 
-use super::books::Verdict;
 use super::drafts::Desk;
 use super::{DAY, Millis, invalid, millis};
 use crate::durable::outbox::Outbox;
@@ -63,29 +62,7 @@ enum Note {
 #[derive(Default)]
 pub(super) struct Recent {
     notes: HashMap<Hash, Note>,
-    /// Those of the receipts among them.
-    amendments: HashMap<Hash, Amendment>,
     calls: usize,
-}
-
-/// Makes a receipt say what its first caller is told, if that is a [`Verdict`].
-#[derive(Clone)]
-pub(in crate::durable) struct Amendment {
-    call: Hash,
-    message: Hash,
-    verdict: Verdict,
-}
-
-impl Amendment {
-    fn receipt(&self) -> Option<Note> {
-        Some(Note::Receipt { message: self.message, result: Err(kept_text(self.verdict.get()?)) })
-    }
-
-    pub fn add_to(&self, space: Space, batch: &mut Batch) {
-        if let Some(receipt) = self.receipt() {
-            batch.put(&note_key(space, &self.call), &records::to_bytes(&receipt));
-        }
-    }
 }
 
 fn kept_text(error: &Error) -> String {
@@ -147,7 +124,7 @@ impl Desk {
     /// Admits a call whose key has no receipt.
     fn admit(&mut self, key: &CallKey, call: Hash, message: Hash, wants_reply: bool) -> Result<FirstCall> {
         // A one-way message is refused by breaking its session. One from this node has none, and is trusted.
-        let is_heard = wants_reply || self.access.is_some();
+        let is_heard = wants_reply || self.is_for_post;
         let tell = |why: &Error| is_heard || turn::break_session(why.message());
         let outbox = self.outbox.clone();
         if self.doubts(key)? {
@@ -188,8 +165,6 @@ impl FirstCall {
             Err(match desk.note(&call).map_err(Err)? {
                 None => return desk.admit(key, call, message, wants_reply).map_err(Err),
                 Some(Note::Receipt { message: first, result }) if first == message || first == as_sent => {
-                    desk.repeated =
-                        desk.books.pages().keyed.amendments.get(&call).map(|it| it.verdict.clone());
                     result.map(|it| Payload::of_bytes(it.into())).map_err(Error::failed)
                 }
                 Some(Note::Receipt { .. }) => {
@@ -221,22 +196,13 @@ impl FirstCall {
 }
 
 impl Recent {
-    pub fn write(
-        &mut self,
-        Entry(first, result): Entry,
-        verdict: Option<Verdict>,
-        outbox: &Outbox,
-        batch: &mut Batch,
-    ) -> Option<Box<Amendment>> {
+    pub fn write(&mut self, Entry(first, result): Entry, outbox: &Outbox, batch: &mut Batch) {
         let (term, space) = (&outbox.term, outbox.tenant.space);
         self.calls += 1;
         if self.calls.is_multiple_of(REMEMBERED) {
             self.notes.retain(|topic, note| {
-                let amended = self.amendments.get(topic).and_then(Amendment::receipt);
-                let note = amended.as_ref().unwrap_or(note);
                 !term.read(&note_key(space, topic)).is_ok_and(|stored| stored.as_ref() == Some(note))
             });
-            self.amendments.retain(|topic, _| self.notes.contains_key(topic));
         }
         let FirstCall { call, message, time, day: (day, count) } = first;
         let receipt = Note::Receipt { message, result };
@@ -244,9 +210,6 @@ impl Recent {
             note.put(space, time, &topic, batch);
             self.notes.insert(topic, note);
         }
-        let amendment = Amendment { call, message, verdict: verdict? };
-        self.amendments.insert(call, amendment.clone());
-        Some(Box::new(amendment))
     }
 }
 

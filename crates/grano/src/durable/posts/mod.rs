@@ -32,7 +32,6 @@ pub(super) use self::drafts::Desk;
 pub(crate) use self::drafts::note_failure;
 pub use self::drafts::post;
 pub use self::failures::FailedPost;
-pub(super) use self::keyed::Amendment;
 pub(super) use self::office::{Office, Ringers, run, take_up};
 pub(super) use self::opening::{method, open};
 pub(super) use self::receipts::outlasts_its_end;

@@ -84,12 +84,12 @@ fn take_letter(
     run: impl FnOnce(&Bytes) -> Result<()>,
 ) -> Result<Payload> {
     let (envelope, outbox): (Envelope, _) = (unsealed(call)?, desk.borrow().outbox.clone());
-    let (mut receipt, access) = match envelope.arrive(&outbox, desk.borrow_mut().books.pages())? {
-        Arrival::Next(receipt, access) => (receipt, access),
+    let mut receipt = match envelope.arrive(&outbox, desk.borrow_mut().books.pages())? {
+        Arrival::Next(receipt) => receipt,
         Arrival::Repeat(known) => return answer(Some(known)),
         Arrival::Early => return answer(None),
     };
-    desk.borrow_mut().access = Some(access);
+    desk.borrow_mut().is_for_post = true;
     let verdict =
         receipt.give(envelope.call.as_ref().map_or(Ok(Fate::Withdrawn), |call| Fate::of(run(call)))?);
     desk.borrow_mut().cause = Some(Box::new(Cause::Letter(*receipt)));
@@ -122,7 +122,7 @@ fn take_alarm(
             None
         }
         (None, None) => {
-            desk.borrow_mut().access = alarm.access(term, Keys::of(space, &outbox.name), id)?;
+            desk.borrow_mut().is_for_post = true;
             let outcome = run(&alarm.content.call);
             Fate::of(outcome.clone())?;
             outcome.err()

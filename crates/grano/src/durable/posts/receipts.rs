@@ -23,7 +23,7 @@ use super::rows::{Run, Stamp, StreamId};
 use super::{DAY, Millis, invalid, millis};
 use crate::data;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
-use crate::durable::grants::{OneMethod, SavedAccess};
+use crate::durable::grants::OneMethod;
 use crate::durable::group::Tenant;
 use crate::durable::outbox::Outbox;
 use crate::durable::records::{self, ObjectRecord};
@@ -181,7 +181,7 @@ pub(super) struct Receipt {
 }
 
 pub(super) enum Arrival {
-    Next(Box<Receipt>, SavedAccess),
+    Next(Box<Receipt>),
     Repeat(Answer),
     Early,
 }
@@ -227,7 +227,7 @@ impl Envelope {
         }
         let streams = is_new.then_some((all, Streams { count: before.count + 1, ..before }));
         let receipt = Receipt { key, receipts, run: self.run, progress, missing, streams };
-        Ok(Arrival::Next(Box::new(receipt), grant.access(tenant.key)))
+        Ok(Arrival::Next(Box::new(receipt)))
     }
 }
 

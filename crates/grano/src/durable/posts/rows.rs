@@ -105,7 +105,7 @@ pub(super) struct Alarm {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Under {
     Known(SavedAccess),
-    /// Other ledgers had to name their grants. It has a record of its own, which is `None` if they did not.
+    /// Up to format 5: other ledgers had to name their grants. It has a record of its own, which is `None` if they did not.
     Vouched,
 }
 

@@ -59,8 +59,6 @@ impl Drop for Pin {
 /// The writes of one save.
 pub(in crate::durable) struct Save {
     pub batches: Vec<Batch>,
-    /// Which of them makes it take effect.
-    pub decisive: usize,
     /// Keep these until the writes have been queued.
     pub pins: Vec<Pin>,
     pub mail: Mail,
@@ -80,7 +78,7 @@ pub(in crate::durable) fn save(
     post: impl FnOnce(&mut Batch) -> Result<Mail>,
 ) -> Result<Save> {
     let (mut pins, mut mail) = (Vec::new(), Mail::default());
-    let (batches, decisive) = image.save_with(state, |Uses { gained, lost }, batch| {
+    let batches = image.save_with(state, |Uses { gained, lost }, batch| {
         mail = post(batch)?;
         if gained.is_empty() && lost.is_empty() {
             return Ok(Vec::new());
@@ -101,7 +99,7 @@ pub(in crate::durable) fn save(
         Ok(lost.iter().map(|id| space.use_by(id, name)).collect())
     })?;
     pins.append(&mut mail.pins);
-    Ok(Save { batches, decisive, pins, mail })
+    Ok(Save { batches, pins, mail })
 }
 
 /// For an object that is about to be deleted. Drop the result once that is queued, and its rows are looked at.

@@ -165,17 +165,17 @@ impl Image {
     ///
     /// They must be written in order. If only some are, the object loads with all of the save or none of it.
     pub fn save<T: OwnedData>(&mut self, state: &T) -> Result<Vec<Batch>> {
-        Ok(self.save_with(state, |_, _| Ok(Vec::new()))?.0)
+        self.save_with(state, |_, _| Ok(Vec::new()))
     }
 
-    /// `add` can put more in the batch that makes the save take effect. The number is that batch's index.
+    /// `add` can put more in the batch that makes the save take effect.
     ///
     /// `add` returns any number of keys to delete, in that batch or, if they are many, after it.
     pub fn save_with<T: OwnedData>(
         &mut self,
         state: &T,
         add: impl FnOnce(Uses, &mut Batch) -> Result<Vec<Vec<u8>>>,
-    ) -> Result<(Vec<Batch>, usize)> {
+    ) -> Result<Vec<Batch>> {
         let before = take(&mut self.tables);
         let mut saving = self.saving(before);
         let written = self.encode(state, &mut saving).map_err(Fault::not_encoded)?;
@@ -204,10 +204,9 @@ impl Image {
         let mut changes = Vec::from_iter(rows.into_iter().map(change));
         let stale = add(self.saved_refs.take_uses(), &mut head)?;
         redo::delete(stale, &mut head, &mut changes);
-        let (batches, decisive) = self.log.batches(head, &changes)?;
+        let batches = self.log.batches(head, &changes)?;
         let owed = if batches.is_empty() { Vec::new() } else { take(&mut self.owed) };
-        let decisive = owed.len() + decisive;
-        Ok((owed.into_iter().chain(batches).collect(), decisive))
+        Ok(owed.into_iter().chain(batches).collect())
     }
 }
 
@@ -307,7 +306,7 @@ mod tests {
     /// Returns what it has gained and lost.
     async fn save(term: &LeaderTerm, image: &mut Image, state: &impl OwnedData) -> Result<[Vec<u8>; 2]> {
         let mut uses = Uses::default();
-        let (batches, _) = image.save_with(state, |found, _| {
+        let batches = image.save_with(state, |found, _| {
             uses = found;
             Ok(Vec::new())
         })?;

@@ -45,12 +45,10 @@ impl Log {
     }
 
     /// The batches that make `head` and `rows` take effect together, if written in order and however many fail.
-    ///
-    /// With the index of the one that has `head`.
-    pub fn batches(&self, mut head: Batch, rows: &[Change]) -> Result<(Vec<Batch>, usize)> {
-        let (batches, decisive) = if head.size() + rows.iter().map(Change::size).sum::<usize>() <= MAX_BATCH {
+    pub fn batches(&self, mut head: Batch, rows: &[Change]) -> Result<Vec<Batch>> {
+        let batches = if head.size() + rows.iter().map(Change::size).sum::<usize>() <= MAX_BATCH {
             apply(rows, &mut head);
-            (Vec::from_iter((!head.is_empty()).then_some(head)), 0)
+            Vec::from_iter((!head.is_empty()).then_some(head))
         } else {
             let mut room = PIECE;
             let fits = |_: &Change, next: &Change| {
@@ -65,10 +63,10 @@ impl Log {
             head.put(&self.prefix, &records::to_bytes(&(pieces.len() as u32)));
             let applied = pieces.iter().map(|piece| batch(|batch| apply(piece, batch)));
             let cleared = self.clear((0..pieces.len() as u32).map(|number| self.piece(number)));
-            (logged.chain([head]).chain(applied).chain([cleared]).collect(), pieces.len())
+            logged.chain([head]).chain(applied).chain([cleared]).collect()
         };
         match batches.iter().map(Batch::size).find(|size| *size > MAX_BATCH) {
-            None => Ok((batches, decisive)),
+            None => Ok(batches),
             Some(size) => Err(Error::failed(format!(
                 "{size} bytes in one row, or outside tables, are over the ledger's limit of {MAX_BATCH}"
             ))),

@@ -118,20 +118,29 @@ async fn one_whose_sharer_is_away_waits_and_holds_up_no_other() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_caller_is_told_if_her_access_could_not_be_saved() -> Result<()> {
-    let (network, carol, dave, _) = linked().await?;
-    let bureau = network.peer().await.open::<Bureau>(&carol.share().await?).other();
-    bureau.notes().await?;
-    network.cut(&carol.node, &dave.node);
-    assert_says(bureau.remind(dave.time_in(DAY), "shared", false).await, "is undelivered");
-    network.heal();
-    dave.skip(2 * DAY);
-    dave.assert_notes(&["returned shared"]).await;
+async fn one_that_is_set_while_its_sharer_is_silent_lasts_as_long_as_her_share() -> Result<()> {
+    for is_revoked in [false, true] {
+        let (network, mut carol, dave, _) = linked().await?;
+        let share = carol.share().await?;
+        let bureau = network.peer().await.open::<Bureau>(&share).other();
+        bureau.notes().await?;
+        network.cut(&carol.node, &dave.node);
+        bureau.remind(dave.time_in(DAY), "shared", false).await?;
+        sleep(A_WHILE).await;
+        // She forgets what she had called the gate.
+        carol.restart(|_| {}).await?;
+        if is_revoked {
+            carol.peer.revoke(share.grant_id()).await?;
+        }
+        network.heal();
+        dave.skip(2 * DAY);
+        dave.assert_notes(&[if is_revoked { "returned shared" } else { "shared" }]).await;
+    }
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_keys_repeats_are_told_of_its_alarm_as_its_first_caller_was() -> Result<()> {
+async fn a_keys_alarm_rings_once_though_its_sharer_is_silent() -> Result<()> {
     // The ballast makes a save of several writes.
     for (is_away, ballast) in [(false, 0u32), (true, 0), (true, 3)] {
         let (network, carol, mut dave, _) = linked().await?;
@@ -143,17 +152,16 @@ async fn a_keys_repeats_are_told_of_its_alarm_as_its_first_caller_was() -> Resul
             network.cut(&carol.node, &dave.node);
         }
         let remind = || bureau.remind_once(&key, time, ballast);
-        let (first, early) = tokio::join!(remind(), remind());
+        tokio::try_join!(remind(), remind())?;
         network.heal();
-        match is_away {
-            true => assert_says(first.clone(), "is undelivered"),
-            false => assert_eq!(first, Ok(())),
-        }
-        assert_eq!([&early, &remind().await], [&first; 2]);
 
         dave.restart(|_| {}).await?;
         sleep(A_WHILE).await;
-        assert_eq!(alice.open::<Bureau>(&share).other().remind_once(&key, time, ballast).await, first);
+        alice.open::<Bureau>(&share).other().remind_once(&key, time, ballast).await?;
+        assert_eq!(dave.peer.waiting_posts(None, 9).await?.len(), 1);
+        dave.skip(2 * DAY);
+        eventually("it rings", async || dave.peer.waiting_posts(None, 9).await.unwrap().is_empty()).await;
+        assert_eq!(dave.bureau().await.notes().await?[ballast as usize..], ["once"]);
     }
     Ok(())
 }
