@@ -21,6 +21,9 @@ pub const RELEASE: &str = "release";
 /// Gives an object that says what became of the posts on one, and keeps the rest from running.
 #[cfg(feature = "ledger")]
 pub const WITHDRAW: &str = "withdraw";
+/// Gives one that says how many of those it has taken.
+#[cfg(feature = "ledger")]
+pub const TALLY: &str = "tally";
 /// Gives an object that says who can reach a saved reference, or what a grant descends from.
 #[cfg(feature = "ledger")]
 pub const INQUIRE: &str = "inquire";

@@ -41,6 +41,8 @@ struct Outgoing {
     stream: Stream,
     /// No letter before this position waits.
     floor: u64,
+    /// The stream that it replaces, until that has a record of its own.
+    earlier: Option<Stream>,
 }
 
 /// What a save has to do for its posts, besides writing them.
@@ -74,13 +76,13 @@ impl Books {
                     let began = millis(term.core.date()).max(stream.run.began + 1);
                     stream.run = Run { began, mark: term.mark };
                 }
-                place.insert(Outgoing { stream, floor: 0 })
+                place.insert(Outgoing { stream, floor: 0, earlier: stored.filter(|it| it.id != stream.id) })
             }
         })
     }
 
     pub(super) fn has_fewer_letters(&mut self, outbox: &Outbox, to: &SavedId, than: u64) -> Result<bool> {
-        let Outgoing { stream, floor } = self.outgoing(outbox, to)?;
+        let Outgoing { stream, floor, .. } = self.outgoing(outbox, to)?;
         if stream.end - *floor >= than {
             let (term, keys) = (&outbox.term, Keys::of(outbox.tenant.space, &outbox.name));
             let committed = term.read::<Stream>(&keys.stream(to))?.map_or(0, |it| it.end);
@@ -174,7 +176,9 @@ impl Desk {
             |id: AlarmId| if id.time == 0 { News::Due(sender.clone(), id) } else { News::Alarm(id.time) };
         let mut news = Vec::from_iter(firsts.iter().map(of_alarm));
         for (to, first) in streams {
-            batch.put(&keys.stream(&to), &records::to_bytes(&books.outgoing(outbox, &to)?.stream));
+            let Outgoing { stream, earlier, .. } = books.outgoing(outbox, &to)?;
+            batch.put(&keys.stream(&to), &records::to_bytes(stream));
+            earlier.take().inspect(|it| batch.put(&keys.earlier_stream(&to, &it.id), &records::to_bytes(it)));
             news.push(News::Letters(Queue { sender: sender.clone(), job: Job::Deliver(to) }, first));
         }
         let (term, tenant) = (outbox.term.clone(), outbox.tenant.clone());

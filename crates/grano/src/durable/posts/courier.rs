@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Result};
 use tokio::time::{Instant, timeout_at};
 
 use super::failures::{self, Tries, is_final};
+use super::gaps;
 use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
 use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
@@ -121,6 +121,9 @@ impl<'a> Courier<'a> {
         let outcomes = match error.filter(|_| outcomes.is_empty()) {
             None => outcomes,
             Some(error) if is_final(&error) => {
+                let (Worker { tenant, term, keys, .. }, first) = (self.worker, &letters[0].1);
+                gaps::give_up_after(tenant, term, &keys.gap(&self.to, &first.stream), first.earlier())
+                    .await?;
                 let never_sent = self.unsent.max(self.worker.bell.first_of_this_term());
                 let outcome = |position| if position < never_sent { forgotten() } else { why.clone() };
                 letters.iter().map(|(position, _)| (Err(outcome(*position)), 0)).collect()
@@ -186,15 +189,14 @@ impl<'a> Courier<'a> {
 
     /// Anything but a plain success is saved before the next round, which lets the receiver forget it.
     async fn settle(&mut self, letters: Vec<(u64, Letter)>, outcomes: Vec<Outcome>) -> Result<()> {
-        let Worker { tenant, term, sender, .. } = self.worker;
+        let Worker { tenant, term, sender, keys, .. } = self.worker;
         let first = letters[0].0;
         let done = if self.done.is_empty() { first } else { self.done.start }..first + outcomes.len() as u64;
         let (mut batch, mut fallbacks) = (Batch::new(), Vec::new());
         for ((_, letter), (outcome, missing)) in letters.into_iter().zip(outcomes) {
             if missing > 0 {
-                let why = format_args!("a receiver was restored, and has lost the effect of {missing} posts");
-                let why = Error::new(ErrorKind::OutcomeUnknown, why);
-                failures::list(tenant, sender, &Bytes::new(), &why, &mut batch);
+                let lost = letter.number.saturating_sub(missing)..letter.number;
+                gaps::list(tenant, term, sender, &keys.gap(&self.to, &letter.stream), lost).await?;
             }
             if let Err(why) = outcome {
                 fallbacks.extend(failures::note(tenant, sender, letter.content, &why, &mut batch));

@@ -11,6 +11,7 @@ mod books;
 mod courier;
 mod drafts;
 mod failures;
+mod gaps;
 mod keyed;
 #[doc(hidden)]
 mod keyed_answers;
@@ -19,6 +20,7 @@ mod opening;
 mod receipts;
 mod rows;
 mod salvage;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod waiting;

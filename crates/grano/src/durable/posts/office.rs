@@ -20,7 +20,7 @@ use super::courier::Courier;
 use super::drafts::MAX_POST;
 use super::receipts::WINDOW;
 use super::rows::{self, AlarmId, Keys, Letter};
-use super::{Millis, failures, keyed, millis};
+use super::{Millis, failures, keyed, millis, tally};
 use crate::durable::group::{Group, Tenant};
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
@@ -70,17 +70,19 @@ pub(super) enum Job {
     Prune,
 }
 
-/// What the workers for one tenant's alarms share.
+/// What the workers for one tenant's posts share.
 pub(in crate::durable) struct Ringers {
     /// It never leaves the node, so no holder of a reference can ring an alarm.
     pub(super) password: u128,
     /// Many alarms may be due at once, and each loads its object.
     pub(super) loading: Semaphore,
+    /// Held from reading a [gap](super::gaps) until its change has committed.
+    pub(super) gaps: tokio::sync::Mutex<()>,
 }
 
 impl Default for Ringers {
     fn default() -> Self {
-        Self { password: rand::random(), loading: Semaphore::new(16) }
+        Self { password: rand::random(), loading: Semaphore::new(16), gaps: Default::default() }
     }
 }
 
@@ -210,7 +212,8 @@ pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) 
         }
     };
     let (bells, workers, timetables, readers, is_being_read) = Default::default();
-    tokio::join!(searching, Dispatcher { term, bells, workers, timetables, readers, is_being_read }.run());
+    let dispatcher = Dispatcher { term, bells, workers, timetables, readers, is_being_read };
+    tokio::join!(searching, dispatcher.run(), tally::run(group, term).boxed());
 }
 
 /// Starts on the posts that a tenant has in its records.

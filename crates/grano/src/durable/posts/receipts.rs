@@ -40,7 +40,7 @@ const MAX_STREAMS: u32 = 1_000_000;
 const MAX_RUNS: usize = 8;
 
 /// How long a hidden grant outlasts its end, so that a sender who was away can still withdraw its letters.
-const KEPT: Millis = 30 * DAY;
+pub(super) const KEPT: Millis = 30 * DAY;
 
 /// How many a tenant keeps so that have never had a letter. They count against no quota.
 const MOST_KEPT_UNUSED: usize = 100_000;
@@ -144,6 +144,10 @@ impl Progress {
 }
 
 impl Receipts {
+    pub fn taken(&self) -> u64 {
+        self.0.values().map(|run| run.next).max().unwrap_or(0)
+    }
+
     fn answer_to(&self, envelope: &Envelope) -> Option<Answer> {
         let Envelope { run, number, stamp, .. } = *envelope;
         let Some(Progress { next, latest, unusual, known_from }) = self.0.get(&run) else {

@@ -3,6 +3,8 @@
 //! | Key, after `d` peer | Value |
 //! |---|---|
 //! | `n` saved reference, sender | [`Stream`] |
+//! | `n` saved reference, sender, stream id | the [`Stream`] of an earlier generation |
+//! | `n` saved reference, sender, stream id, `g` | [`Gap`] |
 //! | `w` saved reference, sender, position | [`Letter`] |
 //! | `b` sender | [`Alarms`] |
 //! | `a` sender, time, serial | [`Alarm`] |
@@ -13,6 +15,7 @@
 //!
 //! A sender is the hash of an object's name.
 
+use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -48,6 +51,10 @@ impl Stamp {
     pub fn next(self, now: SystemTime) -> Self {
         let now = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
         Self(self.0.max(now) + rand::random_range(1..1024))
+    }
+
+    pub fn time(self) -> Millis {
+        (self.0 / 1_000_000) as Millis
     }
 }
 
@@ -86,6 +93,28 @@ pub(super) struct Letter {
     /// Its method cannot mint for a caller, whose share it does not know.
     pub is_for_share: bool,
     pub content: Content,
+}
+
+impl Letter {
+    pub fn earlier(&self) -> Reach {
+        Reach { count: self.number, stamp: self.follows }
+    }
+}
+
+/// The first so many letters of a stream, with the stamp of the last.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Reach {
+    pub count: u64,
+    pub stamp: Stamp,
+}
+
+/// What a stream's receiver is known to lack.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Gap {
+    /// The numbers that were last listed as lost.
+    pub listed: Range<u64>,
+    /// The letters before the first that was given up because no host knew its saved reference.
+    pub given_up: Option<Reach>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -150,7 +179,7 @@ pub(super) fn leading_number(key: &[u8]) -> Result<u64> {
 }
 
 /// Where one object's posts are.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Keys {
     space: Space,
     sender: [u8; 16],
@@ -163,6 +192,20 @@ impl Keys {
 
     pub fn stream(&self, to: &SavedId) -> Vec<u8> {
         [&streams_on(self.space, to)[..], &self.sender].concat()
+    }
+
+    pub fn earlier_stream(&self, to: &SavedId, id: &StreamId) -> Vec<u8> {
+        [&self.stream(to)[..], id].concat()
+    }
+
+    pub fn gap(&self, to: &SavedId, id: &StreamId) -> Vec<u8> {
+        [&self.earlier_stream(to, id)[..], b"g"].concat()
+    }
+
+    /// Reads back what follows [`streams_on`], unless that is a gap's.
+    pub fn of_stream(space: Space, suffix: &[u8]) -> Option<Self> {
+        let (&sender, rest) = suffix.split_first_chunk()?;
+        (rest.len() <= size_of::<StreamId>()).then_some(Self { space, sender })
     }
 
     pub fn letters(&self, to: &SavedId) -> Vec<u8> {
@@ -224,8 +267,12 @@ pub(super) fn failures(space: Space) -> Vec<u8> {
     [space.all(), b"f"].concat()
 }
 
-fn streams_on(space: Space, to: &SavedId) -> Vec<u8> {
-    [space.all(), b"n", to].concat()
+pub(super) fn streams(space: Space) -> Vec<u8> {
+    [space.all(), b"n"].concat()
+}
+
+pub(super) fn streams_on(space: Space, to: &SavedId) -> Vec<u8> {
+    [&streams(space)[..], to].concat()
 }
 
 fn alarms_on(space: Space, to: &SavedId) -> Vec<u8> {

@@ -22,8 +22,10 @@ pub(super) use self::handle::{Handle, loader, loading};
 pub(super) use self::release::{run, take_up};
 pub(super) use self::uses::{Pin, Save, no_posts, note_deletion, save};
 use super::grants::Parents;
+use super::records::Space;
 use super::slots::shrink;
 use super::state::SavedId;
+use super::term::LeaderTerm;
 use crate::Ticket;
 
 /// How many sweeps of memory a live reference outlasts with nobody asking for it.
@@ -45,6 +47,12 @@ impl Row {
     fn ticket(&self) -> Result<Ticket> {
         self.ticket.parse()
     }
+}
+
+/// A row's ticket, unless it is being released. Unlike a handle, this does not keep the row.
+pub(super) fn ticket(term: &LeaderTerm, space: Space, id: &SavedId) -> Result<Option<Ticket>> {
+    let row = term.read::<Row>(&space.saved_ref(id))?;
+    row.filter(|row| row.unanswered_since.is_none()).map(|row| row.ticket()).transpose()
 }
 
 /// What a tenant's saved references keep in memory during a term.

@@ -299,6 +299,61 @@ async fn a_restored_receiver_takes_posts_once_it_is_reopened_and_its_gap_is_list
     Ok(())
 }
 
+/// The numbers that are listed as lost, after several rounds of asking.
+async fn listed_as_lost(sender: &Home) -> Result<Vec<u64>> {
+    tokio::time::sleep(9 * A_WHILE).await;
+    let count =
+        |it: &grano::FailedPost| it.error.message().strip_suffix(" posts")?.rsplit(' ').next()?.parse().ok();
+    Ok(sender.peer.failed_posts(None, 100).await?.iter().filter_map(count).collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_is_listed_once_with_no_further_post_and_though_its_sender_is_restored_too() -> Result<()> {
+    for is_sender_restored in [false, true] {
+        let (_network, mut carol, mut dave, _) = linked().await?;
+        carol.bureau().await.tell("kept").await?;
+        dave.assert_notes(&["kept"]).await;
+        dave.restart(Site::copy_aside).await?;
+        carol.bureau().await.tell("lost").await?;
+        carol.bureau().await.tell("lost").await?;
+        dave.assert_notes(&["kept", "lost", "lost"]).await;
+        if is_sender_restored {
+            carol.restart(Site::copy_aside).await?;
+            carol.restart(Site::put_copy_back).await?;
+            carol.bureau().await.tell("in a new stream").await?;
+            dave.assert_notes(&["kept", "lost", "lost", "in a new stream"]).await;
+        }
+
+        dave.restart(Site::put_copy_back).await?;
+        let listed = listed_as_lost(&carol).await?;
+        assert_eq!(listed.iter().sum::<u64>(), if is_sender_restored { 3 } else { 2 });
+        dave.node.reopen_grants().await?;
+        carol.restart(|_| {}).await?;
+        carol.bureau().await.tell("next").await?;
+        dave.assert_notes(&["kept", "next"]).await;
+        assert_eq!(listed_as_lost(&carol).await?, listed);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_that_of_a_saved_reference_which_is_newer_than_the_backup() -> Result<()> {
+    let (_network, mut carol, mut dave, ticket) = linked().await?;
+    dave.restart(Site::copy_aside).await?;
+    let newer = grano::retry(|| carol.peer.open::<Bureau>(&ticket)).await?;
+    carol.bureau().await.link(newer).await?;
+    carol.bureau().await.tell("lost").await?;
+    dave.assert_notes(&["lost"]).await;
+
+    dave.restart(Site::put_copy_back).await?;
+    // Her new term asks only after it has tried this one.
+    carol.restart(|_| {}).await?;
+    carol.bureau().await.tell("next").await?;
+    carol.assert_notes(&["returned next"]).await;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_waiting_post_keeps_the_guard_of_its_reference_and_a_third_nodes_gate() -> Result<()> {
     for is_guard in [true, false] {

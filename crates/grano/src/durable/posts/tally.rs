@@ -1,0 +1,238 @@
+//! Asks receivers how many letters they have taken, since one that is restored cannot know what it has lost.
+//!
+//! Each receiving tenant gets one question in a round. Only if it has ever been restored are all its streams compared,
+//! once in each of its terms.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{FutureExt, StreamExt, stream};
+use grano_vat::{Cap, Payload, PublicKey, Result};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::opening::{sealed, unsealed};
+use super::receipts::{KEPT, Receipts, WINDOW};
+use super::rows::{self, Keys, Letter, Reach, Stream, StreamId};
+use super::{gaps, invalid, millis};
+use crate::data;
+use crate::durable::grants::{OneMethod, has_ended};
+use crate::durable::group::{Group, Tenant};
+use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
+use crate::durable::saved_refs;
+use crate::durable::state::SavedId;
+use crate::durable::sweep::tenants;
+use crate::durable::term::{LeaderTerm, moved};
+use crate::tickets::Secret;
+use crate::tickets::requests::TALLY;
+
+/// The rest between two rounds, and how much longer it is for each saved reference that has had letters.
+const REST: Duration = Duration::from_secs(30);
+const REST_FOR_EACH: Duration = Duration::from_millis(10);
+
+/// How many receivers are asked at once.
+const AT_ONCE: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Tally {
+    /// The mark of the receiver's term, if it has ever been restored.
+    restored: Option<u64>,
+    taken: Taken,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Taken {
+    /// So many of each stream's letters.
+    Counts(Vec<u64>),
+    /// It has no such saved reference.
+    Unknown,
+    /// The object is deleted, or was never saved.
+    Moot,
+}
+
+impl Tenant {
+    /// An object that tells a saved reference's holder how many of her letters it has taken, also after a revocation.
+    pub fn teller(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
+        let (tenant, term, secret) = (self.clone(), term.clone(), Secret(secret.0));
+        let tell = move |call: Payload| {
+            let taken = tenant.taken(&term, &secret, unsealed(&call)?)?;
+            let tally = Tally { restored: (term.generation > 0).then_some(term.mark), taken };
+            let answer = data::encode(&Bytes::from(records::to_bytes(&tally)));
+            if tenant.group.is_leased(&term) { answer } else { Err(moved()) }
+        };
+        let tell = move |call| std::future::ready(tell(call)).boxed();
+        Ok(self.peer()?.raw().host(Box::new(OneMethod(TALLY, tell))))
+    }
+
+    fn taken(&self, term: &LeaderTerm, secret: &Secret, streams: Vec<StreamId>) -> Result<Taken> {
+        if streams.len() > WINDOW {
+            return Err(invalid(format_args!("one tally is of {WINDOW} streams at most")));
+        }
+        let (grant, record) = match self.check_hidden(term, secret) {
+            Err(error) if has_ended(&error) => return Ok(Taken::Unknown),
+            known => known?,
+        };
+        if !streams.is_empty() && !is_saved(term, self.space, &record.object)? {
+            return Ok(Taken::Moot);
+        }
+        let count = |stream: &StreamId| {
+            let receipts = term.read::<Receipts>(&[&self.space.receipts(grant.id)[..], stream].concat())?;
+            Ok(receipts.map_or(0, |it| it.taken()))
+        };
+        streams.iter().map(count).collect::<Result<_>>().map(Taken::Counts)
+    }
+}
+
+fn is_saved(term: &LeaderTerm, space: Space, name: &ObjectName) -> Result<bool> {
+    Ok(matches!(term.read(&space.object(name))?, Some(ObjectRecord::Saved { .. })))
+}
+
+/// Never returns.
+pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
+    let (mut compared, mut rest) = (HashMap::new(), REST);
+    loop {
+        sleep(std::mem::replace(&mut rest, REST)).await;
+        let mut questions = Vec::new();
+        for tenant in tenants(group) {
+            let Ok(term) = tenant.term_in(term) else { continue };
+            let sender = Sender { tenant, term };
+            for (host, references) in sender.reading(Sender::receivers).await.unwrap_or_default() {
+                rest += REST_FOR_EACH * references.len() as u32;
+                let (sender, pair) = (sender.clone(), (sender.term.mark, host));
+                let known = compared.get(&pair).copied().flatten();
+                questions.push(async move { (pair, sender.check(references, known).await.unwrap_or(known)) });
+            }
+        }
+        compared = stream::iter(questions).buffer_unordered(AT_ONCE).collect().await;
+    }
+}
+
+/// A tenant whose objects have sent letters.
+#[derive(Clone)]
+struct Sender {
+    tenant: Arc<Tenant>,
+    term: Arc<LeaderTerm>,
+}
+
+/// One stream, as it was before its receiver was asked.
+struct Sent {
+    keys: Keys,
+    id: StreamId,
+    /// The letters that have a verdict, and have been deleted.
+    settled: Reach,
+    written: u64,
+}
+
+impl Sender {
+    async fn reading<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let reader = self.clone();
+        self.tenant.services().blocking(move || read(&reader)).await
+    }
+
+    /// Returns the receiver's term, if nothing is left to compare in that one, as in `known`.
+    async fn check(&self, references: Vec<SavedId>, known: Option<u64>) -> Result<Option<u64>> {
+        let (restored, mut is_whole) = (self.ask(references[0], Vec::new()).await?.restored, true);
+        if restored.is_some() && restored != known {
+            for to in references {
+                is_whole &= self.compare(to).await?;
+            }
+        }
+        Ok(restored.filter(|_| is_whole))
+    }
+
+    async fn ask(&self, to: SavedId, streams: Vec<StreamId>) -> Result<Tally> {
+        let ticket = saved_refs::ticket(&self.term, self.tenant.space, &to)?;
+        let (peer, ticket) = (self.tenant.peer()?, ticket.ok_or_else(|| invalid("it has been released"))?);
+        let asking = async move { peer.ask_host(&ticket, TALLY).call(sealed(TALLY, &streams)).await };
+        records::from_bytes(&data::decode::<Bytes>(self.tenant.apart(asking).await?)?)
+    }
+
+    /// Lists what a receiver lacks. Returns `false` if it lacks a letter that may have a verdict, and is not yet deleted.
+    async fn compare(&self, to: SavedId) -> Result<bool> {
+        let (mut is_whole, mut names) = (true, HashMap::new());
+        for page in self.reading(move |it| it.streams(&to)).await?.chunks(WINDOW) {
+            let (counts, since) = match self.ask(to, page.iter().map(|it| it.id).collect()).await?.taken {
+                Taken::Counts(counts) => (counts, 0),
+                // It is newer than the backup, unless it has been released, or ended long ago.
+                Taken::Unknown if self.reading(move |it| it.holds(&to)).await? => {
+                    (vec![0; page.len()], millis(self.term.core.date()).saturating_sub(KEPT))
+                }
+                Taken::Unknown | Taken::Moot => break,
+            };
+            for (&Sent { keys, id, settled, written }, taken) in page.iter().zip(counts) {
+                is_whole &= taken.max(settled.count) >= written;
+                let gap = gaps::read(&self.term, &keys.gap(&to, &id))?;
+                let delivered = gap.given_up.filter(|it| taken <= it.count).unwrap_or(settled);
+                if gap.count_unlisted(&(taken..delivered.count)) == 0 || delivered.stamp.time() < since {
+                    continue;
+                }
+                if !names.contains_key(&keys) {
+                    names = self.reading(move |it| it.names(&to, keys)).await?;
+                }
+                if let Some(sender) = names.get(&keys) {
+                    gaps::list(&self.tenant, &self.term, sender, &keys.gap(&to, &id), taken..delivered.count)
+                        .await?;
+                }
+            }
+        }
+        Ok(is_whole)
+    }
+}
+
+/// These block.
+impl Sender {
+    /// The saved references that have had letters, by their hosts.
+    fn receivers(&self) -> Result<HashMap<PublicKey, Vec<SavedId>>> {
+        let (space, mut hosts, mut after) = (self.tenant.space, HashMap::<_, Vec<_>>::new(), None::<Vec<u8>>);
+        while let Some(row) = self.term.scan_after(rows::streams(space), after.as_deref(), 1).next() {
+            let to: SavedId = *row?.0.first_chunk().ok_or_else(|| records::unreadable("a stream's key"))?;
+            if let Some(ticket) = saved_refs::ticket(&self.term, space, &to)? {
+                hosts.entry(ticket.host()).or_default().push(to);
+            }
+            after = Some([to, [0xff; 16]].concat());
+        }
+        Ok(hosts)
+    }
+
+    fn streams(&self, to: &SavedId) -> Result<Vec<Sent>> {
+        let mut all = Vec::new();
+        for row in self.term.scan(rows::streams_on(self.tenant.space, to)) {
+            let (key, stream) = row?;
+            let Some(keys) = Keys::of_stream(self.tenant.space, &key) else { continue };
+            let Stream { id, start, end, stamp, .. } = records::from_bytes(&stream)?;
+            let after = start.checked_sub(1).map(u64::to_be_bytes);
+            let first = self.term.scan_after(keys.letters(to), after.as_ref().map(|it| &it[..]), 1).next();
+            let first = first.map(|row| records::from_bytes::<Letter>(&row?.1)).transpose()?;
+            let settled = first.filter(|it| it.stream == id).map(|it| it.earlier());
+            let written = end - start;
+            all.push(Sent { keys, id, settled: settled.unwrap_or(Reach { count: written, stamp }), written });
+        }
+        Ok(all)
+    }
+
+    fn names_under(&self, prefix: Vec<u8>) -> impl Iterator<Item = Result<ObjectName>> {
+        let start = prefix.len();
+        self.term.keys_under(prefix).map(move |key| ObjectName::from_key(&key?[start..]))
+    }
+
+    fn holds(&self, to: &SavedId) -> Result<bool> {
+        let users = self.names_under(self.tenant.space.uses_of(to));
+        let mut are_saved = users.map(|name| is_saved(&self.term, self.tenant.space, &name?));
+        are_saved.find(|it| *it != Ok(false)).unwrap_or(Ok(false))
+    }
+
+    /// Those of the objects that hold a saved reference, or of all if `wanted` has passed it on.
+    fn names(&self, to: &SavedId, wanted: Keys) -> Result<HashMap<Keys, ObjectName>> {
+        let space = self.tenant.space;
+        let under = |prefix| -> Result<HashMap<_, _>> {
+            self.names_under(prefix).map(|name| name.map(|name| (Keys::of(space, &name), name))).collect()
+        };
+        let users = under(space.uses_of(to))?;
+        if users.contains_key(&wanted) { Ok(users) } else { under(space.objects()) }
+    }
+}
