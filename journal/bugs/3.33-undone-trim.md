@@ -6,4 +6,6 @@
 
 **Cause.** `Log::forget_before` changes what readers see before the save. Pushes are shown only after it.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/undone_trim_ends_reader.rs`.
+**Fix.** Pushes and trims reach readers in one way, as a reply that the save holds back.
+
+**Test.** `a_trim_that_a_panic_undoes_takes_nothing_from_a_reader`.

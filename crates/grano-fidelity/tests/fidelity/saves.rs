@@ -3,7 +3,7 @@
 use std::collections::{BinaryHeap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use grano::{Data, Node, OwnedData, Ref, Result, Serde, Table, This, Unsaved};
+use grano::{Data, Node, OwnedData, Ref, Result, Serde, Table, This};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::references::Listener;
@@ -128,24 +128,27 @@ async fn a_panic_that_has_changed_nothing_undoes_nothing_after_a_load() -> Resul
     #[derive(Debug, Data)]
     struct Stock {
         items: HashMap<u8, u8>,
-        cache: Unsaved<u8>,
+        sold: grano::Log<u8>,
     }
     #[grano::object]
     impl Stock {
         pub fn take(&mut self, item: u8) {
-            *self.cache = 1;
             *self.items.get_mut(&item).unwrap() -= 1;
+            self.sold.push(item);
         }
 
-        pub fn cache(&self) -> u8 {
-            *self.cache
+        pub fn sales(&self) -> grano::Stream<(grano::Position, u8)> {
+            self.sold.follow(0)
         }
     }
     let mut disk = Disk::new();
-    disk.create(Stock { items: (0..20).map(|item| (item, 1)).collect(), cache: Unsaved(0) }).await?;
+    disk.create(Stock { items: (0..20).map(|item| (item, 1)).collect(), sold: grano::Log::new() }).await?;
     let stock = disk.restart::<Stock>().await?;
+    // A rollback would end this.
+    let mut sales = stock.sales().await?;
     stock.take(99).await.unwrap_err();
-    assert_eq!(stock.cache().await?, 1);
+    stock.take(7).await?;
+    assert_eq!(sales.next().await?.unwrap().1, 7);
     Ok(())
 }
 

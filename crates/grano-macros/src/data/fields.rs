@@ -83,6 +83,7 @@ struct Named {
     slots: Vec<TokenStream>,
     arms: Vec<TokenStream>,
     rest: Option<TokenStream>,
+    has_unsaved: bool,
 }
 
 /// Named fields. `write` returns their count and writes no head, and `read` needs a `whole`.
@@ -99,8 +100,9 @@ pub fn named(
     }
     let values = fields.iter().enumerate().map(|(index, field)| named.add(it, field, index));
     let (values, members) = (values.collect::<Result<Vec<_>>>()?, fields.iter().map(|field| &field.member));
-    let Named { parts, inline, writes, slots, arms, rest } = named;
-    let shape = struct_shape(&parts, &inline, rest.is_some(), &references::in_unwritten(fields)?);
+    let Named { parts, inline, writes, slots, arms, rest, has_unsaved } = named;
+    let shape =
+        struct_shape(&parts, &inline, rest.is_some(), has_unsaved, &references::in_unwritten(fields)?);
     let own = rest.is_some().then(|| code!(let own = const { #shape };));
     let (rest, denies) = (rest.unwrap_or(code!(None)), it.attrs.deny_unknown_fields());
     let read = code!({
@@ -125,6 +127,7 @@ impl Named {
         }
         Ok(match kind {
             Kind::Unsaved => {
+                self.has_unsaved = true;
                 code_at!(span=> <::grano::Unsaved<_> as ::core::default::Default>::default())
             }
             Kind::Removed => {
@@ -258,6 +261,7 @@ pub fn struct_shape(
     parts: &[TokenStream],
     inline: &[TokenStream],
     has_rest: bool,
+    has_unsaved: bool,
     keeps_references: &TokenStream,
 ) -> TokenStream {
     code!({
@@ -268,6 +272,7 @@ pub fn struct_shape(
                 parts: &const { [#(#parts),*] },
                 inline: &[#(#inline),*],
                 has_rest: #has_rest,
+                has_unsaved: #has_unsaved,
                 keeps_references: || #keeps_references,
             }
         };

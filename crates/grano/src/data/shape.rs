@@ -31,6 +31,7 @@ pub struct Shape {
     /// Structs whose fields are in its own map.
     pub inline: &'static [&'static Shape],
     pub has_rest: bool,
+    pub has_unsaved: bool,
     /// Whether a field that it does not write may hold references.
     pub keeps_references: fn() -> bool,
 }
@@ -100,7 +101,15 @@ impl Shape {
     pub const OPAQUE: &Self = &Self::new("serde", ANY & !REFERENCE, &[]);
 
     pub const fn new(form: &'static str, heads: Heads, parts: &'static [Part]) -> Self {
-        Self { form, heads, parts, inline: &[], has_rest: false, keeps_references: || false }
+        Self {
+            form,
+            heads,
+            parts,
+            inline: &[],
+            has_rest: false,
+            has_unsaved: false,
+            keeps_references: || false,
+        }
     }
 
     pub const fn is(&self, form: &str) -> bool {
@@ -147,16 +156,18 @@ impl Shape {
         if known.load(Ordering::Relaxed) == 0 {
             // A field that is not written may be of this very type, and ask again.
             known.store(MAYBE, Ordering::Relaxed);
-            known.store(if self.finds_references() { MAYBE } else { NO }, Ordering::Relaxed);
+            let holds = self.finds(|shape| shape.heads & REFERENCE != 0 || (shape.keeps_references)());
+            known.store(if holds { MAYBE } else { NO }, Ordering::Relaxed);
         }
         known.load(Ordering::Relaxed) != NO
     }
 
+    /// Whether it has such a shape at any depth.
     #[cold]
-    fn finds_references(&'static self) -> bool {
+    pub(crate) fn finds(&'static self, is_wanted: fn(&Self) -> bool) -> bool {
         let (mut left, mut seen) = (vec![self], HashSet::new());
         while let Some(shape) = left.pop() {
-            if shape.heads & REFERENCE != 0 || (shape.keeps_references)() {
+            if is_wanted(shape) {
                 return true;
             }
             let inner = shape.parts.iter().map(|part| (part.shape)()).chain(shape.inline.iter().copied());

@@ -82,17 +82,6 @@ impl<T> Log<T> {
         self.items.iter().map(|(key, item)| (key.number, &**item))
     }
 
-    /// Forgets the items before that number, but never the last. A reader who has yet to get one of them fails.
-    pub fn forget_before(&mut self, number: u64) {
-        for number in self.forgotten() + 1..number.min(self.last_number()) {
-            self.items.remove(&number);
-            let _dropped_once_unlocked = self.show(|shown| {
-                shown.forgotten = number;
-                shown.items.pop_front()
-            });
-        }
-    }
-
     fn forgotten(&self) -> u64 {
         self.items.first_key_value().map_or(0, |(key, _)| key.number - 1)
     }
@@ -110,25 +99,35 @@ impl<T> Log<T> {
         let own = || key(number).map(|it| it.mark).or_else(|| key(number + 1).map(|it| it.earlier_mark));
         number > self.last_number() || mark.zip(own()).is_some_and(|(mark, own)| mark != own)
     }
-
-    /// It wakes no reader.
-    fn show<R>(&self, change: impl FnOnce(&mut Shown<T>) -> R) -> Option<R> {
-        let mut result = None;
-        self.shown.get()?.send_if_modified(|shown| {
-            result = Some(change(shown));
-            false
-        });
-        result
-    }
 }
 
 impl<T: Send + Sync + 'static> Log<T> {
     /// Adds an item, and returns its number. Readers get it once it is saved.
     pub fn push(&mut self, item: T) -> u64 {
         let number = self.insert(Arc::new(item));
-        self.show(|shown| shown.items.extend(self.items.last_key_value().map(marked)));
+        if let Some(shown) = self.shown.get() {
+            // It wakes no reader, and none looks beyond `saved`.
+            shown.send_if_modified(|shown| {
+                shown.items.extend(self.items.last_key_value().map(marked));
+                false
+            });
+        }
         self.publish();
         number
+    }
+
+    /// Forgets the items before that number, but never the last. Once that is saved, a reader who has yet to get one of
+    /// them fails.
+    pub fn forget_before(&mut self, number: u64) {
+        for number in self.forgotten() + 1..number.min(self.last_number()) {
+            self.items.remove(&number);
+        }
+        let forgotten = self.forgotten();
+        self.once_saved(move |shown| {
+            let count = forgotten.saturating_sub(shown.forgotten);
+            shown.forgotten += count;
+            Vec::from_iter(shown.items.drain(..count as usize))
+        });
     }
 
     /// The items after that position, and then each new one, with their positions. The stream keeps the object in memory.
@@ -143,7 +142,7 @@ impl<T: Send + Sync + 'static> Log<T> {
         let after = after.into();
         if self.lacks(after) {
             let why = format_args!("the log has no item {after}, and may have been replaced or restored");
-            return Stream::new(stream::iter([Err(Error::new(ErrorKind::Invalid, why))]));
+            return Stream::fixed(stream::iter([Err(Error::new(ErrorKind::Invalid, why))]));
         }
         let all = || Shown {
             forgotten: self.forgotten(),
@@ -153,7 +152,7 @@ impl<T: Send + Sync + 'static> Log<T> {
         let (shown, object) =
             (self.shown.get_or_init(|| watch::Sender::new(all())).subscribe(), turn::this());
         self.publish();
-        Stream::new(stream::try_unfold(
+        Stream::fixed(stream::try_unfold(
             (shown, after.number + 1, object),
             async |(mut shown, number, object)| {
                 let (mark, item) = item(&mut shown, number).await?;
@@ -165,19 +164,22 @@ impl<T: Send + Sync + 'static> Log<T> {
         ))
     }
 
-    /// Shows readers all that is here, once it is saved. A saved object's replies wait for just that, so this is one.
+    /// Shows readers all that is here, once it is saved.
     fn publish(&self) {
         let last = self.last_number();
-        let is_awaited = |shown: &&watch::Sender<Shown<T>>| !shown.is_closed() && shown.borrow().saved < last;
-        let Some(shown) = self.shown.get().filter(is_awaited).cloned() else { return };
+        if self.shown.get().is_some_and(|shown| !shown.is_closed() && shown.borrow().saved < last) {
+            self.once_saved(move |shown| shown.saved = last.max(shown.saved));
+        }
+    }
+
+    /// Changes what readers see once the running turn is saved. Its replies wait for just that, so this is one.
+    fn once_saved<R>(&self, change: impl FnOnce(&mut Shown<T>) -> R + Send + Sync + 'static) {
+        let Some(shown) = self.shown.get().cloned() else { return };
         let tell = move |outcome: Result<_>| {
-            shown.send_if_modified(|Shown { saved, .. }| {
-                let is_news = outcome.is_ok() && *saved < last;
-                if is_news {
-                    *saved = last;
-                }
-                is_news
-            });
+            let mut _dropped_once_unlocked = None;
+            if outcome.is_ok() {
+                shown.send_modify(|shown| _dropped_once_unlocked = Some(change(shown)));
+            }
         };
         Responder::callback(tell).reply(Ok(Default::default()));
     }

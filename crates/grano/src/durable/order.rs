@@ -3,14 +3,18 @@
 //! So whatever they send leaves after the save of all that it could have seen.
 
 use std::mem::take;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use grano_vat::turn::{self, LateAnswer, Output};
+use grano_vat::{Error, Result};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::late;
 use super::outbox::Outbox;
 use super::parcel::{Parcel, Stake};
+use super::{hearing, late};
+use crate::stream::{Origin, Undoable};
 
 pub(super) struct Order {
     pub outbox: Arc<Outbox>,
@@ -44,6 +48,11 @@ impl Order {
         Turn { order: self, rollbacks: self.rollbacks.lock(), late: None }
     }
 
+    /// Runs the program's code, which began in that epoch.
+    pub fn attend<R>(self: &Arc<Self>, Epoch(rollbacks): Epoch, code: impl FnOnce() -> R) -> (R, Output) {
+        Origin { object: self.clone(), rollbacks }.enter(|| turn::hold_output(code))
+    }
+
     /// After one that has failed, the state stays spoiled.
     pub fn end_rollback(&self, has_succeeded: bool) {
         self.rollbacks.lock().ended += u64::from(has_succeeded);
@@ -51,7 +60,28 @@ impl Order {
     }
 }
 
+impl Undoable for Order {
+    fn confirm(self: Arc<Self>, rollbacks: u64) -> BoxFuture<'static, Result<()>> {
+        Box::pin(async move {
+            // A turn that is running ends first.
+            let stands = self.enter().epoch() == Epoch(rollbacks);
+            match stands && (self.outbox.is_idle() || self.outbox.settled().await.is_ok()) {
+                true => Ok(()),
+                false => Err(Error::not_delivered(
+                    "a change of this stream's object was undone: ask it for a new stream",
+                )),
+            }
+        })
+    }
+}
+
 impl Turn<'_> {
+    /// Runs a step of the program's, and keeps back what it sends.
+    pub fn attempt(&self, step: impl FnOnce()) -> (std::thread::Result<()>, Output) {
+        let step = || hearing::overhear(&self.order.outbox, || catch_unwind(AssertUnwindSafe(step)));
+        self.order.attend(self.epoch(), step)
+    }
+
     pub fn epoch(&self) -> Epoch {
         Epoch(self.rollbacks.begun)
     }
@@ -69,7 +99,7 @@ impl Turn<'_> {
     /// Takes a late answer out of a method's output. What it does before its first wait is part of this step.
     pub fn take_over(&mut self, stake: &Arc<Stake>, output: &mut Output) {
         if let Some(mut late) = output.late.take() {
-            let (progress, first) = turn::hold_output(|| late::begin(&mut late));
+            let (progress, first) = self.order.attend(self.epoch(), || late::begin(&mut late));
             output.append(first);
             self.late = progress.is_pending().then(|| (late, stake.clone(), self.epoch()));
         }

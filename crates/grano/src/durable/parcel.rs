@@ -10,6 +10,10 @@ use crate::Peer;
 
 const WITHHELD: &str = "the answer was withheld: it may show another call's change, which is not saved";
 
+pub(super) fn misled() -> Error {
+    Error::failed("the method was cut short, because it had heard from another call that a panic has undone")
+}
+
 /// One call of a saved object. Its caller can be told an error through this, whatever its method is doing.
 #[derive(Default)]
 pub(super) struct Stake {
@@ -102,6 +106,11 @@ impl Parcel {
         let why = format!("the method ran and its changes stand, but {WITHHELD}");
         let refusal = Refusal { for_caller: Error::failed(why), for_others: None };
         Self { refusal: Some(refusal), ..self }
+    }
+
+    /// For one that is known to have heard of it.
+    pub fn misled(self) -> Self {
+        Self { refusal: Some(Refusal::new(misled(), misled())), ..self }
     }
 
     /// Only those who made a lost change are told that it was undone. Any other call's own change may be saved.

@@ -5,7 +5,7 @@ use std::mem::take;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use grano_vat::turn::{self, Output};
+use grano_vat::turn::Output;
 use grano_vat::{BoxFuture, Call, Cap, Error, Method, Pause, Result, Servant};
 
 use super::instances::evict;
@@ -107,11 +107,6 @@ struct Home {
     visitors: Option<Arc<Visitors>>,
 }
 
-/// Runs the program's code, and keeps back what it sends.
-pub(super) fn attempt(code: impl FnOnce()) -> (Outcome, Output) {
-    turn::hold_output(|| catch_unwind(AssertUnwindSafe(code)))
-}
-
 impl<O: Stored> Saved<O> {
     fn boxed(object: O, image: Image, home: Home) -> Box<dyn Servant> {
         Box::new(Self { object: Hosted(object), image, books: Books::default(), home })
@@ -138,7 +133,7 @@ impl<O: Stored> Saved<O> {
             let has_changed = !changes.as_ref().is_ok_and(|save| save.batches.is_empty());
             home.order.outbox.save(changes);
             return has_changed;
-        } else if contain("saved", || Ok(image.shows(&object.0))) == Ok(true) {
+        } else if !has_unsaved::<O>() && contain("saved", || Ok(image.shows(&object.0))) == Ok(true) {
             return false;
         }
         // This save is thrown away. It finds which of the references in memory are not in unsaved fields.
@@ -160,6 +155,11 @@ impl<O: Stored> Saved<O> {
     pub fn keep_warm(&self) {
         self.home.warmer.warm_this();
     }
+}
+
+/// Nothing can tell whether such a field has changed.
+fn has_unsaved<O: Stored>() -> bool {
+    O::SHAPE.finds(|shape| shape.has_unsaved)
 }
 
 /// Sends what a method has sent.
@@ -207,7 +207,7 @@ impl<O: Stored> Servant for Saved<O> {
 
     fn call(&self, mut call: Call) {
         let (stake, mut turn) = (self.receive(&mut call), self.home.order.enter());
-        let (outcome, mut output) = attempt(|| self.object.call(call));
+        let (outcome, mut output) = turn.attempt(|| self.object.call(call));
         turn.take_over(&stake, &mut output);
         self.keep_warm();
         end(turn, stake, &outcome, output, false);
@@ -218,7 +218,7 @@ impl<O: Stored> Servant for Saved<O> {
         let (stake, mut turn) = (self.receive(&mut call), order.enter());
         let desk = self.desk();
         let (outcome, mut output) =
-            attempt(|| Desk::attend(&desk, || posts::open(&desk, &mut self.object.0, call)));
+            turn.attempt(|| Desk::attend(&desk, || posts::open(&desk, &mut self.object.0, call)));
         turn.take_over(&stake, &mut output);
         let has_changed = self.settle(&mut turn, desk, outcome.is_err());
         end(turn, stake, &outcome, output, has_changed);

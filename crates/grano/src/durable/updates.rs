@@ -5,16 +5,17 @@ use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use grano_vat::{Call, Cap, Error, Payload, Reply, Responder, Result, Servant, turn};
 
+use super::hearing::Ear;
 use super::order::Order;
-use super::parcel::{Parcel, Stake};
+use super::parcel::{Parcel, Stake, misled};
 use super::posts::Desk;
-use super::turns::{Outcome, Saved, Stored, attempt};
+use super::turns::{Outcome, Saved, Stored};
 use crate::This;
 use crate::glue::{Dispatch, Incoming};
 use crate::this::{State, Step};
@@ -22,17 +23,20 @@ use crate::this::{State, Step};
 /// What the method sends joins the object's other output each time that it waits.
 pub(super) async fn run<O: Stored>(order: Arc<Order>, stake: Arc<Stake>, call: Call) {
     let object = turn::this().expect("a method is running");
-    let (this, epoch) = (This::<O>::new(Steps { order: order.clone(), object }), order.enter().epoch());
+    let (ear, epoch) = (Ear::new(&order.outbox), order.enter().epoch());
+    let this = This::<O>::new(Steps { order: order.clone(), object, ear: ear.clone() });
     let mut method =
         pin!(AssertUnwindSafe(O::Interface::call_detached(&this, Incoming(call))).catch_unwind());
     poll_fn(|cx| {
-        let (progress, mut output) = turn::hold_output(|| method.as_mut().poll(cx));
+        let poll = || method.as_mut().poll(&mut Context::from_waker(&ear.waker(cx)));
+        let (progress, mut output) = order.attend(epoch, poll);
         let mut turn = order.enter();
         turn.take_over(&stake, &mut output);
-        let parcel = Parcel::new(output, progress.is_ready().then(|| stake.clone()));
+        let parcel = Parcel::new(output, (progress.is_ready() || ear.is_misled()).then(|| stake.clone()));
         turn.send(match progress {
             Poll::Ready(Err(_)) => parcel.panicked(),
-            // It may have heard of the undone change through a channel.
+            _ if ear.is_misled() => parcel.misled(),
+            // It may have found the undone change in a channel.
             Poll::Ready(Ok(())) if turn.epoch() != epoch => parcel.without_its_answer(),
             _ => parcel,
         });
@@ -45,6 +49,7 @@ pub(super) async fn run<O: Stored>(order: Arc<Order>, stake: Arc<Stake>, call: C
 struct Steps {
     order: Arc<Order>,
     object: Cap,
+    ear: Arc<Ear>,
 }
 
 enum Progress<'a, O> {
@@ -81,7 +86,9 @@ impl Steps {
     ) -> Result<Progress<'a, O>> {
         let (outbox, mut turn) = (&self.order.outbox, self.order.enter());
         outbox.check_in_use()?;
-        if turn.is_spoiled() {
+        if self.ear.is_misled() {
+            return Err(misled());
+        } else if turn.is_spoiled() {
             return match outbox.gate.is_closed() {
                 true => Err(Error::failed("the object was deleted")),
                 false => Ok(Progress::AwaitsRollback(step)),
@@ -93,7 +100,7 @@ impl Steps {
         turn.send(Parcel::new(turn::take_output(), None));
 
         let desk = matches!(step, Step::Update(_)).then(|| saved.desk());
-        let (outcome, mut output) = attempt(|| match &desk {
+        let (outcome, mut output) = turn.attempt(|| match &desk {
             Some(desk) => Desk::attend(desk, || step.run(&mut saved.object.0)),
             None => step.run(&mut saved.object.0),
         });

@@ -14,7 +14,7 @@ impl Stream<Bytes> {
     ///
     /// A pipe ends alike whether its writer finished or died. Feed a child's output through a channel, and end that by its exit status.
     pub fn from_reader(reader: impl AsyncRead + Send + 'static) -> Self {
-        Self::new(futures_util::stream::try_unfold(Box::pin(reader), async |mut reader| {
+        Self::fixed(futures_util::stream::try_unfold(Box::pin(reader), async |mut reader| {
             let mut bytes = BytesMut::with_capacity(READ_BYTES);
             let count = reader.read_buf(&mut bytes).await.map_err(Error::failed)?;
             // A short read should not keep all that room.

@@ -2,6 +2,7 @@
 
 mod channel;
 mod io;
+mod origin;
 mod remote;
 mod source;
 
@@ -14,6 +15,9 @@ use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use parking_lot::Mutex;
 
+pub(crate) use self::origin::Origin;
+#[cfg(feature = "ledger")]
+pub(crate) use self::origin::Undoable;
 use self::remote::Remote;
 use crate::data::shape::Shape;
 use crate::data::{self, Fault, Read, Reader, Writer};
@@ -60,7 +64,11 @@ pub struct Stream<T>(Mutex<State<T>>);
 
 enum State<T> {
     /// It has not been sent, so no object stands for it.
-    Local(BoxStream<'static, Result<T>>),
+    Local {
+        items: BoxStream<'static, Result<T>>,
+        /// No later turn can feed it, so it need not wait for its [`Origin`].
+        is_fixed: bool,
+    },
     Remote(Remote<T>),
     Ended(Option<Error>),
     /// It has given this error as a `futures` stream. To repeat it there would make `collect` and its like endless.
@@ -75,12 +83,17 @@ impl<T: Send + 'static> Stream<T> {
         {
             return Self(State::Ended(Some(error.clone())).into());
         }
-        Self(State::Local(items.boxed()).into())
+        Self(State::Local { items: items.boxed(), is_fixed: false }.into())
+    }
+
+    /// For items that show nothing which could still be undone.
+    pub(crate) fn fixed(items: impl futures_util::Stream<Item = Result<T>> + Send + 'static) -> Self {
+        Self(State::Local { items: items.boxed(), is_fixed: true }.into())
     }
 
     /// The items of an iterator, which may be endless.
     pub fn iter(items: impl IntoIterator<Item = T, IntoIter: Send + 'static>) -> Self {
-        Self::new(stream::iter(items.into_iter().map(Ok)))
+        Self::fixed(stream::iter(items.into_iter().map(Ok)))
     }
 }
 
@@ -98,7 +111,7 @@ impl<T: OwnedData> Stream<T> {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<T>>> {
         let state = self.0.get_mut();
         let item = match state {
-            State::Local(items) => ready!(items.poll_next_unpin(context)).transpose(),
+            State::Local { items, .. } => ready!(items.poll_next_unpin(context)).transpose(),
             State::Remote(remote) => ready!(remote.poll(context)),
             State::Ended(error) => error.clone().map_or(Ok(None), Err),
             State::Told(error) => Err(error.clone()),
@@ -140,9 +153,13 @@ impl<T: Data + 'static> Data for Stream<T> {
         }
         let mut state = this.0.lock();
         let remote = match std::mem::replace(&mut *state, State::Ended(None)) {
-            State::Local(items) => Remote::new(source::host(items)),
-            State::Ended(error) => Remote::new(source::host::<T>(stream::iter(error).map(Err).boxed())),
-            State::Told(error) => Remote::new(source::host::<T>(stream::iter([error]).map(Err).boxed())),
+            State::Local { items, is_fixed } => {
+                Remote::new(source::host(items, Origin::current().filter(|_| !is_fixed)))
+            }
+            State::Ended(error) => Remote::new(source::host::<T>(stream::iter(error).map(Err).boxed(), None)),
+            State::Told(error) => {
+                Remote::new(source::host::<T>(stream::iter([error]).map(Err).boxed(), None))
+            }
             State::Remote(remote) => remote,
         };
         let written = match remote.is_begun {

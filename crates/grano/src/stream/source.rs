@@ -12,7 +12,7 @@ use grano_vat::{BoxFuture, Call, Cap, Method, Payload, Servant, turn};
 use parking_lot::Mutex;
 
 use super::remote::Remote;
-use super::{NEXT, State, Stream};
+use super::{NEXT, Origin, State, Stream};
 use crate::data::{self, Head, Writer};
 use crate::glue::{Incoming, Request};
 use crate::{
@@ -27,7 +27,7 @@ const BATCH_REFERENCES: usize = 256;
 type Items<T> = BoxStream<'static, Result<T>>;
 
 /// It is no `#[object]`, so that an error keeps its kind: a reader resumes after a break, and not after a failure.
-struct Source<T>(Mutex<Rest<T>>);
+struct Source<T>(Mutex<Rest<T>>, Option<Origin>);
 
 struct Rest<T> {
     items: Result<Items<T>>,
@@ -36,8 +36,8 @@ struct Rest<T> {
 }
 
 /// It takes the running call's gates, since a first-contact ticket would not add its own.
-pub(super) fn host<T: Data + 'static>(items: Items<T>) -> Cap {
-    let source = Source(Rest { items: Ok(items), given: 0 }.into());
+pub(super) fn host<T: Data + 'static>(items: Items<T>, origin: Option<Origin>) -> Cap {
+    let source = Source(Rest { items: Ok(items), given: 0 }.into(), origin);
     Cap::new(Box::new(source)).through_all(&turn::gates()).unwrap_or_else(Cap::broken)
 }
 
@@ -50,7 +50,7 @@ pub(super) fn pass_on(source: &Cap) -> Cap {
     } else if source.local_peer().is_some() {
         source.through_all(&gates).unwrap_or_else(Cap::broken)
     } else {
-        host(Stream::<Value>(State::Remote(Remote::new(source.clone())).into()).boxed())
+        host(Stream::<Value>(State::Remote(Remote::new(source.clone())).into()).boxed(), None)
     }
 }
 
@@ -67,11 +67,22 @@ impl<T: Data + 'static> Source<T> {
             items.as_ref().map_err(Error::clone)?;
             Rest { items: std::mem::replace(items, Err(busy)), given }
         };
-        let batch = tokio::select! {
+        let given = rest.given;
+        let taking = poll_fn(|context| match &self.1 {
+            Some(origin) => origin.enter(|| take(&mut rest, context)),
+            None => take(&mut rest, context),
+        });
+        let (mut batch, origin) = tokio::select! {
             biased;
-            batch = poll_fn(|context| take(&mut rest, context)) => batch,
-            nothing = interruption() => nothing,
+            batch = taking => (batch, self.1.as_ref()),
+            nothing = interruption() => (nothing, None),
         };
+        // An end or an error may come of an unsaved change too.
+        if let Some(origin) = origin
+            && let Err(undone) = origin.confirm().await
+        {
+            (batch, rest) = (Err(undone.clone()), Rest { items: Err(undone), given });
+        }
         *self.0.lock() = rest;
         batch
     }

@@ -39,6 +39,11 @@ impl Chat {
         self.lines.forget_before(number);
     }
 
+    pub fn forget_and_panic(&mut self, number: u64) {
+        self.lines.forget_before(number);
+        panic!("as the test asked");
+    }
+
     pub fn follow(&self, after: Position) -> Lines {
         self.lines.follow(after)
     }
@@ -333,5 +338,16 @@ async fn after_a_restore_only_a_reader_whose_last_item_was_lost_fails() -> Resul
         Stream::next(&mut chat.follow(heard[1].0).await?).await.unwrap_err().kind(),
         ErrorKind::Invalid
     );
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trim_that_a_panic_undoes_takes_nothing_from_a_reader() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let (_node, _, chat) = start(&network, &site).await?;
+    try_join_all(["one", "two"].map(|line| chat.say(line))).await?;
+    let lines = &mut chat.follow(Position::from(0)).await?;
+    chat.forget_and_panic(2).await.unwrap_err();
+    assert_hears(lines, 1, "one").await;
     Ok(())
 }

@@ -43,3 +43,4 @@ mod unfinished;
 mod updates;
 mod upgrades;
 mod wall_clock;
+mod watchers;

@@ -52,6 +52,11 @@ impl Bank {
         (self.cash, self.accounts.values().sum())
     }
 
+    pub fn visit(&mut self, account: u32) -> u32 {
+        *self.visits += 1;
+        self.accounts[&account]
+    }
+
     pub fn visits(&self) -> u32 {
         *self.visits
     }
@@ -102,13 +107,13 @@ async fn a_panic_undoes_its_own_messages_and_no_other_call() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_panic_that_changed_nothing_keeps_unsaved_fields() -> Result<()> {
+async fn a_panic_resets_unsaved_fields_though_it_changed_nothing_else() -> Result<()> {
     let site = Site::new();
     let (_node, carol) = start(&site).await?;
     let bank = carol.create("bank", Bank::default()).await?;
     bank.deposit(1, 100).await?;
-    assert!(bank.transfer(7, 1, carol.host(Tally::default())).await.is_err());
-    assert_eq!(bank.visits().await?, 1);
+    assert!(bank.visit(7).await.is_err());
+    assert_eq!((bank.visits().await?, bank.totals().await?), (0, (100, 100)));
     Ok(())
 }
 

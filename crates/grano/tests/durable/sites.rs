@@ -40,7 +40,7 @@ impl Site {
 
     pub fn builder(&self) -> NodeBuilder {
         saved_refs::register(parents::register(membranes::register(posts::register(logs::register(
-            files::register(builder()),
+            files::register(crate::watchers::register(builder())),
         )))))
         .key(self.key.clone())
         .data_dir(self.data())

@@ -119,7 +119,7 @@ impl SavedFile {
             let range = (number * step).max(offset)..((number + 1) * step).min(file.size);
             file.handle.clone().read(range)
         });
-        Stream::new(reads.map_ok(|chunks| stream::iter(chunks).map(Ok)).try_flatten())
+        Stream::fixed(reads.map_ok(|chunks| stream::iter(chunks).map(Ok)).try_flatten())
     }
 }
 

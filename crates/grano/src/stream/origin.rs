@@ -1,0 +1,36 @@
+//! Ties a stream to the saved object that sent it, whose turns may feed it through a channel.
+
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+
+use crate::Result;
+
+/// An object whose changes can still be undone after they were made.
+pub(crate) trait Undoable: Send + Sync {
+    /// Waits until its changes so far are saved. Fails unless it has been rolled back just so many times.
+    fn confirm(self: Arc<Self>, rollbacks: u64) -> BoxFuture<'static, Result<()>>;
+}
+
+#[derive(Clone)]
+pub(crate) struct Origin {
+    pub object: Arc<dyn Undoable>,
+    pub rollbacks: u64,
+}
+
+scoped_tls::scoped_thread_local!(static CURRENT: Origin);
+
+impl Origin {
+    /// Has the streams that `code` sends come from here.
+    pub fn enter<R>(&self, code: impl FnOnce() -> R) -> R {
+        CURRENT.set(self, code)
+    }
+
+    pub(super) fn current() -> Option<Self> {
+        CURRENT.is_set().then(|| CURRENT.with(Self::clone))
+    }
+
+    pub(super) async fn confirm(&self) -> Result<()> {
+        self.object.clone().confirm(self.rollbacks).await
+    }
+}
