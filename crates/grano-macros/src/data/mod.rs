@@ -218,10 +218,38 @@ fn refuse_serde(input: &DeriveInput) -> TokenStream {
         parameter.bounds.push(syn::parse_quote!(for<'__any> __g::serde::Deserialize<'__any>));
     }
     let (name, (parameters, arguments, bounds)) = (&input.ident, generics.split_for_impl());
+    let is_generic = input.generics.params.len() > input.generics.lifetimes().count();
+    let rivals = is_generic.then(|| rival_impls(input));
     code_at! {name.span()=>
+        #rivals
         fn __refuse_serde #parameters (_: &#name #arguments) #bounds {
             use __g::serde::unused::{self as __u, Otherwise as _};
             __u::require((__u::Probe::<#name #arguments>::writing(), __u::Probe::<#name #arguments>::reading()));
+        }
+    }
+}
+
+/// These conflict with an `impl` that has any other bounds, or is for some arguments only. They never apply.
+fn rival_impls(DeriveInput { ident: name, generics, .. }: &DeriveInput) -> TokenStream {
+    let mut writing = generics.clone();
+    let never =
+        syn::parse_quote!(for<'__any> (): __g::serde::unused::MarkItDataSerdeOrDataIgnoreSerde<'__any>);
+    writing.make_where_clause().predicates.push(never);
+    let mut reading = writing.clone();
+    reading.params.insert(0, syn::parse_quote!('__de));
+    let ((writing, arguments, bounds), (reading, ..)) = (writing.split_for_impl(), reading.split_for_impl());
+    code_at! {name.span()=>
+        #[doc(hidden)]
+        impl #writing __g::serde::Serialize for #name #arguments #bounds {
+            fn serialize<__S: __g::serde::Serializer>(&self, _: __S) -> ::core::result::Result<__S::Ok, __S::Error> {
+                ::core::unreachable!()
+            }
+        }
+        #[doc(hidden)]
+        impl #reading __g::serde::Deserialize<'__de> for #name #arguments #bounds {
+            fn deserialize<__D: __g::serde::Deserializer<'__de>>(_: __D) -> ::core::result::Result<Self, __D::Error> {
+                ::core::unreachable!()
+            }
         }
     }
 }

@@ -41,3 +41,10 @@ pub trait LacksSerde {}
 impl LacksSerde for ((), ()) {}
 
 pub fn require(_: impl LacksSerde) {}
+
+/// No type has this. A conflict with an `impl` that needs it shows its name, and no other advice.
+#[diagnostic::on_unimplemented(
+    message = "this type has `Data`, and not serde's traits",
+    note = "derive those too, and mark the type `#[data(ignore_serde)]`"
+)]
+pub trait MarkItDataSerdeOrDataIgnoreSerde<'a> {}

@@ -29,6 +29,24 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Short<T> {
 }
 
 #[derive(Data)]
+struct Sorted<T>(Vec<T>); //~ MarkItDataSerde
+
+impl<'de, T: Deserialize<'de> + Ord> Deserialize<'de> for Sorted<T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        std::collections::BTreeSet::deserialize(from).map(|items| Self(Vec::from_iter(items)))
+    }
+}
+
+#[derive(Data)]
+struct Secret<const N: usize>([u8; N]); //~ MarkItDataSerde
+
+impl Serialize for Secret<32> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str("hidden")
+    }
+}
+
+#[derive(Data)]
 #[data(ignore_serde)]
 struct ShownAsText(u8);
 
