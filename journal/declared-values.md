@@ -37,7 +37,7 @@ The derive does not run one. We first thought that this could not be caught, and
 | Refuse only hand-written ones. | A derive sees neither the others in its list nor any `impl`, and serde's derive leaves no mark. |
 | **Refuse any type that has either trait, until it says `serde` or `ignore_serde`.** | The macro cannot see an `impl`, but the code that it writes can: an inherent function with the bound hides a trait's function of the same name. It cost 50 marks in this repository. |
 
-A generic type is tried with parameters that have both traits. An `impl` that needs more, such as `T: Ord`, is still missed.
+A generic type is tried with parameters that have both traits. That missed an `impl` that needs more, such as `T: Ord`. So the derive also gives it `impl`s of its own that never apply, and that conflict with any other.
 
 ## Choices within the derive
 
@@ -51,7 +51,7 @@ Whether a type can hold references cannot be a constant, since a recursive type'
 Refusing would have broken "floats travel bit for bit". Such a value is now compared by its sorted `Debug` lines, at the price of a `Debug` bound.
 
 **Wide numbers.** Derived code reads an `f32` itself, so the check is exact. Inside serde's buffer the cast is still out of sight. If the input has a number that is too wide, the value is written again, and refused if one has gone and an infinite `f32` has come.
-That has no limit on the count, and is linear. It can refuse needlessly only if the value has a true infinity and also ignores a wide number.
+That has no limit on the count, and is linear. A value with a true infinity that also ignores a wide number looks the same, so before a refusal the input is read once more with every wide number narrowed.
 
 **`skip_serializing_if`.** The prototype refused to compile it unless the default was blank, which rules out the common `default = "yes", skip_serializing_if = "is_true"`. A skipped value is now compared with the default as it is written.
 

@@ -139,3 +139,16 @@ fn it_arrives_in_a_later_variant_as_a_json_number() {
     let value = serde_json::Number::from_f64(1e300).unwrap();
     assert_eq!(read(json!({ "value": 1e300 })), Ok(Serde(Sample::Raw { value })));
 }
+
+#[test]
+fn one_that_is_ignored_does_not_refuse_a_true_infinity() {
+    let mut shape = Value::Map(vec![
+        ("type".into(), "Circle".into()),
+        ("limit".into(), 1.0.into()),
+        ("radius".into(), f64::INFINITY.into()),
+        ("unknown".into(), 1e300.into()),
+    ]);
+    assert_eq!(shape.to(), Ok(Serde(Shape::Circle { limit: 1.0, radius: f32::INFINITY })));
+    shape = Value::List(vec![shape, Value::of(&circle(1.0, 1e300)).unwrap()]);
+    assert!(shape.to::<Serde<Vec<Shape>>>().is_err());
+}

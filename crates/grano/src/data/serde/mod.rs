@@ -121,10 +121,11 @@ impl<T: Comparable> With<T> {
         }
         let value = (self.deserialize)(Decoder::new(from))?;
         let bytes = from.since(start);
-        let again = || {
+        let written = |value: &T| {
             let mut again = Vec::new();
-            (self.serialize)(&value, &mut Encoder::new(&mut again, from.is_compact, u32::MAX)).map(|()| again)
+            (self.serialize)(value, &mut Encoder::new(&mut again, from.is_compact, u32::MAX)).map(|()| again)
         };
+        let again = || written(&value);
         if !from.converts() {
             let again = again()?;
             if again != bytes && unordered(&mut &again[..])? != unordered(&mut { bytes })? {
@@ -139,7 +140,14 @@ impl<T: Comparable> With<T> {
             // Serde narrows what it has buffered by a cast, out of the decoder's sight.
             let again = again()?;
             let is_infinite = |head: Head<'_>| matches!(head, Head::F32(number) if number.is_infinite());
-            if count(&again, is_too_wide) < wide && count(&again, is_infinite) > 0 {
+            let infinite = count(&again, is_infinite);
+            let were_infinite = || {
+                let narrow = narrowed(bytes);
+                let from = &mut Reader { is_compact: from.is_compact, ..Reader::new(&narrow, from.mode) };
+                let again = (self.deserialize)(Decoder::new(from)).and_then(|value| written(&value));
+                again.is_ok_and(|again| count(&again, is_infinite) == infinite)
+            };
+            if count(&again, is_too_wide) < wide && infinite > 0 && !were_infinite() {
                 return Err(Fault::new("a number does not fit in an f32"));
             }
         }
@@ -151,9 +159,24 @@ fn is_too_wide(head: Head<'_>) -> bool {
     matches!(head, Head::F64(number) if number.is_finite() && (number as f32).is_infinite())
 }
 
-fn count(mut bytes: &[u8], wanted: fn(Head<'_>) -> bool) -> usize {
-    let heads = std::iter::from_fn(|| (!bytes.is_empty()).then(|| Head::read(&mut bytes).ok())?);
-    heads.filter(|&head| wanted(head)).count()
+/// The same value, with the nearest `f32` for each number that is too wide for one.
+fn narrowed(bytes: &[u8]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(bytes.len());
+    heads(bytes).for_each(|head| match head {
+        Head::F64(number) if is_too_wide(head) => {
+            Head::F64(f64::from(f32::MAX).copysign(number)).write(&mut out)
+        }
+        _ => head.write(&mut out),
+    });
+    out
+}
+
+fn heads(mut bytes: &[u8]) -> impl Iterator<Item = Head<'_>> {
+    std::iter::from_fn(move || (!bytes.is_empty()).then(|| Head::read(&mut bytes).ok())?)
+}
+
+fn count(bytes: &[u8], wanted: fn(Head<'_>) -> bool) -> usize {
+    heads(bytes).filter(|&head| wanted(head)).count()
 }
 
 /// The value with its lists and maps sorted, since any of them may be a hash table.
