@@ -4,6 +4,15 @@
 
 **How it showed.** The README's limits admitted that an upload could end its node. An upload of 200 MB ends a keeper that has a disk of 150 MB.
 
-**Cause.** A tenant's quota for files can be larger than the disk. An upload now leaves room on the serving node's disk, which `an_endless_upload_does_not_fill_the_disk` shows. But it reserves none, and nothing looks at the keepers' disks.
+**Cause.** A tenant's quota for files can be larger than the disk. An upload looked only at the serving node's disk, and not at what was on its way there.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/upload_fills_keepers_disk.py`. That shows the keeper's end. The lack of a reservation is known only by reading.
+**Fix.** Every write of a file reserves its bytes in the ledger's term. That asks each member for its room and for how much of the log it has applied, and takes off all that the member has yet to write, twice over.
+It asks again after 16 MiB or 10 s, and sooner as room runs out. Each ledger takes only its share of what is left, since several write to one disk.
+
+**Rejected.** Refusing uploads while a keeper is silent would turn one dead keeper into an outage. Its last answer stands instead.
+
+**Cost.** A round trip to the keepers for each 16 MiB, and before the first upload in 10 s. A keeper that has just died delays one such asking by up to 5 s.
+
+**Still open.** A keeper that has been down since the term began, or a new one, is sent all the files whatever its disk holds.
+
+**Test.** `many_large_uploads_do_not_fill_a_keepers_disk`.

@@ -100,7 +100,6 @@ fn a_transfer_that_is_cut_off_changes_nothing() {
 
 #[test]
 fn an_endless_upload_does_not_fill_the_disk() {
-    let site = tempfile::tempdir().unwrap();
     let script = r#"
         mount -t tmpfs -o size=200m none small && cd small && ip link set lo up
         "$0" init node -a 127.0.0.1:7100 && cd node
@@ -110,9 +109,39 @@ fn an_endless_upload_does_not_fill_the_disk() {
         "$0" ticket mint carol share files --out ticket
         "$0" upload ticket film /dev/zero 2>&1 | grep 'of disk left'
         "$0" call ticket put note text"#;
+    beside_a_small_disk(script);
+}
+
+/// Runs a script with its own network and processes. It may mount something on `small`.
+fn beside_a_small_disk(script: &str) {
+    let site = tempfile::tempdir().unwrap();
     fs::create_dir(site.path().join("small")).unwrap();
     let mut apart = Command::new("unshare");
     apart.args(["--map-root-user", "--mount", "--net", "--pid", "--kill-child", "sh", "-ec", script]);
     let output = apart.arg(env!("CARGO_BIN_EXE_grano")).current_dir(site.path()).output().unwrap();
     assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn many_large_uploads_do_not_fill_a_keepers_disk() {
+    let script = r#"
+        ip link set lo up
+        "$0" init site -a 127.0.0.1:7100 -a 127.0.0.1:7101 -a 127.0.0.1:7102
+        mount -t tmpfs -o size=60m none small && cp -a site/node1/. small
+        "$0" -c small node >log1 2>&1 & keeper=$!
+        "$0" -c site/node2 node >log2 2>&1 &
+        cd site/node0
+        "$0" node >log 2>&1 &
+        until "$0" tenant add carol; do kill -0 $!; sleep 0.2; done
+        until "$0" -c ../../small tenant add erin; do kill -0 $keeper; sleep 0.2; done
+        "$0" object create carol share files
+        "$0" ticket mint carol share files --out ticket
+        truncate -s 100M film
+        for name in 1 2 3 4 5 6; do
+            "$0" upload ticket $name film 2>&1 | grep 'of disk left' & uploads="$uploads $!"
+        done
+        for upload in $uploads; do wait $upload; done
+        "$0" call ticket put note text
+        "$0" -c ../../small tenant add dave"#;
+    beside_a_small_disk(script);
 }

@@ -10,6 +10,7 @@ use grano_vat::{
     BoxFuture, Call, Cap, Contact, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
 };
 
+use super::files::{ROOM, tell_room};
 use super::fleet::Directory;
 use super::fleet::greetings::{self, GREET};
 use super::fleet::requests::{self, FLEET};
@@ -32,7 +33,7 @@ const FOLLOW: &str = "follow";
 const RENEW: &str = "renew";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 17] = [
+const METHODS: [&str; 18] = [
     FLEET,
     GREET,
     ANNOUNCE,
@@ -48,6 +49,7 @@ const METHODS: [&str; 17] = [
     RENEW,
     REMOVE,
     VOUCH,
+    ROOM,
     PUT_OFF,
     OUTLOOK,
 ];
@@ -157,6 +159,11 @@ impl NodeBootstrap {
         grants::answer_holder(&core, GateId(u64::from_le_bytes(fixed(gate)?))).await
     }
 
+    fn room(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
+        let [home] = arguments(call)?;
+        tell_room(&self.groups, from, PublicKey(fixed(home)?))
+    }
+
     fn put_off(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
         let [why] = arguments(call)?;
         data::encode(&hear_put_off(self.own(), from, why)?)
@@ -261,6 +268,7 @@ impl Servant for NodeBootstrap {
                 FORGET => self.forget(from, call.payload).await,
                 REMOVE => self.remove(from, call.payload).await,
                 VOUCH => Self::vouch(call.payload).await,
+                ROOM => self.room(from, &call.payload),
                 FOLLOW => self.follow(&call.payload),
                 RENEW => self.renew(from, &call.payload),
                 PUT_OFF => self.put_off(from, &call.payload),

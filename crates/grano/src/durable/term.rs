@@ -81,6 +81,7 @@ pub(super) struct Common {
     pub verdicts: Verdicts,
     pub posts: Office,
     pub uploads: files::Pace,
+    pub room: files::Room,
     /// Told when a listing has had to skip many grants that have ended.
     pub cluttered: Notify,
     budget: Budget,
@@ -158,6 +159,7 @@ impl LeaderTerm {
             verdicts: Verdicts::default(),
             posts: Office::default(),
             uploads: files::Pace::default(),
+            room: files::Room::default(),
             cluttered: Notify::new(),
             budget: Budget::of_a_ledger(),
             removed: RwLock::default(),

@@ -6,6 +6,7 @@
 
 mod pace;
 mod quota;
+mod room;
 mod salvage;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use grano_vat::{Error, ErrorKind, Result, turn};
 
 pub(super) use self::pace::Pace;
 pub(super) use self::quota::Quota;
+pub(super) use self::room::{ROOM, Room, tell_room};
 use super::group::Tenant;
 use super::records::{self, Space};
 use super::saved_refs::{self, Pin};
