@@ -6,4 +6,6 @@
 
 **Cause.** A type has no record until its first use. So `prepare` does not take it for raised, judges it alone, and records the new version.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/failed_trial_blocks_rollback.py`.
+**Fix.** A type with no record and a version above 1 now waits for the trial of the raised types too.
+
+**Test.** `nor_does_it_make_the_first_object_of_the_other`.

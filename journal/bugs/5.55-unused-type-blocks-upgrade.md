@@ -6,4 +6,8 @@
 
 **Cause.** `migration::prepare` runs only when an object of the type is loaded, created or moved. So the ledger goes on recording the old version.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/unused_type_blocks_upgrade.py`.
+**Fix.** A term begins by preparing every type whose record has a lower version. One with no object is recorded at the new version, and logged as migrated.
+
+**Cost.** The earlier program then refuses to start there, as on a node that had objects.
+
+**Test.** `a_type_with_no_object_left_is_migrated_too`.

@@ -394,3 +394,27 @@ async fn a_program_that_raises_two_types_migrates_neither_if_one_fails() -> Resu
     assert!(run(&node.peer("carol").await?, "it", |it: &mut raised::Invite| it.accepted.is_some()).await?);
     Ok(())
 }
+
+#[tokio::test]
+async fn nor_does_it_make_the_first_object_of_the_other() -> Result<()> {
+    let mut disk = library([300]).await?;
+    disk.stop().await;
+    let builder = || Node::builder().data_dir(disk.folder.path().join("data"));
+    let node = builder().saved::<third::Book>().saved::<raised::Invite>().start().await?;
+    let error = node.peer("carol").await?.create("it", raised::Invite { accepted: None }).await.unwrap_err();
+    assert_says(error, "no Invite is served");
+    node.shutdown().await;
+    builder().saved::<first::Book>().saved::<flag::Invite>().start().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_type_with_no_object_left_is_migrated_too() -> Result<()> {
+    let mut disk = Disk::new();
+    disk.create(dollars::Account { balance: 5 }).await?;
+    disk.start::<dollars::Account>().await?.delete::<dollars::Account>("it").await?;
+    disk.start::<cents::Account>().await?;
+    eventually("the check ends", async || !disk.node().load_check().is_pending).await;
+    // Writes commit in order.
+    disk.node().peer("dave").await?;
+    disk.start::<cents_only::Account>().await.map(drop)
+}

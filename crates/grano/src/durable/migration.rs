@@ -87,7 +87,15 @@ pub(super) async fn prepare(
     let preparation = kind.preparation(&versions).map_err(|error| Error::failed(error.message()))?;
     if preparation == Preparation::Migrate {
         let _pending = term.findings.suspect();
-        if let Some(why) = judge(group, term, kind, !versions.is_empty()).await? {
+        let mut failure = None;
+        // One with no record may be new, or have had no object at the earlier program's version.
+        if !versions.is_empty() || kind.version > 1 {
+            failure = judge(group, term, None).await?;
+        }
+        if versions.is_empty() && failure.is_none() {
+            failure = judge(group, term, Some(kind)).await?;
+        }
+        if let Some(why) = failure {
             if std::mem::replace(&mut *readiness, Readiness::Stopped) == Readiness::Unknown {
                 in_background(group, term, retry(group.clone(), term.clone(), kind.clone()));
             }
@@ -97,7 +105,11 @@ pub(super) async fn prepare(
         let mut all =
             Vec::from_iter(tenants(group).map(|it| outdated(term, it.space, kind))).into_iter().flatten();
         if group.services.blocking(move || all.next().transpose()).await?.is_none() {
-            versions.clear();
+            if !std::mem::take(&mut versions).is_empty() {
+                kind.enter(&mut versions);
+                let (commit, kind) = (record(term, kind, &versions)?, kind.clone());
+                in_background(group, term, async move { commit.await.map(|()| announce(&kind)) });
+            }
         } else if versions.is_empty() {
             versions.insert(0, Default::default());
         }
@@ -112,6 +124,31 @@ pub(super) async fn prepare(
     }
     *readiness = Readiness::Ready;
     Ok(())
+}
+
+/// Prepares the types whose version this program has raised. No load would, if they have no object left.
+pub(super) async fn prepare_raised(group: &Arc<Group>, term: &Arc<LeaderTerm>) -> Result<()> {
+    let _pending = term.findings.suspect();
+    for kind in raised(group, term)? {
+        let (group, term) = (group.clone(), term.clone());
+        let preparing =
+            group.services.runtime.clone().spawn(async move { prepare(&group, &term, &kind).await });
+        if let Err(Stopped::Unfit(error)) = preparing.await.map_err(super::task_error)? {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
+fn raised(group: &Group, term: &LeaderTerm) -> Result<Vec<Arc<SavedType>>> {
+    let mut kinds = Vec::new();
+    for kind in group.services.kinds.saved() {
+        let versions = stored(term, kind)?;
+        if !versions.is_empty() && kind.preparation(&versions) == Ok(Preparation::Migrate) {
+            kinds.push(kind.clone());
+        }
+    }
+    Ok(kinds)
 }
 
 /// For objects at these versions that have come from a tenant's backup.
@@ -142,17 +179,16 @@ fn stored(term: &LeaderTerm, kind: &SavedType) -> Result<Versions> {
     Ok(term.read(&records::versions_key(kind.name))?.unwrap_or_default())
 }
 
-/// Says why the type's trial has failed, if it has.
+/// Says why a trial has failed, if it has: that of a type with no record `alone`, or else that of the raised ones.
 ///
-/// The types whose version `is_raised` pass or fail together, since any one's record would keep the earlier program
-/// from starting. No program from before those records can open this folder anyway.
+/// Those pass or fail together, since any one's record would keep the earlier program from starting. No program from
+/// before those records can open this folder anyway.
 async fn judge(
     group: &Group,
     term: &Arc<LeaderTerm>,
-    kind: &Arc<SavedType>,
-    is_raised: bool,
+    alone: Option<&Arc<SavedType>>,
 ) -> Result<Option<String>> {
-    let mut verdict = term.verdicts.trials.lock((!is_raised).then_some(kind.name)).await;
+    let mut verdict = term.verdicts.trials.lock(alone.map(|kind| kind.name)).await;
     match &*verdict {
         Verdict::Untried => {}
         Verdict::Passed => return Ok(None),
@@ -164,13 +200,7 @@ async fn judge(
             }
         }
     }
-    let mut kinds = vec![kind.clone()];
-    for other in group.services.kinds.saved().filter(|it| is_raised && it.name != kind.name) {
-        let versions = stored(term, other)?;
-        if !versions.is_empty() && other.preparation(&versions) == Ok(Preparation::Migrate) {
-            kinds.push(other.clone());
-        }
-    }
+    let kinds = alone.map_or_else(|| raised(group, term), |kind| Ok(vec![kind.clone()]))?;
     let (mut objects, mut why) = (Vec::new(), None);
     for kind in &kinds {
         for (tenant, name, error) in trial(group, term, kind).await? {
@@ -297,7 +327,11 @@ fn finish(
             }
         }
         record(&term, &kind, &versions.split_off(&kind.version))?.await?;
-        tracing::info!(r#type = kind.name, version = kind.version, "migrated every object of a type");
+        announce(&kind);
         Ok(())
     })
+}
+
+fn announce(kind: &SavedType) {
+    tracing::info!(r#type = kind.name, version = kind.version, "migrated every object of a type");
 }

@@ -11,7 +11,7 @@ use super::grants::Stored;
 use super::group::{Group, Tenant};
 use super::objects::Loaded;
 use super::term::{LeaderTerm, PAGE};
-use super::{grants, load_check, moves, posts, records, saved_refs};
+use super::{grants, load_check, migration, moves, posts, records, saved_refs};
 
 const MEMORY_EVERY: Duration = Duration::from_secs(5);
 
@@ -68,6 +68,7 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
         grants,
         loans,
         deletions,
+        tidy(migration::prepare_raised(group, term)),
         posts::run(group, term),
         saved_refs::run(group, term),
         load_check::run(tenants(group), term)
