@@ -5,7 +5,7 @@ use crate::{Error, Result};
 /// The longest key, in bytes.
 pub const MAX_KEY: usize = 4096;
 /// The largest batch, in bytes: its keys and values, and 9 more for each change.
-pub const MAX_BATCH: usize = 8 << 20;
+pub const MAX_BATCH: usize = 16 << 20;
 
 /// End a value of 32 KiB or more with this, and the store writes it only to its journal: once in the log, and once as the record.
 ///

@@ -2,7 +2,7 @@
 
 use grano::{Data, Result, Table};
 
-use crate::support::Disk;
+use crate::support::{Disk, assert_says};
 
 #[derive(Default, Data)]
 struct Sheet {
@@ -50,5 +50,30 @@ async fn a_change_of_more_than_one_write_holds_is_saved() -> Result<()> {
         sheet.fill(0, 1200, 10_000, version).await?;
     }
     assert_eq!(disk.restart::<Sheet>().await?.count().await?, (4, 1200, 1200));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_turns_posts_take_none_of_its_states_room() -> Result<()> {
+    #[derive(Data)]
+    struct Draft(String);
+    #[grano::object]
+    impl Draft {
+        pub fn fill(&mut self, bytes: usize) -> Result<()> {
+            self.0 = "x".repeat(bytes);
+            (0..4).try_for_each(|_| grano::post::<Self>().receive("x".repeat(1_000_000)).outright().send())
+        }
+
+        pub fn receive(&mut self, _text: String) {}
+
+        pub fn size(&self) -> usize {
+            self.0.len()
+        }
+    }
+    let mut disk = Disk::new();
+    let draft = disk.create(Draft(String::new())).await?;
+    draft.fill(8_300_000usize).await?;
+    assert_says(draft.fill(8_400_000usize).await.unwrap_err(), "over the ledger's limit");
+    assert_eq!(disk.restart::<Draft>().await?.size().await?, 8_300_000);
     Ok(())
 }

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use grano_ledger::{Batch, MAX_BATCH};
+use grano_ledger::Batch;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The largest write in the small lane.
@@ -15,6 +15,9 @@ const SMALL: usize = 64 << 10;
 
 /// One tenant's room in that lane.
 const SMALL_OF_A_TENANT: usize = 2 << 20;
+
+/// Its room in the other. A larger write takes all of it.
+const LARGE_OF_A_TENANT: usize = 8 << 20;
 
 /// What the ledger's bookkeeping adds to each write.
 const OVERHEAD: usize = 128;
@@ -28,11 +31,11 @@ pub(super) struct Budget {
 
 impl Budget {
     pub fn of_a_ledger() -> Self {
-        Self::new(16 << 20, 3 * MAX_BATCH)
+        Self::new(16 << 20, 3 * LARGE_OF_A_TENANT)
     }
 
     pub fn of_a_tenant() -> Self {
-        Self::new(SMALL_OF_A_TENANT, MAX_BATCH)
+        Self::new(SMALL_OF_A_TENANT, LARGE_OF_A_TENANT)
     }
 
     fn new(small: usize, large: usize) -> Self {
@@ -68,7 +71,7 @@ impl Admission {
             lane.clone().acquire_many_owned(all as u32).await.expect("lanes are never closed")
         };
         let Budget { small, large } = &self.tenant;
-        Place { _permits: [take(large, MAX_BATCH).await, take(small, SMALL_OF_A_TENANT).await] }
+        Place { _permits: [take(large, LARGE_OF_A_TENANT).await, take(small, SMALL_OF_A_TENANT).await] }
     }
 
     pub async fn admit(&self, batch: &Batch) -> Place {
@@ -80,5 +83,5 @@ impl Admission {
 }
 
 fn cost(batch: &Batch) -> u32 {
-    (batch.size() + OVERHEAD).min(MAX_BATCH) as u32
+    (batch.size() + OVERHEAD).min(LARGE_OF_A_TENANT) as u32
 }

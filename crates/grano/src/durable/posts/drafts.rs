@@ -21,7 +21,7 @@ use crate::{Interface, Post};
 /// The most bytes in one post's method and arguments.
 pub(super) const MAX_POST: usize = 1 << 20;
 
-/// The most that one turn's posts may take. It leaves half of a write for the state.
+/// The most that one turn's posts may take. They share one write with the state.
 const MAX_IN_A_TURN: usize = 4 << 20;
 
 /// What a post takes beside its content and its sender's name.

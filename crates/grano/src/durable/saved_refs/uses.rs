@@ -11,7 +11,7 @@ use crate::OwnedData;
 use crate::durable::group::Tenant;
 use crate::durable::posts::Mail;
 use crate::durable::records::{ObjectName, Space};
-use crate::durable::state::{self, Image, SavedId, Uses};
+use crate::durable::state::{self, Image, Index, SavedId, Uses};
 use crate::durable::term::LeaderTerm;
 
 #[derive(Default)]
@@ -81,10 +81,10 @@ pub(in crate::durable) fn save(
     let batches = image.save_with(state, |Uses { gained, lost }, batch| {
         mail = post(batch)?;
         if gained.is_empty() && lost.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Index::default());
         }
         let handles = &term.memory(space).saved_refs.handles;
-        for id in gained {
+        for &id in &gained {
             // Fields that are only carried have no handles.
             let has_handle = handles.lock().counts.contains_key(&id);
             pins.push(Pin::new(handles, id));
@@ -92,11 +92,11 @@ pub(in crate::durable) fn save(
                 let why = "a `SavedRef` or `SavedFile` in it is another peer's, or is from before the ledger moved: make it again";
                 return Err(Error::new(ErrorKind::Invalid, why));
             }
-            batch.put(&space.use_by(&id, name), &[]);
         }
         pins.extend(lost.iter().map(|&id| Pin::new(handles, id)));
         // An entry that goes late only keeps its row for longer. One that came late would let a row in use be released.
-        Ok(lost.iter().map(|id| space.use_by(id, name)).collect())
+        let [added, deleted] = [gained, lost].map(|ids| ids.iter().map(|id| space.use_by(id, name)).collect());
+        Ok(Index { added, deleted })
     })?;
     pins.append(&mut mail.pins);
     Ok(Save { batches, pins, mail })

@@ -53,6 +53,13 @@ pub(super) struct Image {
     owed: Vec<Batch>,
 }
 
+/// The keys that a save changes in the index of uses. Many are added before it takes effect, or deleted after.
+#[derive(Default)]
+pub(super) struct Index {
+    pub added: Vec<Vec<u8>>,
+    pub deleted: Vec<Vec<u8>>,
+}
+
 impl Image {
     pub fn empty(space: Space, name: &ObjectName) -> Self {
         Self {
@@ -165,16 +172,14 @@ impl Image {
     ///
     /// They must be written in order. If only some are, the object loads with all of the save or none of it.
     pub fn save<T: OwnedData>(&mut self, state: &T) -> Result<Vec<Batch>> {
-        self.save_with(state, |_, _| Ok(Vec::new()))
+        self.save_with(state, |_, _| Ok(Index::default()))
     }
 
     /// `add` can put more in the batch that makes the save take effect.
-    ///
-    /// `add` returns any number of keys to delete, in that batch or, if they are many, after it.
     pub fn save_with<T: OwnedData>(
         &mut self,
         state: &T,
-        add: impl FnOnce(Uses, &mut Batch) -> Result<Vec<Vec<u8>>>,
+        add: impl FnOnce(Uses, &mut Batch) -> Result<Index>,
     ) -> Result<Vec<Batch>> {
         let before = take(&mut self.tables);
         let mut saving = self.saving(before);
@@ -186,6 +191,7 @@ impl Image {
         if Some(hash) != self.hash {
             let (state, tables) = (written.as_state(T::VERSION), tables.iter().copied().collect());
             head.put(&self.key, &records::to_bytes(&ObjectRecord::Saved { state, tables }));
+            redo::check_size(head.size())?;
             self.saved_refs.set(&self.key, saved_ids(&written.value));
         }
         (self.tables, self.hash, self.print) = (tables, Some(hash), Some(print(hash, &written.caps)));
@@ -202,11 +208,12 @@ impl Image {
             Change(key, value)
         };
         let mut changes = Vec::from_iter(rows.into_iter().map(change));
-        let stale = add(self.saved_refs.take_uses(), &mut head)?;
-        redo::delete(stale, &mut head, &mut changes);
+        let Index { added, deleted } = add(self.saved_refs.take_uses(), &mut head)?;
+        let early = self.log.add(&added, &mut head);
+        redo::delete(deleted, &mut head, &mut changes);
         let batches = self.log.batches(head, &changes)?;
         let owed = if batches.is_empty() { Vec::new() } else { take(&mut self.owed) };
-        Ok(owed.into_iter().chain(batches).collect())
+        Ok(owed.into_iter().chain(early).chain(batches).collect())
     }
 }
 
@@ -308,7 +315,7 @@ mod tests {
         let mut uses = Uses::default();
         let batches = image.save_with(state, |found, _| {
             uses = found;
-            Ok(Vec::new())
+            Ok(Index::default())
         })?;
         for batch in batches {
             term.write(batch)?.await?;

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::durable::records::{self, ObjectName, Space, TableId};
 use crate::durable::term::LeaderTerm;
 
+/// The most bytes in one row, or in the state outside tables.
+const LARGEST: usize = 8 << 20;
+
 /// Small enough that other objects' saves get their turn in between.
 const PIECE: usize = 1 << 20;
 
@@ -46,31 +49,49 @@ impl Log {
 
     /// The batches that make `head` and `rows` take effect together, if written in order and however many fail.
     pub fn batches(&self, mut head: Batch, rows: &[Change]) -> Result<Vec<Batch>> {
-        let batches = if head.size() + rows.iter().map(Change::size).sum::<usize>() <= MAX_BATCH {
-            apply(rows, &mut head);
-            Vec::from_iter((!head.is_empty()).then_some(head))
-        } else {
-            let mut room = PIECE;
-            let fits = |_: &Change, next: &Change| {
-                let left = room.checked_sub(next.size());
-                room = left.unwrap_or(PIECE.saturating_sub(next.size()));
-                left.is_some()
+        let batches =
+            if rows.is_empty() || head.size() + rows.iter().map(Change::size).sum::<usize>() <= LARGEST {
+                apply(rows, &mut head);
+                Vec::from_iter((!head.is_empty()).then_some(head))
+            } else {
+                let mut room = PIECE;
+                let fits = |_: &Change, next: &Change| {
+                    let left = room.checked_sub(next.size());
+                    room = left.unwrap_or(PIECE.saturating_sub(next.size()));
+                    left.is_some()
+                };
+                let pieces: Vec<_> = rows.chunk_by(fits).collect();
+                let logged = pieces.iter().zip(0..).map(|(piece, number)| {
+                    batch(|batch| batch.put(&self.piece(number), &records::to_bytes(piece)))
+                });
+                head.put(&self.prefix, &records::to_bytes(&(pieces.len() as u32)));
+                let applied = pieces.iter().map(|piece| batch(|batch| apply(piece, batch)));
+                let cleared = self.clear((0..pieces.len() as u32).map(|number| self.piece(number)));
+                logged.chain([head]).chain(applied).chain([cleared]).collect()
             };
-            let pieces: Vec<_> = rows.chunk_by(fits).collect();
-            let logged = pieces.iter().zip(0..).map(|(piece, number)| {
-                batch(|batch| batch.put(&self.piece(number), &records::to_bytes(piece)))
-            });
-            head.put(&self.prefix, &records::to_bytes(&(pieces.len() as u32)));
-            let applied = pieces.iter().map(|piece| batch(|batch| apply(piece, batch)));
-            let cleared = self.clear((0..pieces.len() as u32).map(|number| self.piece(number)));
-            logged.chain([head]).chain(applied).chain([cleared]).collect()
-        };
-        match batches.iter().map(Batch::size).find(|size| *size > MAX_BATCH) {
-            None => Ok(batches),
-            Some(size) => Err(Error::failed(format!(
-                "{size} bytes in one row, or outside tables, are over the ledger's limit of {MAX_BATCH}"
-            ))),
+        rows.iter().try_for_each(|row| check_size(row.size()))?;
+        // Only a save that drops a vast number of tables has such a head.
+        batches.iter().map(Batch::size).filter(|size| *size > MAX_BATCH).try_for_each(check_size)?;
+        Ok(batches)
+    }
+
+    /// Adds empty entries with `head`. If they are many, it returns batches that add them ahead of it, each with a note
+    /// by which they are deleted again if `head` never follows.
+    pub fn add(&self, keys: &[Vec<u8>], head: &mut Batch) -> Vec<Batch> {
+        let put = |keys: &[Vec<u8>], batch: &mut Batch| keys.iter().for_each(|key| batch.put(key, &[]));
+        let in_a_piece = PIECE / (OVERHEAD + keys.iter().map(Vec::len).max().unwrap_or(0));
+        if keys.len() <= in_a_piece {
+            put(keys, head);
+            return Vec::new();
         }
+        let early = keys.chunks(in_a_piece).zip(0..).map(|(keys, number)| {
+            head.delete(&self.note(number));
+            batch(|batch| {
+                batch.put(&self.note(number), &records::to_bytes(&keys));
+                put(keys, batch);
+            })
+        });
+        early.collect()
     }
 
     /// What a save that was cut short has left: its changes if it took effect, and the writes that finish it. It blocks.
@@ -87,7 +108,19 @@ impl Log {
             pieces.push(self.piece(number));
         }
         owed.extend((!pieces.is_empty()).then(|| self.clear(pieces.into_iter())));
+        for number in 0.. {
+            let Some(keys) = term.read::<Vec<Vec<u8>>>(&self.note(number))? else { break };
+            // The last goes first, so that those which are left can still be found.
+            owed.insert(
+                0,
+                batch(|batch| keys.iter().chain([&self.note(number)]).for_each(|key| batch.delete(key))),
+            );
+        }
         Ok((unwritten, owed))
+    }
+
+    fn note(&self, number: u32) -> Vec<u8> {
+        [&self.piece(number)[..], b"n"].concat()
     }
 
     fn piece(&self, number: u32) -> Vec<u8> {
@@ -99,10 +132,19 @@ impl Log {
     }
 }
 
+pub fn check_size(size: usize) -> Result<()> {
+    match size {
+        ..=LARGEST => Ok(()),
+        _ => Err(Error::failed(format!(
+            "{size} bytes in one row, or outside tables, are over the ledger's limit of {LARGEST}"
+        ))),
+    }
+}
+
 /// Deletes `keys` in `head` if that stays small, so that no crash leaves them until the next save. Else they join `rows`.
 pub fn delete(keys: Vec<Vec<u8>>, head: &mut Batch, rows: &mut Vec<Change>) {
     let changes = Vec::from_iter(keys.into_iter().map(|key| Change(key.into(), None)));
-    if head.size() + changes.iter().map(Change::size).sum::<usize>() <= MAX_BATCH / 2 {
+    if head.size() + changes.iter().map(Change::size).sum::<usize>() <= LARGEST / 2 {
         apply(&changes, head);
     } else {
         rows.extend(changes);
@@ -130,7 +172,7 @@ mod tests {
 
     use futures_util::FutureExt;
 
-    use super::super::{Image, References};
+    use super::super::{Image, Index, References};
     use super::*;
     use crate::durable::group::Tenant;
     use crate::{Node, Table};
@@ -145,6 +187,29 @@ mod tests {
 
     fn versions(sheet: &Sheet) -> (u8, Vec<u8>) {
         (sheet.0, sheet.1.values().map(|row| row[0]).collect())
+    }
+
+    #[tokio::test]
+    async fn many_entries_of_the_index_stay_only_if_their_save_takes_effect() -> Result<()> {
+        let node = Node::builder().threads(1).temporary().start().await?;
+        let tenant = Tenant::of(&node.peer("carol").await?)?;
+        let (term, space) = (tenant.serving().await?, tenant.space);
+        let name = ObjectName::new("Sheet", &"k".repeat(1000))?;
+        let added = Vec::from_iter((0..9000u128).map(|id| space.use_by(&id.to_be_bytes(), &name)));
+        for is_cut in [true, false] {
+            let index = Index { added: added.clone(), deleted: Vec::new() };
+            let mut batches = Image::empty(space, &name).save_with(&0u8, |_, _| Ok(index))?;
+            batches.pop_if(|_| is_cut);
+            for batch in batches {
+                term.write(batch)?.await?;
+            }
+            for batch in Log::of(space, &name).read(&term)?.1 {
+                term.write(batch)?.await?;
+            }
+            assert_eq!(term.keys_under(space.uses()).count(), if is_cut { 0 } else { added.len() });
+            assert!(!term.has_any(Log::of(space, &name).prefix)?);
+        }
+        Ok(())
     }
 
     #[tokio::test]
