@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::panic::{RefUnwindSafe, UnwindSafe};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use futures_util::stream;
 use grano_vat::{Responder, turn};
 use tokio::sync::watch;
 
+use super::state;
 use crate::data::shape::Shape;
 use crate::data::{self, Fault, Head, Mode, Read, Reader, Writer};
 use crate::{Data, Error, ErrorKind, OwnedData, Position, Result, Stream, Table, Trace, Tracer};
@@ -40,7 +43,12 @@ pub struct Log<T> {
     items: Table<Key, Arc<T>>,
     /// Present once it has been followed.
     shown: OnceLock<watch::Sender<Shown<T>>>,
+    /// Its offset in its object at the last save or load, which tells one field from another.
+    field: AtomicUsize,
 }
+
+/// In place of that offset, for a log that is new or is in a collection.
+const NO_FIELD: usize = usize::MAX;
 
 /// Numbers differ within a log, so keys sort as their numbers do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,12 +67,14 @@ struct Shown<T> {
     items: VecDeque<(u32, Arc<T>)>,
     /// The number of the last that is known to be saved.
     saved: u64,
+    /// How often it has left its field. Those who followed that field would never hear of its new log.
+    moves: u64,
 }
 
 impl<T> Log<T> {
     /// An empty log.
     pub fn new() -> Self {
-        Self { items: Table::new(), shown: OnceLock::new() }
+        Self { items: Table::new(), shown: OnceLock::new(), field: NO_FIELD.into() }
     }
 
     /// The number of the last item, or 0.
@@ -80,6 +90,13 @@ impl<T> Log<T> {
     /// The items that have not been forgotten, with their numbers.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (u64, &T)> + ExactSizeIterator {
         self.items.iter().map(|(key, item)| (key.number, &**item))
+    }
+
+    fn note_field(&self) {
+        let Some(field) = state::offset_in_saved(self).map(|it| it.unwrap_or(NO_FIELD)) else { return };
+        if ![field, NO_FIELD].contains(&self.field.swap(field, Relaxed)) {
+            self.shown.get().inspect(|shown| shown.send_modify(|shown| shown.moves += 1));
+        }
     }
 
     fn forgotten(&self) -> u64 {
@@ -148,14 +165,16 @@ impl<T: Send + Sync + 'static> Log<T> {
             forgotten: self.forgotten(),
             items: self.items.iter().map(marked).collect(),
             saved: 0,
+            moves: 0,
         };
         let (shown, object) =
             (self.shown.get_or_init(|| watch::Sender::new(all())).subscribe(), turn::this());
+        let moves = shown.borrow().moves;
         self.publish();
         Stream::fixed(stream::try_unfold(
             (shown, after.number + 1, object),
-            async |(mut shown, number, object)| {
-                let (mark, item) = item(&mut shown, number).await?;
+            move |(mut shown, number, object)| async move {
+                let (mark, item) = item(&mut shown, number, moves).await?;
                 Ok(Some((
                     (Position { number, mark: Some(mark) }, T::clone(&item)),
                     (shown, number + 1, object),
@@ -189,11 +208,12 @@ fn marked<T>((key, item): (&Key, &Arc<T>)) -> (u32, Arc<T>) {
     (key.mark, item.clone())
 }
 
-async fn item<T>(shown: &mut watch::Receiver<Shown<T>>, number: u64) -> Result<(u32, Arc<T>)> {
-    let gone = |_| Error::not_delivered("the log was unloaded or replaced: follow it again");
+async fn item<T>(shown: &mut watch::Receiver<Shown<T>>, number: u64, moves: u64) -> Result<(u32, Arc<T>)> {
+    let gone = || Error::not_delivered("the log was unloaded or replaced: follow it again");
     // Tokio would otherwise cut each batch short.
     let shown =
-        tokio::task::unconstrained(shown.wait_for(|shown| shown.saved >= number)).await.map_err(gone)?;
+        tokio::task::unconstrained(shown.wait_for(|it| it.saved >= number || it.moves != moves)).await;
+    let shown = shown.ok().filter(|shown| shown.saved >= number).ok_or_else(gone)?;
     let index = number.checked_sub(shown.forgotten + 1).ok_or_else(|| {
         let why = format_args!("the log has forgotten item {number}, and goes on after {}", shown.forgotten);
         Error::new(ErrorKind::Invalid, why)
@@ -206,10 +226,13 @@ impl<T: Data> Data for Log<T> {
     const HAS_BLANK: bool = true;
 
     fn is_blank(this: &Self) -> bool {
+        // A save leaves a blank one out.
+        this.note_field();
         this.items.is_empty()
     }
 
     fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        this.note_field();
         Data::write(&this.items, to)
     }
 
@@ -223,7 +246,7 @@ impl<T: Data> Data for Log<T> {
 
 impl<'de, T: OwnedData> Read<'de> for Log<T> {
     fn read(from: &mut Reader<'de>) -> data::Result<Self> {
-        let mut log = Self { items: Table::read(from)?, shown: OnceLock::new() };
+        let mut log = Self { items: Table::read(from)?, ..Self::new() };
         if log.items.contains_key(&0) || log.last_number() - log.forgotten() != log.items.len() as u64 {
             return Err(Fault::new("a log's numbers must follow one another, and start at 1 or later"));
         }

@@ -19,7 +19,9 @@ const A_WHILE: Duration = Duration::from_secs(2);
 
 #[derive(Default, Data)]
 struct Chat {
+    #[serde(default)]
     lines: Log<String>,
+    archive: Log<String>,
 }
 
 #[grano::object]
@@ -37,6 +39,10 @@ impl Chat {
 
     pub fn forget_before(&mut self, number: u64) {
         self.lines.forget_before(number);
+    }
+
+    pub fn rotate(&mut self) {
+        self.archive = std::mem::take(&mut self.lines);
     }
 
     pub fn forget_and_panic(&mut self, number: u64) {
@@ -349,5 +355,22 @@ async fn a_trim_that_a_panic_undoes_takes_nothing_from_a_reader() -> Result<()> 
     let lines = &mut chat.follow(Position::from(0)).await?;
     chat.forget_and_panic(2).await.unwrap_err();
     assert_hears(lines, 1, "one").await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_gets_the_rest_of_a_log_that_has_left_its_field_and_then_an_error() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let (_node, _, chat) = start(&network, &site).await?;
+    for said in [None, Some("old")] {
+        let lines = &mut chat.follow(Position::from(0)).await?;
+        try_join_all(said.map(|line| chat.say(line))).await?;
+        chat.rotate().await?;
+        if let Some(line) = said {
+            assert_hears(lines, 1, line).await;
+        }
+        let end = timeout(A_WHILE, Stream::next(lines)).await.expect("she still waits");
+        assert_eq!(end.unwrap_err().kind(), ErrorKind::NotDelivered);
+    }
     Ok(())
 }

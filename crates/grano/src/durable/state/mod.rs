@@ -28,6 +28,7 @@ use self::record::{Depth, Record, Written};
 pub(super) use self::record::{handle, version_of};
 use self::redo::{Change, Log};
 pub(crate) use self::saving::Saving;
+pub(super) use self::saving::offset_in_saved;
 pub(super) use self::schema::{Difference, Loss, Schema};
 pub(crate) use self::shared_pin::SharedPin;
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
@@ -164,7 +165,8 @@ impl Image {
     }
 
     fn encode(&self, state: &impl OwnedData, saving: &mut Saving) -> data::Result<Written> {
-        let mut written = self.depth.with_stack(|| Written::of(state, self.depth, Some(saving)))?;
+        let write = || self.depth.with_stack(|| Written::of(state, self.depth, Some(saving)));
+        let mut written = saving::of(state, write)?;
         self.carried.add_to(&mut written.value).map(|()| written)
     }
 

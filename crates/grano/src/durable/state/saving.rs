@@ -1,6 +1,7 @@
 //! Writes the rows of an object's tables.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -20,6 +21,22 @@ pub struct Saving {
     pub(super) rows: Vec<(Bytes, Option<Written>)>,
     /// Present if this is only a look, which changes nothing. It says whether a table has rows to save.
     pub(super) has_unsaved_rows: Option<bool>,
+}
+
+scoped_tls::scoped_thread_local!(static ADDRESSES: Range<usize>);
+
+/// Runs the code that writes this state.
+pub(super) fn of<T, R>(state: &T, write: impl FnOnce() -> R) -> R {
+    let start = std::ptr::from_ref(state).addr();
+    ADDRESSES.set(&(start..start + size_of::<T>()), write)
+}
+
+/// While a state is being written: where in it this value lies, unless it is behind a pointer.
+pub(in crate::durable) fn offset_in_saved<T>(value: &T) -> Option<Option<usize>> {
+    let address = std::ptr::from_ref(value).addr();
+    ADDRESSES
+        .is_set()
+        .then(|| ADDRESSES.with(|state| state.contains(&address).then(|| address - state.start)))
 }
 
 /// Where the row with this very key is written. The key is hashed, because callers may choose it, and so its length.
