@@ -35,7 +35,7 @@ pub(super) fn are_kept(stored: &[&[u8]], written: &[&[u8]]) -> Result<bool> {
 struct Place<'a> {
     /// Those of its lists and maps, the longest first. A byte string will do for a list.
     lengths: Vec<usize>,
-    /// The maps' values by their keys. The keys themselves, and the lists' items, have none.
+    /// The maps' values by their keys. Lists' items have none, nor have keys with parts of their own.
     parts: HashMap<Option<&'a [u8]>, Vec<&'a [u8]>>,
 }
 
@@ -50,8 +50,11 @@ impl<'a> Place<'a> {
                 let start = input;
                 Head::skip(&mut input, 1)?;
                 let part = &start[..start.len() - input.len()];
-                place.parts.entry(key).or_default().push(part);
-                key = (key.is_none() && matches!(head, Head::Map(_))).then_some(part);
+                let is_key = key.is_none() && matches!(head, Head::Map(_));
+                if !is_key || Head::read(&mut { part })?.parts() > 0 {
+                    place.parts.entry(key).or_default().push(part);
+                }
+                key = is_key.then_some(part);
             }
         }
         place.lengths.sort_unstable_by(|one, other| other.cmp(one));
