@@ -87,7 +87,8 @@ An alarm keeps its caller's gates, which means naming their grants inside a sync
 | Save now, and name the grants afterwards | A crash between the two loses an alarm that was confirmed. |
 | Undo the turn if there is no answer | Any holder could put her own silent node's gate on a reference, and break everybody's. |
 | Pause the object meanwhile | She could stop it for 5 s with each call. |
-| The save waits and later turns go on, up to 64 saves | Chosen. She can still delay others' replies by 5 s. With no answer the alarm is undelivered, and she is told. |
+| The save waits and later turns go on, up to 64 saves | Chosen at first. She could still delay others' replies by 5 s, and with no answer the alarm was lost. |
+| The name comes with the gate | Chosen [since](bugs/3.30-confirmed-alarm-never-rings.md). |
 
 An alarm that sets the next one reuses its saved access, so a recurring one does not depend on that round trip.
 

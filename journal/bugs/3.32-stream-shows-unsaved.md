@@ -9,9 +9,6 @@
 **Fix.** A stream that a saved object's method, step or late answer sends remembers that object and its count of rollbacks. Each batch, end or error waits for the object's saves so far, and the stream fails if the count has changed.
 Iterators, readers, logs and files are exempt, so a download survives another caller's panic. Holding batches alone was too little: a watcher still got the value of a method that had panicked.
 
-**The same in async methods.** One that a panicking step had woken could pass the undone value on in a message, or save it. Its waker now notes which step woke it. If that step panics, the method's later steps and messages fail.
-Doing that to every async method beside a panic would let anybody's panic cut a transfer in two. So one that was not waiting on the channel, and finds the value there later, still loses only its answer.
-
 **Cost.** Such a stream waits while its object's saves do, and ends at any rollback.
 
 **Tests.** `durable/watchers.rs`.
