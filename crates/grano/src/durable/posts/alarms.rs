@@ -11,17 +11,20 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::failures::{self, Reason, Tries, is_final};
-use super::millis;
 use super::office::{LONGEST_PAUSE, Round, Worker, page};
 use super::opening::{ALARM, sealed};
 use super::rows::{Alarm, AlarmId, Keys, Under};
+use super::{Millis, millis};
 use crate::durable::grants::{SavedAccess, deleted, ended_as_revoked};
 use crate::durable::records::{self, ObjectRecord};
 use crate::durable::task_error;
 use crate::durable::term::LeaderTerm;
 
-/// How long later alarms wait for one whose sharer's node is slow to answer.
+/// How long one round waits for a sharer's node.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// How late an alarm must be for lack of that answer, before other turns' alarms pass it. A takeover is quicker.
+const HOLDS_UP: Millis = 30_000;
 
 /// The rest after a search for an object's ended alarms, which keeps refusals cheap.
 const BETWEEN_PRUNINGS: Duration = Duration::from_secs(10);
@@ -44,6 +47,7 @@ impl Alarm {
         match &self.under {
             Under::Known(access) => Ok(Some(access.clone())),
             Under::Vouched => Ok(term.read(&keys.access(id))?.flatten()),
+            Under::Behind(_) => Ok(Some(SavedAccess::default())),
         }
     }
 }
@@ -69,6 +73,8 @@ pub(super) struct Ringer<'a> {
     /// The alarm that last had an error.
     troubled: Option<(AlarmId, Tries)>,
     asking: HashMap<SavedAccess, Asking>,
+    /// Since when each access has had no answer.
+    unanswered: HashMap<SavedAccess, Millis>,
 }
 
 /// The gates of an access, and until when others wait for them.
@@ -77,13 +83,19 @@ type Asking = (Shared<BoxFuture<'static, Result<Gates>>>, Instant);
 /// One pass through an object's due alarms.
 struct Pass {
     unread: Firsts,
-    /// The accesses whose gates cannot be had now. Their alarms wait, and hold up nobody else's.
-    waiting: HashMap<SavedAccess, Error>,
+    /// The digests of the accesses whose gates cannot be had now. Their alarms wait.
+    waiting: HashMap<u128, Error>,
 }
 
 impl<'a> Ringer<'a> {
     pub fn new(worker: &'a Worker) -> Self {
-        Self { worker, firsts: Firsts::default(), troubled: None, asking: HashMap::new() }
+        Self {
+            worker,
+            firsts: Firsts::default(),
+            troubled: None,
+            asking: HashMap::new(),
+            unanswered: HashMap::new(),
+        }
     }
 
     pub async fn round(&mut self) -> Result<Round> {
@@ -136,19 +148,31 @@ impl<'a> Ringer<'a> {
     /// Those of one access go together, so that they share a sync.
     async fn ring(&mut self, object: &Cap, due: Vec<(AlarmId, Alarm)>, pass: &mut Pass) -> Result<()> {
         let Worker { tenant, term, sender, keys, .. } = self.worker;
-        let due = due.into_iter().map(|(id, alarm)| Ok((id, alarm.access(term, *keys, id)?)));
+        let due = due.into_iter().map(|(id, alarm)| {
+            let behind = if let Under::Behind(access) = alarm.under { Some(access) } else { None };
+            Ok((id, (alarm.access(term, *keys, id)?, behind)))
+        });
         let (due, mut calls) = (due.collect::<Result<Vec<_>>>()?, Vec::<(AlarmId, Reply)>::new());
-        due.iter().filter_map(|(_, access)| access.as_ref()).for_each(|access| _ = self.ask(access));
+        due.iter().filter_map(|(_, (access, _))| access.as_ref()).for_each(|access| _ = self.ask(access));
+        let mut outcome = Ok(());
         for alarms in Vec::from_iter(due.chunk_by(|one, next| one.1 == next.1)) {
             let gates = match &alarms[0].1 {
-                None => Err(Error::not_delivered("the access that it was set under could not be saved")),
-                Some(access) if pass.waiting.contains_key(access) => continue,
-                Some(access) => match self.gates(access).await {
+                (_, Some(earlier)) if pass.waiting.contains_key(earlier) => continue,
+                (None, _) => Err(Error::not_delivered("the access that it was set under could not be saved")),
+                (Some(access), _) if pass.waiting.contains_key(&access.digest()) => continue,
+                (Some(access), _) => match self.gates(access).await {
+                    Err(error) if !is_final(&error) && self.holds_up(alarms[0].0, access) => {
+                        outcome = Err(error);
+                        break;
+                    }
                     Err(error) if !is_final(&error) => {
-                        pass.waiting.insert(access.clone(), error);
+                        pass.waiting.insert(access.digest(), error);
                         continue;
                     }
-                    gates => gates.map_err(ended_as_revoked),
+                    gates => {
+                        self.unanswered.remove(access);
+                        gates.map_err(ended_as_revoked)
+                    }
                 },
             };
             for &(id, _) in alarms {
@@ -166,7 +190,14 @@ impl<'a> Ringer<'a> {
             }
             return Err(error);
         }
-        Ok(())
+        outcome
+    }
+
+    /// Whether all later alarms still wait for this one, whose gates cannot be had.
+    fn holds_up(&mut self, id: AlarmId, access: &SavedAccess) -> bool {
+        let now = millis(self.worker.term.core.date());
+        let since = *self.unanswered.entry(access.clone()).or_insert(now);
+        now.abs_diff(if id.time == 0 { since } else { id.time }) < HOLDS_UP
     }
 
     fn ask(&mut self, access: &SavedAccess) -> Asking {

@@ -240,3 +240,21 @@ async fn alarms_ring_once_while_their_ledger_moves_away_and_back() -> Result<()>
     assert_eq!(notes().await, Vec::from_iter((0..300).map(|number| number.to_string())));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn none_passes_one_of_its_own_turn_or_one_whose_sharer_is_only_slow() -> Result<()> {
+    for (outage, rung) in [(A_WHILE, ["unlock", "lock", "other"]), (3 * A_WHILE, ["other", "unlock", "lock"])]
+    {
+        let (network, carol, dave, _) = linked().await?;
+        let time = dave.time_in(DAY);
+        network.peer().await.open::<Bureau>(&carol.share().await?).other().book(time).await?;
+        dave.bureau().await.remind(time + Duration::from_secs(2), "other", true).await?;
+        network.cut(&carol.node, &dave.node);
+        sleep(A_WHILE).await;
+        network.set_date(&dave.node, time);
+        sleep(outage).await;
+        network.heal();
+        dave.assert_notes(&rung).await;
+    }
+    Ok(())
+}

@@ -116,6 +116,11 @@ impl Bureau {
         if is_outright { post.outright() } else { post }.send()
     }
 
+    pub fn book(&mut self, time: SystemTime) -> Result<()> {
+        self.remind(time + Duration::from_secs(1), "lock".into(), true)?;
+        self.remind(time, "unlock".into(), false)
+    }
+
     /// Each `ballast` is a note of 3 MiB.
     pub fn remind_once(&mut self, #[once] key: CallKey, time: SystemTime, ballast: u32) -> Result<()> {
         (0..ballast).for_each(|row| _ = self.notes.insert(row, "x".repeat(3 << 20)));
