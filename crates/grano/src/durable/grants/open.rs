@@ -70,9 +70,7 @@ impl Tenant {
     /// The gates of these grants, if what depends on them may open.
     pub async fn gates_of(self: &Arc<Self>, term: &Arc<LeaderTerm>, parents: &Parents) -> Result<Gates> {
         let (mut gates, parents) = (Gates::default(), term.locate(parents.clone())?);
-        for parent in &parents.remote {
-            gates = gates.union(&self.hold(term, parent).await?)?;
-        }
+        // These come first, so that no silent node keeps a revocation here from taking effect.
         for &parent in &parents.local {
             gates = gates.union(&self.gates_for_child(term, parent).await?)?;
             // A removed peer's records are deleted only later. A removal after this check finds the gate.
@@ -80,7 +78,11 @@ impl Tenant {
                 return Err(absent(term, &parent.host)?);
             }
         }
-        Ok(gates)
+        let mut held = Gates::default();
+        for parent in &parents.remote {
+            held = held.union(&self.hold(term, parent).await?)?;
+        }
+        held.union(&gates)
     }
 
     /// The gates of a grant, if a child of it may open.

@@ -258,3 +258,19 @@ async fn none_passes_one_of_its_own_turn_or_one_whose_sharer_is_only_slow() -> R
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hosts_revocation_ends_the_wait_for_a_silent_sharer() -> Result<()> {
+    let (network, carol, dave, carols) = linked().await?;
+    network.peer().await.open::<Bureau>(&carol.share().await?).other().book(dave.time_in(DAY)).await?;
+    network.cut(&carol.node, &dave.node);
+    sleep(A_WHILE).await;
+    dave.skip(2 * DAY);
+    dave.assert_notes(&[]).await;
+    dave.peer.revoke(carols.grant_id()).await?;
+    sleep(3 * A_WHILE).await;
+    let mut notes = dave.bureau().await.notes().await?;
+    notes.sort();
+    assert_eq!(notes, ["lock", "returned unlock"]);
+    Ok(())
+}
