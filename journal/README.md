@@ -127,6 +127,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Clients run the core](client-seam.md)
 - [Clients count time](clients-count-time.md)
+- [Clients serve their links between steps](clients-serve-between-steps.md)
 - [The JavaScript and Python packages](client-packages.md)
 - [Why Node misses its speed, and the page its size](client-speed-and-size.md)
 - [The workspace's page](workspace-page.md)

@@ -17,3 +17,4 @@ Node reads at most 32 datagrams in a pass, so a slice that was used up is follow
 **What stays.** One step of 10 s still breaks the link, as does a chain of the program's own microtasks or tasks that awaits nothing of grano's.
 JavaScript wakes a caller a few microtasks before her code runs, so a slice can overrun by a few steps.
 A later tester broke links through that, and through two more gaps (11.48 to 11.50). Pacing only what grano wakes is not enough: the socket must be served from within commands, or off the program's thread.
+`clients-serve-between-steps.md` has what replaced it.

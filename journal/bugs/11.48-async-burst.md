@@ -6,4 +6,7 @@
 
 **Cause.** A turn's 10 ms count only each method's part before its first await. So one turn starts hundreds, whose second parts all run before the socket is served.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/client_async_burst.py`.
+**Fix.** A turn starts one method, and each turn has its own pass of the event loop. That is not enough where the methods meet again, at timers that are due together or at one promise.
+So Node serves the links before any callback once they are due, and Python has a thread that does so whenever the loop has moved on. `../clients-serve-between-steps.md` has the design, its costs, and what a page cannot do.
+
+**Tests.** In `loops.ts`, for Node and Chromium, "a burst to a method that awaits first" and "timers that are due together". For Node, "methods that await one promise". For Python, `test_short_steps_in_one_pass_may_outlast_a_lease`.

@@ -6,4 +6,7 @@
 
 **Cause.** `Pace` wakes one caller in each microtask, so as many are woken as the chain is deep before the clock shows any work.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/client_slice_overruns.py`.
+**Fix.** `Pace` is gone. Each waking has its own pass of the event loop, so the depth of a chain no longer matters. See `../clients-serve-between-steps.md`.
+Many waits for one reply shared a promise, and so were one waking. Each now has its own.
+
+**Tests.** In `loops.ts`, for Node and Chromium: "replies that pass through helpers", "many waits for one reply" and "items whose work is not awaited".

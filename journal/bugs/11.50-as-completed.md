@@ -6,4 +6,6 @@
 
 **Cause.** Only the task that awaits the reply is timed. That is asyncio's wrapper, and the program's code runs a pass or two later.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/client_as_completed.py`.
+**Fix.** `Pace` is gone. Each reply or item has its own pass of the loop, so no helper's queue fills with them. Where steps crowd into one pass all the same, a thread serves the links between them. See `../clients-serve-between-steps.md`.
+
+**Tests.** In `test_loops.py`, `replies_as_they_complete` and `items_that_go_through_a_queue`.

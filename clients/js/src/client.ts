@@ -1,4 +1,4 @@
-import { Engine, type Network, type Receive } from './engine.js';
+import { type Connect, Engine } from './engine.js';
 import { Invalid } from './errors.js';
 import { Objects } from './hosting.js';
 import { Maker } from './maker.js';
@@ -46,7 +46,7 @@ export interface CommonOptions {
 export async function startClient(
   module: WebAssembly.Module,
   { publicOnly = false, relays = [] }: CommonOptions & { readonly publicOnly?: boolean },
-  connect: (receive: Receive) => Network,
+  connect: Connect,
 ): Promise<Client> {
   if (!Array.isArray(relays) || relays.some((ticket) => typeof ticket !== 'string')) {
     throw new Invalid('relays must be an array of tickets, each as text');
@@ -64,7 +64,7 @@ export async function startClient(
     try {
       await Pending.start(engine, 'Relayed', () => []);
     } catch (error) {
-      engine.stop(['NotDelivered', 'the client did not start']);
+      await engine.stop(['NotDelivered', 'the client did not start']);
       throw error;
     }
   }

@@ -2,8 +2,11 @@
 import { now } from './clock.js';
 import { type Core, Panic, startCore } from './core.js';
 import { type Failure, type GranoError, NotDelivered, toError } from './errors.js';
-import { Pace } from './pace.js';
 import type { Delivery, Event, Id, Makers, Orders, Outcome, Place, Settings, Turned, Waits } from './seam.js';
+import { askForTurn, type Driven, running } from './steps.js';
+
+/** How long a command's turn may wait for those of other callers. */
+const PATIENCE_MS = 10;
 
 /** What carries datagrams. It may lose them. */
 export interface Network {
@@ -12,12 +15,17 @@ export interface Network {
   send(to: Place, datagram: Uint8Array<ArrayBuffer>): void;
   /** What is sent there has gone unanswered. It is told so again while that lasts. */
   unheard?(to: Place): void;
+  /** Receives what has come, without waiting for the event loop. */
+  readNow?(): void;
   /** Runs `work` once the event loop has been to the sockets. A hidden tab would put off a timer. */
   afterPass(work: () => void): void;
-  close(): void;
+  /** It resolves once the last datagrams have left. */
+  close(): Promise<void>;
 }
 
 export type Receive = (from: Place, datagram: Uint8Array) => void;
+
+export type Connect = (receive: Receive) => Promise<Network>;
 
 /** What hears about hosted objects. None of its methods may throw. */
 export interface Hosting {
@@ -27,21 +35,15 @@ export interface Hosting {
   freeAll(): void;
 }
 
-export class Engine {
+export class Engine implements Driven {
   /** The unanswered call that the running code is part of. */
   within: { readonly id: Id; readonly isAnswered: boolean } | undefined;
-  /** All that wakes the program's code goes through it. */
-  readonly pace = new Pace(
-    (work) => this.#network.afterPass(work),
-    () => this.#turnIfDue(),
-  );
   readonly #core: Core;
   readonly #network: Network;
   readonly #hosting: Hosting;
   readonly #waits = new Map<Id, (outcome: Outcome) => void>();
   readonly #unreachable = new FinalizationRegistry<Id>((id) => this.tell('Drop', id));
   #lastId = 0;
-  #isTurnDue = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #timerAt = Number.POSITIVE_INFINITY;
   #whyStopped: string | undefined;
@@ -50,20 +52,19 @@ export class Engine {
     module: WebAssembly.Module,
     settings: Settings,
     hosting: Hosting,
-    connect: (receive: Receive) => Network,
+    connect: Connect,
   ): Promise<Engine> {
     const core = await startCore(module, settings, (delivery) => hosting.deliver(engine, delivery));
-    const engine: Engine = new Engine(core, hosting, connect);
+    const network = await connect((from, datagram) => engine.tell('Receive', from, datagram));
+    const engine: Engine = new Engine(core, hosting, network);
+    running.add(engine);
     return engine;
   }
 
-  private constructor(core: Core, hosting: Hosting, connect: (receive: Receive) => Network) {
+  private constructor(core: Core, hosting: Hosting, network: Network) {
     this.#core = core;
     this.#hosting = hosting;
-    this.#network = connect((from, datagram) => {
-      this.pace.heard();
-      this.tell('Receive', from, datagram);
-    });
+    this.#network = network;
   }
 
   newId(): Id {
@@ -98,21 +99,22 @@ export class Engine {
   }
 
   /** Whatever still waits fails so. */
-  stop([kind, why]: Failure): void {
+  async stop([kind, why]: Failure): Promise<void> {
     if (this.#whyStopped !== undefined) return;
     this.#whyStopped = why;
     clearTimeout(this.#timer);
-    this.#network.close();
+    running.delete(this);
     this.#hosting.freeAll();
     for (const done of this.#waits.values()) done({ Err: [kind, why] });
     this.#waits.clear();
+    await this.#network.close();
   }
 
   #give(name: string, fields: unknown[]): void {
     const command = { [name]: fields };
     const { within } = this;
     const failure = this.#command(within && !within.isAnswered ? { Within: [within.id, command] } : command);
-    this.#askForTurn();
+    askForTurn(this, PATIENCE_MS);
     if (failure) throw toError(failure as Failure);
   }
 
@@ -127,32 +129,29 @@ export class Engine {
     }
   }
 
-  #askForTurn(): void {
-    if (this.#isTurnDue) return;
-    this.#isTurnDue = true;
-    this.pace.admit(() => queueMicrotask(() => this.#turnIfDue()));
+  afterPass(work: () => void): void {
+    this.#network.afterPass(work);
   }
 
-  #turnIfDue(): void {
-    if (this.#isTurnDue) this.#turn();
+  serve(): void {
+    if (this.within) return;
+    this.#network.readNow?.();
+    for (const event of this.#command('Serve') as Event[]) this.#handle(event);
   }
 
-  #turn(): void {
+  turn(): void {
     if (this.#whyStopped !== undefined) return;
-    this.#isTurnDue = true;
     const [events, afterMs] = this.#command('Turn') as Turned;
-    this.#isTurnDue = false;
     if (afterMs > 0 && now() + afterMs < this.#timerAt - 1) {
       clearTimeout(this.#timer);
       this.#timerAt = now() + afterMs;
       this.#timer = setTimeout(() => {
         this.#timerAt = Number.POSITIVE_INFINITY;
-        // In a hidden tab, timers that set each other fire only once a minute.
-        this.#network.afterPass(() => this.#turn());
+        askForTurn(this, 0);
       }, Math.ceil(afterMs));
     }
     for (const event of events) this.#handle(event);
-    if (afterMs === 0) this.#askForTurn();
+    if (afterMs === 0) askForTurn(this, 0);
   }
 
   /** It runs none of the user's code, which could otherwise meet a wait that has ended only in the core. */

@@ -17,5 +17,5 @@ let module: WebAssembly.Module | undefined;
 export async function connect(options: Options = {}): Promise<Client> {
   trustUptime(() => uptime() * 1e3);
   module ??= await WebAssembly.compile(await readFile(new URL('./core.wasm', import.meta.url)));
-  return startClient(module, options, (receive) => new Udp(receive));
+  return startClient(module, options, Udp.open);
 }

@@ -4,6 +4,7 @@ import type { Engine } from './engine.js';
 import { Cancelled, Failed, Invalid, toError } from './errors.js';
 import { readValue } from './reader.js';
 import type { Body, Id, Outcome, Waits } from './seam.js';
+import { admit } from './steps.js';
 import type { CallOptions } from './types.js';
 import { write } from './writer.js';
 
@@ -95,8 +96,7 @@ type OnValue<T> = ((value: unknown) => T | PromiseLike<T>) | null;
 export class Pending extends Target {
   #wait = 0;
   #ending: Ending | undefined;
-  #promise: Promise<unknown> | undefined;
-  #settle: ((ending: Ending) => void) | undefined;
+  readonly #waiters: ((ending: Ending) => void)[] = [];
   /** The reference to its result, until that has come. */
   #piped: Id | undefined;
   #isReleased = false;
@@ -151,17 +151,17 @@ export class Pending extends Target {
 
   // biome-ignore lint/suspicious/noThenProperty: it is there to be awaited.
   then<T, E>(onValue?: OnValue<T>, onError?: OnValue<E>): Promise<T | E> {
-    this.#promise ??= new Promise((resolve, reject) => {
-      this.#settle = (ending) => {
+    return new Promise((resolve, reject) => {
+      const settle = (ending: Ending) => {
         const wake = () =>
-          this[ENGINE].pace.admit(() => ('error' in ending ? reject(ending.error) : resolve(ending.value)));
+          admit(this[ENGINE], () => ('error' in ending ? reject(ending.error) : resolve(ending.value)));
         const delay = 'error' in ending || this.#isFenced ? untilSureMs() : 0;
         if (delay > 0) setTimeout(wake, delay);
         else wake();
       };
-      if (this.#ending) this.#settle(this.#ending);
-    });
-    return this.#promise.then(onValue, onError);
+      if (this.#ending) settle(this.#ending);
+      else this.#waiters.push(settle);
+    }).then(onValue, onError);
   }
 
   catch(...values: [OnValue<unknown>?]): Promise<unknown> {
@@ -182,7 +182,7 @@ export class Pending extends Target {
     if (this.#piped !== undefined) this[ENGINE].tell('Drop', this.#piped);
     if (this.#isReleased) this[DISPOSE]();
     this.#cleanUp?.();
-    this.#settle?.(this.#ending);
+    for (const settle of this.#waiters.splice(0)) settle(this.#ending);
   }
 }
 

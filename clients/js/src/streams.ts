@@ -2,6 +2,7 @@
 import { Failed, Invalid, NotDelivered, OutcomeUnknown, Overloaded, Revoked } from './errors.js';
 import { cancel, release, withOptions } from './operations.js';
 import { ASYNC_DISPOSE, ENGINE, targetOf } from './references.js';
+import { admit } from './steps.js';
 import type { CallOptions, Ref, Reference } from './types.js';
 
 interface Source<T> {
@@ -70,14 +71,14 @@ class Items<T> implements AsyncGenerator<T, void> {
     let opened: Reference | undefined;
     try {
       const settled = await stream;
-      const [source, { pace }] = [withOptions(settled, options), targetOf(settled)[ENGINE]];
+      const [source, engine] = [withOptions(settled, options), targetOf(settled)[ENGINE]];
       opened = settled;
       for (let seen = 0; ;) {
         const batch = await this.#nextBatch(() => source.next(seen));
         if (!batch) break;
         seen += batch.length;
         for (const item of batch) {
-          if (pace.isSpent()) await new Promise<void>((wake) => pace.admit(wake));
+          await new Promise<void>((wake) => admit(engine, wake));
           yield item;
         }
       }

@@ -1,16 +1,40 @@
-// Datagrams in Node, on one socket for each family of addresses.
-import { createSocket, type Socket, type SocketType } from 'node:dgram';
+// Datagrams in Node. Its event loop may run any number of callbacks before it next looks at a socket, so the links
+// are served between those too.
+import { createHook } from 'node:async_hooks';
 import { lookup } from 'node:dns/promises';
+import { once } from 'node:events';
+import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from 'node:worker_threads';
 import type { Network, Receive } from './engine.js';
 import type { Place } from './seam.js';
+import { serveIfDue } from './steps.js';
+import type { Datagram, Shared } from './udp-thread.js';
 
-/** The system gives as much of this as its limits allow. */
-const BUFFER_BYTES = 2 << 20;
+const betweenCallbacks = createHook({ before: serveIfDue });
+let openCount = 0;
 
 export class Udp implements Network {
-  readonly #sockets = new Map<SocketType, Socket>();
+  readonly #receive: Receive;
+  readonly #port: MessagePort;
+  readonly #unread: Int32Array;
+  readonly #thread: Worker;
 
-  constructor(readonly receive: Receive) {}
+  static async open(receive: Receive): Promise<Udp> {
+    const { port1, port2 } = new MessageChannel();
+    const workerData: Shared = { port: port2, unread: new Int32Array(new SharedArrayBuffer(8)) };
+    // The program's options and preloaded modules are not meant for it.
+    const options = { workerData, transferList: [port2], execArgv: [], env: {} };
+    const thread = new Worker(new URL('./udp-thread.js', import.meta.url), options);
+    await once(thread, 'online');
+    return new Udp(receive, port1, workerData.unread, thread);
+  }
+
+  private constructor(receive: Receive, port: MessagePort, unread: Int32Array, thread: Worker) {
+    this.#receive = receive;
+    this.#port = port.on('message', (datagram) => this.#take(datagram));
+    this.#unread = unread;
+    this.#thread = thread;
+    if (openCount++ === 0) betweenCallbacks.enable();
+  }
 
   async resolve(hint: string): Promise<Place[]> {
     if (hint.includes('://')) return [];
@@ -20,25 +44,30 @@ export class Udp implements Network {
   }
 
   send([host, port]: Place, datagram: Uint8Array): void {
-    const type = host.includes(':') ? 'udp6' : 'udp4';
-    (this.#sockets.get(type) ?? this.#open(type)).send(datagram, port, host);
+    // A view would take its whole buffer along.
+    this.#port.postMessage([host, port, datagram.slice()] satisfies Datagram);
   }
 
-  #open(type: SocketType): Socket {
-    const socket = createSocket({ type, recvBufferSize: BUFFER_BYTES });
-    socket.on('message', (datagram, { address, port }) => this.receive([address, port], datagram));
-    // The core finds that out as it does any loss.
-    socket.on('error', () => {});
-    this.#sockets.set(type, socket);
-    return socket;
+  readNow(): void {
+    for (let left = Atomics.load(this.#unread, 0); left > 0; left--) {
+      const next = receiveMessageOnPort(this.#port);
+      if (next) this.#take(next.message);
+    }
+  }
+
+  #take([host, port, bytes]: Datagram): void {
+    Atomics.sub(this.#unread, 0, 1);
+    Atomics.sub(this.#unread, 1, bytes.length);
+    this.#receive([host, port], bytes);
   }
 
   afterPass(work: () => void): void {
     setImmediate(work);
   }
 
-  close(): void {
-    // The last datagrams have yet to leave.
-    for (const socket of this.#sockets.values()) setImmediate(() => socket.close());
+  async close(): Promise<void> {
+    if (--openCount === 0) betweenCallbacks.disable();
+    this.#port.close();
+    await once(this.#thread, 'exit');
   }
 }

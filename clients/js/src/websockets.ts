@@ -14,6 +14,12 @@ const REDIAL_MS = 1500;
 /** The socket is unused, or is dead though the browser has not noticed. Until then it may only be slow. */
 const SILENT_MS = 8000;
 const LEASE_MS = 10_000;
+/** A pass of the event loop reads only some datagrams. So a slow one is followed by more while they come. */
+const SLOW_PASS_MS = 10;
+const READING_MS = 50;
+
+/** How many datagrams have come, for all clients. */
+let arrivals = 0;
 
 interface Path {
   socket: WebSocket;
@@ -76,6 +82,19 @@ export class WebSockets implements Network {
   }
 
   afterPass(work: () => void): void {
+    const askedAt = performance.now();
+    let [seen, readUntil] = [arrivals, 0];
+    const passed = () => {
+      const now = performance.now();
+      if (now - askedAt > SLOW_PASS_MS) readUntil ||= now + READING_MS;
+      if (seen === arrivals || now > readUntil) return work();
+      seen = arrivals;
+      this.#post(passed);
+    };
+    this.#post(passed);
+  }
+
+  #post(work: () => void): void {
     const { port1, port2 } = this.#passes;
     this.#afterPass.push(work);
     port1.onmessage = () => {
@@ -116,6 +135,7 @@ export class WebSockets implements Network {
       for (const datagram of path.early.splice(0)) socket.send(datagram);
     };
     socket.onmessage = ({ data }) => {
+      arrivals++;
       path.heardAt = performance.now();
       this.#heardAt.set(to[0], path.heardAt);
       if (data instanceof ArrayBuffer) this.receive(to, new Uint8Array(data));
@@ -134,7 +154,7 @@ export class WebSockets implements Network {
     for (const [url, at] of this.#heardAt) if (performance.now() - at > LEASE_MS) this.#heardAt.delete(url);
   }
 
-  close(): void {
+  async close(): Promise<void> {
     clearInterval(this.#tidying);
     this.#closeSilentSince(Number.POSITIVE_INFINITY);
   }

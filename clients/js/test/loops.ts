@@ -7,6 +7,12 @@ const [STEPS, STEP_MS] = [600, 20];
 
 type Loop = (step: () => void, me: grano.Client, desk: grano.Ref<Desk>) => Promise<unknown>;
 
+/** As async helpers do, it puts many promises ahead of a step. */
+async function afterHelpers(step: () => void): Promise<void> {
+  for (const _ of upTo(STEPS)) await null;
+  step();
+}
+
 export const loops: Record<string, Loop> = {
   async 'ready and oneway'(step, _, desk) {
     const log = await desk.new_log();
@@ -38,12 +44,48 @@ export const loops: Record<string, Loop> = {
     await Promise.all(upTo(STEPS).map(() => own.answer().then(step)));
   },
 
+  async 'a burst to a method that awaits first'(step, me) {
+    const done: Promise<void>[] = [];
+    const own = me.host({ step: () => done.push(afterHelpers(step)) });
+    for (const _ of upTo(STEPS)) grano.oneway(own).step();
+    await grano.flush(own);
+    await Promise.all(done);
+  },
+
+  async 'replies that pass through helpers'(step, me) {
+    const own = me.host({ answer() {} });
+    await Promise.all(upTo(STEPS).map(() => own.answer().then(() => afterHelpers(step))));
+  },
+
+  async 'many waits for one reply'(step, _, desk) {
+    const reply = desk.echo(0);
+    await Promise.all(upTo(STEPS).map(() => reply.then(step)));
+  },
+
+  async 'items whose work is not awaited'(step, _, desk) {
+    const done: Promise<void>[] = [];
+    for await (const _ of grano.items(desk.count(STEPS))) done.push(afterHelpers(step));
+    await Promise.all(done);
+  },
+
   async 'replies that have come already'(step, _, desk) {
     const replies = upTo(STEPS).map((number) => desk.echo(number));
     await desk.echo(0);
     for (const reply of replies) await reply.then(step);
   },
 };
+
+/** A burst of methods, each of which leaves its step to `later`. Together the steps block for more than a lease. */
+export async function outlastBurst(site: Site, later: (step: () => void) => unknown): Promise<void> {
+  await using me = await grano.connect();
+  const desk = await me.open<Desk>(site.carol);
+  const work = () => {
+    for (const end = performance.now() + 200; performance.now() < end;);
+  };
+  const own = me.host({ work: () => new Promise((done) => later(() => done(work()))) });
+  await Promise.all(upTo(60).map(() => own.work()));
+  same(await desk.echo(1), 1);
+}
 
 /** The first step asks a node to call back. The steps are slow until its reply or its call has come. */
 export async function runLoop(name: string, site: Site): Promise<void> {

@@ -4,10 +4,10 @@ crates/grano-client/src/seam.rs defines the commands and the events.
 """
 
 import asyncio
-import contextvars
 import itertools
 import os
 import threading
+import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -16,14 +16,19 @@ from typing import Any, Protocol
 import msgpack
 
 from ._core import Core
+from ._deputy import Deputy
 from ._errors import Error, Invalid, NotDelivered, OutcomeUnknown, to_error
-from ._pace import Pace
+from ._steps import Steps
 from ._udp import Place, Udp, resolve
 
 Body = tuple[bytes, list[int]]
 Done = Callable[[Body | Error], None]
 
 _NIL = b"\xc0"
+# How long a command's turn may wait for those of other callers.
+_PATIENCE_SECONDS = 0.01
+# The links are served between two steps once they have waited so long.
+_SERVE_SECONDS = 0.1
 
 
 class Hosting(Protocol):
@@ -38,20 +43,22 @@ class Hosting(Protocol):
 class Engine:
     def __init__(self, hosting: Hosting, public_only: bool, relays: Sequence[str]) -> None:
         self.loop = asyncio.get_running_loop()
-        self.pace = Pace(self.loop)
+        self.steps = Steps(self.loop, self._serve_if_due, self._turn)
         self.new_id = itertools.count(1).__next__
         # The collector runs on any thread and amid any code, so it only leaves ids here for the next turn.
         self.collected: deque[int] = deque()
         self._thread = threading.get_ident()
-        self._context = contextvars.copy_context()
         self._hosting = hosting
         self._core: Core | None = Core(hosting.deliver, public_only, relays)
         self._why_stopped = "the client has closed"
         self._pack = msgpack.Packer().pack
         self._udp = Udp(lambda place, datagram: self.tell("Receive", place, datagram))
+        self._deputy = Deputy(self.loop, self._serve_if_due)
+        # It keeps the deputy out of a turn, and away from sockets that are being closed.
+        self._driving = threading.Lock()
+        self._served_at = 0.0
         self._waits: dict[int, Done] = {}
         self._lookups: set[asyncio.Task[None]] = set()
-        self._is_turn_due = False
         self._timer: asyncio.TimerHandle | None = None
         # uvloop's handle does not always know that.
         self._timer_at = 0.0
@@ -59,9 +66,12 @@ class Engine:
 
     async def start(self) -> None:
         await self._udp.open()
+        self._deputy.start()
 
     def stop(self) -> None:
-        self._core = None
+        self._deputy.stop()
+        with self._driving:
+            self._core = None
         self._udp.close()
         for lookup in self._lookups:
             lookup.cancel()
@@ -72,7 +82,7 @@ class Engine:
         """In the child of a fork, where it could take the parent's replies for its own."""
         # Another thread may have been inside the core, so that is not dropped.
         _disowned.append(self._core)
-        self._core = None
+        self._core, self._driving = None, threading.Lock()
         self._why_stopped = "a client cannot be used after a fork: connect again in the new process"
 
     def order(self, name: str, *fields: object) -> None:
@@ -84,9 +94,7 @@ class Engine:
         if (call := self._hosting.running_call()) is not None:
             command = {"Within": (call, command)}
         failure = self._core.command(self._pack(command))
-        if not self._is_turn_due:
-            self._is_turn_due = True
-            self.loop.call_soon(self._turn, context=self._context)
+        self.steps.ask_for_turn(_PATIENCE_SECONDS)
         if failure != _NIL:
             raise to_error(*msgpack.unpackb(failure))
 
@@ -105,26 +113,44 @@ class Engine:
         self._waits[wait] = done
         return wait
 
+    def _serve_if_due(self) -> None:
+        """Either thread may call it."""
+        if time.monotonic() - self._served_at < _SERVE_SECONDS or not self._driving.acquire(blocking=False):
+            return
+        try:
+            if (core := self._core) is not None:
+                self._udp.read_now(lambda *fields: core.command(msgpack.packb({"Receive": fields})))
+                for event in msgpack.unpackb(core.command(b"\xa5Serve")):
+                    self._handle(*event.popitem())
+            self._served_at = time.monotonic()
+        finally:
+            self._driving.release()
+
     def _turn(self) -> None:
         if self._core is None:
             return
-        self._is_turn_due = True
         while self.collected:
             self.order("Drop", self.collected.popleft())
-        events, after_ms = msgpack.unpackb(self._core.command(b"\xa4Turn"))
-        self._is_turn_due = False
+        with self._driving:
+            events, after_ms = msgpack.unpackb(self._core.command(b"\xa4Turn"))
+        if after_ms == 0:
+            self.steps.ask_for_turn(0)
+        else:
+            self._wake_after(after_ms)
+        for event in events:
+            self._handle(*event.popitem())
+
+    def _wake_after(self, after_ms: float) -> None:
         due = self.loop.time() + after_ms / 1e3
         if self._timer is None or due < self._timer_at - 1e-3:
             if self._timer is not None:
                 self._timer.cancel()
             self._timer_at = due
-            self._timer = self.loop.call_at(due, self._wake, context=self._context)
-        for event in events:
-            self._handle(*event.popitem())
+            self._timer = self.loop.call_at(due, self._wake)
 
     def _wake(self) -> None:
         self._timer = None
-        self._turn()
+        self.steps.ask_for_turn(0)
 
     def _handle(self, event: str, fields: list[Any]) -> None:
         if event == "Done":
@@ -138,7 +164,11 @@ class Engine:
         elif event == "CallerGone":
             self._hosting.caller_gone(fields[0], to_error(*fields[1]))
         elif event == "Resolve":
-            lookup = self.loop.create_task(self._resolve(*fields))
+            self.loop.call_soon_threadsafe(self._look_up, *fields)
+
+    def _look_up(self, hint: str) -> None:
+        if self._core is not None:
+            lookup = self.loop.create_task(self._resolve(hint))
             self._lookups.add(lookup)
             lookup.add_done_callback(self._lookups.remove)
 

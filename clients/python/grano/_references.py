@@ -118,13 +118,13 @@ class Pending(Ref, Reply[Any]):
         self._waiters: list[asyncio.Future[None]] | None = []
 
     def __await__(self) -> Generator[Any, None, Any]:
-        if self._waiters is not None:
+        # Another loop's code is about to hear that it cannot use this client.
+        if self._waiters is not None or asyncio.get_running_loop() is self._engine.loop:
             try:
                 yield from self._ended()
             except asyncio.CancelledError:
                 self._cancel()
                 raise
-        yield from self._engine.pace.__await__()
         if self._error is not None:
             raise self._new_error(self._error)
         return self._value
@@ -132,7 +132,7 @@ class Pending(Ref, Reply[Any]):
     def _ended(self) -> asyncio.Future[None]:
         waiter = self._engine.loop.create_future()
         if self._waiters is None:
-            waiter.set_result(None)
+            self._engine.steps.admit(waiter)
         else:
             self._waiters.append(waiter)
         return waiter
@@ -177,8 +177,7 @@ class Pending(Ref, Reply[Any]):
             self._release()
         waiters, self._waiters = self._waiters, None
         for waiter in waiters or ():
-            if not waiter.done():
-                waiter.set_result(None)
+            self._engine.steps.admit(waiter)
 
 
 def start_call(

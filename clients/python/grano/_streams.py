@@ -54,8 +54,10 @@ class _Items(AsyncGenerator[T, None]):
                             # A cancelled wait must not cancel the call that makes the stream.
                             await self._stream._ended()
                         self._source = await self._stream
-                    await self._source._engine.pace
                     if self._batch:
+                        engine = self._source._engine
+                        engine.steps.admit(woken := engine.loop.create_future())
+                        await woken
                         return self._batch.popleft()
                     await self._fill(self._source)
                 except Error as error:

@@ -50,6 +50,31 @@ async def replies_that_have_come_already(step: Step, _: grano.Client, desk: gran
         step()
 
 
+async def replies_as_they_complete(step: Step, me: grano.Client, _: grano.AnyRef) -> None:
+    class Worker:
+        def answer(self) -> None:
+            pass
+
+    own = me.host(Worker())
+    for reply in asyncio.as_completed([own.answer() for _number in range(STEPS)]):
+        await reply
+        step()
+
+
+async def items_that_go_through_a_queue(step: Step, _: grano.Client, desk: grano.AnyRef) -> None:
+    queue = asyncio.Queue[int]()
+
+    async def work() -> None:
+        for _number in range(STEPS):
+            await queue.get()
+            step()
+
+    worker = asyncio.create_task(work())
+    async for item in grano.items(desk.count(STEPS)):
+        queue.put_nowait(item)
+    await worker
+
+
 @pytest.mark.parametrize(
     "loop",
     [
@@ -57,6 +82,8 @@ async def replies_that_have_come_already(step: Step, _: grano.Client, desk: gran
         the_items_of_one_batch,
         waits_that_end_together,
         replies_that_have_come_already,
+        replies_as_they_complete,
+        items_that_go_through_a_queue,
     ],
 )
 async def test_the_socket_is_served_amid(
@@ -84,6 +111,20 @@ async def test_the_socket_is_served_amid(
     await loop(clock.step, me, desk)
     assert (clock.steps, await desk.echo(1)) == (STEPS, 1)
     assert clock.heard_at < STEPS / 3
+
+
+@pytest.mark.parametrize("kind", ["tasks", "callbacks"])
+async def test_short_steps_in_one_pass_may_outlast_a_lease(kind: str, me: grano.Client, site: Site) -> None:
+    async def work() -> None:
+        time.sleep(0.2)
+
+    desk = await me.open(site["carol"])
+    if kind == "tasks":
+        await asyncio.gather(*(work() for _ in range(60)))
+    else:
+        for _ in range(60):
+            asyncio.get_running_loop().call_soon(time.sleep, 0.2)
+    assert await desk.echo(1) == 1
 
 
 async def test_one_pass_of_the_loop_reads_all_that_has_come() -> None:

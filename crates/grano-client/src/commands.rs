@@ -26,7 +26,10 @@ impl Client {
         let name = |id, cap| tables.put(id, Row::Reference(cap));
         let typed = |id| tables.cap(id).map(Ref::<Any>::from_cap);
         let message = |method: String, arguments| tables.append(Payload::call(&method), arguments);
-        if !matches!(command, Command::Call { .. } | Command::Pipe { .. } | Command::Within { .. }) {
+        if !matches!(
+            command,
+            Command::Call { .. } | Command::Pipe { .. } | Command::Within { .. } | Command::Receive { .. }
+        ) {
             self.calls.send_all();
         }
         match command {
@@ -102,7 +105,8 @@ impl Client {
             Command::Host { new, name: type_name, methods } => {
                 let (host, tables, calls) = (self.host.clone(), tables.clone(), self.calls.clone());
                 let object = Arc::new(Alive { id: new, tables: tables.clone() });
-                let object = Foreign { host, tables, calls, object, type_name, methods };
+                let has_started = self.has_started.clone();
+                let object = Foreign { host, tables, calls, has_started, object, type_name, methods };
                 name(new, self.peer.raw().host(Box::new(object)));
             }
             Command::Answer { call, result } => self.answer(call, result)?,
@@ -132,7 +136,9 @@ impl Client {
             },
             Command::Resolved { hint, places } => self.network.lock().resolved(&hint, places),
             Command::Receive { from, mut datagram } => self.network.lock().receive(&from, &mut datagram),
-            Command::Turn => return Err(Error::new(ErrorKind::Invalid, "a turn is no part of a call")),
+            Command::Turn | Command::Serve => {
+                return Err(Error::new(ErrorKind::Invalid, "a turn is no part of a call"));
+            }
         }
         Ok(())
     }
