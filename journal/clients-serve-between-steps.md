@@ -12,7 +12,7 @@ That was patched twice, and a tester broke it three more ways (11.48 to 11.50). 
 |---|---|---|
 | Node | An `async_hooks` hook runs before every callback and every promise's continuation. | A worker thread holds the socket, and its port can be read at any time. |
 | Python | A thread looks four times a second whether the loop's task, or its next callback, has changed. | That thread reads it. |
-| A page | It cannot. The browser takes turns between its timers and its sockets. | After a slow pass, it waits up to 50 ms while datagrams come. |
+| A page | It cannot. | After a slow pass, it waits up to 50 ms while datagrams come. |
 
 Rule 1 alone fails when methods meet again at a timer: Node and asyncio run all that are due before they look at a socket.
 Rule 2 alone fails for `as_completed`, whose loop never yields while its queue has replies, and for every page.
@@ -26,6 +26,9 @@ Rule 2 alone fails for `as_completed`, whose loop never yields while its queue h
 **What no design can do.** A page runs none of grano's code, and hears from no socket or worker, until its microtasks have run out.
 So if 300 of its methods await one promise and then work, that cannot be told from one step of the same length, which must break. The same holds for a Python task that never yields.
 uvloop does not show its queue, so there a run of plain callbacks, with no task among them, is one step too.
+
+**What failed.** We guessed that Chromium takes turns between due timers and sockets. It does not: 60 methods that each slept for 50 ms and then worked for 200 ms broke a page's links.
+A task of a higher priority could run between those timers, but could not read a socket. So that needs the core in a worker, which such a task tells that the page is alive. It is not built, and stays open as the rest of 11.48.
 
 **Costs.** A pass of the event loop for each method, reply and item, which weighs most on streams of small items. A thread for each client in Node and Python.
 In Node each datagram crosses between threads, and every promise of the process is tracked while a client is open, as under `AsyncLocalStorage`.

@@ -9,4 +9,6 @@
 **Fix.** A turn starts one method, and each turn has its own pass of the event loop. That is not enough where the methods meet again, at timers that are due together or at one promise.
 So Node serves the links before any callback once they are due, and Python has a thread that does so whenever the loop has moved on. `../clients-serve-between-steps.md` has the design, its costs, and what a page cannot do.
 
-**Tests.** In `loops.ts`, for Node and Chromium, "a burst to a method that awaits first" and "timers that are due together". For Node, "methods that await one promise". For Python, `test_short_steps_in_one_pass_may_outlast_a_lease`.
+**Tests.** In `loops.ts`, for Node and Chromium, "a burst to a method that awaits first". For Node, "timers that are due together" and "methods that await one promise". For Python, `test_short_steps_in_one_pass_may_outlast_a_lease`.
+
+**The rest is open.** In a page, methods that meet again at timers or at one promise still run together.

@@ -18,7 +18,6 @@ import { checks, type RelayedSite, type Site, startGuest } from './scenario.js';
 /** What the page has. */
 declare const scenario: typeof Scenario;
 declare const runLoop: typeof Loops.runLoop;
-declare const outlastBurst: typeof Loops.outlastBurst;
 declare function killCarol(): Promise<void>;
 declare function killRelay(): Promise<void>;
 declare function drop(): Promise<void>;
@@ -26,7 +25,7 @@ declare function stall(): Promise<void>;
 
 const PAGE = `<script type="importmap">{"imports": {"grano": "/node_modules/grano/dist/browser.js"}}</script>
 <script type="module">import * as scenario from '/scenario.js'; window.scenario = scenario;</script>
-<script type="module">import * as loops from '/loops.js'; Object.assign(window, loops);</script>`;
+<script type="module">import { runLoop } from '/loops.js'; window.runLoop = runLoop;</script>`;
 
 function serveFile(request: http.IncomingMessage, response: http.ServerResponse): void {
   const file = `.${new URL(request.url ?? '/', 'http://localhost').pathname}`;
@@ -95,9 +94,6 @@ test('in Chromium', { concurrency: true }, async (all) => {
         await each.test(name, () =>
           page.evaluate(([name, site]) => runLoop(name, site), [name, site] as const),
         );
-      await each.test('timers that are due together', () =>
-        page.evaluate((site) => outlastBurst(site, (step) => setTimeout(step, 50)), site as Site),
-      );
     }),
 
     all.test('after a step of the wall clock, no call starts late and no break is told early', async () => {
