@@ -14,6 +14,8 @@ pub struct Asking {
     pub wish: Wish,
     /// The latest answer to that.
     pub unsent: Option<u32>,
+    /// Some of those wait at its facets, which can rightly take longer than a lease.
+    pub awaits_facets: bool,
     /// The sender has had more to send since it was asked.
     pub is_outdated: bool,
     /// It has yet to be told which of its references a cut has ended.
@@ -35,7 +37,7 @@ pub enum Wish {
 pub struct Shut {
     pub number: u64,
     /// What it has last answered.
-    pub said: Option<u32>,
+    pub said: Option<(u32, bool)>,
 }
 
 /// A facet's side of a lane that it has shut.

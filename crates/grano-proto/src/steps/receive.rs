@@ -379,7 +379,9 @@ impl<H: Host> Link<H> {
             Frame::Flush { session } => self.on_flush(parties(session)?),
             Frame::Flushed { session } => self.on_flushed(parties(session)?),
             Frame::Shut { session, number, is_shut } => self.on_shut(parties(session)?, number, is_shut),
-            Frame::Sent { session, number, unsent } => self.on_sent(parties(session)?, number, unsent),
+            Frame::Sent { session, number, unsent, awaits_facets } => {
+                self.on_sent(parties(session)?, number, unsent, awaits_facets)
+            }
             Frame::Lull { session } => self.on_lull(parties(session)?),
             Frame::ShutLane { session, object, number, is_shut } => {
                 self.on_shut_lane(parties(session)?, object, number, is_shut)

@@ -68,7 +68,15 @@ impl<H: Host> Link<H> {
         let (number, is_shut) = (self.take_number(), wish == Wish::Shut);
         let (waited, is_untold) =
             self.shutters.asking.get(&s).map(|it| (it.waited, it.is_untold)).unwrap_or_default();
-        let asking = Asking { number, wish, unsent: None, is_outdated: false, is_untold, waited };
+        let asking = Asking {
+            number,
+            wish,
+            unsent: None,
+            awaits_facets: false,
+            is_outdated: false,
+            is_untold,
+            waited,
+        };
         if self.shutters.asking.insert(s, asking).is_none() {
             self.sessions.hold(s);
         }
@@ -90,13 +98,19 @@ impl<H: Host> Link<H> {
         }
     }
 
-    pub(crate) fn on_sent(&mut self, parties: Parties, number: u64, unsent: Option<u32>) {
+    pub(crate) fn on_sent(
+        &mut self,
+        parties: Parties,
+        number: u64,
+        unsent: Option<u32>,
+        awaits_facets: bool,
+    ) {
         let Some(s) = self.named_session(parties) else { return };
         let Some(asking) = self.shutters.asking.get_mut(&s).filter(|it| it.number == number) else { return };
         match (asking.wish, unsent) {
             (Wish::Open, _) => self.stop_asking(s),
             (_, Some(unsent)) => {
-                asking.unsent = Some(unsent);
+                (asking.unsent, asking.awaits_facets) = (Some(unsent), awaits_facets);
                 if unsent == 0 {
                     asking.waited = Duration::ZERO;
                 }
@@ -187,8 +201,9 @@ impl<H: Host> Link<H> {
         }
         let mut overdue = Vec::new();
         for (&s, asking) in self.shutters.asking.iter_mut() {
-            // Its messages may be waiting for credit, or on an answer.
-            let is_kept_waiting = self.sessions[s].undelivered > 0 || self.sessions[s].answers > 0;
+            // Its messages may be waiting at a facet, for credit, or on an answer.
+            let is_kept_waiting =
+                asking.awaits_facets || self.sessions[s].undelivered > 0 || self.sessions[s].answers > 0;
             // A backlog that is on its way may take longer.
             if std::mem::take(&mut self.sessions[s].has_had_send) && asking.unsent.is_some() {
                 asking.waited = Duration::ZERO;
@@ -220,7 +235,7 @@ impl<H: Host> Link<H> {
             None if self.breaks.is_stale(parties) => {}
             session => {
                 session.into_iter().for_each(|s| self.end_shut(s));
-                let sent = |session| Frame::Sent { session, number, unsent: None };
+                let sent = |session| Frame::Sent { session, number, unsent: None, awaits_facets: false };
                 self.write_about(parties, Some(Urgency::Normal), sent);
             }
         }
@@ -247,13 +262,14 @@ impl<H: Host> Link<H> {
     pub(crate) fn say_unsent(&mut self, s: SessionSlot) {
         let session = &self.sessions[s];
         let Some(shut) = self.shutters.shut.get_mut(&s).filter(|_| session.is_live()) else { return };
-        let elsewhere = H::unsent(&session.shared) + u32::from(H::awaits_facets(&session.shared));
-        let (number, unsent) = (shut.number, Some(session.unwritten_sends + elsewhere));
-        if std::mem::replace(&mut shut.said, unsent) != unsent {
+        let (number, awaits_facets) = (shut.number, H::awaits_facets(&session.shared));
+        let unsent = session.unwritten_sends + H::unsent(&session.shared) + u32::from(awaits_facets);
+        if shut.said.replace((unsent, awaits_facets)) != Some((unsent, awaits_facets)) {
             self.write_about(session.parties, Some(Urgency::Normal), |session| Frame::Sent {
                 session,
                 number,
-                unsent,
+                unsent: Some(unsent),
+                awaits_facets,
             });
         }
     }

@@ -600,9 +600,12 @@ impl Play<'_> {
             Step::Shut(session, number, is_shut) => {
                 Frame::Shut { session: session.pair(), number: number.into(), is_shut }
             }
-            Step::Sent(session, number, unsent) => {
-                Frame::Sent { session: session.pair(), number: number.into(), unsent }
-            }
+            Step::Sent(session, number, unsent) => Frame::Sent {
+                session: session.pair(),
+                number: number.into(),
+                unsent,
+                awaits_facets: unsent == Some(1),
+            },
             Step::Lull(session) => Frame::Lull { session: session.pair() },
             Step::ShutLane(session, own, is_shut) => {
                 Frame::ShutLane { session: session.pair(), object: own.object(), number: 0, is_shut }

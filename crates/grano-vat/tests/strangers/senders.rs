@@ -21,8 +21,15 @@ fn a_sender_that_withholds_or_falsifies_its_count_has_its_session_broken_after_a
                 && let Some(unsent) = if is_shut { count } else { answers.then_some(None) }
             {
                 less += 1;
-                mallory
-                    .write(&Frame::Sent { session: FIRST, number, unsent: unsent.map(|it| it - less) }, true);
+                mallory.write(
+                    &Frame::Sent {
+                        session: FIRST,
+                        number,
+                        unsent: unsent.map(|it| it - less),
+                        awaits_facets: false,
+                    },
+                    true,
+                );
             }
             assert!(mallory.send(&node));
             node.wait(TICK);

@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use grano::testing::give;
 use grano::{Forward, Node, Ref, Result};
+use grano_vat::untyped::{AsCap, Raw};
+use grano_vat::{Gate, GateSpec, Tenure, Time};
 use parking_lot::Mutex;
 
 use crate::posts::Bureau;
+use crate::rehoming::Estate;
 use crate::sites::{Cluster, Site};
 
 /// Its target is replaced outside any `&mut self` method, as that of a `SavedRef` or of `keep_open` is.
@@ -78,4 +81,25 @@ async fn no_forward_by_a_keeper_passes_one_that_its_home_has_sent() -> Result<()
     new.await?;
     assert_eq!(target.notes().await?.last().unwrap(), "new");
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_the_forwards_that_are_held_after_a_takeover() -> Result<()> {
+    let estate = Estate::new(2).await?;
+    let (carol, alice) = (estate.network.peer().await, estate.network.peer().await);
+    let dave = estate.nodes[0].peer("dave").await?;
+    let target = give(&dave, &dave.create("bureau", Bureau::default()).await?, &carol).await?;
+    let tenure = Tenure::new();
+    tenure.extend(Time::NEVER);
+    tenure.allow_lending();
+    tenure.hold_forwards_until(carol.raw().vat().now() + Duration::from_millis(18_400));
+    let gate = Gate::new(GateSpec { tenure: Some(tenure.part(carol.raw())), tag: 1, ..GateSpec::default() });
+    let clerk = carol.host(Clerk(Arc::new(Mutex::new(target))));
+    let clerk = give(&carol, &Ref::<Clerk>::from_cap(clerk.as_cap().through(&gate)?), &alice).await?;
+
+    ["first", "second"].into_iter().try_for_each(|text| clerk.oneway().note(text))?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let dave = estate.send(&dave, 1).await?;
+    assert_eq!(dave.load::<Bureau>("bureau").await?.notes().await?, ["first", "second"]);
+    Ref::flush(&clerk).await
 }

@@ -17,7 +17,7 @@ use crate::tickets::assert_refused;
 
 /// Nodes with no keepers, of which only the first is a seed.
 pub struct Estate {
-    network: Network,
+    pub network: Network,
     sites: Vec<Site>,
     pub nodes: Vec<Node>,
     pub alice: Peer,
