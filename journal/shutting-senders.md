@@ -23,6 +23,23 @@ A host cuts only when each sender has said that it accepts no more and has sent 
 | Open the others while one is silent | With holders that keep dying, no try would hear from all. |
 | Open the senders as soon as a move is over | A drained home keeps its tenants and their sessions. Each sender would accept one more message for a dead reference, so it is first told of each. |
 
+## Who must answer
+
+The first form asked whoever held something, and cut at an instant when nobody was awaited. That missed a recipient on his way ([4.68](bugs/4.68-recipient-loses-sends.md)), and a stream of newcomers left no such instant ([4.69](bugs/4.69-dying-holders.md), [4.70](bugs/4.70-new-holders.md)).
+
+Now an open reference can come only from an open one. Those that exist when the shutting begins are the holders', and the certificates that the holders count. All others are born shut. So the set is closed, and each member answers or is given up after a lease.
+
+| Option | Outcome, by reasoning |
+|---|---|
+| Park redemptions in the hold | The recipient accepts messages while he waits, and the cut loses them. |
+| **A shut giver marks her certificates** | Chosen. Only that promise is shut, or a giver could have a third party's other references refused. |
+| Answer an open with a shut export | The opener accepts messages on its promise for a round trip more. |
+| **Shut the opener first** | Chosen. If the cut comes sooner, she has her messages back, and looks for the new home. |
+| A Shut frame ahead of a new export | Its receiver would have to keep a session for a stranger. Behind the export, it may fall into the next batch. So it is a kind of descriptor. |
+| The giver lists her certificates | A busy one has a million. |
+| One running total of them | One that is never redeemed would delay every later move. |
+| **A count for each second of expiry** | Chosen. Both sides put a certificate in the same second, and old ones drop out. |
+
 ## What failed
 
 - The first rule against a liar let its time begin again whenever its count fell. A count of four billion would have lasted for ever, so only a message that arrives does that.
@@ -39,4 +56,5 @@ A host cuts only when each sender has said that it accepts no more and has sent 
 ## What remains
 
 A message that waits at its sender on a third node's promise has no host yet. If the sender counted all of those, one promise that never settles would get an honest session broken.
-So if such a promise settles after the cut, its reference breaks and its `flush` fails. The same goes for a saved method's call that is made after the Shut and whose reply is dropped, since nobody could hear a refusal.
+So if such a promise settles after the cut, its reference breaks and its `flush` fails.
+The same goes for a neighbour's promise whose answer is on its way at the cut. The host cannot wait for an instant with none, so it gives a newcomer 1 s.

@@ -17,9 +17,10 @@ When it is [shut](../shutting-senders.md), it shuts those senders' lanes to thos
 
 **Costs.** A one-way message at a facet takes three more locks and an allocation. A move takes a round trip to the first senders as well.
 
-**What remains.** The Shut goes back one node, so a chain of facets on two other nodes still loses what passes after the cut. So does a sender's first message through a facet, if it meets the cut.
-And a facet that holds a plain reference accepts messages after its target has gone. In each case the sender's reference breaks, and her `flush` fails.
+**Chains.** At first the Shut went back one node, and a model that reran the case through two facets still lost three or four messages in each move. Now a shut lane shuts its own feeds, and a tenant that moves shuts those of its neighbours' facets.
+In a ring of facets each lane would wait for the next, and keep it shut for ever. So a lane is shut apart for each count of hops that are left, and depends only on those with fewer. That ends after 16 nodes.
 
-**Tests.** In `durable/senders.rs`, `a_hold_runs_the_sends_that_a_facet_on_another_node_forwards` and `a_stop_has_the_senders_refused_whose_messages_a_facet_forwards_to_it`.
+**What no fix can do.** Only a facet's method knows where a message goes. So a facet with a plain reference accepts one after its target has gone, and a sender's first one may meet the cut. Her reference then breaks, and her `flush` fails.
+To break it as soon as the target goes would end a folder for one document's move, and to keep it shut would refuse her for ever. Through a saved reference, both messages [follow the move](4.67-dropped-reply-after-shut.md).
 
-**A part is open.** Through two facets on other nodes, a model that reran the case still lost three or four messages in each move. Its expected failure is `grano-known-issues/examples/case/cases/move_loses_chained_forward.rs`.
+**Tests.** In `durable/senders.rs`, `a_hold_runs_the_sends_that_a_facet_on_another_node_forwards`, `a_stop_has_the_senders_refused_whose_messages_a_facet_forwards_to_it` and `a_move_waits_for_a_send_on_its_way_through_any_chain_of_facets`.

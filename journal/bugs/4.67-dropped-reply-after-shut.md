@@ -4,6 +4,20 @@
 
 **How it showed.** A saved method on another node called a journal in a loop, and dropped the replies. Each move or drain lost one to three, and succeeded.
 
-**Cause.** By reading, a shut session neither refuses nor counts a held call. That becomes a one-way message only when it is released, after its sender has given its total.
+**Cause.** A shut session neither refuses nor counts a held call. That becomes a one-way message only when it is released, after its sender has given its total.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/move_loses_dropped_reply.rs`.
+**Fix.** Once its host is leaving, a saved reference gives a promise. That settles on the old reference if the host stays, and on a new one if it goes. Calls and forwards wait on it, and plain one-way messages are refused as before.
+A method that got the reference just before is counted from that moment, so no message falls between the two.
+
+| Option | Why not |
+|---|---|
+| Refuse the call | Its reply is dropped, so nobody hears. |
+| Count it | Its sender may have said 0 already, and a stream of them never ends. |
+| Fail the method, and undo it | If that is a one-way message or an alarm, it is lost instead. |
+| Send the message again after the break | If the host had crashed, it would pass a lost one on the same reference. |
+
+**Costs.** Calls through a saved reference pause from the shutting on, which is a round trip before the hold. Each `get` counts once more.
+
+**What no fix can do.** On a plain reference the message has nowhere to go once its object has gone. That reference breaks, and its `flush` fails.
+
+**Test.** `a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_reference` in `durable/senders.rs`.

@@ -4,6 +4,10 @@
 
 **How it showed.** Bob, 300 ms from Carol, was handed her document and sent 20 lines. She then moved. None started, and nobody counted them.
 
-**Cause.** By reading, a host asks only the sessions that hold its objects. The giver says nothing of the certificates that she has issued.
+**Cause.** A host asks only the sessions that hold its objects. The giver says nothing of the certificates that she has issued.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/move_loses_recipients_send.rs`.
+**Fix.** She now [counts them for the host](../shutting-senders.md#who-must-answer), also when she leaves, and the host waits for each recipient. Those that she makes once she is shut take no one-way messages.
+
+**Costs.** A certificate is a byte longer, and is counted at both ends. One that is never redeemed, as when its message is refused, delays a move until it is a lease old.
+
+**Tests.** In `durable/newcomers.rs`, `a_stop_waits_for_a_recipient_who_has_yet_to_reach_it` and `a_reference_that_is_given_during_a_hold_takes_no_one_way_message`.

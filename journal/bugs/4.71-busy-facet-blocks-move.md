@@ -6,4 +6,13 @@
 
 **Cause.** The fix of 4.56 brought it. `Drain::is_lull` wants no message waiting to be forwarded at any staying tenant, and a forced lull refuses none of those.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/busy_facet_blocks_move.rs`.
+**Fix.** After 3 s, and once nothing else is in its way, the move shuts out the senders who keep messages waiting at a facet. Their other references, and that facet's other senders, go on. See `drain/busy_facets.rs`.
+
+| Option | Why not |
+|---|---|
+| Wait only for messages that came before the move | It refuses nobody, but a later one may be for the tenant that moves, which is 4.56 again. |
+| Force the lull on promises too | That refuses the whole node's, for one sender's backlog. |
+
+**Cost.** That sender's `ready` waits, and her one-way messages are refused, until her backlog has gone and the move has cut.
+
+**Test.** `a_move_ends_beside_a_facet_that_is_kept_busy_and_refuses_only_its_sender` in `durable/senders.rs`.

@@ -1,5 +1,8 @@
 //! What an endpoint needs from whatever owns it: objects, promises, a clock and keys.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -151,8 +154,9 @@ pub trait Host: Gatekeeper + Sized {
     fn set_shut(&mut self, session: &Self::Session, is_shut: bool);
     /// How many the host has accepted for the session, and has yet to give to the endpoint.
     fn unsent(session: &Self::Session) -> u32;
-    /// Whether facets may have more to forward in a session that is shut.
-    fn awaits_facets(session: &Self::Session) -> bool;
+    /// Shuts those whose messages facets forward in the session, to one object or to any. That goes back through
+    /// `hops` further facets.
+    fn shut_feeds(session: &Self::Session, object: Option<ObjectId>, hops: u8) -> ShutFeeds;
     /// Counts a one-way message that is parked here. With no `target` it is on an answer, and may be for anybody.
     fn owe(session: &Self::Session, target: Option<&Self::Cap>) -> Self::Owed;
     /// Why a local object's gates let nothing through, if so. It is pending while a turn may yet begin through them.
@@ -199,14 +203,27 @@ pub enum Hand {
     Argument,
 }
 
+/// Those who send to some objects through this node's facets stay shut for as long as this is kept.
+#[derive(Clone, Default)]
+pub struct ShutFeeds {
+    /// Whether they may have more. Absent if there are none.
+    pub are_awaited: Option<Arc<AtomicBool>>,
+}
+
+impl ShutFeeds {
+    pub fn are_awaited(&self) -> bool {
+        self.are_awaited.as_ref().is_some_and(|it| it.load(SeqCst))
+    }
+}
+
 /// What a promise that the endpoint makes is waiting for.
 pub enum Promised {
     /// The giver's earlier messages to an object of this node.
     Barrier,
     /// A promise of another node's.
     Import,
-    /// A redemption, with the note that the giver says it will bring.
-    Gift(Option<(Identity, Note)>),
+    /// A redemption, with the note that the giver says it will bring. If it `is_shut`, it takes no new one-way message.
+    Gift { note: Option<(Identity, Note)>, is_shut: bool },
 }
 
 /// See [`Host::describe`].

@@ -57,6 +57,7 @@ fn the_examples_are_what_a_node_writes() {
         recipient: key(0x22),
         gift: u64::from_le_bytes([0xee; 8]),
         expiry: Time(3000),
+        is_shut: false,
         crossing: Crossing::Out { gates: gates[..].into(), note: None, is_echo: false },
     });
     let gift = encode(&Descriptor::ThirdPartyHosted {

@@ -218,6 +218,7 @@ impl Mallory {
             recipient: key(POSITION, Some(0)).public(),
             gift: rng.u64(..4),
             expiry: Time(self.echo.0 + rng.u64(..1 << 32)),
+            is_shut: false,
             crossing: self.crossing(&mut Vec::new(), rng),
         })
     }

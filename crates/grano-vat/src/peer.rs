@@ -13,6 +13,7 @@ use grano_wire::{Contact, Error, ObjectId, PublicKey, Result, SecretKey, Signatu
 use parking_lot::Mutex;
 
 use crate::cap::{Cap, Kind, Object, Servant};
+use crate::drain::Feeds;
 use crate::forward::{Gaps, GatedImport, Stuck, StuckKey, Window};
 use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, Gates};
@@ -41,6 +42,7 @@ pub struct Peer {
     /// See [`Peer::keep_for`].
     pub(crate) kept_for: OnceLock<Arc<Tenure>>,
     pub(crate) owed: Arc<Account>,
+    pub(crate) feeds: Feeds,
     pub(crate) room: Event,
     pub(crate) root: Mutex<Option<Cap>>,
     pub(crate) extension: OnceLock<Box<dyn Any + Send + Sync>>,

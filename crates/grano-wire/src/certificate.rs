@@ -24,6 +24,8 @@ pub struct Certificate<'a> {
     pub gift: u64,
     /// On the host's clock.
     pub expiry: Time,
+    /// Its giver has been shut, so its recipient accepts no one-way message on it.
+    pub is_shut: bool,
     #[serde(borrow)]
     pub crossing: Crossing<'a>,
 }

@@ -220,7 +220,7 @@ structs! {
     CallOptions { deadline, trace, is_for_share, behalf }
     Content<'a> { references, body }
     Barrier { after, number }
-    Certificate<'a> { link as u128, export, object, barrier, recipient, gift as u64, expiry, crossing }
+    Certificate<'a> { link as u128, export, object, barrier, recipient, gift as u64, expiry, is_shut, crossing }
     Redemption<'a> { certificate, signature, path }
     Acknowledgement<'a> { through, beyond, digest as u64 }
     Batch<'a> {
@@ -310,7 +310,7 @@ mod tests {
         for (note, crossing) in [(None, Crossing::None), (NOTE, Crossing::Back)] {
             assert_same!(Descriptor: Descriptor::SenderHosted { session: SESSION, export, object, note: note.clone() });
             assert_same!(Descriptor: Descriptor::ThirdPartyHosted { certificate: 1, node: KEY, hints: "a:1", host: PublicKey([8; 32]), marks: Marks::new(note.clone(), &[]), beacon: note.as_ref().map(|_| Beacon([2; 32])) });
-            assert_same!(Certificate: Certificate { link: 1, export, object, barrier, recipient: KEY, gift: 6, expiry: Time(7), crossing: crossing.clone() });
+            assert_same!(Certificate: Certificate { link: 1, export, object, barrier, recipient: KEY, gift: 6, expiry: Time(7), is_shut: true, crossing: crossing.clone() });
         }
         assert_same!(Redemption: Redemption { certificate: some, signature, path: b"p"[..].into() });
         assert_same!(Packet: Packet::Batch(Batch {

@@ -1,21 +1,26 @@
 //! The sessions of a link that a stop or a move is asking after, at either end.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use grano_wire::ObjectId;
 
 use crate::effort::Sorted;
+use crate::host::ShutFeeds;
 use crate::ids::{SessionId, SessionSlot};
 
 /// The host's side of one.
 pub struct Asking {
-    /// That of its last Shut.
-    pub number: u64,
+    /// That of its last Shut. Absent while the next has yet to be written.
+    pub number: Option<u64>,
     pub wish: Wish,
+    pub standing: Standing,
     /// The latest answer to that.
     pub unsent: Option<u32>,
     /// Some of those wait at its facets, which can rightly take longer than a lease.
     pub awaits_facets: bool,
+    /// An answer has said that nothing is left, so the sender has told of all its open certificates.
+    pub has_told: bool,
     /// The sender has had more to send since it was asked.
     pub is_outdated: bool,
     /// It has yet to be told which of its references a cut has ended.
@@ -33,11 +38,40 @@ pub enum Wish {
     OpenOnceTold,
 }
 
+/// Why a sender is awaited.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// Its references were born shut. So it can have accepted a message only on a promise that might have led anywhere.
+    /// There may be no end to these.
+    Newcomer,
+    /// It turned out to have such messages.
+    Promised,
+    /// It has had a reference or a certificate that was open. These are a closed set.
+    Holder,
+}
+
 /// The sender's side of one that is shut.
 pub struct Shut {
-    pub number: u64,
+    /// Absent until a Shut has followed the reference that shut it.
+    pub number: Option<u64>,
     /// What it has last answered.
     pub said: Option<(u32, bool)>,
+    /// It has said that nothing is left, so it makes no more open certificates.
+    pub has_told: bool,
+    /// What is left of the hand-offs that were [waiting](crate::session::gifts::Gifts::waiting) when it was shut.
+    pub waiting: BTreeMap<ObjectId, u32>,
+    pub feeds: ShutFeeds,
+}
+
+/// One shutting of one sender's messages to a facet.
+///
+/// It waits only for those with fewer hops, and keeps only those shut. So a ring of facets waits for nothing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FacetLane {
+    pub session: SessionId,
+    pub object: ObjectId,
+    /// How many further facets it goes back through.
+    pub hops: u8,
 }
 
 /// A facet's side of a lane that it has shut.
@@ -46,6 +80,15 @@ pub struct AskingLane {
     /// How many of the facet's targets want that.
     pub askers: u32,
     pub is_answered: bool,
+    /// See [`Asking::waited`].
+    pub waited: Duration,
+}
+
+/// The sender's side of one.
+pub struct ShutLane {
+    /// Present until it has been answered.
+    pub number: Option<u64>,
+    pub feeds: ShutFeeds,
 }
 
 #[derive(Default)]
@@ -53,9 +96,8 @@ pub struct Shutters {
     /// Each entry of these two is a row of its session.
     pub asking: Sorted<SessionSlot, Asking>,
     pub shut: Sorted<SessionSlot, Shut>,
-    pub asking_lanes: Sorted<(SessionId, ObjectId), AskingLane>,
-    /// Each with the number that has yet to be answered.
-    pub shut_lanes: Sorted<(SessionId, ObjectId), Option<u64>>,
+    pub asking_lanes: Sorted<FacetLane, AskingLane>,
+    pub shut_lanes: Sorted<FacetLane, ShutLane>,
     /// The slot from which exports have yet to be looked at for the untold, and whether a chore is at it.
     pub untold_from: Option<u32>,
     pub is_telling: bool,

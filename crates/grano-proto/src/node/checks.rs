@@ -101,6 +101,9 @@ impl<H: Host> Endpoint<H> {
         let (link, question, body) = self.agenda.redemptions.pop_front()?;
         let claim = self.on(link, |link| {
             link.accounts.sub(link.charges.account(), Resource::LinkBytes, body.len());
+            if read_redemption(&body).is_ok_and(|(_, certificate)| !certificate.is_shut) {
+                link.begin_open_redemption(question);
+            }
             link.claim(question)
         })?;
         let check = claim.and_then(|claim| self.examine(claim, body));

@@ -140,7 +140,8 @@ impl<H: Host> Endpoint<H> {
             // No refusal, since nobody has judged it. A real hand-off to the host's node needs no certificate.
             return Err(Error::failed("the certificate's host is on this node"));
         }
-        let ((cap, resolver), hints) = (self.host.promise(Promised::Gift(None)), hints.to_owned());
+        let ((cap, resolver), hints) =
+            (self.host.promise(Promised::Gift { note: None, is_shut: false }), hints.to_owned());
         let gift = Redeem {
             node,
             hints,

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use grano_wire::{ObjectId, PublicKey};
+use grano_wire::PublicKey;
 
 use crate::host::Host;
 use crate::ids::{LinkId, PeerId, SessionId};
-use crate::link::shutters::Wish;
+use crate::link::shutters::{FacetLane, Standing, Wish};
 use crate::link::state::Link;
 use crate::node::endpoint::Endpoint;
 use crate::receipt::Receipt;
@@ -96,11 +96,16 @@ impl<H: Host> Endpoint<H> {
     pub fn ask_senders(&mut self, peer: PeerId, shut: bool) -> Vec<AwaitedSender> {
         let (links, wish) =
             (self.node.peers.links(peer, usize::MAX), if shut { Wish::Shut } else { Wish::Open });
-        links
-            .into_iter()
-            .filter_map(|link| self.on(link, |link| link.ask_senders(peer, wish)))
-            .flatten()
-            .collect()
+        let is_again = shut && !self.node.peers.set_shutting(peer, true);
+        let (standing, mut senders) =
+            (if is_again { Standing::Newcomer } else { Standing::Holder }, Vec::new());
+        for link in links {
+            senders.extend(self.on(link, |link| link.ask_senders(peer, wish, standing)).unwrap_or_default());
+        }
+        for giver in self.node.peers.ended_givers(peer) {
+            senders.extend(self.on(giver.link, |link| link.awaited_sender(giver)).flatten());
+        }
+        senders
     }
 
     /// Keeps those that are still awaited, with what they have said.
@@ -112,6 +117,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub fn open_senders(&mut self, peer: PeerId, opening: Opening) {
+        self.node.peers.set_shutting(peer, false);
         for link in self.node.peers.links(peer, usize::MAX) {
             self.on(link, |link| link.open_senders(peer, opening));
         }
@@ -127,22 +133,33 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Has one sender accept no more for one object, until [`Self::open_lane`] has been called as often.
-    pub fn shut_lane(&mut self, lane: (SessionId, ObjectId)) {
-        self.on(lane.0.link, |link| link.shut_lane(lane));
+    pub fn shut_lane(&mut self, lane: FacetLane) {
+        self.on(lane.session.link, |link| link.shut_lane(lane));
     }
 
-    pub fn open_lane(&mut self, lane: (SessionId, ObjectId)) {
-        self.on(lane.0.link, |link| link.open_lane(lane));
+    pub fn open_lane(&mut self, lane: FacetLane) {
+        self.on(lane.session.link, |link| link.open_lane(lane));
     }
 
     /// Whether it may have accepted messages that have yet to be queued here.
-    pub fn awaits_lane(&mut self, lane: (SessionId, ObjectId)) -> bool {
-        self.on(lane.0.link, |link| link.awaits_lane(lane)).unwrap_or_default()
+    pub fn awaits_lane(&mut self, lane: FacetLane) -> bool {
+        self.on(lane.session.link, |link| link.awaits_lane(lane)).unwrap_or_default()
     }
 
-    /// [`Host::unsent`] has changed for a session that is shut.
+    /// Whether a session that is shut has yet to tell its host that its facets are done.
+    pub fn awaits_facets(&mut self, session: SessionId) -> bool {
+        let awaits = |link: &mut Link<H>| {
+            Some(link.shutters.shut.get(&link.sessions.live(session)?)?.feeds.are_awaited())
+        };
+        self.on(session.link, awaits).flatten().unwrap_or_default()
+    }
+
+    /// [`Host::unsent`] has changed for a session that is shut, or some of its feeds are done.
     pub fn say_unsent(&mut self, session: SessionId) {
-        self.on(session.link, |link| link.sessions.find(session).map(|s| link.say_unsent(s)));
+        self.on(session.link, |link| {
+            link.sessions.find(session).into_iter().for_each(|s| link.say_unsent(s));
+            link.review_shut_lanes();
+        });
     }
 
     /// Whether a one-way message may be waiting for this call's answer, or for one behind it.

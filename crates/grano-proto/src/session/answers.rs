@@ -18,6 +18,10 @@ pub struct Answer<H: Host> {
     pub declines: bool,
     /// Whoever it was made for has been cut off.
     pub is_orphan: bool,
+    /// It redeems an open certificate, on which one-way messages may have been accepted.
+    pub is_open_redemption: bool,
+    /// A one-way message is piped on it, which no stop or move has counted.
+    pub has_uncounted: bool,
 }
 
 /// A call that has no row is over, and whatever is piped on it is declined.

@@ -2,6 +2,7 @@
 
 pub mod answers;
 pub mod exports;
+pub mod gifts;
 pub mod imports;
 mod next_turns;
 pub mod questions;
@@ -13,6 +14,7 @@ use grano_wire::{Error, Pair, Time};
 use crate::accounts::Resource;
 use crate::ids::PeerId;
 use crate::list::List;
+use crate::session::gifts::Gifts;
 use crate::session::next_turns::NextTurns;
 use crate::session::running::Running;
 
@@ -115,6 +117,9 @@ pub struct Session<S> {
     pub piped_sends: u32,
     /// One has come since a stop or a move last looked.
     pub has_had_send: bool,
+    pub gifts: Option<Box<Gifts>>,
+    /// Their redemptions of open certificates that have yet to be answered.
+    pub open_redemptions: u32,
     /// Its peer has moved away, and it is in no peer's list.
     pub is_flushing: bool,
     pub earlier: Option<Box<Earlier<S>>>,
@@ -164,6 +169,8 @@ impl<S> Session<S> {
             unwritten_sends: 0,
             piped_sends: 0,
             has_had_send: false,
+            gifts: None,
+            open_redemptions: 0,
             is_flushing: false,
             earlier: None,
             unstarted: 0,

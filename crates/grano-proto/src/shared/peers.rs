@@ -24,6 +24,8 @@ pub struct Peers {
     tables: CachePadded<Mutex<Tables>>,
     /// Whether any peer is being removed, which every send asks.
     has_removals: AtomicBool,
+    /// Whether any is shutting its senders, which every export asks.
+    has_shutting: AtomicBool,
 }
 
 struct Tables {
@@ -35,10 +37,14 @@ struct Tables {
     removing: Vec<PeerId>,
     moved: BTreeSet<PeerId>,
     flushes: VecDeque<Flush>,
+    shutting: BTreeSet<PeerId>,
+    /// Ended sessions whose certificates have yet to be redeemed, and until when those are awaited.
+    ended_givers: VecDeque<(PeerId, SessionId, Time)>,
 }
 
 impl Tables {
     fn unlist(&mut self, peer: PeerId) {
+        self.shutting.remove(&peer);
         if let Some(key) = self.keys.remove(&peer).filter(|key| self.ids.get(key) == Some(&peer)) {
             self.ids.remove(&key);
         }
@@ -47,10 +53,18 @@ impl Tables {
 
 impl Peers {
     pub fn new(hasher: &Hasher) -> Peers {
-        let (links, removing, moved, flushes) = Default::default();
-        let tables =
-            Tables { ids: Table::new(hasher), keys: Table::new(hasher), links, removing, moved, flushes };
-        Peers { tables: Mutex::new(tables).into(), has_removals: false.into() }
+        let (links, removing, moved, flushes, shutting, ended_givers) = Default::default();
+        let tables = Tables {
+            ids: Table::new(hasher),
+            keys: Table::new(hasher),
+            links,
+            removing,
+            moved,
+            flushes,
+            shutting,
+            ended_givers,
+        };
+        Peers { tables: Mutex::new(tables).into(), has_removals: false.into(), has_shutting: false.into() }
     }
 
     pub fn len(&self) -> usize {
@@ -126,6 +140,38 @@ impl Peers {
         let tables = self.tables.lock();
         // Its number may have gone to a new peer, once its last session had.
         tables.removing.contains(&peer) && !tables.keys.contains_key(&peer)
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_shutting(&self, peer: PeerId, is_shutting: bool) -> bool {
+        let mut tables = self.tables.lock();
+        if !is_shutting || !tables.keys.contains_key(&peer) {
+            return tables.shutting.remove(&peer);
+        }
+        self.has_shutting.store(true, SeqCst);
+        tables.shutting.insert(peer)
+    }
+
+    #[inline(always)]
+    pub fn is_shutting(&self, peer: PeerId) -> bool {
+        self.has_shutting.load(SeqCst) && self.is_among_shutting(peer)
+    }
+
+    #[cold]
+    fn is_among_shutting(&self, peer: PeerId) -> bool {
+        let tables = self.tables.lock();
+        self.has_shutting.store(!tables.shutting.is_empty(), SeqCst);
+        tables.shutting.contains(&peer)
+    }
+
+    pub fn add_ended_giver(&self, peer: PeerId, session: SessionId, until: Time, now: Time) {
+        let givers = &mut self.tables.lock().ended_givers;
+        while givers.pop_front_if(|it| now >= it.2).is_some() {}
+        givers.push_back((peer, session, until));
+    }
+
+    pub fn ended_givers(&self, peer: PeerId) -> Vec<SessionId> {
+        self.tables.lock().ended_givers.iter().filter(|it| it.0 == peer).map(|it| it.1).collect()
     }
 
     pub fn set_moved(&self, peer: PeerId, has_moved: bool) {

@@ -195,6 +195,7 @@ impl<H: Host> Link<H> {
 
     /// Puts a reference that is being passed on behind the messages that wait in its lane.
     pub(crate) fn pass_in_turn(&mut self, lane: Lane, pass: Waiter<H>) {
+        self.count_waiting_gift(lane);
         let number = self.take_number();
         self.lanes.push(lane, number, pass, || self.sessions.hold(lane.session));
     }
@@ -303,8 +304,14 @@ impl<H: Host> Link<H> {
                 let references = self.describe(lane.session, &message.payload.caps);
                 self.start_message(lane, message, &target, references, None);
             }
-            Waiter::Pass { link, promise } => self.end_pass(link, promise),
-            Waiter::HandOver(hand_over) => _ = self.finish_hand_over(*hand_over),
+            Waiter::Pass { link, promise } => {
+                self.end_waiting_gift(lane);
+                self.end_pass(link, promise);
+            }
+            Waiter::HandOver(hand_over) => {
+                self.end_waiting_gift(lane);
+                self.finish_hand_over(*hand_over, true);
+            }
             Waiter::Withdrawn => unreachable!("it is never first"),
         }
     }

@@ -55,7 +55,7 @@ impl<H: Host> Link<H> {
         let (mut gates, note) = (Vec::new(), self.note_after(import, change.as_ref()));
         let crossing = self.write_crossing(lane.session, change.as_ref(), &mut gates);
         *reference = Reference::Certified(Certified {
-            certificate: self.certify(import, recipient, crossing)?.encode(),
+            certificate: self.certify(import, recipient, crossing, has_waited)?.encode(),
             node: self.remote,
             hints: self.hints.clone(),
             host: *self.names.key(self.sessions[lane.session].parties.remote),
@@ -72,6 +72,7 @@ impl<H: Host> Link<H> {
         import: Import,
         recipient: PublicKey,
         crossing: Crossing<'a>,
+        has_waited: bool,
     ) -> Result<Certificate<'a>> {
         let lane = self.lane_of(import)?;
         let (now, barrier) = (self.host.now(), self.barrier(lane));
@@ -99,6 +100,7 @@ impl<H: Host> Link<H> {
             recipient,
             gift: self.host.random(),
             expiry,
+            is_shut: self.count_certificate(lane.session, expiry, has_waited, now),
             crossing,
         })
     }
@@ -137,19 +139,20 @@ impl<H: Host> Link<H> {
         };
         let note = self.note_after(import, change.as_ref()).map(|note| (identity, note));
         let may_pipe = guards.is_empty();
-        let (promise, resolver) = self.promise_gift(s, Promised::Gift(note), guards);
+        let (promise, resolver) =
+            self.promise_gift(s, Promised::Gift { note, is_shut: self.is_shut(lane.session) }, guards);
         self.sessions.hold(s);
         let hand_over = HandOver { import, _target: cap.clone(), change, to: self.sessions.id(s), resolver };
         if self.must_pass_in_turn(lane, u64::MAX) {
             self.pass_in_turn(lane, Waiter::HandOver(Box::new(hand_over)));
-        } else if let Some(question) = self.finish_hand_over(hand_over).filter(|_| may_pipe) {
+        } else if let Some(question) = self.finish_hand_over(hand_over, false).filter(|_| may_pipe) {
             self.host.route(&promise, &self.sessions[s].shared, question);
         }
         Ok(promise)
     }
 
     /// Returns the redemption's question.
-    pub(crate) fn finish_hand_over(&mut self, hand_over: HandOver<H>) -> Option<u64> {
+    pub(crate) fn finish_hand_over(&mut self, hand_over: HandOver<H>, has_waited: bool) -> Option<u64> {
         let HandOver { import, change, to, resolver, .. } = hand_over;
         let s = self.sessions.find(to).expect("a hand-over holds its session");
         self.sessions.let_go(s);
@@ -157,7 +160,7 @@ impl<H: Host> Link<H> {
         let failure = session.failure().cloned();
         let recipient = *self.names.key(session.parties.local);
         let crossing = self.write_crossing(s, change.as_ref(), &mut gates);
-        match failure.map_or_else(|| self.certify(import, recipient, crossing), Err) {
+        match failure.map_or_else(|| self.certify(import, recipient, crossing, has_waited), Err) {
             Err(error) => {
                 self.host.complete(resolver, Err(error), None);
                 None
@@ -175,7 +178,7 @@ impl<H: Host> Link<H> {
         if self.lanes.get(self.lane_of(import)?).is_some_and(|queue| queue.has_before(u64::MAX)) {
             return Err(Error::overloaded("a barrier cannot cover messages that are still waiting"));
         }
-        let certificate = encode(&self.certify(import, recipient, Crossing::None)?);
+        let certificate = encode(&self.certify(import, recipient, Crossing::None, false)?);
         let run = encode(&grano_wire::Bytes::from(&certificate[..]));
         let tree = Tree::new(&run)?;
         let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, &root).into());

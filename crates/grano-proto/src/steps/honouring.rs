@@ -130,12 +130,15 @@ impl<H: Host> Link<H> {
         certificate: &Certificate<'_>,
         request: GiftRequest,
     ) -> Result<()> {
-        let Certificate { export, barrier, gift, expiry, ref crossing, .. } = *certificate;
+        let Certificate { export, barrier, gift, expiry, is_shut, ref crossing, .. } = *certificate;
         self.accounts.admit(self.charges.account(), Resource::LinkRows, 0)?;
         let now = if Rule::ExpiryAtSpending.holds() { self.host.now() } else { self.last_tick };
         request.redeem(now, || self.spent.spend(gift, expiry)).map_err(keep_back)?;
         self.totals.certificates_redeemed += 1;
         let (lane, cap) = self.exported_object(export).expect("just found");
+        if !is_shut {
+            self.sessions[lane.session].gifts.get_or_insert_default().redeemed.count(expiry, now);
+        }
         let arrival = self.read_crossing(lane.session, crossing.clone(), false)?;
         let recipient = Recipient::Redemption { session: claim.session, question: claim.question };
         if self.pass_barrier(lane, barrier, recipient.hand())? {

@@ -10,7 +10,8 @@
 //! | Flow control | `credit`, `rations`, `choking`, `stuck` |
 //! | Batches | `writing` and `transmit` out; `receive`, `look_ahead` and `arrears` in; `pulse` |
 //! | Beginnings | `handshake`, `first_flight`, `rows` |
-//! | Endings | `severance`, `parting`, `leave`, `flush`, `rejoin`, `gated_sends`, `shutting`, `shutting_lanes` |
+//! | Endings | `severance`, `parting`, `leave`, `flush`, `rejoin`, `gated_sends` |
+//! | Stopping senders | `shutting` at the host and `shut` at the sender; `shutting_gifts`, `shutting_lanes` |
 //! | Time | `upkeep`, `chores` |
 
 mod arrears;
@@ -47,8 +48,10 @@ mod rows;
 mod send;
 mod serve;
 pub mod severance;
+mod shut;
 pub mod shutting;
-mod shutting_lanes;
+mod shutting_gifts;
+pub mod shutting_lanes;
 mod stuck;
 pub mod transmit;
 mod upkeep;

@@ -383,11 +383,14 @@ impl<H: Host> Link<H> {
                 self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }
             Frame::Lull { session } => self.on_lull(parties(session)?),
-            Frame::ShutLane { session, object, number, is_shut } => {
-                self.on_shut_lane(parties(session)?, object, number, is_shut)
+            Frame::ShutLane { session, object, hops, number, is_shut } => {
+                self.on_shut_lane(parties(session)?, (object, hops), number, is_shut)
             }
-            Frame::LaneSent { session, object, number } => {
-                self.on_lane_sent(parties(session)?, object, number)
+            Frame::LaneSent { session, object, hops, number } => {
+                self.on_lane_sent(parties(session)?, (object, hops), number)
+            }
+            Frame::Gave { session, expiry, count, age } => {
+                self.on_gave(parties(session)?, expiry, count, age)
             }
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),

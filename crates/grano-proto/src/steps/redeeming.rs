@@ -28,7 +28,7 @@ impl<H: Host> Link<H> {
         marks: Option<Marks<'_>>,
     ) -> Result<H::Cap, Malformed> {
         let certificate = context.certificates.certificate(index).ok_or(Malformed("no such certificate"))?;
-        let identity = Identity { node, object: Certificate::decode(certificate)?.object };
+        let Certificate { object, is_shut, .. } = Certificate::decode(certificate)?;
         let redemption = context.certificates.redemption(index, context.signature.map(Into::into));
         if redemption.len() > MAX_REDEMPTION_BYTES {
             return Err(Malformed("a certificate that no host would read"));
@@ -42,8 +42,8 @@ impl<H: Host> Link<H> {
             }
         };
         let may_pipe = guards.is_empty();
-        let (cap, resolver) =
-            self.promise_gift(s, Promised::Gift(note.map(|note| (identity, note.advice()))), guards);
+        let note = note.map(|note| (Identity { node, object }, note.advice()));
+        let (cap, resolver) = self.promise_gift(s, Promised::Gift { note, is_shut }, guards);
         self.add_row(s, Resource::Promises);
         let session = &self.sessions[s];
         // The next gift of this batch must find this one's question counted.

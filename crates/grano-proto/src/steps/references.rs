@@ -51,6 +51,7 @@ pub(crate) fn may_lead_elsewhere(references: &[u8]) -> bool {
         !matches!(
             it,
             Ok(Descriptor::SenderHosted { .. }
+                | Descriptor::ShutHosted { .. }
                 | Descriptor::Broken(_)
                 | Descriptor::ReceiverHosted { crossing: Crossing::None, .. })
         )
@@ -172,10 +173,14 @@ impl<H: Host> Link<H> {
                     [Hand::ThisNode, Hand::Session(self.sessions.id(holder))],
                     false,
                 );
+                let shuts = self.node.peers.is_shutting(host) && self.shuts_by_export(holder);
                 let (export, _) = self.add_export(holder, path, cap);
                 let (session, follows_break) = self.pair(holder);
-                out.is_ordered |= follows_break;
-                Descriptor::SenderHosted { session, export, object, note }.put(&mut out.bytes);
+                out.is_ordered |= follows_break || shuts;
+                match shuts {
+                    false => Descriptor::SenderHosted { session, export, object, note }.put(&mut out.bytes),
+                    true => put(&Descriptor::ShutHosted { session, export, object, note }, &mut out.bytes),
+                }
             }
             Reference::Described(Described::Import { import, outward, .. }) => {
                 self.write_passed_back(s, cap, import, outward.map(Change::Out), behind, out)?;
@@ -356,8 +361,10 @@ impl<H: Host> Link<H> {
         s: SessionSlot,
         descriptor: Descriptor<'_>,
     ) -> Result<H::Cap, Malformed> {
+        let shuts = matches!(descriptor, Descriptor::ShutHosted { .. });
         Ok(match descriptor {
-            Descriptor::SenderHosted { session, export, object, note } => {
+            Descriptor::SenderHosted { session, export, object, note }
+            | Descriptor::ShutHosted { session, export, object, note } => {
                 let (parties, own) = (self.names.parties(session)?, self.sessions[s].parties);
                 if parties.local != own.local
                     || !self.names.is_vouched(parties.remote)
@@ -375,6 +382,9 @@ impl<H: Host> Link<H> {
                 match holder {
                     Ok(holder) => {
                         note.map_or(Ok(()), |note| self.keep_note(holder, export, note))?;
+                        if shuts {
+                            self.begin_shut(holder);
+                        }
                         self.import(holder, export, object)
                     }
                     Err(error) => {
@@ -412,6 +422,7 @@ impl<H: Host> Link<H> {
     pub(crate) fn discard(&mut self, references: &[u8]) -> Result<(), Malformed> {
         for descriptor in Descriptor::each(references) {
             if let Descriptor::SenderHosted { export, .. }
+            | Descriptor::ShutHosted { export, .. }
             | Descriptor::SenderPromise { promise: export, .. } = descriptor?
             {
                 mark("an unread export was released");

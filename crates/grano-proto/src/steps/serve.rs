@@ -184,6 +184,8 @@ impl<H: Host> Link<H> {
             progress: Progress::Queued,
             declines: false,
             is_orphan: false,
+            is_open_redemption: false,
+            has_uncounted: false,
         };
         let answers = &mut self.answers;
         if answers.get(number).is_none() {
@@ -256,9 +258,12 @@ impl<H: Host> Link<H> {
     /// Has a stop or a move wait for a one-way message that the host has yet to be given.
     fn count_parked(&mut self, line: Line, target: Option<&H::Cap>) -> Option<H::Owed> {
         let (id, session) = (self.sessions.id(line.session()), &mut self.sessions[line.session()]);
-        if let Line::Answer { session: s, .. } = line {
+        if let Line::Answer { session: s, question } = line {
             // Anyone may pipe on a call to a root. If a cut fails that call, its sender has the message back.
-            (session.exports > 0).then_some(())?;
+            if session.exports == 0 {
+                self.answers.get_mut(question).filter(|it| it.session == s)?.has_uncounted = true;
+                return None;
+            }
             session.piped_sends += 1;
             self.warnings.lulled.extend(self.host.is_forcing_lull().then_some(id));
             // Its call may be held.
@@ -309,7 +314,10 @@ impl<H: Host> Link<H> {
         } else if !receipt.is_call {
             return Verdict::Run;
         }
-        let is_choked = self.is_choked(lane) && !self.replies.is_exempt(lane, receipt.number);
+        let is_choked = self.is_choked(lane) && !self.replies.is_exempt(lane, receipt.number)
+            || lane.object == ObjectId::ROOT
+                && self.node.peers.is_shutting(receipt.peer)
+                && self.keeps_opener_waiting(s);
         let must_yield = !is_choked
             && !self.sessions[s].running.has_room(now, peer)
             && !self.replies.is_exempt(lane, receipt.number);
@@ -471,12 +479,14 @@ impl<H: Host> Link<H> {
         answer: Option<Answer<H>>,
     ) {
         let Reply { question, ref payload, upload, urgency } = *reply;
-        let neighbour = match references[..] {
-            [Reference::Described(Described::Object { host, .. })] if host != self.sessions[s].peer => {
-                Some(host)
-            }
+        let host = match references[..] {
+            [Reference::Described(Described::Object { host, .. })] => Some(host),
             _ => None,
         };
+        let (has_unread, has_uncounted) = answer
+            .as_ref()
+            .map(|it| (it.declines && it.object.is_some(), it.has_uncounted))
+            .unwrap_or_default();
         let described = self.write_references(s, &payload.caps, references, Behind::All);
         let answer =
             answer.filter(|answer| answer.asked.pipelined && !answer.declines && payload.as_cap().is_some());
@@ -497,8 +507,9 @@ impl<H: Host> Link<H> {
         let content = Content { references: described.bytes[..].into(), body };
         let is_ordered = follows_break || described.is_ordered || upload.is_some();
         self.write_in(early, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
-        if let Some(neighbour) = neighbour.filter(|_| self.sessions[s].piped_sends > 0) {
-            self.expect_declined(s, neighbour);
+        let has_sends = has_uncounted || self.sessions[s].piped_sends > 0;
+        if let Some(host) = host.filter(|&host| has_unread || has_sends && host != self.sessions[s].peer) {
+            self.expect_declined(s, host);
         }
     }
 
@@ -516,6 +527,9 @@ impl<H: Host> Link<H> {
             && let Some(watcher) = watcher.take()
         {
             self.host.complete(watcher, gone.cloned().map_or(Ok(Payload::default()), Err), None);
+        }
+        if std::mem::take(&mut answer.is_open_redemption) {
+            self.end_open_redemption(answer.session);
         }
         self.remove_row(answer.session, Resource::Answers);
         Some(answer)

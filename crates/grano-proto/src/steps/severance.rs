@@ -62,6 +62,7 @@ impl<H: Host> Link<H> {
     pub(crate) fn break_one(&mut self, s: SessionSlot, why: &str) {
         mark("a session was broken");
         let parties = self.sessions[s].parties;
+        self.say_gave(s);
         self.end_session(s, Error::not_delivered(why));
         self.totals.sessions_broken += 1;
         self.breaks.await_confirmation(parties, s);
@@ -74,6 +75,7 @@ impl<H: Host> Link<H> {
 
     /// Takes a session out of the tables of those that are live.
     pub(crate) fn unlist_session(&mut self, s: SessionSlot) {
+        self.remember_giver(s);
         self.sessions.unname(s);
         self.untie_from_peer(s);
     }
@@ -202,7 +204,7 @@ impl<H: Host> Link<H> {
             match waiter {
                 Waiter::Message { message, .. } => self.end_wait(s, &message.payload),
                 Waiter::Pass { link, promise } => self.end_pass(link, promise),
-                Waiter::HandOver(hand_over) => _ = self.finish_hand_over(*hand_over),
+                Waiter::HandOver(hand_over) => _ = self.finish_hand_over(*hand_over, true),
                 Waiter::Withdrawn => unreachable!("it is never first"),
             }
         }

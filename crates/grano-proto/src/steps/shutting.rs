@@ -2,6 +2,9 @@
 //!
 //! Both frames are ordered, so whatever the sender wrote before its answer is here. It need only count the rest. A
 //! running total would not do, since each side drops an empty session without telling the other.
+//!
+//! The wait ends because nobody gets an open reference meanwhile: a new one is born shut, and a ticket is opened only
+//! for a session that has been shut. This is the host's side, and `shut` is the sender's.
 
 use std::task::Poll;
 use std::time::Duration;
@@ -14,7 +17,7 @@ use crate::host::Host;
 use crate::ids::{Lane, PeerId, SessionId, SessionSlot};
 use crate::link::chores::Chore;
 use crate::link::log::Urgency;
-use crate::link::shutters::{Asking, Shut, Wish};
+use crate::link::shutters::{Asking, Standing, Wish};
 use crate::link::state::Link;
 use crate::session::Parties;
 use crate::slice::Unfinished;
@@ -23,6 +26,9 @@ use crate::slice::Unfinished;
 const STEP: u32 = 64;
 /// A link is still carrying a backlog if a full batch has come this recently.
 const BUSY: Duration = Duration::from_secs(1);
+
+/// A forward can rightly wait for longer than a lease, so a sender that awaits its facets gets this many.
+const FACET_LEASES: u32 = 3;
 
 /// A session from which accepted one-way messages may yet come.
 #[derive(Clone, Copy)]
@@ -33,6 +39,7 @@ pub struct AwaitedSender {
     pub node: PublicKey,
     /// How many, if it has said so.
     pub unsent: Option<u32>,
+    pub standing: Standing,
 }
 
 /// Which of a peer's shut sessions are opened.
@@ -43,36 +50,59 @@ pub enum Opening {
     All,
 }
 
-/// The host.
 impl<H: Host> Link<H> {
-    /// Sends Shut in those sessions of the peer's that hold anything and have had none. Returns all that are awaited.
-    pub(crate) fn ask_senders(&mut self, peer: PeerId, wish: Wish) -> Vec<AwaitedSender> {
+    /// Sends Shut in those sessions of the peer's that hold anything, or may be about to, and have had none. Returns
+    /// all that are awaited.
+    pub(crate) fn ask_senders(&mut self, peer: PeerId, wish: Wish, standing: Standing) -> Vec<AwaitedSender> {
         let sessions: Vec<_> = self.sessions.of_peer(peer).collect();
         for &s in &sessions {
-            let is_new = self.shutters.wish(s).is_none_or(|last| (last, wish) == (Wish::Open, Wish::Shut));
-            if is_new && self.sessions[s].exports > 0 {
-                self.say_shut(s, wish);
+            let (session, shuts) = (&self.sessions[s], wish == Wish::Shut);
+            let is_new = self.shutters.wish(s).is_none_or(|last| shuts && last != Wish::Shut);
+            if is_new && (session.exports > 0 || shuts && session.answers > 0 && standing == Standing::Holder)
+            {
+                self.plan_shut(s, wish, standing);
+                self.say_shut(s);
             }
         }
         sessions.into_iter().filter_map(|s| self.awaited_sender(self.sessions.id(s))).collect()
     }
 
-    pub(crate) fn awaited_sender(&self, session: SessionId) -> Option<AwaitedSender> {
-        let s = self.sessions.live(session).filter(|&s| self.is_open() && self.sessions[s].exports > 0)?;
-        let &Asking { wish, unsent, .. } = self.shutters.asking.get(&s)?;
-        let awaited = AwaitedSender { session, host: self.sessions[s].peer, node: self.remote, unsent };
-        (wish != Wish::Shut || unsent != Some(0)).then_some(awaited)
+    pub(crate) fn awaited_sender(&self, id: SessionId) -> Option<AwaitedSender> {
+        let s = self.sessions.find(id)?;
+        let session = &self.sessions[s];
+        let awaited = |unsent, standing| AwaitedSender {
+            session: id,
+            host: session.peer,
+            node: self.remote,
+            unsent,
+            standing,
+        };
+        if !session.is_live() || !self.is_open() {
+            return self.awaits_recipients(s).then(|| awaited(None, Standing::Holder));
+        } else if session.open_redemptions > 0 && self.node.peers.is_shutting(session.peer) {
+            return Some(awaited(None, Standing::Holder));
+        }
+        let &Asking { wish, unsent, standing, has_told, .. } =
+            self.shutters.asking.get(&s).filter(|_| session.exports > 0)?;
+        match if wish == Wish::Shut { unsent == Some(0) } else { has_told } {
+            true => self.awaits_recipients(s).then(|| awaited(None, standing)),
+            false => Some(awaited(unsent, standing)),
+        }
     }
 
-    fn say_shut(&mut self, s: SessionSlot, wish: Wish) {
-        let (number, is_shut) = (self.take_number(), wish == Wish::Shut);
-        let (waited, is_untold) =
-            self.shutters.asking.get(&s).map(|it| (it.waited, it.is_untold)).unwrap_or_default();
+    /// No earlier answer counts from now on. The next tick asks, unless [`Self::say_shut`] does sooner.
+    fn plan_shut(&mut self, s: SessionSlot, wish: Wish, standing: Standing) {
+        let last = self.shutters.asking.get(&s);
+        let (waited, is_untold) = last.map(|it| (it.waited, it.is_untold)).unwrap_or_default();
+        let owing =
+            last.filter(|it| it.wish == Wish::Shut && (it.unsent != Some(0) || self.awaits_recipients(s)));
         let asking = Asking {
-            number,
+            number: None,
             wish,
+            standing: owing.map_or(standing, |it| it.standing.max(standing)),
             unsent: None,
             awaits_facets: false,
+            has_told: false,
             is_outdated: false,
             is_untold,
             waited,
@@ -80,22 +110,77 @@ impl<H: Host> Link<H> {
         if self.shutters.asking.insert(s, asking).is_none() {
             self.sessions.hold(s);
         }
+    }
+
+    fn say_shut(&mut self, s: SessionSlot) {
+        let number = self.take_number();
+        let asking = self.shutters.asking.get_mut(&s).expect("it has been planned");
+        asking.number = Some(number);
+        let is_shut = asking.wish != Wish::Open;
         let shut = |session| Frame::Shut { session, number, is_shut };
         self.write_about(self.sessions[s].parties, Some(Urgency::Normal), shut);
     }
 
-    /// A reply in `s` has declined one-way messages, which their sender will now send to its neighbour `host`.
+    /// For an object that is about to be exported while its peer is shutting. Returns whether it must shut the session.
+    ///
+    /// The question waits for a tick, so that messages which were waiting for the object are ahead of the answer.
+    #[cold]
+    pub(crate) fn shuts_by_export(&mut self, s: SessionSlot) -> bool {
+        if self.sessions[s].exports == 0 || self.shutters.wish(s) != Some(Wish::Shut) {
+            self.plan_shut(s, Wish::Shut, Standing::Newcomer);
+        }
+        self.shutters.asking.get(&s).is_some_and(|it| it.unsent.is_none())
+    }
+
+    /// The same for a redemption that is being answered. Its recipient accepts messages until he has that answer.
+    pub(crate) fn end_open_redemption(&mut self, s: SessionSlot) {
+        let session = &mut self.sessions[s];
+        session.open_redemptions -= 1;
+        if session.is_live() && self.node.peers.is_shutting(session.peer) {
+            self.plan_shut(s, Wish::Shut, Standing::Holder);
+        }
+    }
+
+    /// Whether a call to the root of a peer that is shutting must wait for its sender to be shut. She accepts messages
+    /// on its answer until then. If the cut comes first, she has them back.
+    #[cold]
+    pub(crate) fn keeps_opener_waiting(&mut self, s: SessionSlot) -> bool {
+        if self.shutters.wish(s) != Some(Wish::Shut) {
+            self.plan_shut(s, Wish::Shut, Standing::Newcomer);
+            self.say_shut(s);
+        }
+        self.shutters
+            .asking
+            .get(&s)
+            .is_some_and(|it| it.standing == Standing::Newcomer && it.unsent.is_none())
+    }
+
+    fn resume_opener(&mut self, s: SessionSlot) {
+        let session = &self.sessions[s];
+        if session.undelivered > 0 && self.replies.unchoke(session.peer) {
+            self.host.resume(session.peer);
+        }
+    }
+
+    /// A reply in `s` has declined one-way messages, which their sender will now send to `host`.
     pub(crate) fn expect_declined(&mut self, s: SessionSlot, host: PeerId) {
         if !self.shutters.asking.is_empty()
             && let Ok(next) = self.session_with(host, *self.names.key(self.sessions[s].parties.remote))
             && let Some(asking) = self.shutters.asking.get_mut(&next).filter(|it| it.wish == Wish::Shut)
         {
-            // One question at a time, or an honest sender might never be seen to answer the last.
-            asking.is_outdated = true;
             if asking.unsent.is_some() {
-                self.say_shut(next, Wish::Shut);
+                self.ask_again(next);
+            } else {
+                // One question at a time, or an honest sender might never be seen to answer the last.
+                asking.is_outdated = asking.number.is_some();
+                asking.standing = asking.standing.max(Standing::Promised);
             }
         }
+    }
+
+    fn ask_again(&mut self, s: SessionSlot) {
+        self.plan_shut(s, Wish::Shut, Standing::Promised);
+        self.say_shut(s);
     }
 
     pub(crate) fn on_sent(
@@ -106,21 +191,39 @@ impl<H: Host> Link<H> {
         awaits_facets: bool,
     ) {
         let Some(s) = self.named_session(parties) else { return };
-        let Some(asking) = self.shutters.asking.get_mut(&s).filter(|it| it.number == number) else { return };
+        let Some(asking) = self.shutters.asking.get_mut(&s).filter(|it| it.number == Some(number)) else {
+            return;
+        };
         match (asking.wish, unsent) {
-            (Wish::Open, _) => self.stop_asking(s),
+            (Wish::Open, _) => {
+                (asking.has_told, asking.waited) = (true, Duration::ZERO);
+                self.stop_asking_if_done(s);
+            }
             (_, Some(unsent)) => {
                 (asking.unsent, asking.awaits_facets) = (Some(unsent), awaits_facets);
-                if unsent == 0 {
+                if unsent > 0 {
+                    asking.standing = asking.standing.max(Standing::Promised);
+                } else if !std::mem::replace(&mut asking.has_told, true) {
                     asking.waited = Duration::ZERO;
                 }
                 if asking.is_outdated && asking.wish == Wish::Shut {
-                    self.say_shut(s, Wish::Shut);
+                    self.ask_again(s);
                 }
             }
             // It had let go of everything, and may have been given more since.
-            (Wish::Shut, None) if self.sessions[s].exports > 0 => self.say_shut(s, Wish::Shut),
-            (_, None) => self.stop_asking(s),
+            (Wish::Shut, None) if self.sessions[s].exports > 0 => {
+                self.plan_shut(s, Wish::Shut, Standing::Newcomer)
+            }
+            // A reference may have shut it since.
+            (Wish::OpenOnceTold, None) => {}
+            (Wish::Shut, None) => self.stop_asking(s),
+        }
+        self.resume_opener(s);
+    }
+
+    fn stop_asking_if_done(&mut self, s: SessionSlot) {
+        if !self.awaits_recipients(s) {
+            self.stop_asking(s);
         }
     }
 
@@ -133,11 +236,14 @@ impl<H: Host> Link<H> {
     pub(crate) fn open_senders(&mut self, peer: PeerId, opening: Opening) {
         for s in self.sessions.of_peer(peer).collect::<Vec<_>>() {
             self.open_sender(s, opening);
+            self.resume_opener(s);
         }
     }
 
     pub(crate) fn open_sender(&mut self, s: SessionSlot, opening: Opening) {
-        match self.shutters.asking.get_mut(&s).filter(|it| opening == Opening::All || it.unsent == Some(0)) {
+        let holds = self.sessions[s].exports > 0;
+        let is_done = |it: &Asking| it.unsent == Some(0) || it.standing == Standing::Newcomer || !holds;
+        match self.shutters.asking.get_mut(&s).filter(|it| opening == Opening::All || is_done(it)) {
             None | Some(Asking { wish: Wish::Open, .. }) => {}
             Some(asking) if asking.is_untold => asking.wish = Wish::OpenOnceTold,
             Some(_) => self.say_open(s),
@@ -147,7 +253,8 @@ impl<H: Host> Link<H> {
     fn say_open(&mut self, s: SessionSlot) {
         // Otherwise it is about to break, or to begin flushing.
         if self.sessions[s].is_flushing || self.node.peers.key(self.sessions[s].peer).is_some() {
-            self.say_shut(s, Wish::Open);
+            self.plan_shut(s, Wish::Open, Standing::Holder);
+            self.say_shut(s);
         }
     }
 
@@ -195,20 +302,16 @@ impl<H: Host> Link<H> {
     }
 
     /// Breaks the sessions that have kept a stop or a move waiting for a lease, with no answer or with a false one.
-    fn break_overdue_senders(&mut self, now: Time) {
-        if now < self.lease.last_bulk + BUSY {
-            return;
-        }
+    fn break_overdue_senders(&mut self) {
         let mut overdue = Vec::new();
         for (&s, asking) in self.shutters.asking.iter_mut() {
-            // Its messages may be waiting at a facet, for credit, or on an answer.
-            let is_kept_waiting =
-                asking.awaits_facets || self.sessions[s].undelivered > 0 || self.sessions[s].answers > 0;
+            // Its messages may be waiting for credit, or on an answer.
+            let is_kept_waiting = self.sessions[s].undelivered > 0 || self.sessions[s].answers > 0;
             // A backlog that is on its way may take longer.
-            if std::mem::take(&mut self.sessions[s].has_had_send) && asking.unsent.is_some() {
+            if self.sessions[s].has_had_send && asking.unsent.is_some() {
                 asking.waited = Duration::ZERO;
-            } else if asking.unsent.is_none_or(|unsent| unsent > 0 && !is_kept_waiting) {
-                asking.waited += TICK;
+            } else if asking.unsent.map_or(!asking.has_told, |unsent| unsent > 0 && !is_kept_waiting) {
+                asking.waited += if asking.awaits_facets { TICK / FACET_LEASES } else { TICK };
                 overdue.extend((asking.waited > self.node.config.lease).then_some(s));
             }
         }
@@ -217,76 +320,23 @@ impl<H: Host> Link<H> {
             self.break_one(s, "a stop or a move waited a whole lease for this peer's one-way messages");
         }
     }
-}
 
-/// The sender.
-impl<H: Host> Link<H> {
-    pub(crate) fn on_shut(&mut self, parties: Parties, number: u64, is_shut: bool) {
-        match self.named_session(parties) {
-            // A stranger must not be able to keep a session here.
-            Some(s) if is_shut && self.sessions[s].imports + self.sessions[s].promises > 0 => {
-                if self.shutters.shut.insert(s, Shut { number, said: None }).is_none() {
-                    self.sessions.hold(s);
-                    self.host.set_shut(&self.sessions[s].shared, true);
-                }
-                self.say_unsent(s);
-            }
-            // The answer could be taken for that of the next session.
-            None if self.breaks.is_stale(parties) => {}
-            session => {
-                session.into_iter().for_each(|s| self.end_shut(s));
-                let sent = |session| Frame::Sent { session, number, unsent: None, awaits_facets: false };
-                self.write_about(parties, Some(Urgency::Normal), sent);
-            }
-        }
-    }
-
-    pub(crate) fn end_shut(&mut self, s: SessionSlot) {
-        if self.shutters.shut.remove(&s).is_some() {
-            self.host.set_shut(&self.sessions[s].shared, false);
-            self.host.has_room(&self.sessions[s].shared);
-            self.sessions.let_go(s);
-        }
-    }
-
-    /// Whether a stop or a move, at either end, wants no new one-way message in the lane.
-    #[inline]
-    pub(crate) fn refuses_sends(&self, lane: Lane) -> bool {
-        self.warnings.refuses(lane)
-            || !self.shutters.shut.is_empty() && self.shutters.shut.contains_key(&lane.session)
-            || !self.shutters.shut_lanes.is_empty()
-                && self.shutters.shut_lanes.contains_key(&(self.sessions.id(lane.session), lane.object))
-    }
-
-    /// Tells the host of a shut session how many accepted messages have yet to be written, if that has changed.
-    pub(crate) fn say_unsent(&mut self, s: SessionSlot) {
-        let session = &self.sessions[s];
-        let Some(shut) = self.shutters.shut.get_mut(&s).filter(|_| session.is_live()) else { return };
-        let (number, awaits_facets) = (shut.number, H::awaits_facets(&session.shared));
-        let unsent = session.unwritten_sends + H::unsent(&session.shared) + u32::from(awaits_facets);
-        if shut.said.replace((unsent, awaits_facets)) != Some((unsent, awaits_facets)) {
-            self.write_about(session.parties, Some(Urgency::Normal), |session| Frame::Sent {
-                session,
-                number,
-                unsent: Some(unsent),
-                awaits_facets,
-            });
-        }
-    }
-
-    #[inline]
-    pub(crate) fn count_written_send(&mut self, s: SessionSlot) {
-        self.sessions[s].unwritten_sends -= 1;
-        if !self.shutters.shut.is_empty() && self.sessions[s].unwritten_sends == 0 {
-            self.say_unsent(s);
-        }
-    }
-}
-
-/// Both.
-impl<H: Host> Link<H> {
     pub(crate) fn tick_shutters(&mut self, now: Time) {
-        self.break_overdue_senders(now);
+        if now >= self.lease.last_bulk + BUSY {
+            self.break_overdue_senders();
+            self.give_up_on_lanes();
+            let lanes = self.shutters.asking_lanes.keys().filter_map(|it| self.sessions.find(it.session));
+            for s in self.shutters.asking.keys().copied().chain(lanes).collect::<Vec<_>>() {
+                self.sessions[s].has_had_send = false;
+            }
+        }
+        for s in self.shutters.asking.keys().copied().collect::<Vec<_>>() {
+            match self.shutters.asking.get(&s) {
+                Some(Asking { number: None, .. }) => self.say_shut(s),
+                Some(Asking { wish: Wish::Open, has_told: true, .. }) => self.stop_asking_if_done(s),
+                _ => {}
+            }
+        }
         self.review_shut_lanes();
         self.go_on_telling();
         for s in self.shutters.shut.keys().copied().collect::<Vec<_>>() {

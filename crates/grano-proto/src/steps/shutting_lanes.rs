@@ -1,35 +1,39 @@
-//! Passing a Shut on to those who send through a facet. Their other references go on working.
+//! Passing a Shut back to those who send through a facet, or through a chain of them. Their other references go on working.
+
+use std::time::Duration;
 
 use grano_wire::{Frame, ObjectId};
 
+use crate::config::TICK;
 use crate::host::Host;
-use crate::ids::{Lane, SessionId};
+use crate::ids::Lane;
 use crate::link::lines::Line;
 use crate::link::log::Urgency;
-use crate::link::shutters::AskingLane;
+use crate::link::shutters::{AskingLane, FacetLane, ShutLane};
 use crate::link::state::Link;
 use crate::session::Parties;
 
+/// A Shut goes back through the facets of this many nodes, beyond the first.
+pub const MOST_HOPS: u8 = 15;
 /// A host can make up any number of objects.
 const MOST_SHUT: usize = 4096;
+/// How many leases a lane's sender gets. A facet's node gets more from its own host, so a liar costs it no session.
+const LANE_LEASES: u32 = 2;
 
 /// The facet's node.
 impl<H: Host> Link<H> {
     /// [`Self::open_lane`] must follow each call.
-    pub(crate) fn shut_lane(&mut self, lane: (SessionId, ObjectId)) {
+    pub(crate) fn shut_lane(&mut self, lane: FacetLane) {
         let number = self.take_number();
-        let asking = self.shutters.asking_lanes.entry(lane).or_insert(AskingLane {
-            number,
-            askers: 0,
-            is_answered: false,
-        });
+        let new = AskingLane { number, askers: 0, is_answered: false, waited: Duration::ZERO };
+        let asking = self.shutters.asking_lanes.entry(lane).or_insert(new);
         asking.askers += 1;
         if asking.askers == 1 {
             self.say_shut_lane(lane, number, true);
         }
     }
 
-    pub(crate) fn open_lane(&mut self, lane: (SessionId, ObjectId)) {
+    pub(crate) fn open_lane(&mut self, lane: FacetLane) {
         let Some(asking) = self.shutters.asking_lanes.get_mut(&lane) else { return };
         asking.askers -= 1;
         if let AskingLane { askers: 0, number, .. } = *asking {
@@ -38,71 +42,104 @@ impl<H: Host> Link<H> {
         }
     }
 
-    fn say_shut_lane(&mut self, (session, object): (SessionId, ObjectId), number: u64, is_shut: bool) {
+    fn say_shut_lane(&mut self, FacetLane { session, object, hops }: FacetLane, number: u64, is_shut: bool) {
         if let Some(s) = self.sessions.live(session) {
-            let frame = |session| Frame::ShutLane { session, object, number, is_shut };
+            let frame = |session| Frame::ShutLane { session, object, hops, number, is_shut };
             self.write_about(self.sessions[s].parties, Some(Urgency::Normal), frame);
         }
     }
 
-    pub(crate) fn on_lane_sent(&mut self, parties: Parties, object: ObjectId, number: u64) {
+    pub(crate) fn on_lane_sent(&mut self, parties: Parties, (object, hops): (ObjectId, u8), number: u64) {
         let Some(s) = self.named_session(parties) else { return };
-        if let Some(asking) = self.shutters.asking_lanes.get_mut(&(self.sessions.id(s), object)) {
+        let lane = FacetLane { session: self.sessions.id(s), object, hops };
+        if let Some(asking) = self.shutters.asking_lanes.get_mut(&lane) {
             asking.is_answered |= asking.number == number;
         }
     }
 
     /// Whether more may yet be queued in a lane that has been shut.
-    pub(crate) fn awaits_lane(&self, (session, object): (SessionId, ObjectId)) -> bool {
-        let Some(s) = self.sessions.live(session) else { return false };
-        self.shutters.asking_lanes.get(&(session, object)).is_some_and(|it| !it.is_answered)
-            || self.parked.first(Line::Object(Lane { session: s, object })).is_some()
+    pub(crate) fn awaits_lane(&self, lane: FacetLane) -> bool {
+        let Some(s) = self.sessions.live(lane.session) else { return false };
+        self.shutters.asking_lanes.get(&lane).is_some_and(|it| !it.is_answered)
+            || self.parked.first(Line::Object(Lane { session: s, object: lane.object })).is_some()
+    }
+
+    /// Stops waiting for those who neither answer nor send. If they lose a message, its reference breaks.
+    pub(crate) fn give_up_on_lanes(&mut self) {
+        for (lane, asking) in self.shutters.asking_lanes.iter_mut() {
+            let Some(s) = self.sessions.live(lane.session) else { continue };
+            if self.sessions[s].has_had_send {
+                asking.waited = Duration::ZERO;
+            } else if self.sessions[s].undelivered == 0 {
+                asking.waited += TICK;
+                asking.is_answered |= asking.waited > LANE_LEASES * self.node.config.lease;
+            }
+        }
     }
 }
 
 /// The sender.
 impl<H: Host> Link<H> {
-    pub(crate) fn on_shut_lane(&mut self, parties: Parties, object: ObjectId, number: u64, is_shut: bool) {
-        match self.named_session(parties) {
-            Some(s) if !is_shut => {
-                self.shutters.shut_lanes.remove(&(self.sessions.id(s), object));
-                self.host.has_room(&self.sessions[s].shared);
+    pub(crate) fn on_shut_lane(
+        &mut self,
+        parties: Parties,
+        (object, hops): (ObjectId, u8),
+        number: u64,
+        is_shut: bool,
+    ) {
+        let Some(s) = self.named_session(parties) else {
+            if is_shut {
+                self.say_lane_sent(parties, (object, hops), number);
             }
-            Some(s) if self.shutters.shut_lanes.len() < MOST_SHUT => {
-                self.review_shut_lane((self.sessions.id(s), object), Some(number));
-            }
-            None if is_shut => self.say_lane_sent(parties, object, number),
-            _ => {}
+            return;
+        };
+        let (lane, shared) =
+            (FacetLane { session: self.sessions.id(s), object, hops }, &self.sessions[s].shared);
+        if !is_shut {
+            self.shutters.shut_lanes.remove(&lane);
+            self.host.has_room(shared);
+        } else if self.shutters.shut_lanes.len() < MOST_SHUT {
+            let feeds =
+                hops.min(MOST_HOPS).checked_sub(1).map(|hops| H::shut_feeds(shared, Some(object), hops));
+            self.shutters
+                .shut_lanes
+                .insert(lane, ShutLane { number: Some(number), feeds: feeds.unwrap_or_default() });
+            self.review_shut_lane(lane);
         }
+    }
+
+    pub(crate) fn is_lane_shut(&self, Lane { session: s, object }: Lane) -> bool {
+        let with = |hops| FacetLane { session: self.sessions.id(s), object, hops };
+        self.shutters.shut_lanes.range(with(0)..=with(u8::MAX)).next().is_some()
     }
 
     /// Call it every tick.
     pub(crate) fn review_shut_lanes(&mut self) {
-        for (lane, number) in
-            self.shutters.shut_lanes.iter().map(|(&lane, &it)| (lane, it)).collect::<Vec<_>>()
-        {
-            self.review_shut_lane(lane, number);
+        for lane in self.shutters.shut_lanes.keys().copied().collect::<Vec<_>>() {
+            self.review_shut_lane(lane);
         }
     }
 
-    fn review_shut_lane(&mut self, lane @ (id, object): (SessionId, ObjectId), mut number: Option<u64>) {
-        let Some(s) = self.sessions.find(id) else {
+    fn review_shut_lane(&mut self, lane @ FacetLane { session: id, object, hops }: FacetLane) {
+        let (Some(s), Some(shut)) = (self.sessions.find(id), self.shutters.shut_lanes.get_mut(&lane)) else {
             self.shutters.shut_lanes.remove(&lane);
             return;
         };
         let (session, queue) = (&self.sessions[s], self.lanes.get(Lane { session: s, object }));
         let has_unwritten =
             session.unwritten_sends > 0 && queue.is_some_and(|it| it.is_waiting() || !it.started.is_empty());
-        if let Some(number) = number.take_if(|_| !has_unwritten && H::unsent(&session.shared) == 0) {
-            self.say_lane_sent(session.parties, object, number);
+        // The feeds first, since a message that leaves a facet is counted with the others.
+        let has_more = shut.feeds.are_awaited() || has_unwritten || H::unsent(&session.shared) > 0;
+        if let Some(number) = shut.number.take_if(|_| !has_more) {
+            self.say_lane_sent(session.parties, (object, hops), number);
         }
-        self.shutters.shut_lanes.insert(lane, number);
     }
 
-    fn say_lane_sent(&mut self, parties: Parties, object: ObjectId, number: u64) {
+    fn say_lane_sent(&mut self, parties: Parties, (object, hops): (ObjectId, u8), number: u64) {
         self.write_about(parties, Some(Urgency::Normal), |session| Frame::LaneSent {
             session,
             object,
+            hops,
             number,
         });
     }

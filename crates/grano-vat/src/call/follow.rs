@@ -165,6 +165,8 @@ impl Peer {
         follow: impl FnOnce(Follower<Box<dyn FnMut(u64) + Send>>) -> T,
     ) -> Cap {
         let copy = Promise::new(awaits);
+        copy.is_shut
+            .store(matches!(&original.end().0, Kind::Promise(it) if it.is_shut.load(Relaxed)), Relaxed);
         let (told, resolved) = (Arc::downgrade(&copy), Arc::downgrade(&copy));
         let relabel = move |label| told.upgrade().into_iter().for_each(|copy| copy.relabel(label));
         let follower = Follower::new(

@@ -41,6 +41,8 @@ pub(crate) struct Promise {
     pub label: AtomicU64,
     /// Its followers have yet to be told that the label has risen.
     pub has_new_label: AtomicBool,
+    /// Its host is about to stop or to move, so it takes no new one-way message until it has settled.
+    pub is_shut: AtomicBool,
     /// It has resolved, its label has risen, or a message has come to wait on it.
     pub changed: Event,
     pub pending: Mutex<Pending>,
@@ -91,6 +93,8 @@ pub(crate) struct RarelyPending {
     pub held: Vec<Weak<Payload>>,
     /// Those that could not be piped to the session which owes its answer.
     pub unsent: Vec<UnsentSend>,
+    /// The shut promise on which its call was made, at some remove. It is shut for as long as that is.
+    pub shut_by: Weak<Promise>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
     /// See [`Cap::call_for_any`].
@@ -125,6 +129,7 @@ impl Promise {
             decided_at: u64::MAX.into(),
             label: 0.into(),
             has_new_label: false.into(),
+            is_shut: false.into(),
             changed: Event::new(),
             pending: Mutex::default(),
         })
@@ -184,6 +189,7 @@ impl Promise {
         // First, so that a drain either counts it or refuses it.
         let token = pending.token_for(&message);
         let mut admit = || {
+            self.admit_if_shut(&pending, &message)?;
             is_new_send.then(|| pending.admit_one_way(&message)).transpose()?;
             let unsent =
                 if message.duty.stake.is_one_way() { pending.admit_unsent(message.duty)? } else { None };

@@ -26,11 +26,15 @@ impl Drain {
         self.neighbours_have(state, |it| it.reach == Reach::PromisedSend && rounds.contains(&it.round))
     }
 
+    /// The tenants that stay.
+    pub(super) fn neighbours(&self, state: &Whole<'_>) -> Vec<Arc<Account>> {
+        tenants(state).filter(|it| !self.extent.has(Some(it.id))).map(|it| it.owed.clone()).collect()
+    }
+
     pub(super) fn is_lull(&self, state: &Whole<'_>) -> bool {
-        let has_unforwarded =
-            |it: Arc<Peer>| !self.extent.has(Some(it.id)) && !it.owed.unforwarded.lock().is_empty();
         // In this order, since a facet that is running may forward on a promise. Nothing can reach a facet meanwhile.
-        !tenants(state).any(has_unforwarded) && !self.has_promised(state, 0..u32::MAX)
+        self.neighbours(state).iter().all(|it| it.unforwarded.lock().is_empty())
+            && !self.has_promised(state, 0..u32::MAX)
     }
 
     /// The work of earlier rounds than this that keeps a tenant behind.

@@ -136,12 +136,13 @@ impl Pending {
 
 impl Promise {
     /// See [`Pending::refusing`].
-    pub(crate) fn refusing(&self, sender: Option<Arc<Peer>>) -> Option<Arc<Vat>> {
+    pub(crate) fn refusing(self: &Arc<Self>, sender: Option<Arc<Peer>>) -> Option<Arc<Vat>> {
         let (_section, pending) = (Section::locked(), self.pending.lock());
         if let Some(session) = pending.session().filter(|it| it.is_shut.load(Relaxed)) {
             return Some(session.vat.clone());
         }
-        pending.refusing(&*sender.map(|it| it.owed.clone()).or_else(|| pending.account.upgrade())?)
+        let account = sender.map(|it| it.owed.clone()).or_else(|| pending.account.upgrade())?;
+        if self.shut_by(&pending).is_some() { account.vat.upgrade() } else { pending.refusing(&account) }
     }
 
     pub(crate) fn belong_to(&self, account: &Arc<Account>) {

@@ -2,48 +2,62 @@
 //!
 //! A forward cannot be refused, since its message has been accepted. So a session that is shut has the senders refused
 //! whose messages have been forwarded in it, and tells its host that it is done only once theirs have passed.
+//! Those senders do the same for their own facets, and so does a tenant that moves, for its neighbours'.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_proto::{SessionId, Stake, catching_up};
+use grano_proto::{FacetLane, SessionId, ShutFeeds, Stake, TICK, catching_up};
 use grano_wire::{ObjectId, Result};
 use parking_lot::Mutex;
 
 use super::losses::is_owed_work;
 use crate::cap::object::FACET;
 use crate::cap::{Cap, Kind, Object, Session};
-use crate::owed::{Account, count_down};
+use crate::owed::{Account, Extent, count_down};
+use crate::peer::Peer;
+use crate::vat::Vat;
 
-/// How often a session that is shut looks at its facets.
+/// How often the facets are looked at while they are awaited.
 const REVIEW: Duration = Duration::from_millis(5);
 
 /// One sender's messages to one facet. Those on this node count as one.
-type Feed = (Option<SessionId>, ObjectId);
+pub(super) type Feed = (Option<SessionId>, ObjectId);
 
 /// A one-way message that is queued or parked at a facet, until this is dropped. It may be for any object.
 pub(crate) struct Unforwarded(Box<(Arc<Account>, Feed)>);
 
-/// Those that have been forwarded in one session.
+/// Those that have been forwarded in one session, or to one tenant of this node.
 #[derive(Default)]
-pub(crate) struct Feeds {
-    known: Mutex<Known>,
-    /// How many of its shuttings are still waiting for them.
-    pub awaited: AtomicU32,
-}
+pub(crate) struct Feeds(Mutex<Known>);
 
 #[derive(Default)]
 struct Known {
-    feeds: BTreeMap<Feed, (Option<Weak<Session>>, Weak<Object>)>,
+    feeds: BTreeMap<Feed, KnownFeed>,
     /// How many were left when the dead ones were last taken out.
     swept: usize,
 }
 
-/// A feed that is shut, until this is dropped.
-struct ShutFeed(Arc<Account>, Feed);
+struct KnownFeed {
+    sender: Option<Weak<Session>>,
+    facet: Weak<Object>,
+    /// Absent once it has had several.
+    target: Option<ObjectId>,
+}
+
+/// What some feeds lead to.
+pub(crate) enum Fed {
+    /// One of a session's imports, or any.
+    Session(Arc<Session>, Option<ObjectId>),
+    /// A tenant that moves. The facets that move with it have their senders shut already.
+    Tenant(Arc<Peer>, Arc<Extent>),
+}
+
+/// A feed that is shut, until this is dropped. That goes back through so many further facets.
+pub(super) struct ShutFeed(Arc<Account>, Feed, u8);
 
 impl Unforwarded {
     pub fn new(host: &Arc<Account>, sender: Option<&Arc<Session>>, facet: ObjectId) -> Unforwarded {
@@ -68,34 +82,33 @@ impl Drop for Unforwarded {
 }
 
 impl ShutFeed {
-    fn new(host: Arc<Account>, feed: Feed) -> ShutFeed {
+    /// It takes a worker's lock, and so does dropping it.
+    pub fn new(host: Arc<Account>, feed: Feed, hops: u8) -> ShutFeed {
+        let shut = ShutFeed(host, feed, hops);
         match feed {
-            (Some(session), facet) => {
-                host.vat.upgrade().into_iter().for_each(|it| it.lock().shut_lane((session, facet)))
-            }
-            (None, facet) => *host.shut_facets.lock().entry(facet).or_default() += 1,
+            (Some(_), _) => shut.lane().into_iter().for_each(|(vat, lane)| vat.lock().shut_lane(lane)),
+            (None, facet) => *shut.0.shut_facets.lock().entry(facet).or_default() += 1,
         }
-        ShutFeed(host, feed)
+        shut
+    }
+
+    fn lane(&self) -> Option<(Arc<Vat>, FacetLane)> {
+        let &ShutFeed(ref host, (session, object), hops) = self;
+        Some((host.vat.upgrade()?, FacetLane { session: session?, object, hops }))
     }
 
     fn is_empty(&self) -> bool {
-        let ShutFeed(host, feed @ (session, facet)) = self;
         // In this order, since a message that has arrived is at the facet.
-        !session
-            .zip(host.vat.upgrade())
-            .is_some_and(|(session, vat)| vat.lock().awaits_lane((session, *facet)))
-            && !host.unforwarded.lock().contains_key(feed)
+        !self.lane().is_some_and(|(vat, lane)| vat.lock().awaits_lane(lane))
+            && !self.0.unforwarded.lock().contains_key(&self.1)
     }
 }
 
 impl Drop for ShutFeed {
     fn drop(&mut self) {
-        let ShutFeed(host, feed) = self;
-        match *feed {
-            (Some(session), facet) => {
-                host.vat.upgrade().into_iter().for_each(|it| it.lock().open_lane((session, facet)))
-            }
-            (None, facet) => _ = count_down(&mut host.shut_facets.lock(), facet),
+        match self.1 {
+            (Some(_), _) => self.lane().into_iter().for_each(|(vat, lane)| vat.lock().open_lane(lane)),
+            (None, facet) => _ = count_down(&mut self.0.shut_facets.lock(), facet),
         }
     }
 }
@@ -115,13 +128,19 @@ impl Account {
 impl Cap {
     /// A one-way message that `sender` has sent to `facet` is being forwarded on this.
     pub(crate) fn note_feed(&self, sender: Option<&Arc<Session>>, facet: &Weak<Object>) {
-        let (Kind::Remote(remote), Some(object)) = (&self.end().0, facet.upgrade()) else { return };
-        let Known { feeds, swept } = &mut *remote.session.feeds.known.lock();
-        feeds
-            .entry((sender.map(|it| it.id), object.id()))
-            .or_insert_with(|| (sender.map(Arc::downgrade), facet.clone()));
+        let (feeds, target) = match (&self.end().0, self.end().hosted()) {
+            (Kind::Remote(remote), _) => (&remote.session.feeds, remote.object),
+            (_, Some((object, host))) => (&host.feeds, object.id()),
+            _ => return,
+        };
+        let Some(object) = facet.upgrade() else { return };
+        let Known { feeds, swept } = &mut *feeds.0.lock();
+        let new =
+            || KnownFeed { sender: sender.map(Arc::downgrade), facet: facet.clone(), target: Some(target) };
+        let known = feeds.entry((sender.map(|it| it.id), object.id())).or_insert_with(new);
+        known.target.take_if(|it| *it != target);
         if feeds.len() > 2 * *swept {
-            feeds.retain(|_, (sender, facet)| {
+            feeds.retain(|_, KnownFeed { sender, facet, .. }| {
                 facet.strong_count() > 0 && sender.as_ref().is_none_or(|it| it.strong_count() > 0)
             });
             *swept = feeds.len();
@@ -129,42 +148,56 @@ impl Cap {
     }
 }
 
-impl Session {
-    /// For one that has just been shut.
-    pub(crate) fn shut_feeds(self: &Arc<Self>) {
-        if self.feeds.known.lock().feeds.is_empty() {
-            return;
+impl Fed {
+    fn vat(&self) -> &Arc<Vat> {
+        match self {
+            Fed::Session(session, _) => &session.vat,
+            Fed::Tenant(peer, _) => &peer.vat,
         }
-        self.feeds.awaited.fetch_add(1, SeqCst);
-        self.vat.spawn(self.clone().keep_feeds_shut()).detach();
     }
 
-    async fn keep_feeds_shut(self: Arc<Self>) {
-        let (mut seen, mut shut, mut is_awaited) = (BTreeSet::new(), Vec::new(), true);
-        while self.is_shut.load(SeqCst) {
-            let new: Vec<_> = {
-                let known = self.feeds.known.lock();
-                let new = known.feeds.iter().filter(|(feed, _)| seen.insert(**feed));
-                new.map(|(&feed, (_, facet))| (feed, facet.clone())).collect()
-            };
-            for (feed, facet) in new {
+    fn feeds(&self, mut is_new: impl FnMut(Feed) -> bool) -> Vec<(Feed, Weak<Object>)> {
+        let (feeds, target) = match self {
+            Fed::Session(session, target) => (&session.feeds, *target),
+            Fed::Tenant(peer, _) => (&peer.feeds, None),
+        };
+        let known = feeds.0.lock();
+        let meant = known
+            .feeds
+            .iter()
+            .filter(|(_, it)| it.target.zip(target).is_none_or(|(its, meant)| its == meant));
+        meant.filter(|(feed, _)| is_new(**feed)).map(|(&feed, it)| (feed, it.facet.clone())).collect()
+    }
+
+    /// Shuts its feeds, and those of `hops` further facets.
+    pub fn shut(self, hops: u8) -> ShutFeeds {
+        if self.feeds(|_| true).is_empty() {
+            return ShutFeeds::default();
+        }
+        let are_awaited = Arc::new(AtomicBool::new(true));
+        self.vat().clone().spawn(self.keep_shut(hops, Arc::downgrade(&are_awaited))).detach();
+        ShutFeeds { are_awaited: Some(are_awaited) }
+    }
+
+    async fn keep_shut(self, hops: u8, are_awaited: Weak<AtomicBool>) {
+        let (mut seen, mut shut) = (BTreeSet::new(), Vec::new());
+        while let Some(are_awaited) = are_awaited.upgrade() {
+            for (feed, facet) in self.feeds(|feed| seen.insert(feed)) {
                 let host = facet.upgrade().and_then(|it| Some(it.owner()?.owed.clone()));
-                shut.extend(host.map(|host| ShutFeed::new(host, feed)));
+                let stays =
+                    |host: &Arc<Account>| !matches!(&self, Fed::Tenant(_, extent) if extent.has(host.peer));
+                shut.extend(host.filter(stays).map(|host| ShutFeed::new(host, feed, hops)));
             }
             // Twice, since a message may pass from a later one to an earlier one meanwhile.
-            if is_awaited && shut.iter().chain(&shut).all(ShutFeed::is_empty) {
-                is_awaited = false;
-                self.stop_awaiting_feeds();
+            if are_awaited.load(SeqCst) && shut.iter().chain(&shut).all(ShutFeed::is_empty) {
+                are_awaited.store(false, SeqCst);
+                if let Fed::Session(session, _) = &self {
+                    session.vat.lock().say_unsent(session.id);
+                }
             }
-            self.vat.sleep_until(self.vat.now() + REVIEW).await;
+            let pause = if are_awaited.load(SeqCst) { REVIEW } else { TICK };
+            drop(are_awaited);
+            self.vat().sleep_until(self.vat().now() + pause).await;
         }
-        if is_awaited {
-            self.stop_awaiting_feeds();
-        }
-    }
-
-    fn stop_awaiting_feeds(&self) {
-        self.feeds.awaited.fetch_sub(1, SeqCst);
-        self.vat.lock().say_unsent(self.id);
     }
 }

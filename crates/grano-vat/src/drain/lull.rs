@@ -4,7 +4,7 @@
 //! in which new ones always overlap, leaves no lull. When nothing else is in its way, the move then *forces* one by
 //! refusing new ones. A few slow promises are no stream, however long a fault holds them up.
 //!
-//! A message that waits at a facet counts too. Its reference works, so it is never refused: the move gives up instead.
+//! A message that waits at a facet counts too. `busy_facets` forces a lull in those.
 
 use std::time::Duration;
 

@@ -14,6 +14,7 @@
 
 mod awaited;
 mod blame;
+mod busy_facets;
 mod counting;
 mod facets;
 mod intake;
@@ -22,11 +23,12 @@ mod losses;
 mod lull;
 mod order;
 mod senders;
+mod standby;
 mod steps;
 mod unsent;
 
 pub use self::counting::FOR_ARGUMENTS;
-pub(crate) use self::facets::{Feeds, Unforwarded};
+pub(crate) use self::facets::{Fed, Feeds, Unforwarded};
 pub use self::intake::host_leaving;
 pub(crate) use self::intake::{Intake, tick};
 pub(crate) use self::leaving::Stopping;

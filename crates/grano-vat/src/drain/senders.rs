@@ -2,33 +2,67 @@
 //! it has sent all that it had accepted.
 //!
 //! They are first only asked to answer. So one that is dead has its session broken before anybody else is refused.
+//!
+//! Whoever comes later is born shut, and so need not be waited for. One who may have had messages on a promise still
+//! gets a moment to say so.
 
 use std::collections::BTreeSet;
 
-use grano_proto::{AwaitedSender, Opening, PeerId};
+use grano_proto::{AwaitedSender, MOST_HOPS, Opening, PeerId, ShutFeeds, Standing};
 use grano_wire::PublicKey;
 
+use super::facets::Fed;
 use super::steps::Drain;
-use crate::owed::{Extent, Scope, Step};
+use crate::owed::{Extent, PATIENCE, Scope, Step};
 use crate::workers::Whole;
 
 impl Drain {
-    /// Shuts any that are still open, and returns whether all have stopped.
-    pub(super) fn shut_senders(&mut self, state: &mut Whole<'_>) -> bool {
+    /// The next look at the senders shuts them.
+    pub(super) fn begin_shutting(&mut self, state: &mut Whole<'_>) {
         let now = state.host.awake;
-        self.scope(state).shut_since.get_or_insert(now);
-        self.senders = state.ask_senders_of(&self.extent, true);
-        self.senders.is_empty()
+        if self.scope(state).shut_since.is_none() {
+            let tenants =
+                state.host.peers().filter(|it| !self.extent.is_stop() && self.extent.has(Some(it.id)));
+            let feeds = tenants.map(|tenant| Fed::Tenant(tenant, self.extent.clone()).shut(MOST_HOPS));
+            let feeds = feeds.filter(|it| it.are_awaited.is_some()).collect();
+            let scope = self.scope(state);
+            (scope.shut_since, scope.feeds) = (Some(now), feeds);
+        }
     }
 
-    /// Whether a hold may begin. New holders can keep coming until then, so those are left to it.
+    /// Shuts any that are still open, and returns whether all have stopped that this step waits for.
+    ///
+    /// Only a hold can end a stream of messages on promises, so those are left to it.
+    pub(super) fn shut_senders(&mut self, state: &mut Whole<'_>) -> bool {
+        self.begin_shutting(state);
+        self.senders = state.ask_senders_of(&self.extent, true);
+        let (now, scope) = (state.host.awake, self.scope(state));
+        let least = match scope.step {
+            Step::Hold if now - scope.since < PATIENCE => Standing::Newcomer,
+            Step::Hold => Standing::Promised,
+            _ => Standing::Holder,
+        };
+        let have_stopped = self.senders.iter().all(|it| it.standing < least);
+        self.senders.retain(|it| it.standing > Standing::Newcomer);
+        have_stopped && !self.awaits_feeds(state)
+    }
+
+    pub(super) fn awaits_feeds(&self, state: &mut Whole<'_>) -> bool {
+        self.scope(state).feeds.iter().any(ShutFeeds::are_awaited)
+    }
+
+    /// Whether a hold may begin.
     pub(super) fn have_senders_stopped(&mut self, state: &mut Whole<'_>) -> bool {
-        self.senders.is_empty() && (self.scope(state).shut_since.is_some() || self.shut_senders(state))
+        let is_shut = self.scope(state).shut_since.is_some();
+        self.senders.iter().all(|it| is_shut && it.standing < Standing::Holder)
+            && !self.awaits_feeds(state)
+            && self.shut_senders(state)
     }
 
     /// For a drain that goes on. A sender that still has messages stays shut, like a tenant that stays behind.
     pub(super) fn open_senders(&mut self, state: &mut Whole<'_>) {
         if self.scope(state).shut_since.take().is_some() {
+            self.scope(state).feeds.clear();
             state.open_senders_of(&self.extent, Opening::Done);
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use grano_proto::{AwaitedSender, GatedSends, PeerId, SessionId};
 
 use super::blame::Blame;
+use super::busy_facets::BusyFacets;
 use super::lull::Lull;
 use crate::gate::tenure::Tenure;
 use crate::owed::{Extent, PATIENCE, Scope, Step};
@@ -40,6 +41,7 @@ pub struct Drain {
     pub(super) senders: Vec<AwaitedSender>,
     blame: Blame,
     lull: Lull,
+    busy_facets: BusyFacets,
     /// See [`Rounds::forced_lulls`](crate::owed::Rounds::forced_lulls).
     _forced_lull: Option<Arc<()>>,
     /// The last two rounds that a long stop has begun to see who else stays behind, and when it began the later.
@@ -119,6 +121,7 @@ impl Drain {
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
             shut_since: None,
+            feeds: Vec::new(),
         });
         let mut drain = Drain {
             vat: vat.clone(),
@@ -133,6 +136,7 @@ impl Drain {
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
             lull: Lull::new(now, id),
+            busy_facets: BusyFacets::new(now),
             _forced_lull: None,
             probes: (id, id, now),
             next_hold: now,
@@ -167,6 +171,7 @@ impl Drain {
             self.outcome.get_or_insert(Progress::Done);
         } else {
             self.lull = self.lull.observed(now, &vat, |round| self.has_promised(&state, round..u32::MAX));
+            self.busy_facets.observe(now, self.neighbours(&state));
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
@@ -181,7 +186,12 @@ impl Drain {
         }
         let is_forcing = self.lull.is_forced && self.outcome.is_none() && !self.has_cut();
         self._forced_lull = is_forcing.then(|| vat.rounds.forced_lulls.clone());
+        let is_shut = state.host.drains.iter().any(|it| it.id == self.id && it.shut_since.is_some());
         drop(state);
+        match self.outcome {
+            None if !self.has_cut() => self.busy_facets.review(now, (!is_shut).then(|| vat.config.grace / 5)),
+            _ => self.busy_facets = BusyFacets::new(now),
+        }
         if self.round != round {
             notify_all(&vat.stopping.changed);
         }
@@ -229,6 +239,7 @@ impl Drain {
 
     /// For a drain that lacks nothing else. Returns whether a lull is forced.
     fn force_lull(&mut self, state: &Whole<'_>) -> bool {
+        self.busy_facets.is_in_the_way = true;
         // While the oldest are stuck, a refusal would make none.
         self.lull.is_forced |= self.lull.is_stream(state.host.awake) && !self.has_promised(state, 0..self.id);
         self.lull.is_forced
@@ -250,7 +261,7 @@ impl Drain {
         self.round = self.vat.rounds.begin();
         match step {
             Step::CatchUp => self.list_sends(state),
-            Step::Hold => _ = self.scope(state).shut_since.get_or_insert(now),
+            Step::Hold => self.begin_shutting(state),
             Step::Cut => _ = self.shut_senders(state),
             Step::Wait => {
                 self.open_senders(state);
@@ -334,6 +345,7 @@ impl Drain {
         // While one is silent the others stay shut, since another of them might be silent the next time.
         if self.scope(state).shut_since.is_some_and(|since| now - since >= LONGEST_HOLD)
             && self.senders.iter().all(|it| it.unsent.is_some())
+            && !self.awaits_feeds(state)
         {
             self.open_senders(state);
         }

@@ -3,12 +3,12 @@
 //! They wait for a save, for a ledger's lease, or on an answer. A host that has shut the session waits for them.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use grano_proto::{Duty, Reason, catching_up};
 use grano_wire::Result;
 
-use crate::call::{Pending, Route};
+use crate::call::{Message, Pending, Promise, Route, held};
 use crate::cap::{Cap, Kind, Session};
 use crate::flat::{self, Section};
 
@@ -19,6 +19,10 @@ impl UnsentSend {
     pub fn new(session: &Arc<Session>) -> UnsentSend {
         session.unsent.fetch_add(1, SeqCst);
         UnsentSend(session.clone())
+    }
+
+    pub fn is_in(&self, session: &Arc<Session>) -> bool {
+        Arc::ptr_eq(&self.0, session)
     }
 }
 
@@ -34,13 +38,16 @@ impl Drop for UnsentSend {
 impl Session {
     /// Counts a message, or refuses it. One that cannot be refused is not counted either, since those may never cease.
     fn admit_unsent(self: &Arc<Self>, duty: Duty) -> Result<Option<UnsentSend>> {
-        // The second look is for a Shut whose answer has just missed this.
-        let is_open = || !self.is_shut.load(SeqCst);
-        let counted = is_open().then(|| UnsentSend::new(self)).filter(|_| is_open());
+        let counted = self.count_while(|| !self.is_shut.load(SeqCst));
         if counted.is_none() && duty.stake.is_unheard() {
             duty.check(Reason::Pace, || Err(catching_up()))?;
         }
-        Ok(counted)
+        Ok(counted.or_else(|| held::has_place_in(self).then(|| UnsentSend::new(self))))
+    }
+
+    /// The second look is for an answer to a Shut that has just missed this.
+    pub(super) fn count_while(self: &Arc<Self>, is_awaited: impl Fn() -> bool) -> Option<UnsentSend> {
+        is_awaited().then(|| UnsentSend::new(self)).filter(|_| is_awaited())
     }
 }
 
@@ -62,6 +69,30 @@ impl Pending {
         if !unsent.is_empty() {
             self.rare.get_or_insert_default().unsent = unsent;
         }
+    }
+}
+
+impl Promise {
+    /// The promise that keeps this one shut, which may be itself.
+    #[inline]
+    pub(super) fn shut_by(self: &Arc<Self>, pending: &Pending) -> Option<Arc<Promise>> {
+        if self.is_shut.load(Relaxed) {
+            return Some(self.clone());
+        }
+        pending.rare.as_ref()?.shut_by.upgrade().filter(|it| it.resolution().is_none())
+    }
+
+    /// If it is shut, it refuses a new one-way message, and a call's promise is shut too.
+    #[inline]
+    pub(crate) fn admit_if_shut(self: &Arc<Self>, pending: &Pending, message: &Message) -> Result<()> {
+        let Some(first) = self.shut_by(pending) else { return Ok(()) };
+        if let Some(next) = message.responder.promise().cloned() {
+            flat::run(move || {
+                next.pending.lock().rare.get_or_insert_default().shut_by = Arc::downgrade(&first)
+            });
+        }
+        let is_unheard = message.duty.stake.is_unheard();
+        message.duty.check(Reason::Pace, || if is_unheard { Err(catching_up()) } else { Ok(()) })
     }
 }
 

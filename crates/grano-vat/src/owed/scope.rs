@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32};
 use std::time::Duration;
 
-use grano_proto::{PeerId, moving, shutting_down};
+use grano_proto::{PeerId, ShutFeeds, moving, shutting_down};
 use grano_wire::Error;
 
 use super::token::Reach;
@@ -100,6 +100,8 @@ pub(crate) struct Scope {
     pub warned: BTreeSet<PeerId>,
     /// Present while all its senders on other nodes are to be shut. See `drain::senders`.
     pub shut_since: Option<Duration>,
+    /// Meanwhile, those who send to its tenants through their neighbours' facets.
+    pub feeds: Vec<ShutFeeds>,
 }
 
 impl Scope {

@@ -21,6 +21,7 @@ pub fn gift(stranger: &mut Stranger, node: u8, object: u64) -> Descriptor<'stati
         recipient: key(11).public(),
         gift: object,
         expiry: Time::NEVER,
+        is_shut: false,
         crossing: Crossing::None,
     }));
     Descriptor::ThirdPartyHosted {

@@ -180,6 +180,7 @@ pub enum Step<'a> {
     Flushed(Session),
     ShutLane(Session, Own, bool),
     LaneSent(Session, Own),
+    Gave(Session, u32),
     Lull(Session),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
@@ -455,6 +456,7 @@ impl Play<'_> {
             recipient: key(self.sides[0].stranger.seed + 1 + recipient as u8).public(),
             gift: gift.id.into(),
             expiry: giver.echo + Duration::from_millis(gift.lasts_ms.into()),
+            is_shut: false,
             crossing: self.crossing(gift.change, gates),
         }
     }
@@ -608,11 +610,17 @@ impl Play<'_> {
             },
             Step::Lull(session) => Frame::Lull { session: session.pair() },
             Step::ShutLane(session, own, is_shut) => {
-                Frame::ShutLane { session: session.pair(), object: own.object(), number: 0, is_shut }
+                Frame::ShutLane { session: session.pair(), object: own.object(), hops: 1, number: 0, is_shut }
             }
             Step::LaneSent(session, own) => {
-                Frame::LaneSent { session: session.pair(), object: own.object(), number: 0 }
+                Frame::LaneSent { session: session.pair(), object: own.object(), hops: 1, number: 0 }
             }
+            Step::Gave(session, count) => Frame::Gave {
+                session: session.pair(),
+                expiry: self.sides[0].stranger.echo,
+                count,
+                age: Duration::ZERO,
+            },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {

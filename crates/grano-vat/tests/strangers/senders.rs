@@ -39,3 +39,29 @@ fn a_sender_that_withholds_or_falsifies_its_count_has_its_session_broken_after_a
         assert!((lease..lease + 15 * TICK).contains(&(node.vat.now() - began)), "{count:?}");
     }
 }
+
+#[test]
+fn a_sender_that_makes_up_facets_or_certificates_cannot_keep_a_move_waiting() {
+    for (awaits_facets, leases) in [(true, 3), (false, 1)] {
+        let node = default_node();
+        let (mut mallory, _) = meet(&node, 0);
+        let (began, config) = (node.vat.now(), node.vat.config());
+        let mut drain = node.vat.begin_move(Tenure::new(), &node.peers[..1]);
+        while drain.poll() == Progress::Working {
+            mallory.listen(&node);
+            if let Some(&(number, is_shut)) = mallory.heard.shuts.last() {
+                let (session, unsent) = (FIRST, is_shut.then_some(u32::from(awaits_facets)));
+                if is_shut && !awaits_facets {
+                    let expiry = mallory.echo + config.cert_ttl;
+                    mallory.write(&Frame::Gave { session, expiry, count: 1, age: Default::default() }, true);
+                }
+                mallory.write(&Frame::Sent { session, number, unsent, awaits_facets }, true);
+            }
+            assert!(mallory.send(&node));
+            node.wait(TICK);
+        }
+        let least = leases * config.lease;
+        assert_eq!(drain.poll(), Progress::Done);
+        assert!((least..least + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
+    }
+}

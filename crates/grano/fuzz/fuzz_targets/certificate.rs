@@ -84,6 +84,7 @@ fn with_gates(Out { more_gates, seal }: &Out, damage: &Damage<'_>) {
         recipient: key(21).public(),
         gift: 1,
         expiry: giver.echo + node.vat.config().cert_ttl,
+        is_shut: false,
         crossing: out(&named(&gates), note.clone()),
     });
     let mut altered = damage.to(&genuine);

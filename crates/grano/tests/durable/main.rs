@@ -20,6 +20,7 @@ mod logs;
 mod membranes;
 mod moves;
 mod names;
+mod newcomers;
 mod objects;
 mod outages;
 mod output;

@@ -28,7 +28,7 @@ impl Estate {
         Self::with(size, |_, builder| builder).await
     }
 
-    async fn with(size: usize, change: impl Fn(usize, NodeBuilder) -> NodeBuilder) -> Result<Self> {
+    pub async fn with(size: usize, change: impl Fn(usize, NodeBuilder) -> NodeBuilder) -> Result<Self> {
         let (network, sites) = (Network::new(), Vec::from_iter((0..size).map(|_| Site::new())));
         let mut it = Self { alice: network.peer().await, network, sites, nodes: Vec::new() };
         for index in 0..size {

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use grano::testing::{Network, give};
-use grano::{Bytes, Forward, Node, Ref, Result, Trace};
+use grano::{Bytes, Forward, Node, Ref, Result, SavedRef, This, Trace};
 use grano_vat::untyped::Raw;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::drains::Worker;
+use crate::objects::eventually;
+use crate::rehoming::Estate;
 use crate::stopping::{Account, Bank, guest_of};
 
 #[tokio::test(start_paused = true)]
@@ -156,5 +158,183 @@ async fn a_facets_stop_counts_the_forwards_that_it_loses() -> Result<()> {
         (0..count).try_for_each(|_| facet.oneway().work(0))?;
     }
     assert_eq!(node.shutdown().await.iter().map(|it| it.messages).sum::<usize>(), 5);
+    Ok(())
+}
+
+/// Forwards a job `hops` times, and then to its worker.
+#[derive(Trace)]
+struct Station(Option<Ref<Station>>, Option<Ref<Worker>>);
+
+#[grano::object]
+impl Station {
+    pub fn join(&mut self, next: Ref<Station>) {
+        self.0 = Some(next);
+    }
+
+    pub fn pass(&self, hops: u8) -> Forward<()> {
+        match hops.checked_sub(1) {
+            Some(hops) => self.0.as_ref().unwrap().forward().pass(hops),
+            None => self.1.as_ref().unwrap().forward().work(0, Bytes::new()),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_send_on_its_way_through_any_chain_of_facets() -> Result<()> {
+    // The facets are a ring. The one that holds the worker may be a neighbour's.
+    for (length, hops, is_beside) in [(2, 1, false), (3, 2, false), (3, 5, false), (1, 0, true), (3, 5, true)]
+    {
+        let (network, worker) = (Network::new(), Worker::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let (carol, finish_work) = guest_of(&node);
+        let erin = if is_beside { node.transient_peer() } else { network.peer().await };
+        let last = erin.host(Station(None, Some(give(&carol, &carol.host(worker.clone()), &erin).await?)));
+        let (mut bob, mut first) = (erin.clone(), last.clone());
+        for _ in 1..length {
+            let next = network.peer().await;
+            (first, bob) = (next.host(Station(Some(give(&bob, &first, &next).await?), None)), next);
+        }
+        if length > 1 {
+            last.join(give(&bob, &first, &erin).await?).await?;
+        }
+        let first = give(&bob, &first, &alice).await?;
+        first.oneway().pass(hops)?;
+        Ref::flush(&first).await?;
+
+        network.cut(&alice, &bob);
+        first.oneway().pass(hops)?;
+        let moving = async {
+            timeout(Duration::from_secs(8), finish_work()).await.unwrap();
+            assert_eq!(worker.done(), 2, "{length} {hops} {is_beside}");
+            assert!(first.oneway().pass(hops).is_err());
+        };
+        tokio::join!(moving, async {
+            sleep(Duration::from_secs(3)).await;
+            network.heal();
+        });
+        if !is_beside {
+            // No ring keeps itself shut. Nobody can know that the next message is for the target that has gone.
+            node.shutdown().await;
+            timeout(Duration::from_secs(5), first.ready()).await.unwrap();
+            first.oneway().pass(hops)?;
+            assert!(Ref::flush(&first).await.is_err());
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_ends_beside_a_facet_that_is_kept_busy_and_refuses_only_its_sender() -> Result<()> {
+    let (network, worker) = (Network::new(), Worker::default());
+    let (node, alice, erin) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let ((_dave, finish_work), carol) = (guest_of(&node), node.transient_peer());
+    let facet_for = async |worker| {
+        let facet = carol.host(Facet(give(&erin, &erin.host(worker), &carol).await?));
+        give(&carol, &facet, &alice).await
+    };
+    let (busy, quiet) = (facet_for(worker.clone()).await?, facet_for(Worker::default()).await?);
+    let mut accepted = 0;
+    let streaming = async {
+        while busy.oneway().work(5).is_ok() {
+            accepted += 1;
+            busy.ready().await;
+        }
+    };
+    let trickling = async {
+        while quiet.oneway().work(0).is_ok() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let moving = async {
+        sleep(Duration::from_secs(1)).await;
+        timeout(Duration::from_secs(45), finish_work()).await
+    };
+    tokio::select! {
+        biased;
+        moved = moving => moved.unwrap(),
+        () = streaming => panic!("a sender was refused after `ready`"),
+        () = trickling => panic!("a bystander was refused"),
+    }
+    timeout(Duration::from_secs(5), busy.ready()).await.unwrap();
+    busy.work(0).await?;
+    assert_eq!(worker.done(), accepted + 1);
+    Ok(())
+}
+
+#[derive(Default, grano::Data)]
+struct Page {
+    lines: u32,
+    other: Option<SavedRef<Page>>,
+}
+
+#[grano::object]
+impl Page {
+    pub fn add(&mut self) {
+        self.lines += 1;
+    }
+
+    pub fn lines(&self) -> u32 {
+        self.lines
+    }
+
+    pub async fn link(this: &This<Self>, other: Ref<Page>) -> Result<()> {
+        let other = Ref::save(&Ref::outright(&other)).await?;
+        this.update(|page| page.other = Some(other)).await
+    }
+
+    pub fn tell(&mut self) {
+        self.lines += 1;
+        drop(self.other.as_ref().unwrap().get().add());
+    }
+
+    pub fn pass(&self) -> Forward<()> {
+        self.other.as_ref().unwrap().get().forward().add()
+    }
+}
+
+/// Keeps a move in its hold.
+#[derive(Clone, Trace)]
+struct Latch(#[trace(skip)] std::sync::Arc<tokio::sync::Barrier>);
+
+#[grano::object]
+impl Latch {
+    pub async fn hold(&self) {
+        self.0.wait().await;
+        grano::host_leaving().await;
+        self.0.wait().await;
+        self.0.wait().await;
+    }
+}
+
+#[tokio::test]
+async fn a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_reference() -> Result<()> {
+    let it = Estate::with(3, |_, builder| builder.saved::<Page>().allow_saved_refs::<Page>()).await?;
+    let (dave, carol) = (it.nodes[0].peer("dave").await?, it.nodes[2].peer("carol").await?);
+    let make = async |host: &grano::Peer| {
+        host.create("page", Page::default()).await?;
+        host.mint::<Page>("page").outright().await
+    };
+    let (his, hers) = (make(&dave).await?, it.alice.open::<Page>(make(&carol).await?.ticket()).await?);
+    hers.link(it.alice.open::<Page>(his.ticket()).await?).await?;
+    hers.tell().await?;
+    hers.pass().await?;
+    let latch = Latch(tokio::sync::Barrier::new(2).into());
+    let _keeps_hold = give(&dave, &dave.host(latch.clone()), &it.alice).await?.hold();
+    latch.0.wait().await;
+
+    let (moved, told) = tokio::join!(it.send(&dave, 1), async {
+        latch.0.wait().await;
+        it.network.mute(&carol, &dave);
+        // A call whose reply is dropped, and a sender's first one-way message through a facet.
+        let told = hers.tell().await.and_then(|()| hers.oneway().pass());
+        latch.0.wait().await;
+        told
+    });
+    it.network.heal();
+    moved.and(told)?;
+    Ref::flush(&hers).await?;
+    let his = it.alice.open::<Page>(his.ticket()).await?;
+    eventually("both have arrived", async || his.lines().await == Ok(4)).await;
     Ok(())
 }

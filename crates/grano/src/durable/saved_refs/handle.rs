@@ -153,6 +153,9 @@ impl Handle {
         let known = live.get_mut(&self.pin.id).filter(|live| live.reference.failure().is_none());
         if let Some(Live { reference, idle_sweeps, .. }) = known {
             *idle_sweeps = 0;
+            if let Some(standby) = self.standby(reference) {
+                *reference = standby;
+            }
             return reference.clone();
         }
         let (_watching, forgotten) = oneshot::channel();
@@ -162,6 +165,31 @@ impl Handle {
         // An object's `Drop` may ask for one.
         drop((live, broken));
         reference
+    }
+
+    /// If the host is about to stop or to move, a promise for the reference that works once that is decided.
+    fn standby(self: &Arc<Self>, reference: &Cap) -> Option<Cap> {
+        let stayed = reference.if_leaving()?;
+        let peer = Peer::from_raw(self.term.core.peer(&self.row().ok()?.holder)?);
+        let (handle, reference, (promise, resolver)) = (self.clone(), reference.clone(), Cap::shut_promise());
+        resolver.belong_to(peer.raw());
+        peer.spawn_own(async move {
+            let has_stayed = stayed.await.is_ok();
+            resolver.resolve(if has_stayed { reference } else { handle.open_in_place() });
+        });
+        Some(promise)
+    }
+
+    /// For the live reference to settle on.
+    fn open_in_place(self: &Arc<Self>) -> Cap {
+        if self.term.is_ended() {
+            return Cap::broken(moved());
+        }
+        let (watching, forgotten) = oneshot::channel();
+        if let Some(live) = self.term.memory(self.space).saved_refs.live.lock().get_mut(&self.pin.id) {
+            live._watching = watching;
+        }
+        self.open(forgotten).unwrap_or_else(Cap::broken)
     }
 
     fn open(self: &Arc<Self>, forgotten: oneshot::Receiver<()>) -> Result<Cap> {
@@ -191,7 +219,7 @@ impl<T: ?Sized> SavedRef<T> {
     ///
     /// No call is repeated: one that meets a break fails, as on any reference. After a revocation calls fail with
     /// [`ErrorKind::Revoked`]. It gives the same reference, and so keeps calls in order, until that breaks or nobody
-    /// has asked for it for 30 s.
+    /// has asked for it for 30 s. While its host is about to stop or to move, calls wait here and then follow it.
     pub fn get(&self) -> Promise<T> {
         Promise::to_the_end(self.handle.get())
     }

@@ -1,0 +1,60 @@
+//! A session's open certificates, which a stop or a move waits for. See `steps::shutting_gifts`.
+//!
+//! They are counted by the period in which they expire. So both sides count the same ones, and one that is never
+//! redeemed is forgotten.
+
+use std::collections::BTreeMap;
+
+use grano_wire::{ObjectId, Time};
+
+/// A period is about a second.
+const PERIOD_SHIFT: u32 = 30;
+
+#[derive(Default)]
+pub struct Gifts {
+    /// Those that we have made for its imports, with the time of each period's last.
+    pub made: Periods,
+    /// Those that the other side says it has made for its exports, with how long to wait for them.
+    pub told: Periods,
+    pub redeemed: Periods,
+    /// How many hand-offs of each import wait behind our messages, and have no certificate yet.
+    pub waiting: BTreeMap<ObjectId, u32>,
+}
+
+#[derive(Default)]
+pub struct Periods(BTreeMap<u64, (u32, Time)>);
+
+impl Periods {
+    /// That of certificates with this expiry. The periods that are over go.
+    pub fn of(&mut self, expiry: Time, now: Time) -> &mut (u32, Time) {
+        while let Some(over) = self.0.first_entry().filter(|it| *it.key() < now.0 >> PERIOD_SHIFT) {
+            over.remove();
+        }
+        self.0.entry(expiry.0 >> PERIOD_SHIFT).or_default()
+    }
+
+    pub fn count(&mut self, expiry: Time, now: Time) {
+        let period = self.of(expiry, now);
+        *period = (period.0.saturating_add(1), now);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Time, u32, Time)> {
+        self.0.iter().map(|(&period, &(count, time))| (Time(period << PERIOD_SHIFT), count, time))
+    }
+}
+
+impl Gifts {
+    /// Present if a recipient has yet to come.
+    pub fn awaited_until(&self, now: Time) -> Option<Time> {
+        let redeemed = |period| self.redeemed.0.get(period).map_or(0, |it| it.0);
+        let open = self.told.0.range(now.0 >> PERIOD_SHIFT..).filter(|(period, it)| redeemed(*period) < it.0);
+        open.map(|(_, it)| it.1).max().filter(|&until| now < until)
+    }
+}
+
+/// Counts one less for `object`.
+pub fn count_down(counts: &mut BTreeMap<ObjectId, u32>, object: ObjectId) {
+    if let Some(count @ 2..) = counts.remove(&object) {
+        counts.insert(object, count - 1);
+    }
+}

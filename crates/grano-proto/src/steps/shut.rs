@@ -1,0 +1,97 @@
+//! A sender whose host is about to stop or to move. `shutting` is the host's side.
+
+use grano_wire::Frame;
+
+use crate::host::Host;
+use crate::ids::{Lane, SessionSlot};
+use crate::link::log::Urgency;
+use crate::link::shutters::Shut;
+use crate::link::state::Link;
+use crate::session::Parties;
+use crate::steps::shutting_lanes::MOST_HOPS;
+
+impl<H: Host> Link<H> {
+    pub(crate) fn on_shut(&mut self, parties: Parties, number: u64, is_shut: bool) {
+        let held = |s: SessionSlot| {
+            self.sessions[s].imports + self.sessions[s].promises + self.sessions[s].questions
+        };
+        match self.named_session(parties) {
+            // A stranger must not be able to keep a session here.
+            Some(s) if is_shut && held(s) > 0 => {
+                let shut = self.begin_shut(s);
+                (shut.number, shut.said) = (Some(number), None);
+                self.say_unsent(s);
+            }
+            // The answer could be taken for that of the next session.
+            None if self.breaks.is_stale(parties) => {}
+            session => {
+                if let Some(s) = session {
+                    self.say_gave(s);
+                    self.end_shut(s);
+                }
+                let sent = |session| Frame::Sent { session, number, unsent: None, awaits_facets: false };
+                self.write_about(parties, Some(Urgency::Normal), sent);
+            }
+        }
+    }
+
+    pub(crate) fn begin_shut(&mut self, s: SessionSlot) -> &mut Shut {
+        if !self.is_shut(s) {
+            self.sessions.hold(s);
+            let session = &self.sessions[s];
+            self.host.set_shut(&session.shared, true);
+            let waiting = session.gifts.as_ref().map(|it| it.waiting.clone()).unwrap_or_default();
+            let feeds = H::shut_feeds(&session.shared, None, MOST_HOPS);
+            self.shutters.shut.insert(s, Shut { number: None, said: None, has_told: false, waiting, feeds });
+        }
+        self.shutters.shut.get_mut(&s).expect("it is shut")
+    }
+
+    pub(crate) fn end_shut(&mut self, s: SessionSlot) {
+        if self.shutters.shut.remove(&s).is_some() {
+            self.host.set_shut(&self.sessions[s].shared, false);
+            self.host.has_room(&self.sessions[s].shared);
+            self.sessions.let_go(s);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_shut(&self, s: SessionSlot) -> bool {
+        !self.shutters.shut.is_empty() && self.shutters.shut.contains_key(&s)
+    }
+
+    /// Whether a stop or a move, at either end, wants no new one-way message in the lane.
+    #[inline]
+    pub(crate) fn refuses_sends(&self, lane: Lane) -> bool {
+        self.warnings.refuses(lane)
+            || self.is_shut(lane.session)
+            || !self.shutters.shut_lanes.is_empty() && self.is_lane_shut(lane)
+    }
+
+    /// Tells the host of a shut session how many accepted messages have yet to be written, if that has changed.
+    pub(crate) fn say_unsent(&mut self, s: SessionSlot) {
+        let session = &self.sessions[s];
+        let Some(shut) = self.shutters.shut.get_mut(&s).filter(|_| session.is_live()) else { return };
+        let (Some(number), parties) = (shut.number, session.parties) else { return };
+        // First, since a message that leaves a facet is counted with the others.
+        let awaits_facets = shut.feeds.are_awaited();
+        let elsewhere = H::unsent(&session.shared) + u32::from(awaits_facets || !shut.waiting.is_empty());
+        let unsent = session.unwritten_sends + elsewhere;
+        if shut.said.replace((unsent, awaits_facets)) == Some((unsent, awaits_facets)) {
+            return;
+        } else if unsent == 0 {
+            shut.has_told = true;
+            self.say_gave(s);
+        }
+        let sent = |session| Frame::Sent { session, number, unsent: Some(unsent), awaits_facets };
+        self.write_about(parties, Some(Urgency::Normal), sent);
+    }
+
+    #[inline]
+    pub(crate) fn count_written_send(&mut self, s: SessionSlot) {
+        self.sessions[s].unwritten_sends -= 1;
+        if !self.shutters.shut.is_empty() && self.sessions[s].unwritten_sends == 0 {
+            self.say_unsent(s);
+        }
+    }
+}
