@@ -19,6 +19,8 @@ A saved reference that such a tenant does not know has lost all its posts, if on
 
 **Cost.** One question to each receiving tenant in a round. Rounds are 30 s apart, and 10 ms more for each saved reference with posts, so a ledger asks at most 100 a second.
 
-**Still open.** A sender forgets a saved reference's streams when it drops that reference. Their lost posts are then listed nowhere. Nor are those of a reference that is newer than the backup, if its last post is over 30 days old.
+Both sides keep a dropped reference's counts for 30 days, a few hundred bytes. At first they forgot them at once, which hid the loss of a payment to a payee who was used only once.
 
-**Tests.** `a_gap_is_listed_once_with_no_further_post_and_though_its_sender_is_restored_too`, `so_is_that_of_a_saved_reference_which_is_newer_than_the_backup`.
+**Still open.** Posts that are over 29 days old when the backup is restored are not listed, if their saved reference is newer than that backup or has been dropped for 30. Listing them would take a record of every reference for ever.
+
+**Tests.** `a_gap_is_listed_once_with_no_further_post_and_though_its_sender_is_restored_too`, `so_is_that_of_a_saved_reference_which_is_newer_than_the_backup`, `so_is_that_of_one_which_has_been_dropped_and_no_more`.

@@ -18,8 +18,8 @@ use super::{SavedAccess, Stored};
 use crate::durable::grant_record::{GrantRecord, Hidden};
 use crate::durable::group::Tenant;
 use crate::durable::node_bootstrap::arguments;
-use crate::durable::serving;
 use crate::durable::term::LeaderTerm;
+use crate::durable::{posts, serving};
 use crate::tickets::requests::{CLOSED, SAVER, request};
 use crate::tickets::{Secret, Ticket};
 use crate::{Peer, data};
@@ -99,7 +99,7 @@ impl Tenant {
         match self.check_hidden(term, secret) {
             Ok((key, record)) => {
                 let mut batch = Batch::new();
-                record.delete(key, &mut batch);
+                posts::release(term, (key, &record), &mut batch)?;
                 self.services().patiently(term.write(batch)?).await?;
             }
             Err(error) if error.kind() != ErrorKind::Refused => return Err(error),

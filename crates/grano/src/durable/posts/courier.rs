@@ -121,9 +121,7 @@ impl<'a> Courier<'a> {
         let outcomes = match error.filter(|_| outcomes.is_empty()) {
             None => outcomes,
             Some(error) if is_final(&error) => {
-                let (Worker { tenant, term, keys, .. }, first) = (self.worker, &letters[0].1);
-                gaps::give_up_after(tenant, term, &keys.gap(&self.to, &first.stream), first.earlier())
-                    .await?;
+                self.give_up_from(&letters[0].1).await?;
                 let never_sent = self.unsent.max(self.worker.bell.first_of_this_term());
                 let outcome = |position| if position < never_sent { forgotten() } else { why.clone() };
                 letters.iter().map(|(position, _)| (Err(outcome(*position)), 0)).collect()
@@ -132,6 +130,11 @@ impl<'a> Courier<'a> {
         };
         self.tries = Tries::default();
         Ok(outcomes)
+    }
+
+    async fn give_up_from(&self, letter: &Letter) -> Result<()> {
+        let Worker { tenant, term, keys, .. } = self.worker;
+        gaps::give_up_after(tenant, term, &keys.gap(&self.to, &letter.stream), letter.earlier()).await
     }
 
     /// Returns the outcomes up to the first error, and that error.
@@ -166,6 +169,10 @@ impl<'a> Courier<'a> {
                 Fate::Failed(why) => Err(Error::failed(why)),
                 Fate::Invalid(why) => Err(Error::new(ErrorKind::Invalid, why)),
                 Fate::Withdrawn => Err(if_withdrawn.clone()),
+                Fate::Unreceived => {
+                    self.give_up_from(&letters[outcomes.len()].1).await?;
+                    Err(if_withdrawn.clone())
+                }
                 Fate::Forgotten => Err(forgotten()),
             };
             outcomes.push((outcome, missing));

@@ -36,8 +36,8 @@ pub use self::drafts::post;
 pub use self::failures::FailedPost;
 pub(super) use self::office::{Office, Ringers, run, take_up};
 pub(super) use self::opening::{method, open};
-pub(super) use self::receipts::outlasts_its_end;
-pub(super) use self::rows::{forget_saved_ref, uses_saved_ref};
+pub(super) use self::receipts::{outlasts_its_end, release};
+pub(super) use self::rows::{note_release, uses_saved_ref};
 pub use self::waiting::WaitingPost;
 pub(super) use self::waiting::owed;
 

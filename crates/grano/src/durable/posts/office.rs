@@ -18,7 +18,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use super::alarms::{Firsts, Ringer};
 use super::courier::Courier;
 use super::drafts::MAX_POST;
-use super::receipts::WINDOW;
+use super::receipts::{WINDOW, forget_released};
 use super::rows::{self, AlarmId, Keys, Letter};
 use super::{Millis, failures, keyed, millis, tally};
 use crate::durable::group::{Group, Tenant};
@@ -206,6 +206,7 @@ pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) 
                     take_up(&tenant, &term).await;
                     tidy(delete(&term, failures::outdated(&term, tenant.space))).await;
                     tidy(delete(&term, keyed::outdated(&term, tenant.space))).await;
+                    tidy(forget_released(&term, tenant.space)).await;
                 }
             }
             sleep(SEARCH_EVERY).await;

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `m` hidden grant's id | [`Streams`] |
 //! | `m` hidden grant's id, stream | [`Receipts`] |
+//! | `j` time, hidden grant's id | nothing: it was released then, and those are left |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,15 +20,15 @@ use serde::{Deserialize, Serialize};
 use super::books::Pages;
 use super::failures::brief;
 use super::opening::{LETTER, sealed, unsealed};
-use super::rows::{Run, Stamp, StreamId};
+use super::rows::{self, Run, Stamp, StreamId};
 use super::{DAY, Millis, invalid, millis};
 use crate::data;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::grants::OneMethod;
 use crate::durable::group::Tenant;
 use crate::durable::outbox::Outbox;
-use crate::durable::records::{self, ObjectRecord};
-use crate::durable::term::{LeaderTerm, moved};
+use crate::durable::records::{self, ObjectRecord, Space};
+use crate::durable::term::{LeaderTerm, PAGE, moved};
 use crate::tickets::Secret;
 
 /// How many letters of a stream may be on their way.
@@ -80,6 +81,8 @@ pub(super) enum Fate {
     Withdrawn,
     /// Only a restored sender asks again so late.
     Forgotten,
+    /// It is withdrawn with no receipt, since the object is deleted or was never saved.
+    Unreceived,
 }
 
 impl Fate {
@@ -275,6 +278,54 @@ pub(in crate::durable) fn outlasts_its_end(
     Ok(true)
 }
 
+/// Deletes a hidden grant that its holder has dropped. Its receipts stay for a while, to show her that no restore has
+/// lost her letters.
+pub(in crate::durable) fn release(
+    term: &LeaderTerm,
+    (grant, record): (GrantKey, &GrantRecord),
+    batch: &mut Batch,
+) -> Result<()> {
+    if term.read::<Streams>(&grant.space().receipts(grant.id))?.is_none_or(|it| it.count == 0) {
+        record.delete(grant, batch);
+    } else {
+        batch.delete(&grant.record());
+        record.unindex(grant, batch);
+        batch.put(
+            &[&released(grant.space())[..], &millis(term.core.date()).to_be_bytes(), &grant.id.0].concat(),
+            &[],
+        );
+    }
+    Ok(())
+}
+
+fn released(space: Space) -> Vec<u8> {
+    [space.all(), b"j"].concat()
+}
+
+/// Has those swept away that have been kept for long enough.
+pub(super) async fn forget_released(term: &LeaderTerm, space: Space) -> Result<()> {
+    let (oldest, mut all) =
+        (millis(term.core.date()).saturating_sub(KEPT), term.scan_after(released(space), None, 1));
+    loop {
+        let mut batch = Batch::new();
+        for row in all.by_ref().take(PAGE) {
+            let (key, _) = row?;
+            if rows::leading_number(&key)? >= oldest {
+                break;
+            }
+            batch.put(
+                &records::trash_key(&space.receipts(records::grant_id(&key[size_of::<Millis>()..])?)),
+                &[],
+            );
+            batch.delete(&[released(space), key].concat());
+        }
+        if batch.is_empty() {
+            return Ok(());
+        }
+        term.write(batch)?.await?;
+    }
+}
+
 impl Tenant {
     /// An object that takes a saved reference's withdrawals, also after its revocation. It runs none of the program's
     /// methods, and tells only what became of that holder's own letters.
@@ -292,7 +343,7 @@ impl Tenant {
             let receipts =
                 term.read::<Receipts>(&[&tenant.space.receipts(grant.id)[..], &envelope.stream].concat())?;
             tenant.check_hidden(&term, &Secret(secret))?;
-            let withdrawn = Verdict { fate: Fate::Withdrawn, missing: 0 };
+            let withdrawn = Verdict { fate: Fate::Unreceived, missing: 0 };
             let verdict =
                 receipts.and_then(|it| it.answer_to(&envelope)).unwrap_or((withdrawn, envelope.id()));
             if tenant.group.is_leased(&term) { answer(Some(verdict)) } else { Err(moved()) }

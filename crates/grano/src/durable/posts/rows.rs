@@ -2,6 +2,7 @@
 //!
 //! | Key, after `d` peer | Value |
 //! |---|---|
+//! | `n` saved reference | [`Released`] |
 //! | `n` saved reference, sender | [`Stream`] |
 //! | `n` saved reference, sender, stream id | the [`Stream`] of an earlier generation |
 //! | `n` saved reference, sender, stream id, `g` | [`Gap`] |
@@ -23,7 +24,7 @@ use grano_ledger::Batch;
 use grano_vat::Result;
 use serde::{Deserialize, Serialize};
 
-use super::Millis;
+use super::{Millis, millis};
 use crate::durable::grants::SavedAccess;
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
@@ -108,12 +109,19 @@ pub(super) struct Reach {
     pub stamp: Stamp,
 }
 
+/// What is left of a saved reference that has had letters.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Released {
+    pub ticket: String,
+    pub time: Millis,
+}
+
 /// What a stream's receiver is known to lack.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Gap {
     /// The numbers that were last listed as lost.
     pub listed: Range<u64>,
-    /// The letters before the first that was given up because no host knew its saved reference.
+    /// The letters before the first that was given up with no receipt.
     pub given_up: Option<Reach>,
 }
 
@@ -313,7 +321,19 @@ pub(in crate::durable) fn uses_saved_ref(term: &LeaderTerm, space: Space, id: &S
     Ok(term.has_any(alarms_on(space, id))? || term.has_any([&letters(space)[..], id].concat())?)
 }
 
-/// For a saved reference that has been released.
-pub(in crate::durable) fn forget_saved_ref(space: Space, id: &SavedId, batch: &mut Batch) {
-    batch.put(&records::trash_key(&streams_on(space, id)), &[]);
+/// Keeps a saved reference's streams for a [tally](super::tally), if it has any.
+pub(in crate::durable) fn note_release(
+    term: &LeaderTerm,
+    space: Space,
+    id: &SavedId,
+    ticket: String,
+    batch: &mut Batch,
+) -> Result<()> {
+    if term.has_any(streams_on(space, id))? {
+        batch.put(
+            &streams_on(space, id),
+            &records::to_bytes(&Released { ticket, time: millis(term.core.date()) }),
+        );
+    }
+    Ok(())
 }

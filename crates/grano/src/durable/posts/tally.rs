@@ -9,14 +9,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream};
+use grano_ledger::Batch;
 use grano_vat::{Cap, Payload, PublicKey, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::opening::{sealed, unsealed};
 use super::receipts::{KEPT, Receipts, WINDOW};
-use super::rows::{self, Keys, Letter, Reach, Stream, StreamId};
-use super::{gaps, invalid, millis};
+use super::rows::{self, Keys, Letter, Reach, Released, Stream, StreamId};
+use super::{DAY, gaps, invalid, millis};
 use crate::data;
 use crate::durable::grants::{OneMethod, has_ended};
 use crate::durable::group::{Group, Tenant};
@@ -25,8 +26,8 @@ use crate::durable::saved_refs;
 use crate::durable::state::SavedId;
 use crate::durable::sweep::tenants;
 use crate::durable::term::{LeaderTerm, moved};
-use crate::tickets::Secret;
 use crate::tickets::requests::TALLY;
+use crate::tickets::{Secret, Ticket};
 
 /// The rest between two rounds, and how much longer it is for each saved reference that has had letters.
 const REST: Duration = Duration::from_secs(30);
@@ -34,6 +35,9 @@ const REST_FOR_EACH: Duration = Duration::from_millis(10);
 
 /// How many receivers are asked at once.
 const AT_ONCE: usize = 64;
+
+/// The bytes of one round's write for a tenant's old saved references.
+const MOST_FORGOTTEN: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Tally {
@@ -70,16 +74,17 @@ impl Tenant {
         if streams.len() > WINDOW {
             return Err(invalid(format_args!("one tally is of {WINDOW} streams at most")));
         }
-        let (grant, record) = match self.check_hidden(term, secret) {
-            Err(error) if has_ended(&error) => return Ok(Taken::Unknown),
-            known => known?,
-        };
-        if !streams.is_empty() && !is_saved(term, self.space, &record.object)? {
-            return Ok(Taken::Moot);
+        let all = self.space.receipts(secret.digest().0);
+        match self.check_hidden(term, secret) {
+            Ok((_, grant)) if !streams.is_empty() && !is_saved(term, self.space, &grant.object)? => {
+                return Ok(Taken::Moot);
+            }
+            Err(error) if !has_ended(&error) => return Err(error),
+            Err(_) if term.read::<()>(&all)?.is_none() => return Ok(Taken::Unknown),
+            _ => {}
         }
         let count = |stream: &StreamId| {
-            let receipts = term.read::<Receipts>(&[&self.space.receipts(grant.id)[..], stream].concat())?;
-            Ok(receipts.map_or(0, |it| it.taken()))
+            Ok(term.read::<Receipts>(&[&all[..], stream].concat())?.map_or(0, |it| it.taken()))
         };
         streams.iter().map(count).collect::<Result<_>>().map(Taken::Counts)
     }
@@ -138,31 +143,33 @@ impl Sender {
     async fn check(&self, references: Vec<SavedId>, known: Option<u64>) -> Result<Option<u64>> {
         let (restored, mut is_whole) = (self.ask(references[0], Vec::new()).await?.restored, true);
         if restored.is_some() && restored != known {
+            let names = &mut HashMap::new();
             for to in references {
-                is_whole &= self.compare(to).await?;
+                is_whole &= self.compare(to, names).await?;
             }
         }
         Ok(restored.filter(|_| is_whole))
     }
 
     async fn ask(&self, to: SavedId, streams: Vec<StreamId>) -> Result<Tally> {
-        let ticket = saved_refs::ticket(&self.term, self.tenant.space, &to)?;
-        let (peer, ticket) = (self.tenant.peer()?, ticket.ok_or_else(|| invalid("it has been released"))?);
+        let ticket = self.ticket(&to)?;
+        let (peer, ticket) =
+            (self.tenant.peer()?, ticket.ok_or_else(|| invalid("it was released long ago"))?);
         let asking = async move { peer.ask_host(&ticket, TALLY).call(sealed(TALLY, &streams)).await };
         records::from_bytes(&data::decode::<Bytes>(self.tenant.apart(asking).await?)?)
     }
 
     /// Lists what a receiver lacks. Returns `false` if it lacks a letter that may have a verdict, and is not yet deleted.
-    async fn compare(&self, to: SavedId) -> Result<bool> {
-        let (mut is_whole, mut names) = (true, HashMap::new());
+    async fn compare(&self, to: SavedId, names: &mut HashMap<Keys, ObjectName>) -> Result<bool> {
+        let mut is_whole = true;
         for page in self.reading(move |it| it.streams(&to)).await?.chunks(WINDOW) {
             let (counts, since) = match self.ask(to, page.iter().map(|it| it.id).collect()).await?.taken {
                 Taken::Counts(counts) => (counts, 0),
-                // It is newer than the backup, unless it has been released, or ended long ago.
-                Taken::Unknown if self.reading(move |it| it.holds(&to)).await? => {
-                    (vec![0; page.len()], millis(self.term.core.date()).saturating_sub(KEPT))
+                // It is newer than the backup, unless it ended long ago. The day allows for the two clocks.
+                Taken::Unknown => {
+                    (vec![0; page.len()], millis(self.term.core.date()).saturating_sub(KEPT - DAY))
                 }
-                Taken::Unknown | Taken::Moot => break,
+                Taken::Moot => break,
             };
             for (&Sent { keys, id, settled, written }, taken) in page.iter().zip(counts) {
                 is_whole &= taken.max(settled.count) >= written;
@@ -172,7 +179,7 @@ impl Sender {
                     continue;
                 }
                 if !names.contains_key(&keys) {
-                    names = self.reading(move |it| it.names(&to, keys)).await?;
+                    *names = self.reading(move |it| it.names(&to, keys)).await?;
                 }
                 if let Some(sender) = names.get(&keys) {
                     gaps::list(&self.tenant, &self.term, sender, &keys.gap(&to, &id), taken..delivered.count)
@@ -186,15 +193,33 @@ impl Sender {
 
 /// These block.
 impl Sender {
-    /// The saved references that have had letters, by their hosts.
+    fn ticket(&self, to: &SavedId) -> Result<Option<Ticket>> {
+        // In this order, since the first becomes the second.
+        match saved_refs::ticket(&self.term, self.tenant.space, to)? {
+            None => {
+                let released = self.term.read::<Released>(&rows::streams_on(self.tenant.space, to))?;
+                let released = released.filter(|it| millis(self.term.core.date()) < it.time + KEPT);
+                released.map(|it| it.ticket.parse()).transpose()
+            }
+            ticket => Ok(ticket),
+        }
+    }
+
+    /// The saved references that have had letters, by their hosts. It forgets those that were released long ago.
     fn receivers(&self) -> Result<HashMap<PublicKey, Vec<SavedId>>> {
         let (space, mut hosts, mut after) = (self.tenant.space, HashMap::<_, Vec<_>>::new(), None::<Vec<u8>>);
+        let mut outdated = Batch::new();
         while let Some(row) = self.term.scan_after(rows::streams(space), after.as_deref(), 1).next() {
             let to: SavedId = *row?.0.first_chunk().ok_or_else(|| records::unreadable("a stream's key"))?;
-            if let Some(ticket) = saved_refs::ticket(&self.term, space, &to)? {
+            if let Some(ticket) = self.ticket(&to)? {
                 hosts.entry(ticket.host()).or_default().push(to);
+            } else if outdated.size() < MOST_FORGOTTEN {
+                outdated.put(&records::trash_key(&rows::streams_on(space, &to)), &[]);
             }
             after = Some([to, [0xff; 16]].concat());
+        }
+        if !outdated.is_empty() {
+            drop(self.term.write(outdated)?);
         }
         Ok(hosts)
     }
@@ -218,12 +243,6 @@ impl Sender {
     fn names_under(&self, prefix: Vec<u8>) -> impl Iterator<Item = Result<ObjectName>> {
         let start = prefix.len();
         self.term.keys_under(prefix).map(move |key| ObjectName::from_key(&key?[start..]))
-    }
-
-    fn holds(&self, to: &SavedId) -> Result<bool> {
-        let users = self.names_under(self.tenant.space.uses_of(to));
-        let mut are_saved = users.map(|name| is_saved(&self.term, self.tenant.space, &name?));
-        are_saved.find(|it| *it != Ok(false)).unwrap_or(Ok(false))
     }
 
     /// Those of the objects that hold a saved reference, or of all if `wanted` has passed it on.

@@ -267,3 +267,23 @@ async fn if_both_are_lost_only_newer_tickets_can_bring_new_keys() -> Result<()> 
     assert_eq!(taken_once_after_losing(&[b"k", b"k", b"e"]).await?, [1, 3, 4]);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_dropped_references_posts_leave_is_gone_after_a_month() -> Result<()> {
+    let (network, folders) = (Network::new(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let ((_one, carol), (_other, dave)) =
+        (start(&network, &folders[0]).await?, start(&network, &folders[1]).await?);
+    link(&carol, &dave).await?;
+    pay(&carol, &[1]).await?;
+    carol.delete::<Till>("till").await?;
+    for is_kept in [true, false] {
+        tokio::time::sleep(std::time::Duration::from_secs(200)).await;
+        for (peer, kind) in [(&carol, b"n"), (&dave, b"m"), (&dave, b"j")] {
+            assert_eq!(rows(peer, kind).await?.is_empty(), !is_kept, "{kind:?}");
+        }
+        for peer in [&carol, &dave] {
+            network.set_date(peer, network.date(peer) + std::time::Duration::from_millis(31 * super::DAY));
+        }
+    }
+    Ok(())
+}

@@ -49,10 +49,9 @@ impl Row {
     }
 }
 
-/// A row's ticket, unless it is being released. Unlike a handle, this does not keep the row.
+/// A row's ticket. Unlike a handle, this does not keep the row.
 pub(super) fn ticket(term: &LeaderTerm, space: Space, id: &SavedId) -> Result<Option<Ticket>> {
-    let row = term.read::<Row>(&space.saved_ref(id))?;
-    row.filter(|row| row.unanswered_since.is_none()).map(|row| row.ticket()).transpose()
+    term.read::<Row>(&space.saved_ref(id))?.map(|row| row.ticket()).transpose()
 }
 
 /// What a tenant's saved references keep in memory during a term.

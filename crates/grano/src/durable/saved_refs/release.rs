@@ -133,7 +133,7 @@ async fn look_at_rows(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>, is_all: bool
                 continue;
             }
             batch.delete(&space.saved_ref(&id));
-            posts::forget_saved_ref(space, &id, &mut batch);
+            posts::note_release(term, space, &id, row.ticket, &mut batch)?;
             for entry in term.scan(space.uses_of(&id)) {
                 batch.delete(&[space.uses_of(&id), entry?.0].concat());
             }

@@ -355,6 +355,37 @@ async fn so_is_that_of_a_saved_reference_which_is_newer_than_the_backup() -> Res
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_is_that_of_one_which_has_been_dropped_and_no_more() -> Result<()> {
+    // The backup comes before the reference is made, between its two posts, or after its release.
+    for (backup, lost) in [(0, &[2][..]), (1, &[1]), (2, &[])] {
+        let (_network, carol, mut dave, ticket) = linked().await?;
+        for step in 0..3 {
+            if step == backup {
+                dave.restart(Site::copy_aside).await?;
+            }
+            let bureau = carol.bureau().await;
+            match step {
+                0 => {
+                    bureau.link(grano::retry(|| carol.peer.open::<Bureau>(&ticket)).await?).await?;
+                    bureau.tell("one").await?;
+                    dave.assert_notes(&["one"]).await;
+                }
+                1 => {
+                    bureau.tell("two").await?;
+                    bureau.unlink().await?;
+                    dave.assert_notes(&["one", "two"]).await;
+                    let holders = async || dave.peer.holders::<Bureau>("bureau").await.unwrap().len();
+                    crate::objects::eventually("it is released", async || holders().await == 1).await;
+                }
+                _ => dave.restart(Site::put_copy_back).await?,
+            }
+        }
+        assert_eq!(listed_as_lost(&carol).await?, lost);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_waiting_post_keeps_the_guard_of_its_reference_and_a_third_nodes_gate() -> Result<()> {
     for is_guard in [true, false] {
         let (network, folder, dave, ticket) = linked().await?;
