@@ -13,6 +13,11 @@ pub const MAX_BATCH: usize = 16 << 20;
 /// value of an earlier format has it.
 pub const BULK: [u8; 16] = 0x8f3b_61d2_07ac_4e59_b1e8_72c4_d906_5a3f_u128.to_be_bytes();
 
+/// Whether [`BULK`] is anywhere in these bytes, which may be a value or a member's message.
+pub fn has_bulk(bytes: &[u8]) -> bool {
+    memchr::memmem::find(bytes, &BULK).is_some()
+}
+
 const PUT: u8 = 0;
 const DELETE: u8 = 1;
 const CLEAR_STALE: u8 = 2;

@@ -51,7 +51,7 @@ mod time;
 mod wire;
 
 pub use backup::{Backup, BackupFile, restore};
-pub use batch::{BULK, Batch, MAX_BATCH, MAX_KEY};
+pub use batch::{BULK, Batch, MAX_BATCH, MAX_KEY, has_bulk};
 pub use config::{BoxFuture, Config, Member, MemberId, Transport};
 pub use error::{Error, Result};
 pub use folder::{Folder, Lock};

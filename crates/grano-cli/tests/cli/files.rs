@@ -145,3 +145,27 @@ fn many_large_uploads_do_not_fill_a_keepers_disk() {
         "$0" -c ../../small tenant add dave"#;
     beside_a_small_disk(script);
 }
+
+#[test]
+fn a_keeper_that_has_missed_an_upload_waits_for_room() {
+    let script = r#"
+        ip link set lo up
+        "$0" init site -a 127.0.0.1:7100 -a 127.0.0.1:7101 -a 127.0.0.1:7102
+        mount -t tmpfs -o size=400m none small && cp -a site/node1/. small && fallocate -l 330M small/ballast
+        "$0" -c small node >log 2>&1 & keeper=$!
+        "$0" -c site/node2 node >log2 2>&1 &
+        "$0" -c site/node0 node >log0 2>&1 &
+        for node in site/node0 small site/node2; do
+            until "$0" -c $node status; do kill -0 $! $keeper; sleep 0.2; done
+        done
+        "$0" -c site/node0 tenant add carol
+        "$0" -c site/node0 object create carol share files
+        "$0" -c site/node0 ticket mint carol share files --out ticket
+        kill $keeper && wait $keeper
+        truncate -s 100M film && "$0" upload ticket film film
+        "$0" -c small node >log 2>&1 &
+        until grep 'until its disk has more room' log; do kill -0 $!; sleep 0.2; done
+        rm small/ballast
+        until "$0" -c small status; do kill -0 $!; sleep 0.2; done"#;
+    beside_a_small_disk(script);
+}

@@ -19,7 +19,7 @@ use super::group::{Group, Groups};
 use super::hand_over::{PUT_OFF, hear_put_off};
 use super::quorum::OUTLOOK;
 use super::records::Space;
-use super::{contact, grants, peers, records, removal, stays, within};
+use super::{contact, disk, grants, peers, records, removal, stays, within};
 use crate::data;
 use crate::tickets::address::Notice;
 use crate::tickets::follow::WHERE_IS;
@@ -112,6 +112,7 @@ impl NodeBootstrap {
         if message.len() > grano_ledger::MAX_MESSAGE {
             return Err(Error::new(ErrorKind::Invalid, "the ledger takes no message that long"));
         }
+        disk::check_message(&self.own().services, message)?;
         let reply = self.ledger.handle(MemberId(from.0), message.to_vec()).await;
         data::encode(&bytes::Bytes::from(reply))
     }

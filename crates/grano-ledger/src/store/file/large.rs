@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{fault::Fault, journal};
-use crate::batch::BULK;
+use crate::batch::{BULK, has_bulk};
 
 /// A shorter value would waste much of the blocks that it keeps.
 const LARGE_BYTES: usize = 32 << 10;
@@ -24,7 +24,7 @@ const INDEX: u8 = 0xff;
 
 /// A place starts with that mark, so any value that does counts too.
 pub(super) fn is_large(value: &[u8]) -> bool {
-    value.len() >= LARGE_BYTES && memchr::memmem::find(value, &BULK).is_some() || value.starts_with(&BULK)
+    value.len() >= LARGE_BYTES && has_bulk(value) || value.starts_with(&BULK)
 }
 
 /// The prefix of the index keys of one journal.
