@@ -17,7 +17,7 @@ Otherwise the trial fails. Derived code now refuses a message's merged keys too,
 | Note lengths in `deserialize_map` | A tagged, untagged or flattened type is read from serde's buffer, and never calls it. |
 | Read again in reverse order, and compare | It misses sets, and equal values. |
 | Leave each entry out, and see whether the value changes | Quadratic. |
-| The same check for arguments that serde reads | Those may pass over unknown fields and unreadable items, which looks the same. Their `Deserialize` decides. |
+| The same check for arguments that serde reads | Those may pass over unknown fields and unreadable items, which looks the same. That part is still open. |
 
 **Cost.** A migration that means to drop a field or an item inside a serde type, or to turn a list into something shorter, needs a `From`.
 

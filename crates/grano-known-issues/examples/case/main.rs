@@ -6,6 +6,8 @@ mod stage;
 
 mod cases {
     pub mod alarm_ends_with_outage;
+    pub mod alarm_passes_blocked_alarm;
+    pub mod async_method_finds_undone_change;
     pub mod busy_facet_blocks_move;
     pub mod cancelled_call_keeps_arguments;
     pub mod cycle_outlives_dropped_node;
@@ -27,9 +29,11 @@ mod cases {
     pub mod move_loses_recipients_send;
     pub mod move_refuses_bystander;
     pub mod new_holders_block_move;
+    pub mod old_backup_hides_lost_posts;
     pub mod outages_break_quiet_link;
     pub mod parked_forward_holds_everybody;
     pub mod posts_undo_sound_state;
+    pub mod readers_panic_keeps_unsaved;
     pub mod ready_never_wakes;
     pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
@@ -37,10 +41,12 @@ mod cases {
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
     pub mod save_across_takeover;
+    pub mod serde_argument_drops_entries;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod target_overtakes_giver;
     pub mod task_mints_for_good;
+    pub mod two_instances_at_once;
     pub mod undone_trim_ends_reader;
 }
 
@@ -51,6 +57,10 @@ use tokio::runtime::{Builder, Runtime};
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "alarm_ends_with_outage" => finish(virtual_time()?, alarm_ends_with_outage::run()),
+        "alarm_passes_blocked_alarm" => finish(virtual_time()?, alarm_passes_blocked_alarm::run()),
+        "async_method_finds_undone_change" => {
+            finish(virtual_time()?, async_method_finds_undone_change::run())
+        }
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cancelled_call_keeps_arguments" => finish(virtual_time()?, cancelled_call_keeps_arguments::run()),
         "cycle_outlives_dropped_node" => finish(virtual_time()?, cycle_outlives_dropped_node::run()),
@@ -72,9 +82,11 @@ fn main() -> Fallible<()> {
         "move_loses_recipients_send" => finish(virtual_time()?, move_loses_recipients_send::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "new_holders_block_move" => finish(virtual_time()?, new_holders_block_move::run()),
+        "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "parked_forward_holds_everybody" => finish(virtual_time()?, parked_forward_holds_everybody::run()),
         "posts_undo_sound_state" => finish(virtual_time()?, posts_undo_sound_state::run()),
+        "readers_panic_keeps_unsaved" => finish(virtual_time()?, readers_panic_keeps_unsaved::run()),
         "ready_never_wakes" => finish(real_time()?, ready_never_wakes::run()),
         "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
@@ -82,10 +94,12 @@ fn main() -> Fallible<()> {
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
         "save_across_takeover" => finish(virtual_time()?, save_across_takeover::run()),
+        "serde_argument_drops_entries" => finish(virtual_time()?, serde_argument_drops_entries::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "target_overtakes_giver" => finish(virtual_time()?, target_overtakes_giver::run()),
         "task_mints_for_good" => finish(real_time()?, task_mints_for_good::run()),
+        "two_instances_at_once" => finish(virtual_time()?, two_instances_at_once::run()),
         "undone_trim_ends_reader" => finish(virtual_time()?, undone_trim_ends_reader::run()),
         other => Err(format!("no case is called {other}").into()),
     }
