@@ -44,7 +44,7 @@ impl Post {
 
     /// Lets it outlast the access of the running call, as the object's own housekeeping should.
     ///
-    /// Otherwise a post with a time, or one to its own sender, is undelivered if that access has ended when it is due.
+    /// Otherwise a post with a time, or one to its own sender, is undelivered if that access ends before it is delivered.
     /// This never takes a gate off a saved reference.
     pub fn outright(self) -> Self {
         Self { is_outright: true, ..self }

@@ -149,15 +149,15 @@ impl Desk {
         let first_shared = shared.min_by_key(|(time, _)| *time).map(|(time, under)| (time, under.clone()));
         for draft in take(&mut self.drafts) {
             match draft {
-                Draft::Letter { to, is_for_share, content } => {
+                Draft::Letter { to, is_for_share, under, content } => {
                     let Stream { id, run, start, end, stamp, .. } =
                         &mut books.outgoing(outbox, &to.id)?.stream;
                     let (sender, number) = (sender.clone(), *end - *start);
                     let follows = replace(stamp, stamp.next(outbox.term.core.date()));
                     let (stream, run, stamp) = (*id, *run, *stamp);
                     let letter =
-                        Letter { sender, stream, run, number, stamp, follows, is_for_share, content };
-                    batch.put(&keys.letter(&to.id, *end), &records::to_bytes(&letter));
+                        Letter { sender, stream, run, number, stamp, follows, is_for_share, content, under };
+                    batch.put(&keys.letter(&to.id, *end), &letter.to_bytes());
                     streams.entry(to.id).or_insert(*end);
                     *end += 1;
                     mail.pins.push(to);

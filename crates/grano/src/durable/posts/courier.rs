@@ -17,7 +17,7 @@ use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
 use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
 use super::rows::{self, Letter, Run};
-use crate::durable::records;
+use crate::durable::grants::{SavedAccess, ended_as_revoked};
 use crate::durable::saved_refs::Handle;
 use crate::durable::state::SavedId;
 use crate::durable::term::PAGE;
@@ -39,7 +39,7 @@ pub(super) struct Courier<'a> {
     tries: Tries,
 }
 
-/// Letters of one run, in order and with no gap, and their positions.
+/// Letters of one run and one access, in order and with no gap, and their positions.
 type Letters = [(u64, Letter)];
 
 /// What became of a letter, and how many before it are missing.
@@ -69,11 +69,15 @@ impl<'a> Courier<'a> {
         let after = self.done.end.checked_sub(1).map(u64::to_be_bytes);
         let rows = self.worker.scan(self.worker.keys.letters(&self.to), after.as_ref().map(|it| &it[..]));
         let read =
-            |(key, row): (Vec<u8>, Vec<u8>)| Ok((rows::leading_number(&key)?, records::from_bytes(&row)?));
+            |(key, row): (Vec<u8>, Vec<u8>)| Ok((rows::leading_number(&key)?, Letter::from_bytes(&row)?));
         let reading = move || page(rows).map(|row| row.and_then(read)).collect();
         let mut letters: Vec<(u64, Letter)> = self.worker.tenant.services().blocking(reading).await?;
         // A salvage can leave gaps among the positions.
-        let round = letters.chunk_by(|one, next| one.1.run == next.1.run && one.0 + 1 == next.0).next();
+        let round = letters
+            .chunk_by(|(at, one), (after, next)| {
+                at + 1 == *after && (one.run, &one.under) == (next.run, &next.under)
+            })
+            .next();
         letters.truncate(round.map_or(0, Letters::len));
         Ok(letters)
     }
@@ -92,8 +96,7 @@ impl<'a> Courier<'a> {
 
     /// The outcomes of the first of these, and of as many more as it can get.
     async fn deliver(&mut self, letters: &Letters) -> Result<Vec<Outcome>> {
-        let reference = self.handle.get().settled().await;
-        let reference = match reference.and_then(|it| it.failure().map_or(Ok(it), Err)) {
+        let reference = match self.receiver(&letters[0].1.under).await {
             Err(error) if is_final(&error) => return self.withdraw(letters, &error).await,
             reference => reference?,
         };
@@ -110,6 +113,15 @@ impl<'a> Courier<'a> {
             Some(why) => self.withdraw(letters, &why).await,
             None => Err(error),
         }
+    }
+
+    /// The live reference, which sends only while that access stands.
+    async fn receiver(&self, under: &SavedAccess) -> Result<Cap> {
+        let Worker { tenant, term, .. } = self.worker;
+        let reference = self.handle.get().settled().await?;
+        let gates = tenant.gates_of(term, &under.parents).await.map_err(ended_as_revoked)?;
+        let reference = reference.guarded_for_good(tenant.peer()?.raw(), gates);
+        reference.failure().map_or(Ok(reference), Err)
     }
 
     async fn withdraw(&mut self, letters: &Letters, why: &Error) -> Result<Vec<Outcome>> {

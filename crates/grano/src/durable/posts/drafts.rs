@@ -53,7 +53,7 @@ pub(super) enum Cause {
 }
 
 pub(super) enum Draft {
-    Letter { to: Pin, is_for_share: bool, content: Content },
+    Letter { to: Pin, is_for_share: bool, under: SavedAccess, content: Content },
     Alarm { to: Option<Pin>, time: Millis, under: SavedAccess, content: Content },
 }
 
@@ -90,7 +90,12 @@ impl Desk {
         let (has_room, draft) = match (to, when) {
             (Some(to), None) => (
                 self.books.has_fewer_letters(&self.outbox, &to.id, room)?,
-                Draft::Letter { to, is_for_share: !is_outright && turn::is_for_share(), content },
+                Draft::Letter {
+                    to,
+                    is_for_share: !is_outright && turn::is_for_share(),
+                    under: SavedAccess::default(),
+                    content,
+                },
             ),
             (to, when) => {
                 let time = match when {

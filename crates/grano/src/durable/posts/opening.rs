@@ -118,7 +118,13 @@ fn take_alarm(
         (Some(why), _) => Some(why.into()),
         (None, Some(to)) => {
             let (to, content) = (Pin::of(term, space, to), alarm.content.clone());
-            desk.borrow_mut().drafts.push(Draft::Letter { to, is_for_share: turn::is_for_share(), content });
+            let under = alarm.access(term, Keys::of(space, &outbox.name), id)?.unwrap_or_default();
+            desk.borrow_mut().drafts.push(Draft::Letter {
+                to,
+                is_for_share: turn::is_for_share(),
+                under,
+                content,
+            });
             None
         }
         (None, None) => {

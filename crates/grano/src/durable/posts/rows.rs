@@ -94,9 +94,27 @@ pub(super) struct Letter {
     /// Its method cannot mint for a caller, whose share it does not know.
     pub is_for_share: bool,
     pub content: Content,
+    /// The access of the alarm that it was. It follows the rest of the record, unless it is empty.
+    #[serde(skip)]
+    pub under: SavedAccess,
 }
 
 impl Letter {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        if self.under.parents.is_empty() {
+            records::to_bytes(self)
+        } else {
+            records::to_bytes(&(self, &self.under))
+        }
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        match postcard::take_from_bytes(bytes).map_err(records::unreadable)? {
+            (letter, []) => Ok(letter),
+            (letter, under) => Ok(Self { under: records::from_bytes(under)?, ..letter }),
+        }
+    }
+
     pub fn earlier(&self) -> Reach {
         Reach { count: self.number, stamp: self.follows }
     }

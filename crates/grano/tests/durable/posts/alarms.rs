@@ -274,3 +274,24 @@ async fn a_hosts_revocation_ends_the_wait_for_a_silent_sharer() -> Result<()> {
     assert_eq!(notes, ["lock", "returned unlock"]);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_timed_post_that_waits_for_its_receiver_still_ends_with_its_callers_access() -> Result<()> {
+    let (network, mut carol, dave, _) = linked().await?;
+    let (guest, shares) = (network.peer().await, [carol.share().await?, carol.share().await?]);
+    for (share, text) in shares.iter().zip(["revoked", "standing"]) {
+        guest.open::<Bureau>(share).tell_at(carol.time_in(DAY), text).await?;
+    }
+    network.cut(&carol.node, &dave.node);
+    carol.skip(2 * DAY);
+    let are_due =
+        async || carol.peer.waiting_posts(None, 9).await.unwrap().iter().all(|it| it.time.is_none());
+    eventually("both are due", are_due).await;
+    carol.bureau().await.tell("own").await?;
+    carol.restart(|_| {}).await?;
+    carol.peer.revoke(shares[0].grant_id()).await?;
+    network.heal();
+    dave.assert_notes(&["standing", "own"]).await;
+    carol.assert_notes(&["returned revoked"]).await;
+    Ok(())
+}
