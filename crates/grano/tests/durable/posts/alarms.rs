@@ -295,3 +295,22 @@ async fn a_timed_post_that_waits_for_its_receiver_still_ends_with_its_callers_ac
     carol.assert_notes(&["returned revoked"]).await;
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_rings_though_its_sharer_has_moved_before_its_host_could_ask_her_anything() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    let new_home = network.node(super::register(grano::Node::builder().temporary())).await?;
+    let nodes = [&carol.node, &new_home];
+    let fleet = grano::Fleet { seeds: nodes.map(grano::Node::contact).into(), nodes: Vec::new() };
+    nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+    let bureau = network.peer().await.open::<Bureau>(&carol.share().await?).other();
+    bureau.notes().await?;
+
+    network.cut(&carol.node, &dave.node);
+    let setting = bureau.remind(dave.time_in(DAY), "shared", false);
+    tokio::try_join!(setting, carol.node.move_peer(&carol.peer, new_home.key()))?;
+    network.heal();
+    dave.skip(2 * DAY);
+    dave.assert_notes(&["shared"]).await;
+    Ok(())
+}
