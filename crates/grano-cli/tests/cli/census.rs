@@ -117,3 +117,18 @@ fn forcing_a_ledger_on_without_its_keepers_gives_up_on_no_other_node() {
     site.run("keeper force --accept-loss").text();
     assert!(site.run("tenant list").text().contains("carol"));
 }
+
+#[test]
+fn no_force_passes_a_running_node_whose_ledger_is_not_served() {
+    let mut site = fleet(4, true);
+    (1..4).for_each(|node| site.stop(node, Signal::KILL));
+    restore(&mut site);
+    // Carol's home runs, but one of its keepers is down, and the other keeps for nobody.
+    site.set(0, "keeps_for", "[]");
+    site.start(3);
+    eventually("it runs", || site.run("-c node3 status").code == 0);
+    site.start(0);
+    eventually("it may be forced", || site.run("keeper force --accept-loss").code == 0);
+    eventually("it hears her home", || trouble(&site).contains("its own ledger is not served"));
+    site.run("keeper force --accept-loss").fails(65, &key(&site, 3));
+}

@@ -135,9 +135,11 @@ fn both_keepers_are_forced_on_without_their_home_though_one_has_lost_its_data() 
     for node in 1..3 {
         eventually("it answers", || site.run(&format!("-c node{node} status")).code == 0);
     }
-    let home = &id(&site, 0)[..12];
-    for node in 1..3 {
-        site.run(&format!("-c node{node} keeper force --accept-loss {home}"));
+    // Their own ledgers too, since Carol may have moved to one of those.
+    for home in [1, 2, 0].map(|node| id(&site, node)) {
+        for node in 1..3 {
+            site.run(&format!("-c node{node} keeper force --accept-loss {}", &home[..12]));
+        }
     }
     let serves = |node| {
         let status = site.run(&format!("-c node{node} status --json")).json();

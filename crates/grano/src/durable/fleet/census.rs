@@ -52,6 +52,15 @@ impl<T> Census<T> {
     }
 }
 
+/// What a census needs from one node's ledger.
+#[derive(PartialEq)]
+pub(in crate::durable) enum Need {
+    Answer,
+    /// The operator has given that node up.
+    AnswerIfItRuns,
+    Nothing,
+}
+
 /// A census that is being taken.
 pub(in crate::durable) struct Canvass<T> {
     groups: Arc<Groups>,
@@ -73,7 +82,7 @@ impl<T: DeserializeOwned> Canvass<T> {
         &mut self,
         question: impl Fn() -> Request,
         patience: Duration,
-        may_be_silent: impl Fn(&PublicKey) -> bool,
+        need: impl Fn(&PublicKey) -> Need,
     ) -> Result<Census<T>, Gaps> {
         let services = self.groups.own.services.clone();
         if services.directory.lacks_fleet() {
@@ -81,7 +90,7 @@ impl<T: DeserializeOwned> Canvass<T> {
         }
         let mut known = listed(&self.groups);
         known.entry(services.key).or_default();
-        let (mut asked, mut next) = (BTreeSet::new(), known.clone());
+        let (mut asked, mut running, mut next) = (BTreeSet::new(), BTreeSet::new(), known.clone());
         while !next.is_empty() {
             asked.extend(next.keys().copied());
             let asks = next.into_iter().map(|(key, hints)| {
@@ -96,6 +105,7 @@ impl<T: DeserializeOwned> Canvass<T> {
                         self.hearsay.insert(node, fleet);
                         self.findings.extend(findings);
                         self.refusers.remove(&node);
+                        running.insert(node);
                     }
                     Ok(Err(error)) if is_unlisted(&error) => _ = self.refusers.insert(node),
                     _ => {}
@@ -113,7 +123,9 @@ impl<T: DeserializeOwned> Canvass<T> {
             let lister = self.hearsay.iter().find(|(_, nodes)| nodes.contains_key(&node));
             let gap = match lister {
                 _ if self.refusers.contains(&node) => Gap::Refuses,
-                _ if may_be_silent(&node) => return None,
+                _ if need(&node) == Need::Nothing => return None,
+                _ if running.contains(&node) => Gap::Unserved,
+                _ if need(&node) == Need::AnswerIfItRuns => return None,
                 Some((&lister, _)) => Gap::ListedBy(lister),
                 None => Gap::Silent,
             };
@@ -140,13 +152,17 @@ pub(in crate::durable) enum Gap {
     ListedBy(PublicKey),
     /// It runs, so nothing excuses it.
     Refuses,
+    /// It runs too, but nobody serves its ledger.
+    Unserved,
 }
 
 impl Gaps {
     /// The silent nodes, if nothing else is missing.
     pub fn only_silent(&self) -> Option<BTreeSet<PublicKey>> {
         let Self::Of(gaps) = self else { return None };
-        gaps.iter().map(|(node, gap)| (*gap != Gap::Refuses).then_some(*node)).collect()
+        gaps.iter()
+            .map(|(node, gap)| matches!(gap, Gap::Silent | Gap::ListedBy(_)).then_some(*node))
+            .collect()
     }
 }
 
@@ -156,6 +172,9 @@ impl fmt::Display for Gaps {
         let describe = |(node, gap): (&PublicKey, &Gap)| match gap {
             Gap::Silent => format!("node {node}"),
             Gap::ListedBy(lister) => format!("node {node} (in the fleet file of {lister})"),
+            Gap::Unserved => {
+                format!("node {node} (it runs, but its own ledger is not served: see its status)")
+            }
             Gap::Refuses => {
                 format!("node {node} (add this node to its fleet file, unless this one has retired)")
             }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::membership;
 use crate::data;
 use crate::durable::group::Groups;
-use crate::durable::moves::{self, Attempt, Gone, Offer, Page, Tail};
+use crate::durable::moves::{self, Attempt, Gone, Offer, Page, Report, Tail};
 use crate::durable::records::{from_bytes, to_bytes};
 use crate::durable::{Services, task_error};
 use crate::tickets::requests::request;
@@ -35,7 +35,7 @@ pub(in crate::durable) enum Request {
     Tail(Attempt, Box<Tail>),
     Conclude(Attempt, Option<Gone>),
     Outcome { home: PublicKey, attempt: Attempt, moves: u64 },
-    Roll { home: PublicKey, tenants: Vec<PublicKey>, others: Vec<PublicKey> },
+    Roll { asker: Report, others: Vec<PublicKey> },
     Keep(#[serde(with = "WrittenContact")] Contact),
     Joined(#[serde(with = "WrittenContact")] Contact),
     Relieve { leaving: PublicKey, heirs: Vec<PublicKey> },
@@ -95,9 +95,7 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Outcome { home, attempt, moves } => {
                 to_bytes(&moves::outcome(groups, home, attempt, moves)?)
             }
-            Request::Roll { home, tenants, others } => {
-                to_bytes(&moves::answer_roll(groups, home, tenants, others).await?)
-            }
+            Request::Roll { asker, others } => to_bytes(&moves::answer_roll(groups, asker, others).await?),
             Request::Trace(tenant) => to_bytes(&moves::traces(groups, tenant)?),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
             Request::Joined(node) => to_bytes(&membership::hear_of_joining(&own.services, node).await?),

@@ -128,6 +128,12 @@ fn kept(services: &Services, host: [u8; 32]) -> Result<Option<Vec<u8>>> {
     services.ledger.peek(&record_key(host)).map_err(ledger_error)
 }
 
+/// The count of moves in the notice that this ledger keeps as a seed's.
+pub(in crate::durable) fn announced_moves(term: &LeaderTerm, host: &PublicKey) -> Result<Option<u64>> {
+    let signed = term.read_bytes(&record_key(host.0))?;
+    signed.map(|signed| Ok(records::from_bytes::<Notice>(&signed)?.moves)).transpose()
+}
+
 /// Answers anybody who has a ticket that names this home and this host.
 pub(in crate::durable) fn where_is(groups: &Groups, home: PublicKey, host: PublicKey) -> Result<Payload> {
     let services = &groups.own.services;

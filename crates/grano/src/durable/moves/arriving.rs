@@ -289,25 +289,27 @@ impl Durable {
                     format!("node {rival} may be forcing its own copy of {:?}: force only one", offer.name);
                 return Err(Error::new(ErrorKind::Invalid, why));
             }
+            let known = traces.values().map(|it| it.moves).max().unwrap_or(0);
             let claim = traces
                 .into_iter()
                 .filter(|(_, it)| it.is_home || it.is_removed)
                 .max_by_key(|(_, it)| it.moves);
             attempt.reach(Step::ForceAllowed).await;
             let _deciding = term.moves.deciding.lock().await;
-            let Some(copy) = term.read::<Ready>(&key)?.filter(|it| it.attempt == attempt) else {
+            let Some(mut copy) = term.read::<Ready>(&key)?.filter(|it| it.attempt == attempt) else {
                 return Ok(false);
             };
             if let Some((home, trace)) = claim {
-                let fate = if trace.moves < copy.tail.arrival.moves {
+                let fate = if home == offer.source.nodes[0].key && trace.moves + 1 == offer.moves {
                     "and will say how the move has ended"
                 } else {
                     term.write_regardless(copy.dropping())?.await?;
-                    "so the copy here was out of date, and has been dropped"
+                    "so the copy here has been dropped"
                 };
                 let (has, name) = (if trace.is_home { "has" } else { "has removed" }, &copy.tail.offer.name);
                 return Err(Error::new(ErrorKind::Invalid, format!("node {home} {has} {name:?}, {fate}")));
             }
+            copy.tail.arrival.moves = rows::moves_after_restore(known.max(copy.tail.arrival.moves));
             tried.settle_in(&own, &term, attempt, copy.tail).await.map(|_| true)
         };
         self.services.finish(forcing).await

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use super::arriving::take_up;
 use super::copying::Watch;
 use super::neighbours::Mentions;
-use super::rows::{Away, Gone, Tail};
+use super::rows::{Away, CONTESTED, Gone, Tail};
 use super::{Attempt, Offer, Step};
 use crate::Peer;
 use crate::durable::fleet::requests::Request;
@@ -245,7 +245,7 @@ pub(in crate::durable) fn outcome(
         Some(Away { word: Some((its, gone)), .. }) if its == attempt => return Ok(Some(gone)),
         Some(away) => away.notice()?.moves >= moves,
         // A ledger that was restored may never have heard of it, and then the copy is all that is left.
-        None => is_here && !is_under_way,
+        None => is_here && !is_under_way && moves != CONTESTED,
     };
     let undecided = || Error::failed("its source has not said how the move has ended");
     (is_called_off && group.is_leased(&term)).then_some(None).ok_or_else(undecided)

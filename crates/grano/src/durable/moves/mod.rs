@@ -20,6 +20,7 @@ mod rehearsal;
 mod restoring;
 mod roll_call;
 mod rows;
+mod sightings;
 #[cfg(test)]
 mod tests;
 mod traces;
@@ -41,6 +42,7 @@ pub(super) use self::fitness::Offer;
 pub use self::restoring::PeerRestore;
 pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
 pub(super) use self::rows::{Arrival, Away, Gone, Tail};
+pub(super) use self::sightings::Report;
 pub(super) use self::traces::traces;
 use super::term::LeaderTerm;
 
@@ -60,6 +62,8 @@ pub(super) struct Moves {
     swept: Mutex<Vec<Vec<u8>>>,
     /// Held from reading where a tenant is until a change to that has committed.
     deciding: AsyncMutex<()>,
+    /// The other restored ledgers that have called the roll while this one did, by their homes.
+    askers: Mutex<HashMap<PublicKey, Report>>,
     /// Held while a copy is forced, from before the fleet is asked.
     forcing: AsyncRwLock<()>,
     /// Held while the ledger's node retires.

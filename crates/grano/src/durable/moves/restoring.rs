@@ -8,6 +8,7 @@ use grano_vat::{Error, ErrorKind, Result};
 use super::archive::{Piece, Reader, damaged};
 use super::arriving::make_room;
 use super::rehearsal::Rehearsal;
+use super::rows::moves_after_restore;
 use super::traces::{self, Trace};
 use super::{Attempt, Offer, Tail, take_page};
 use crate::Peer;
@@ -101,7 +102,7 @@ impl PeerRestore {
                 return Err(though_sound(Error::new(ErrorKind::Invalid, why)));
             };
             (tail.arrival.moves, tail.arrival.ledgers_generation) =
-                (tail.offer.moves.max(moves + 1), term.generation);
+                (moves_after_restore(moves.max(tail.offer.moves)), term.generation);
             let _locks = (own.names.lock(tail.offer.name.clone()).await, term.moves.deciding.lock().await);
             let _not_retiring = term.may_add_peer()?;
             term.moves.while_coming(*attempt, || tail.offer.check_name(own, term))?;

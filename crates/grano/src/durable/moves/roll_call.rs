@@ -1,8 +1,8 @@
-//! A restored ledger may hold tenants that have moved since. So it asks every ledger of the fleet how many moves each
-//! of them has made, and sets aside those whose last move was to another ledger. It asks the same about those that it has
-//! removed, since they may have been restored from their own backups.
+//! A restored ledger may hold tenants that have since moved, or been restored elsewhere. So it asks every ledger of the
+//! fleet about them, and sets aside those that [must give way](super::sightings). It asks the same about those that it
+//! has removed, and those whose moves it may have left unfinished.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,15 +13,17 @@ use tokio::time::{Instant, sleep};
 
 use super::Offer;
 use super::rows::{Arrival, Away, Ready, Tail, arrival_key};
-use crate::durable::fleet::census::{Answer, Canvass, Census, Gaps};
+use super::sightings::{Report, Seen, Sighting, Sightings};
+use crate::durable::fleet::census::{Answer, Canvass, Census, Gaps, Need};
 use crate::durable::fleet::requests::Request;
+use crate::durable::fleet::seeds;
 use crate::durable::group::{Group, Groups};
-use crate::durable::records;
+use crate::durable::records::{self, Space};
 use crate::durable::term::LeaderTerm;
-use crate::tickets::address::Notice;
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 const FOR_ANSWER: Duration = Duration::from_secs(3);
+const AT_ONCE: usize = 256;
 /// How long a force is kept for a roll call that it may cause.
 const FORCE_LASTS: Duration = Duration::from_secs(120);
 
@@ -75,60 +77,65 @@ pub(in crate::durable) async fn call_the_roll(
     if term.read::<()>(records::UNASKED)?.is_none() {
         return Ok(());
     }
-    let (tenants, copies) = (term.peer_keys()?, term.ready_copies()?);
-    let removed =
-        term.scan(records::TOMBSTONES.to_vec()).map(|record| records::from_bytes(&record?.0).map(PublicKey));
-    let removed = removed.collect::<Result<Vec<_>>>()?;
-    let question = || Request::Roll {
-        home: group.home,
-        tenants: tenants.values().map(SecretKey::public).collect(),
-        others: copies.iter().map(|copy| copy.attempt.tenant).chain(removed.iter().copied()).collect(),
-    };
-    let mut latest = HashMap::new();
-    if !(tenants.is_empty() && copies.is_empty() && removed.is_empty()) {
-        let census = ask_fleet(groups, group, question).await;
-        let mut notices = Vec::from_iter(census.into_findings().into_values().flatten());
-        notices.sort_by_key(|notice| notice.moves);
-        latest.extend(notices.into_iter().map(|notice| (PublicKey(notice.host), notice)));
-    }
+    let (tenants, copies, words) = (term.peer_keys()?, term.ready_copies()?, term.words_given()?);
+    let removed = term.removed_tenants()?;
+    let claim = |tenant| Ok(Sighting { tenant, moves: term.arrival(&tenant)?.moves, seen: Seen::Here });
+    let sightings = tenants.values().map(SecretKey::public).map(claim);
+    let sightings = sightings.chain(copies.iter().map(|copy| Ok(copy.sighting()))).collect::<Result<_>>()?;
+    let own = Report { ledger: group.services.address(term)?, is_asking: true, sightings };
+    let others = Vec::from_iter(removed.iter().chain(words.iter().map(|(key, _)| key)).copied());
+    let mut reports = gather(groups, group, own, others).await;
+
+    // Another restored ledger has either asked by now, or hears what is decided here.
+    let _deciding = term.moves.deciding.lock().await;
+    reports.extend(std::mem::take(&mut *term.moves.askers.lock()).into_values());
+    let sightings = Sightings::new(&reports);
     for (name, secret) in &tenants {
-        let key = secret.public();
+        let (key, mut batch) = (secret.public(), Batch::new());
         let arrival = term.arrival(&key)?;
-        let Some(last) = latest.remove(&key).filter(|it| it.moves > arrival.moves) else { continue };
-        let mut batch = Batch::new();
-        if last.address.nodes[0].key == group.home {
-            // It has come back since, so these records are all that is left of it.
-            batch.put(&arrival_key(&key), &records::to_bytes(&Arrival { moves: last.moves, ..arrival }));
-        } else {
+        if let Some(last) = sightings.successor(&key, arrival.moves, group.home) {
             tracing::warn!(
                 peer = name, to = %last.address.nodes[0].key,
-                "a restored peer has moved since. Its copy here is dropped once that node says that it has the peer. \
-                 If that node has lost it, run `grano tenant force` (`Node::force_arrival`)"
+                "a restored peer has had another home since. Its copy here is dropped once that node says that it has a later \
+                 one. If the copy stays, run `grano tenant force` (`Node::force_arrival`)"
             );
             let offer = Offer::of_records(name, &last, term)?;
             let mut tail = Tail::new(offer, secret, term.closing_of(key)?, Vec::new());
             tail.arrival.ledgers_generation = term.generation;
             batch = Away::at(last.address.clone(), secret, last.moves).leaving(name, &key);
-            Ready::set_aside(tail, &last).put(&mut batch);
+            Ready::set_aside(tail, arrival.moves, &last).put(&mut batch);
+        } else if sightings.most_moves(&key) > arrival.moves {
+            // Or the seeds would ignore where it goes next.
+            let arrival = Arrival { moves: sightings.most_moves(&key), ..arrival };
+            batch.put(&arrival_key(&key), &records::to_bytes(&arrival));
+        } else {
+            continue;
         }
         term.write(batch)?.await?;
     }
     for key in &removed {
-        let arrival = term.arrival(key)?;
-        if latest.get(key).is_some_and(|notice| notice.moves > arrival.moves) {
-            // Its key went with it, so only the seeds can say where it is.
-            let mut batch = Batch::new();
-            batch.delete(&records::tombstone_key(key));
-            batch.delete(&arrival_key(key));
-            term.write(batch)?.await?;
+        if sightings.successor(key, term.arrival(key)?.moves, group.home).is_some() {
+            term.write(forgetting_removal(key))?.await?;
         }
     }
     for copy in copies {
-        if let Some(last) = latest.get(&copy.attempt.tenant).filter(|it| it.moves > copy.tail.arrival.moves) {
+        // The count that it had at its source, which will say what has become of it if it is still there.
+        let (moves, source) =
+            (copy.tail.arrival.moves.saturating_sub(1), copy.tail.offer.source.nodes[0].key);
+        let last = sightings.successor(&copy.attempt.tenant, copy.tail.arrival.moves, group.home);
+        if let Some(last) = last.filter(|it| it.moves > moves || it.address.nodes[0].key != source) {
             let mut batch = Batch::new();
-            Ready::set_aside(copy.tail, last).put(&mut batch);
+            Ready::set_aside(copy.tail, moves, &last).put(&mut batch);
             term.write(batch)?.await?;
         }
+    }
+    // A copy that still waits for such a word would become a second home.
+    for some in
+        Vec::from_iter(words.into_iter().filter(|(key, _)| sightings.home(key).is_some())).chunks(AT_ONCE)
+    {
+        let mut batch = Batch::new();
+        some.iter().for_each(|(key, away)| away.take_word_back(key, &mut batch));
+        term.write(batch)?.await?;
     }
     let mut batch = Batch::new();
     batch.delete(records::UNASKED);
@@ -139,18 +146,39 @@ pub(in crate::durable) async fn call_the_roll(
     term.write(batch)?.await.map(|()| group.roll_call.excuse_nobody())
 }
 
-async fn ask_fleet(
-    groups: &Arc<Groups>,
-    group: &Group,
-    question: impl Fn() -> Request,
-) -> Census<Vec<Notice>> {
+/// Its key went with it, so only the seeds can say where it is.
+fn forgetting_removal(tenant: &PublicKey) -> Batch {
+    let mut batch = Batch::new();
+    batch.delete(&records::tombstone_key(tenant));
+    batch.delete(&arrival_key(tenant));
+    batch
+}
+
+/// Repeats the census until no tenant of `own` can have moved past it.
+async fn gather(groups: &Arc<Groups>, group: &Group, own: Report, others: Vec<PublicKey>) -> Vec<Report> {
+    let (mut reports, mut is_sure) = (Vec::new(), own.sightings.is_empty() && others.is_empty());
+    while !is_sure {
+        let question = || Request::Roll { asker: own.clone(), others: others.clone() };
+        let latest = Vec::from_iter(ask_fleet(groups, group, question).await.into_findings().into_values());
+        let (now, earlier) = (Sightings::new(&latest), Sightings::new(&reports));
+        is_sure = !own.sightings.iter().any(|it| now.may_have_slipped(&it.tenant, &earlier));
+        reports = latest;
+    }
+    reports
+}
+
+async fn ask_fleet(groups: &Arc<Groups>, group: &Group, question: impl Fn() -> Request) -> Census<Report> {
     let (Group { roll_call, services, home, .. }, mut canvass) = (group, Canvass::new(groups));
     scopeguard::defer!(*roll_call.gaps.lock() = None);
     // No tenant can have moved to a keeper that is in no fleet.
     let is_outside = |node: PublicKey| node == services.key && services.fleet_node(node).is_err();
-    let may_be_silent = |node: &PublicKey| node == home || is_outside(*node) || roll_call.is_excused(node);
+    let need = |node: &PublicKey| match node {
+        _ if node == home || is_outside(*node) => Need::Nothing,
+        _ if roll_call.is_excused(node) => Need::AnswerIfItRuns,
+        _ => Need::Answer,
+    };
     loop {
-        match canvass.round(&question, FOR_ANSWER, may_be_silent).await {
+        match canvass.round(&question, FOR_ANSWER, need).await {
             Ok(census) => return census,
             Err(gaps) => *roll_call.gaps.lock() = Some(gaps),
         }
@@ -158,37 +186,73 @@ async fn ask_fleet(
     }
 }
 
-/// For the restored ledger of `home`, which has those tenants and has ready copies of the others or has removed them.
+/// For a restored ledger, about the tenants in its report and those others.
 pub(in crate::durable) async fn answer_roll(
     groups: &Groups,
-    home: PublicKey,
-    tenants: Vec<PublicKey>,
+    asker: Report,
     others: Vec<PublicKey>,
-) -> Result<Answer<Vec<Notice>>> {
+) -> Result<Answer<Report>> {
+    let asked = HashSet::from_iter(asker.sightings.iter().map(|it| it.tenant).chain(others));
     let mut findings = BTreeMap::new();
-    for group in groups.values().filter(|group| group.home != home) {
+    for group in groups.values().filter(|group| group.home != asker.home()) {
         let term = group.roll_call.term.lock().upgrade();
         let Some(term) = term.filter(|term| group.is_leased(term)) else { continue };
-        let _deciding = term.moves.deciding.lock().await;
-        // The word that it gave before its restore may still be on its way.
-        for copy in term.ready_copies()? {
-            if copy.tail.offer.source.nodes[0].key == home && tenants.contains(&copy.attempt.tenant) {
-                term.write(copy.dropping())?.await?;
-            }
+        let _locks = (term.moves.forcing.read().await, term.moves.deciding.lock().await);
+        make_way(&term, &asker).await?;
+        let report = report(&group, &term, &asked)?;
+        if report.is_asking {
+            term.moves.askers.lock().insert(asker.home(), asker.clone());
         }
-        term.moves
-            .coming
-            .lock()
-            .retain(|_, incoming| incoming.source.as_ref().is_none_or(|it| it.nodes[0].key != home));
-        let mut notices = Vec::new();
-        for key in tenants.iter().chain(&others) {
-            notices.extend(match (term.away(key)?, term.arrival(key)?.moves) {
-                (Some(away), _) => Some(away.notice()?),
-                (None, 0) => None,
-                (None, moves) => Some(Notice { host: key.0, moves, address: group.services.address(&term)? }),
-            });
-        }
-        findings.extend(group.is_leased(&term).then_some((group.home, notices)));
+        findings.extend(group.is_leased(&term).then_some((group.home, report)));
     }
     Ok(Answer::new(groups, findings))
+}
+
+/// Ends whatever rests on what the asker's ledger said before its restore.
+async fn make_way(term: &LeaderTerm, asker: &Report) -> Result<()> {
+    let claims = asker.sightings.iter().filter(|it| it.seen == Seen::Here);
+    let claims: HashMap<_, _> = claims.map(|it| (it.tenant, it.moves)).collect();
+    for mut copy in term.ready_copies()? {
+        if copy.tail.offer.source.nodes[0].key == asker.home() && claims.contains_key(&copy.attempt.tenant) {
+            // Its word may still be on its way.
+            let mut batch = Batch::new();
+            copy.attempt.id = rand::random();
+            copy.put(&mut batch);
+            term.write(batch)?.await?;
+        }
+    }
+    term.moves.coming.lock().retain(|tenant, incoming| match &incoming.source {
+        Some(source) => source.nodes[0].key != asker.home(),
+        None => !claims.contains_key(tenant),
+    });
+    for (tenant, moves) in claims {
+        if term.has_removed(&tenant)? && term.arrival(&tenant)?.moves < moves {
+            term.write(forgetting_removal(&tenant))?.await?;
+        }
+    }
+    Ok(())
+}
+
+fn report(group: &Group, term: &LeaderTerm, asked: &HashSet<PublicKey>) -> Result<Report> {
+    let unserved = if group.leased().is_some() { HashMap::new() } else { term.peer_keys()? };
+    let unserved: HashSet<_> = unserved.values().map(SecretKey::public).collect();
+    let copies = term.ready_copies()?;
+    let mut sightings =
+        Vec::from_iter(copies.iter().map(Ready::sighting).filter(|it| asked.contains(&it.tenant)));
+    for &tenant in asked {
+        let mut add = |moves, seen| sightings.push(Sighting { tenant, moves, seen });
+        if unserved.contains(&tenant) || term.of(Space::of(&tenant)).is_some() {
+            add(term.arrival(&tenant)?.moves, Seen::Here);
+        } else if let Some(away) = term.away(&tenant)? {
+            let notice = away.notice()?;
+            add(notice.moves, Seen::Away(notice.address, away.word.map(|(attempt, _)| attempt)));
+        } else if term.has_removed(&tenant)? {
+            add(term.arrival(&tenant)?.moves, Seen::Removed);
+        }
+        if let Some(moves) = seeds::announced_moves(term, &tenant)? {
+            add(moves, Seen::Announced);
+        }
+    }
+    let is_asking = term.read::<()>(records::UNASKED)?.is_some();
+    Ok(Report { ledger: group.services.address(term)?, is_asking, sightings })
 }

@@ -8,13 +8,14 @@
 //! | `G` name | the public key of the tenant of that name, which has left or is withdrawn |
 //! | `E` | nothing: the ledger's node has retired |
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::sightings::{Seen, Sighting};
 use super::{Attempt, Offer};
 use crate::durable::closings::Closing;
 use crate::durable::grant_record::absent_in_old_records;
@@ -30,10 +31,19 @@ const ARRIVALS: &[u8] = b"M";
 pub(super) const RETIRED: &[u8] = b"E";
 pub(super) const AWAY: &[u8] = b"A";
 
+/// In the offer of a copy that may be newer than what its tenant's home has. No word of that home drops it.
+pub(super) const CONTESTED: u64 = u64::MAX;
+
+/// A lost ledger may have counted further than the fleet knows, so this leaps to the time. A wrong clock makes no
+/// second home: it can only rank two copies wrongly of which neither is served.
+pub(super) fn moves_after_restore(known: u64) -> u64 {
+    (known + 1).max(UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64))
+}
+
 /// What a tenant has brought from its last home. The default is for one that has never moved.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(in crate::durable) struct Arrival {
-    /// How many homes it has left.
+    /// Each move adds one, and a restore [leaps](moves_after_restore).
     pub moves: u64,
     /// That of its open grants when it came, and the ledger's at that time.
     pub generation: u64,
@@ -92,6 +102,10 @@ impl Away {
         removal.put(&records::tombstone_key(tenant), &to_bytes(self));
     }
 
+    pub(super) fn take_word_back(&self, tenant: &PublicKey, batch: &mut Batch) {
+        batch.put(&away_key(tenant), &to_bytes(&Self { word: None, ..self.clone() }));
+    }
+
     /// The write that takes a tenant out of its ledger.
     pub(super) fn leaving(&self, name: &str, tenant: &PublicKey) -> Batch {
         let mut batch = discarding(tenant);
@@ -145,12 +159,20 @@ pub(super) struct Ready {
 }
 
 impl Ready {
-    /// A restored copy of a tenant that has moved on since. It waits as if it were moving back from its last home, so
-    /// only the word of that home drops it.
-    pub fn set_aside(mut tail: Tail, last: &Notice) -> Self {
-        (tail.offer.source, tail.offer.moves) = (last.address.clone(), last.moves + 1);
-        tail.arrival.moves = tail.offer.moves;
+    /// A restored copy, from when its tenant had this count of moves. It waits as if it were moving back from its last
+    /// home, so only the word of that home drops it.
+    pub fn set_aside(mut tail: Tail, moves: u64, last: &Notice) -> Self {
+        (tail.offer.source, tail.arrival.moves) = (last.address.clone(), last.moves.max(moves) + 1);
+        tail.offer.moves = if last.moves > moves { tail.arrival.moves } else { CONTESTED };
         Self { attempt: Attempt { tenant: tail.offer.tenant, id: rand::random() }, tail }
+    }
+
+    pub fn sighting(&self) -> Sighting {
+        Sighting {
+            tenant: self.attempt.tenant,
+            moves: self.tail.arrival.moves,
+            seen: Seen::Ready(self.attempt),
+        }
     }
 
     /// Saves it, and keeps its records from being swept.
@@ -231,6 +253,22 @@ impl LeaderTerm {
 
     pub fn away(&self, tenant: &PublicKey) -> Result<Option<Away>> {
         self.read(&away_key(tenant))
+    }
+
+    /// The tenants that have left on this ledger's word.
+    pub(super) fn words_given(&self) -> Result<Vec<(PublicKey, Away)>> {
+        let mut given = Vec::new();
+        for record in self.scan(AWAY.to_vec()) {
+            let (tenant, away) = record?;
+            let (tenant, away): (_, Away) = (PublicKey(from_bytes(&tenant)?), from_bytes(&away)?);
+            given.extend(away.word.is_some().then_some((tenant, away)));
+        }
+        Ok(given)
+    }
+
+    /// Those that are [withdrawn](Self::withdrawn) too.
+    pub fn removed_tenants(&self) -> Result<Vec<PublicKey>> {
+        self.scan(records::TOMBSTONES.to_vec()).map(|record| from_bytes(&record?.0).map(PublicKey)).collect()
     }
 
     /// Present if that tenant has been removed only to be restored.

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Offer;
 use crate::durable::PATIENCE;
-use crate::durable::fleet::census::{Answer, Canvass, Census};
+use crate::durable::fleet::census::{Answer, Canvass, Census, Need};
 use crate::durable::fleet::requests::Request;
+use crate::durable::fleet::seeds;
 use crate::durable::group::Groups;
 use crate::durable::records::Space;
 use crate::durable::term::LeaderTerm;
@@ -33,9 +34,11 @@ pub(in crate::durable) fn traces(groups: &Groups, tenant: PublicKey) -> Result<A
         let (is_home, is_removed) = (term.of(Space::of(&tenant)).is_some(), term.has_removed(&tenant)?);
         let arrived = term.arrival(&tenant)?.moves;
         let moves = term.away(&tenant)?.map_or(Ok(arrived), |away| away.notice().map(|it| it.moves))?;
+        let is_home = is_home || arrived > 0 && !is_removed;
+        let announced = seeds::announced_moves(&term, &tenant)?.filter(|_| !is_home);
         Ok((
             home,
-            Trace { moves, is_home: is_home || arrived > 0 && !is_removed, is_removed, is_coming, is_forced },
+            Trace { moves: moves.max(announced.unwrap_or(0)), is_home, is_removed, is_coming, is_forced },
         ))
     };
     let traces = groups.values().filter_map(|group| Some((group.home, group.leased()?))).map(trace);
@@ -49,11 +52,10 @@ pub(super) async fn gather(
     lost: Option<PublicKey>,
 ) -> Result<Census<Trace>> {
     let (Offer { name, tenant, .. }, mut canvass) = (offer, Canvass::new(groups));
-    canvass.round(|| Request::Trace(*tenant), PATIENCE / 3, |node| Some(*node) == lost).await.map_err(
-        |gaps| {
-            let cure = ". Start each, or take one that is lost for good out of every fleet file";
-            let advice = gaps.only_silent().map_or("", |_| cure);
-            Error::not_delivered(format_args!("{gaps} has not said whether it has {name:?}{advice}"))
-        },
-    )
+    let need = |node: &PublicKey| if Some(*node) == lost { Need::AnswerIfItRuns } else { Need::Answer };
+    canvass.round(|| Request::Trace(*tenant), PATIENCE / 3, need).await.map_err(|gaps| {
+        let cure = ". Start each, or take one that is lost for good out of every fleet file";
+        let advice = gaps.only_silent().map_or("", |_| cure);
+        Error::not_delivered(format_args!("{gaps} has not said whether it has {name:?}{advice}"))
+    })
 }

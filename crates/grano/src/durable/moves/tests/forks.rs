@@ -1,0 +1,122 @@
+//! Restores that fork a tenant's history, so that its counts of moves tie or mislead.
+
+use super::*;
+
+impl Scene {
+    async fn wipe(&self, index: usize) {
+        self.crash(index);
+        std::fs::remove_dir_all(self.sites[index].1.path().join("data")).unwrap();
+        self.start(index).await;
+        self.node(index).peers().await.unwrap();
+    }
+
+    async fn back_up_carol(&self) -> Result<Vec<u8>> {
+        let backup = self.node(self.settled_home().await).peer("carol").await?.begin_backup().await?;
+        Ok(backup.collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    async fn restore_carol(&self, index: usize, backup: &[u8]) -> Result<()> {
+        self.node(index).restore_peer().append(backup).await?.finish().await?.reopen_all().await.map(drop)
+    }
+
+    /// Carol is restored on the second node, which is backed up and lost, and then from the same file on the third.
+    async fn restored_twice() -> Result<Self> {
+        let it = Self::new().await?;
+        let backup = it.back_up_carol().await?;
+        it.wipe(SOURCE).await;
+        it.restore_carol(DESTINATION, &backup).await?;
+        it.back_up(DESTINATION).await?;
+        for index in [DESTINATION, SOURCE, 2] {
+            it.wipe(index).await;
+        }
+        it.restore_carol(2, &backup).await?;
+        it.write(7).await.map(|()| it)
+    }
+
+    /// The first node serves Carol from before her move to the second, whose backup is from after it.
+    async fn restored_from_before_a_move() -> Result<Self> {
+        let it = Self::new().await?;
+        it.back_up(SOURCE).await?;
+        it.send(SOURCE, DESTINATION).await?;
+        it.back_up(DESTINATION).await?;
+        for index in [DESTINATION, 2] {
+            it.wipe(index).await;
+        }
+        it.restore(SOURCE).await?;
+        it.node(SOURCE).reopen_grants().await?;
+        it.write(7).await.map(|()| it)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_is_restored_twice_leaves_one_home() -> Result<()> {
+    let it = Scene::restored_twice().await?;
+    it.restore(DESTINATION).await?;
+    assert_eq!((it.settled_home().await, it.lines().await?), (2, vec![7]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_later_of_two_restores_wins_when_both_ledgers_are_restored_at_once() -> Result<()> {
+    let it = Scene::restored_twice().await?;
+    it.back_up(2).await?;
+    it.crash(SOURCE);
+    it.restore(2).await?;
+    it.restore(DESTINATION).await?;
+    it.start(SOURCE).await;
+    assert_eq!(it.settled_home().await, 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_with_more_moves_gives_way_to_a_home_and_is_kept_until_a_force() -> Result<()> {
+    let it = Scene::restored_from_before_a_move().await?;
+    it.restore(DESTINATION).await?;
+    let (home, other) = (it.node(SOURCE), it.node(DESTINATION));
+    assert!(other.peers().await?.is_empty());
+    assert_eq!(it.lines().await?, [7]);
+
+    let copy = other.durable().own.serving().await?.ready_copies()?.pop().unwrap();
+    let word = super::super::outcome(&home.durable().groups, home.key(), copy.attempt, copy.tail.offer.moves);
+    assert!(word.is_err());
+    other.force_arrival("carol").await.unwrap_err();
+    assert_eq!(it.settled_home().await, SOURCE);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_removal_gives_way_to_a_home_with_fewer_moves() -> Result<()> {
+    let it = Scene::new().await?;
+    it.back_up(SOURCE).await?;
+    it.send(SOURCE, DESTINATION).await?;
+    it.node(DESTINATION).remove_peer("carol").await?;
+    it.back_up(DESTINATION).await?;
+    it.wipe(DESTINATION).await;
+    it.restore(SOURCE).await?;
+    it.node(SOURCE).reopen_grants().await?;
+    it.restore(DESTINATION).await?;
+    assert_eq!(it.settled_home().await, SOURCE);
+    it.send(SOURCE, DESTINATION).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_source_takes_its_word_back_if_the_tenant_has_a_home() -> Result<()> {
+    let it = Scene::new().await?;
+    it.send(SOURCE, 2).await?;
+    it.back_up(2).await?;
+    it.send(2, SOURCE).await?;
+    let (halt, moving) = it.move_until(ReadyHeard).await?;
+    it.crash(DESTINATION);
+    drop(halt);
+    eventually("she has gone", async || it.node(SOURCE).durable().moved_to("carol").await.unwrap().is_some())
+        .await;
+    it.back_up(SOURCE).await?;
+    moving.abort();
+    it.wipe(SOURCE).await;
+    it.start(DESTINATION).await;
+    it.restore(2).await?;
+    it.node(2).reopen_grants().await?;
+    it.restore(SOURCE).await?;
+    assert_eq!(it.settled_home().await, 2);
+    Ok(())
+}
