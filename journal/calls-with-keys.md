@@ -33,10 +33,18 @@ That left one-way messages, posts and tasks (5.42), where two callers' payments 
 | **Put the owner in the value** | Chosen. A `CallKey` that is read as an argument gets the method's grant in front. The vat's inheritance is deleted. |
 
 Text cannot be passed for a `CallKey`, so a facet that would lose the owner does not compile. Another tenant's facet now tells its own guests apart too.
-A facet can still merge its callers on purpose, with `CallKey::new`. And a holder who came through no ticket can spell a key with any grant in front.
+A facet can still merge its callers on purpose, with `CallKey::new`.
 
-A folder runs no method on the way, so its guests still shared keys at another tenant's object (5.44). Naming them needs a lasting name on every lent gate, which changes the protocol, and is not built.
-Instead the host takes only a key with a UUID in it from a caller whom it cannot name. A grant's id counts as one, so a facet's guests need none. Two guests who both hash the same words would still meet.
+A folder runs no method on the way, so its guests still shared keys at another tenant's object ([5.44](bugs/5.44-keys-shared-by-guests.md)). Lent gates now have lasting names, and the scope is all the grants that a reference depends on.
+
+| Option | Verdict |
+|---|---|
+| Take only keys with a UUID from a caller who cannot be named | Built and dropped. It refused the manual's own keys, and two guests with one invoice's UUID still met. |
+| The last grant that the reference passed through | The order of a set of gates depends on which of them are local, so a repeat could run after a move. |
+| The grants that are no other's ancestor | A host cannot see how two lent gates are related. And a guest could hide her grant, by adding a gate that claims it as an ancestor. |
+| **All grants, with their ancestors, as a set** | Chosen. It is what a revocation goes by, so no placing changes it, and a guest can only add to it. |
+
+A forward brings its caller's gates, and a facet's own call does not. Both must give one key, so grants that the key's text already names are left out of the set.
 
 A receipt holds no reference. One that did would lack the gates of whoever repeated the call.
 

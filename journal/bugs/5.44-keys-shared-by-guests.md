@@ -6,4 +6,14 @@
 
 **Cause.** A folder runs no method on the way, and a lent gate has no lasting name. So the till's host cannot tell the guests apart.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/keys_shared_by_guests.rs`. [Calls with keys](../calls-with-keys.md) has what was tried.
+**The same root** let a holder who came through no ticket write another's grant in front of her key. She could use it up, or read its result. A model suspected that from the journal, and the second test shows it.
+
+**Fix.** Open tells a holder the ids of a gate's grant and its ancestors. A key that comes through other tenants' grants gets them all in front, and one from another tenant that came through none gets zeros, if it looks as if it had an owner. [Calls with keys](../calls-with-keys.md) has the options.
+
+New receipts are filed apart from those of 0.4.0, which are still looked up under their old names. So keys that were shared before the upgrade stay shared for their 30 days.
+
+**Not changed.** Holders of one and the same reference are one caller, so each can spell the keys that another's facet passes on through it. With a modified node, so can a guest of a folder that hands that reference out.
+
+**Cost.** Open grows by 19 bytes for each grant, a first call takes a fourth read, and a guest's key is longer. A repeat through other folders is a new call. So is one whose first attempt still waits in a facet's saved state from before the upgrade, if its caller is such a guest.
+
+**Tests.** `a_folders_guests_have_their_own_keys_wherever_the_tenants_are`, `a_holder_with_no_ticket_cannot_spell_anothers_key` and `another_tenants_facet_gives_one_key_however_it_passes_it_on`.

@@ -3,7 +3,7 @@
 //! A node that enforces another's gate *holds* it, and the gate's maker has *lent* it. Held gates stay open for
 //! a *term*, which the link's own echoes renew.
 
-use grano_wire::{Error, GateName, Note, PublicKey, Time};
+use grano_wire::{Error, GateName, Lineage, Note, PublicKey, Time};
 
 use crate::ids::HoldId;
 use crate::tab::Tab;
@@ -39,7 +39,7 @@ pub trait Gatekeeper {
     fn refuse_gate(&mut self, gate: Self::Gate, why: Error);
     /// Its maker is being asked. When it is dropped, the host calls [`Endpoint::unhold`](crate::Endpoint).
     fn hold_gate(&mut self, gate: &Self::Gate, term: &Self::Term, hold: HoldId) -> Self::Held;
-    fn open_gate(&mut self, gate: &Self::Held, until: Time);
+    fn open_gate(&mut self, gate: &Self::Held, until: Time, lineage: Lineage);
     /// Arranges to call [`Endpoint::unhold`](crate::Endpoint) once nothing more can start through the gate.
     fn close_gate(&mut self, gate: &Self::Held, hold: HoldId, why: Error);
 

@@ -296,6 +296,7 @@ impl Mallory {
             19 | 20 => Frame::Open {
                 hold: question % 8,
                 until: rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64))),
+                lineage: Default::default(),
             },
             21 => Frame::Close { hold: question % 8, fault: LIE },
             30 => Frame::Heard { question },

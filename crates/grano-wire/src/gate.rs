@@ -7,6 +7,8 @@ use crate::keys::PublicKey;
 
 /// The most gates that one crossing names. That is as many as a reference can be behind at another node.
 pub const MAX_NAMED_GATES: usize = 64;
+/// The most gates that one reference can be behind, with their ancestors.
+pub const MAX_GATES: usize = 1024;
 /// The most bytes of hints for one gate's maker.
 pub const MAX_MAKER_HINTS: usize = 256;
 /// The most that [`Note::gate_bytes`] can be, so that a redemption stays inline.
@@ -21,6 +23,15 @@ pub struct GateId(#[serde(with = "postcard::fixint::le")] pub u64);
 pub struct GateName {
     pub maker: PublicKey,
     pub id: GateId,
+}
+
+/// The lasting names of a gate and its ancestors, which no restart, takeover or move changes. They grant nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The grant that it stands for, or zero.
+    pub grant: u128,
+    /// That grant and all its ancestors, except those for first contact.
+    pub shares: Vec<u128>,
 }
 
 /// A gate, and where to ask about it. There are no hints for a gate of the giver's or the host's own node.

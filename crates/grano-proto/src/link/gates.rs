@@ -78,10 +78,10 @@ impl<G: Gatekeeper> Gates<G> {
         self.holds.rows.len() + self.loans.rows.len()
     }
 
-    /// The hold that its maker has just said is open.
-    pub fn opened(&mut self, hold: u64) -> Option<&G::Held> {
+    /// The hold that its maker has just said is open, in so many `bytes` that are kept.
+    pub fn opened(&mut self, hold: u64, bytes: usize) -> Option<&G::Held> {
         let row = self.holds.rows.get_mut(&hold)?;
-        row.charge.get_or_insert_with(|| row.tab.charge(ROW_BYTES));
+        row.charge.get_or_insert_with(|| row.tab.charge(ROW_BYTES + bytes));
         Some(&row.gate)
     }
 }

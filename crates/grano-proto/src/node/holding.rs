@@ -1,6 +1,6 @@
 //! Keeping, passing and watching references, promises and gates.
 
-use grano_wire::{Error, ExportId, Note, PublicKey, Result, Time, decode};
+use grano_wire::{Error, ExportId, Lineage, Note, PublicKey, Result, Time, decode};
 
 use crate::errors::link_ended;
 use crate::gatekeeper::{Change, Named};
@@ -107,8 +107,8 @@ impl<H: Host> Endpoint<H> {
     /// Tells the holder that the gate is open, until it `expires`.
     ///
     /// The holder's clock may run slow, so it is told of a time a little too soon. Repeat this as that nears.
-    pub fn open_loan(&mut self, loan: HoldId, expires: Time) {
-        self.on(loan.0.key, |link| link.open_loan(loan, expires));
+    pub fn open_loan(&mut self, loan: HoldId, expires: Time, lineage: Lineage) {
+        self.on(loan.0.key, |link| link.open_loan(loan, expires, lineage));
     }
 
     /// Tells the holder that the gate has closed. The loan is dropped when it answers, or else after a term.

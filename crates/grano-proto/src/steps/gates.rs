@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
-use grano_wire::{Error, ErrorKind, Frame, GateId, GateName, Malformed, NamedGate, PublicKey, Result, Time};
+use grano_wire::{
+    Error, ErrorKind, Frame, GateId, GateName, Lineage, MAX_GATES, Malformed, NamedGate, PublicKey, Result,
+    Time,
+};
 
 use crate::accounts::Resource;
 use crate::config::drift;
@@ -141,10 +144,23 @@ impl<H: Host> Link<H> {
         }
     }
 
-    pub(crate) fn on_open(&mut self, hold: u64, until: Option<Time>) {
-        if let Some(gate) = self.gates.opened(hold) {
-            self.host.open_gate(gate, until.filter(|_| Rule::HeldGatesExpire.holds()).unwrap_or(Time::NEVER));
+    pub(crate) fn on_open(
+        &mut self,
+        hold: u64,
+        until: Option<Time>,
+        lineage: Lineage,
+    ) -> Result<(), Malformed> {
+        if lineage.shares.len() > MAX_GATES {
+            return Err(Malformed("a gate with too many ancestors"));
         }
+        if let Some(gate) = self.gates.opened(hold, size_of_val(&*lineage.shares)) {
+            self.host.open_gate(
+                gate,
+                until.filter(|_| Rule::HeldGatesExpire.holds()).unwrap_or(Time::NEVER),
+                lineage,
+            );
+        }
+        Ok(())
     }
 
     pub(crate) fn on_close(&mut self, hold: u64, why: Error) {
@@ -197,14 +213,18 @@ impl<H: Host> Link<H> {
         self.is_open() && self.gates.loans.rows.contains_key(&hold)
     }
 
-    pub(crate) fn open_loan(&mut self, loan: HoldId, expires: Time) {
+    pub(crate) fn open_loan(&mut self, loan: HoldId, expires: Time, lineage: Lineage) {
         if !self.is_lent(loan) {
             return;
         }
         let now = self.host.now();
         let (theirs, left) = (self.lease.their_clock(now), expires - now);
         let until = (expires != Time::NEVER).then(|| theirs + (left - drift(left)));
-        self.write(&Frame::Open { hold: loan.1, until }, false, Some(Urgency::Urgent));
+        self.write(
+            &Frame::Open { hold: loan.1, until, lineage: lineage.into() },
+            false,
+            Some(Urgency::Urgent),
+        );
     }
 
     pub(crate) fn close_loan(&mut self, loan: HoldId, gate: H::Gate, why: Error) {

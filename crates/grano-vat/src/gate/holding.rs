@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use async_task::Task;
 use grano_proto::rules::Rule;
 use grano_proto::{Arrival, Change, Gatekeeper, HoldId, Outward};
-use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
+use grano_wire::{Error, ErrorKind, GateName, Lineage, PublicKey, Result, Time};
 
 use crate::cap::Cap;
 use crate::gate::term::Term;
@@ -58,7 +58,7 @@ impl Gatekeeper for Tables {
     }
 
     fn expect_gate(&mut self, name: GateName) -> Arc<Gate> {
-        let held = Held { term: Term::new(expired), release: OnceLock::new() };
+        let held = Held { term: Term::new(expired), release: OnceLock::new(), lineage: OnceLock::new() };
         let gate = Gate::with_terms(GateSpec { is_membrane: true, ..GateSpec::default() }, Some(held));
         gate.name.get_or_init(|| self.vat().list_gate(name, &gate));
         gate
@@ -83,9 +83,12 @@ impl Gatekeeper for Tables {
         Arc::downgrade(gate)
     }
 
-    fn open_gate(&mut self, gate: &Weak<Gate>, until: Time) {
-        let term = gate.upgrade().and_then(|gate| Some(gate.held.as_ref()?.term.clone()));
-        if let Some(term) = term.filter(|term| term.renew(until, self.env.now())) {
+    fn open_gate(&mut self, gate: &Weak<Gate>, until: Time, lineage: Lineage) {
+        let Some(gate) = gate.upgrade() else { return };
+        let held = gate.held.as_ref().expect("it was expected");
+        held.lineage.get_or_init(|| lineage.into());
+        if held.term.renew(until, self.env.now()) {
+            let term = held.term.clone();
             self.push(Effect::Chore(Box::new(move || notify_all(&term.changed))));
         }
     }

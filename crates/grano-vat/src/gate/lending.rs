@@ -107,7 +107,7 @@ impl Vat {
         if !gates.tenures().all(|tenure| tenure.holds_at(now)) {
             return Ok(None);
         }
-        self.lock().open_loan(hold, gates.expiry());
+        self.lock().open_loan(hold, gates.expiry(), gates.lineage());
         Ok(Some((lent, counted)))
     }
 
@@ -131,7 +131,7 @@ impl Vat {
             let next = if is_far { now + (expiry - now) / 2 } else { expiry };
             either(any(&mut changes), self.timers.until(next.min(long_lapse))).await;
             if (is_far || gates.expiry() > expiry) && gates.failure(self.now()).is_none() {
-                self.lock().open_loan(hold, gates.expiry());
+                self.lock().open_loan(hold, gates.expiry(), gates.lineage());
             }
         }
     }

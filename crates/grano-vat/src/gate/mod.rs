@@ -8,6 +8,7 @@ pub(crate) mod expiry;
 mod failure;
 pub(crate) mod holding;
 pub(crate) mod lending;
+mod lineage;
 mod model;
 mod places;
 mod row;
@@ -18,8 +19,10 @@ pub(crate) mod term;
 #[cfg(test)]
 mod tests;
 
+pub use grano_wire::MAX_GATES;
+
 pub(crate) use self::failure::Excused;
 pub use self::model::{Gate, GateSpec, Gates};
 pub(crate) use self::model::{Held, expired, moment};
 pub(crate) use self::places::{Entered, Lent, OnItsWay};
-pub use self::set::{MAX_GATES, WeakGates};
+pub use self::set::WeakGates;

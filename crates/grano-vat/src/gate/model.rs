@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::Event;
-use grano_wire::{Error, ErrorKind, GateName, PublicKey, Time};
+use grano_wire::{Error, ErrorKind, GateName, Lineage, PublicKey, Time};
 use parking_lot::Mutex;
 
 use crate::gate::expiry::Expiry;
@@ -70,6 +70,8 @@ pub(crate) struct Held {
     pub term: Arc<Term>,
     /// Tells the maker, once that has been asked, when the gate is dropped.
     pub release: OnceLock<Box<dyn Send + Sync>>,
+    /// It comes with the maker's answer.
+    pub lineage: OnceLock<Box<Lineage>>,
 }
 
 pub(crate) fn expired() -> Error {

@@ -6,14 +6,12 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock, Weak};
 
 use grano_proto::Tab;
-use grano_wire::{Error, Result, Time};
+use grano_wire::{Error, MAX_GATES, Result, Time};
 
 use super::model::{Gate, Gates, Row, next_serial};
 use crate::flat;
 
-/// The most gates that one reference can be behind, with their ancestors.
-pub const MAX_GATES: usize = 1024;
-/// The most of those that other nodes made. Each message looks at all of them.
+/// The most of a reference's gates that other nodes made. Each message looks at all of them.
 const MAX_HELD_GATES: u8 = grano_wire::MAX_NAMED_GATES as u8;
 /// About what a row takes without its terms, with its places in two maps.
 const ROW_BYTES: usize = 640;

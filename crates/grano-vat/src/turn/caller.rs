@@ -37,6 +37,12 @@ pub fn caller() -> Option<Caller> {
     })
 }
 
+/// Whether the message whose method is starting came on a reference that its own peer holds.
+pub fn is_from_own_peer() -> bool {
+    let is_foreign = |turn: &Turn| Some(turn.target.as_held().is_some());
+    caller().is_none() && with_turn(is_foreign) != Some(true)
+}
+
 /// Breaks the session that the message being served came on. Returns false if its sender is on this node.
 pub fn break_session(why: &str) -> bool {
     with_turn(|turn| match &turn.origin {

@@ -172,7 +172,7 @@ fn a_gate_expires_with_no_further_word_from_its_maker() {
     let (mut maker, _, gated) = ask(&node);
     for seconds in [1, 2] {
         let until = Some(node.vat.now() + Duration::from_secs(seconds));
-        maker.write(&Frame::Open { hold: maker.heard.holds[0], until }, false);
+        maker.write(&Frame::Open { hold: maker.heard.holds[0], until, lineage: Default::default() }, false);
     }
     maker.send(&node);
     node.wait(Duration::from_millis(1900));

@@ -705,7 +705,7 @@ impl Play<'_> {
             Step::Hold(hold, gate) => Frame::Hold { hold: hold.into(), gate: self.gate(gate).id },
             Step::Open(recent, ms) => {
                 let until = ms.map(|ms| side.stranger.echo + Duration::from_millis(ms.into()));
-                Frame::Open { hold: hold(recent), until }
+                Frame::Open { hold: hold(recent), until, lineage: Default::default() }
             }
             Step::Close(recent, is_revoked) => {
                 let kind = if is_revoked { ErrorKind::Revoked } else { FAULT.kind };

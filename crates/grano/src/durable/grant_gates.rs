@@ -81,7 +81,7 @@ impl GrantId {
         (tag != 0).then(|| Self(tag.to_be_bytes()))
     }
 
-    pub(super) fn gate_tag(self) -> u128 {
+    pub(crate) fn gate_tag(self) -> u128 {
         u128::from_be_bytes(self.0)
     }
 }

@@ -3,9 +3,10 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::future::{join_all, try_join_all};
-use grano::testing::Network;
+use grano::testing::{Network, give};
 use grano::{
-    CallKey, Data, ErrorKind, Fleet, Forward, Node, Peer, Quotas, Ref, Reply, Result, SavedRef, Ticket, Trace,
+    CallKey, Data, ErrorKind, Fleet, Forward, Node, Peer, Promise, Quotas, Ref, Reply, Result, SavedRef,
+    This, Ticket, Trace,
 };
 use tokio::time::sleep;
 
@@ -31,6 +32,10 @@ impl Purse {
     pub fn itself(&mut self, #[once] key: CallKey, _other: Option<Ref<Purse>>) -> Ref<Purse> {
         self.runs += 1;
         grano::this()
+    }
+
+    pub fn spell(&self, key: CallKey) -> String {
+        key.to_string()
     }
 
     pub fn runs(&self) -> u64 {
@@ -115,7 +120,14 @@ async fn start(network: &Network, site: &Site) -> Result<Node> {
     let card = async |host: Peer, key: String| host.load(&key).await.map(Card);
     let builder = site.builder().quotas(Quotas { keys_per_day: KEYS_PER_DAY, ..Quotas::default() });
     network
-        .node(builder.saved::<Purse>().allow_saved_refs::<Purse>().saved::<Tray>().restore_with(card))
+        .node(
+            builder
+                .saved::<Purse>()
+                .allow_saved_refs::<Purse>()
+                .saved::<Tray>()
+                .saved::<Drawer>()
+                .restore_with(card),
+        )
         .await
 }
 
@@ -267,10 +279,7 @@ async fn a_key_holds_through_another_nodes_facet_and_after_its_tenant_has_joined
         (other.peer("dave").await?, carol.mint::<Purse>("purse").outright().await?.into_ticket());
     let spend = async || {
         let card = dave.host(Card(dave.open(&ticket).await?));
-        grano::testing::give(&dave, &card.revocable()?.0, &bank.alice)
-            .await?
-            .spend(CallKey::new("rent"), 5)
-            .await
+        give(&dave, &card.revocable()?.0, &bank.alice).await?.spend(CallKey::new("rent"), 5).await
     };
     assert_eq!((spend().await?, spend().await?), (5, 5));
     for node in [&bank.node, &other] {
@@ -325,5 +334,107 @@ async fn a_ticket_at_its_quota_of_keys_waits_for_the_next_day_and_no_other_does(
     try_join_all(keys().take(KEYS_PER_DAY).map(|key| purse.spend(key, 1))).await?;
     purse.oneway().spend(CallKey::new("rent"), 1)?;
     purse.runs().await.unwrap_err();
+    Ok(())
+}
+
+#[derive(Data)]
+struct Drawer(SavedRef<Purse>);
+
+#[grano::object]
+impl Drawer {
+    pub fn purse(&self) -> Promise<Purse> {
+        self.0.get()
+    }
+
+    pub fn spend(&self, key: CallKey) -> Forward<u64> {
+        self.0.get().forward().spend(key, 1)
+    }
+
+    pub fn spend_by_a_call(&self, key: CallKey) -> Reply<u64> {
+        Reply::later(self.0.get().spend(key, 1))
+    }
+
+    pub async fn invite(_: &This<Self>) -> Result<Ticket> {
+        Ok(Peer::current().unwrap().mint::<Self>("drawer").under(&grano::access()?).await?.into_ticket())
+    }
+}
+
+impl Bank {
+    /// Dave's node, and four tickets for his drawer. The last two are re-shares of the first.
+    async fn drawer(&self, has_ticket: bool) -> Result<(Site, Node, Vec<Ticket>)> {
+        let site = Site::new();
+        let (carol, other) = (self.node.peer("carol").await?, start(&self.network, &site).await?);
+        for node in [&self.node, &other] {
+            node.set_fleet(Fleet { seeds: vec![self.node.contact()], nodes: vec![other.contact()] });
+        }
+        let dave = other.peer("dave").await?;
+        let purse = match has_ticket {
+            true => dave.open(carol.mint::<Purse>("purse").outright().await?.ticket()).await?,
+            false => give(&carol, &self.purse().await, &dave).await?,
+        };
+        dave.create("drawer", Drawer(Ref::save(&purse).await?)).await?;
+        let mut tickets = Vec::new();
+        for _ in 0..2 {
+            tickets.push(dave.mint::<Drawer>("drawer").outright().await?.into_ticket());
+        }
+        for _ in 0..2 {
+            tickets.push(self.alice.open::<Drawer>(&tickets[0]).invite().await?);
+        }
+        Ok((site, other, tickets))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folders_guests_have_their_own_keys_wherever_the_tenants_are() -> Result<()> {
+    for has_ticket in [true, false] {
+        let bank = Bank::new().await?;
+        let (_site, other, tickets) = bank.drawer(has_ticket).await?;
+        let pay_all = async || {
+            for (ticket, total) in tickets.iter().zip(1..) {
+                let pay = || bank.alice.open::<Drawer>(ticket).purse().spend(CallKey::new("rent"), 1);
+                assert_eq!(grano::retry(pay).await, Ok(total));
+            }
+        };
+        pay_all().await;
+        pay_all().await;
+        bank.node.move_peer(&bank.node.peer("carol").await?, other.key()).await?;
+        pay_all().await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_tenants_facet_gives_one_key_however_it_passes_it_on() -> Result<()> {
+    for has_ticket in [true, false] {
+        let bank = Bank::new().await?;
+        let (_site, other, tickets) = bank.drawer(has_ticket).await?;
+        let pay_all = async || {
+            for (ticket, total) in tickets.iter().zip(1..) {
+                let (drawer, key) = (|| bank.alice.open::<Drawer>(ticket), CallKey::new("rent"));
+                assert_eq!(grano::retry(|| drawer().spend(&key)).await, Ok(total));
+                assert_eq!(drawer().spend_by_a_call(&key).await, Ok(total));
+            }
+        };
+        pay_all().await;
+        bank.node.move_peer(&bank.node.peer("carol").await?, other.key()).await?;
+        pay_all().await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_with_no_ticket_cannot_spell_anothers_key() -> Result<()> {
+    let bank = Bank::new().await?;
+    let (carol, (_site, _other, guests)) = (bank.node.peer("carol").await?, bank.drawer(false).await?);
+    let direct = bank.alice.open::<Purse>(carol.mint::<Purse>("purse").outright().await?.ticket()).await?;
+    let mut totals = 1..;
+    for hers in [direct, bank.alice.open::<Drawer>(&guests[0]).purse().await?] {
+        for (mallory, key) in [(bank.network.peer().await, "rent"), (bank.node.transient_peer(), "tax")] {
+            let spelt = CallKey::new(hers.spell(CallKey::new(key)).await?);
+            let gift = give(&carol, &bank.purse().await, &mallory).await?;
+            assert_eq!(gift.spend(spelt, 1).await.ok(), totals.next());
+            assert_eq!(hers.spend(CallKey::new(key), 1).await.ok(), totals.next());
+        }
+    }
     Ok(())
 }

@@ -34,11 +34,13 @@ type Hash = [u8; 24];
 
 #[derive(Serialize)]
 enum Topic<'a> {
-    Call(&'a ObjectName, &'a str),
+    /// A key that was used before version 0.5.0, by any of the callers who then shared it.
+    FormerCall(&'a ObjectName, &'a str),
     /// The new keys that an object has had through one grant, in the day that began then.
     Day(&'a ObjectName, Option<GrantId>, Millis),
     /// A salvage may have lost every trace of some of this grant's keys, or of anybody's.
     Doubt(Option<GrantId>),
+    Call(&'a ObjectName, &'a str),
 }
 
 impl Topic<'_> {
@@ -184,8 +186,10 @@ impl FirstCall {
             return Err(Err(invalid("this call's key is empty")));
         }
         let check = |desk: &mut Desk| {
-            let call = Topic::Call(&desk.outbox.name, key.as_str()).hash();
-            Err(match desk.note(&call).map_err(Err)? {
+            let call = Topic::Call(&desk.outbox.name, &key.receipt_name()).hash();
+            let former = Topic::FormerCall(&desk.outbox.name, &key.former_receipt_name()).hash();
+            let note = [call, former].iter().find_map(|topic| desk.note(topic).transpose());
+            Err(match note.transpose().map_err(Err)? {
                 None => return desk.admit(key, call, message, wants_reply).map_err(Err),
                 Some(Note::Receipt { message: first, result }) if first == message || first == as_sent => {
                     desk.repeated =

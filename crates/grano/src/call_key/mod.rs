@@ -1,16 +1,18 @@
 //! The key of a call that runs once.
 
+#[cfg(feature = "ledger")]
+mod owners;
+
 use std::fmt;
 
-#[cfg(feature = "ledger")]
-use crate::GrantId;
 use crate::data::shape::Shape;
 use crate::data::{Data, Read, Reader, Result, Writer};
 
 /// Names a call, so that a method with a [`#[once]`](macro@crate::object) parameter runs only once for it.
 ///
 /// It travels as text. A method that receives one through a ticket gets it with that ticket's grant in front, as in
-/// `3f…9c/rent`. So two holders' keys never meet, however they are passed on, and whenever.
+/// `3f…9c/rent`, and with those of any other tenants' folders that the reference came through.
+/// So two holders' keys never meet, however they are passed on, and whenever.
 ///
 /// A facet takes its caller's key as a `CallKey` too. One that it makes from her text is its own, and the same for all callers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -25,19 +27,6 @@ impl CallKey {
     /// Its text, with the grants that it has come through.
     pub fn as_str(&self) -> &str {
         &self.0
-    }
-
-    /// The last that it has come through.
-    #[cfg(feature = "ledger")]
-    pub(crate) fn grant(&self) -> Option<GrantId> {
-        self.0.split_once('/')?.0.parse().ok()
-    }
-
-    /// A forward brings its facet's grant a second time. An empty key stays empty, to be refused.
-    #[cfg(feature = "ledger")]
-    fn through(self, grant: GrantId) -> Self {
-        let front = format!("{grant}/");
-        if self.0.is_empty() || self.0.starts_with(&front) { self } else { Self(front + &self.0) }
     }
 }
 
@@ -58,12 +47,9 @@ impl Data for CallKey {
 impl<'de> Read<'de> for CallKey {
     fn read(from: &mut Reader<'de>) -> Result<Self> {
         let key = Self(Read::read(from)?);
-        // Only this tenant's grant has a name that no restart or move changes, and that is known here.
         #[cfg(feature = "ledger")]
-        if from.is_for_arguments()
-            && let Some(grant) = crate::grant()
-        {
-            return Ok(key.through(grant));
+        if from.is_for_arguments() {
+            return Ok(key.with_owner());
         }
         Ok(key)
     }
