@@ -50,7 +50,7 @@ A receipt holds no reference. One that did would lack the gates of whoever repea
 
 ## Retrying
 
-`Failed` does not always come from the method: a facet says so for a forward that was lost, and a host for a save that it undid. So `retry` believes only the second in a row, which the receipt makes harmless.
+`Failed` does not always come from the method: a host says so for a save that it undid. So `retry` believes only the second in a row, which the receipt makes harmless. That was too few for a facet's lost forward, which now has [a mark](bugs/7.48-forwards-break-is-failed.md).
 An open said `Failed` too, if a facet's restore function could not reach another node. So a retry and a resuming reader gave up 30 s into an outage, with a kind that means that the method ran. Such an open now says `NotDelivered`.
 
 ## A salvage

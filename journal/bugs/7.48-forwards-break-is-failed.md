@@ -6,4 +6,11 @@
 
 **Cause.** `Forward::fail` turns the target's break into `Failed`, and `Setbacks::outlast` takes two of those in a row for the method's own error.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/resuming_ends_behind_facet.rs`. A fix needs a mark on the error, on the wire and in the clients.
+**Fix.** That `Failed` carries a mark, through further facets, on the wire and into both clients. `retry` and `Stream::resuming` treat it as a break.
+A method that returns such an error as its own loses the mark, since a keyed method's saved error would otherwise be asked for again for a day.
+
+**Rejected.** A new kind would reach programs that match on `Failed`, as the manual tells them to. `OutcomeUnknown` would say that the caller's own reference has ended.
+
+**Cost.** One byte in each error. If a facet keeps a broken reference for good, `retry` now tries for its whole day, as it does for a dead host. OCapN has no place for the mark.
+
+**Test.** `a_retry_outlasts_an_outage_behind_two_facets_but_not_a_methods_own_error`.

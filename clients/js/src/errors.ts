@@ -2,6 +2,9 @@
 export abstract class GranoError extends Error {
   abstract override readonly name: ErrorKind;
 
+  /** Whether a facet has forwarded the call on a reference that broke. It may have run, and a repeat may work. */
+  isLostForward = false;
+
   /** Whether the method has not started, and never will. */
   get didNotRun(): boolean {
     return !['OutcomeUnknown', 'TimedOut', 'Failed'].includes(this.name);
@@ -64,7 +67,7 @@ export type ErrorKind =
   | 'Cancelled'
   | 'TimedOut';
 
-export type Failure = [kind: ErrorKind, message: string];
+export type Failure = [kind: ErrorKind, message: string, isLostForward?: boolean];
 
 const KINDS = {
   NotDelivered,
@@ -78,6 +81,6 @@ const KINDS = {
   TimedOut,
 };
 
-export function toError([kind, message]: Failure): GranoError {
-  return new KINDS[kind](message);
+export function toError([kind, message, isLostForward = false]: Failure): GranoError {
+  return Object.assign(new KINDS[kind](message), { isLostForward });
 }

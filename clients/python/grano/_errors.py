@@ -7,6 +7,9 @@ class Error(Exception):
     did_not_run: ClassVar[bool] = True
     """Whether the method has not started, and never will."""
 
+    is_lost_forward: bool = False
+    """Whether a facet has forwarded the call on a reference that broke. A repeat may work."""
+
 
 class NotDelivered(Error):
     """The reference is broken. The message was not delivered, and never will be."""
@@ -53,5 +56,7 @@ class TimedOut(Error):
 _KINDS = {kind.__name__: kind for kind in Error.__subclasses__()}
 
 
-def to_error(kind: str, message: str) -> Error:
-    return _KINDS[kind](message)
+def to_error(kind: str, message: str, is_lost_forward: bool) -> Error:
+    error = _KINDS[kind](message)
+    error.is_lost_forward = is_lost_forward
+    return error

@@ -17,7 +17,7 @@ use crate::thing::Op;
 
 /// Beyond that of any honest node.
 const POSITION: usize = u16::MAX as usize;
-const LIE: Fault<'_> = Fault { kind: ErrorKind::Failed, text: "lie" };
+const LIE: Fault<'_> = Fault { kind: ErrorKind::Failed, is_lost_forward: false, text: "lie" };
 
 pub fn node_key() -> &'static SecretKey {
     static KEY: LazyLock<SecretKey> = LazyLock::new(|| key(POSITION, None));

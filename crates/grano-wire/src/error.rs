@@ -42,12 +42,26 @@ impl ErrorKind {
 
 /// A kind and an explanation. Cheap to clone.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Error(Arc<(ErrorKind, Box<str>)>);
+pub struct Error(Arc<Details>);
+
+#[derive(PartialEq, Eq)]
+struct Details {
+    kind: ErrorKind,
+    is_lost_forward: bool,
+    message: Box<str>,
+}
 
 impl Error {
     /// An error of any kind.
     pub fn new(kind: ErrorKind, message: impl fmt::Display) -> Error {
-        Error(Arc::new((kind, message.to_string().into())))
+        Error(Arc::new(Details { kind, is_lost_forward: false, message: message.to_string().into() }))
+    }
+
+    /// See [`Error::is_lost_forward`].
+    #[doc(hidden)]
+    pub fn lost_forward(message: impl fmt::Display) -> Error {
+        let message = message.to_string().into();
+        Error(Arc::new(Details { kind: ErrorKind::Failed, is_lost_forward: true, message }))
     }
 
     /// An error for a method to return.
@@ -57,12 +71,12 @@ impl Error {
 
     /// What happened to the message.
     pub fn kind(&self) -> ErrorKind {
-        self.0.0
+        self.0.kind
     }
 
     /// The explanation as it was written, perhaps by another node. `Display` escapes its control characters.
     pub fn message(&self) -> &str {
-        &self.0.1
+        &self.0.message
     }
 
     /// Whether both are copies of one error, and do not merely say the same.
@@ -73,6 +87,13 @@ impl Error {
     /// Whether the path to the object is gone for good.
     pub fn is_broken(&self) -> bool {
         matches!(self.kind(), ErrorKind::NotDelivered | ErrorKind::OutcomeUnknown)
+    }
+
+    /// Whether this [`ErrorKind::Failed`] says that a facet has forwarded the call on a reference that broke.
+    ///
+    /// The target's method may have run. The caller's own reference still works, and another attempt may fare better.
+    pub fn is_lost_forward(&self) -> bool {
+        self.0.is_lost_forward
     }
 
     /// Whether the call's method has not started, and never will. A refund is then safe.

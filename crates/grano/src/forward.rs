@@ -41,7 +41,8 @@ use crate::{Data, Result};
 /// - If there is no room for it, it waits, and so do her later messages to this object.
 /// - If it is one-way and is lost, her reference to this object breaks. Her [flush](crate::Ref::flush) waits for its start.
 /// - She gets its result. If it is refused as `Overloaded`, `Invalid` or `Cancelled`, she gets that error, and `Failed`
-///   for any other.
+///   for any other. That is [marked](crate::Error::is_lost_forward) if the facet's reference broke, so that
+///   [`retry`](crate::retry) goes on.
 ///
 /// A forward to another node takes the caller's gates there. That costs her first one two more round trips, and again
 /// after 20 idle seconds. Nothing limits how many large replies a facet's forwards ask for at once.

@@ -26,10 +26,12 @@ impl Setbacks {
     /// Pauses and returns true, if another attempt may fare better.
     async fn outlast(&mut self, error: &Error) -> bool {
         use ErrorKind::*;
-        let had_failed = std::mem::replace(&mut self.has_failed, error.kind() == Failed);
+        let had_failed =
+            std::mem::replace(&mut self.has_failed, error.kind() == Failed && !error.is_lost_forward());
         match error.kind() {
             NotDelivered | OutcomeUnknown | Overloaded | TimedOut | Cancelled => {}
-            // So is a facet's lost forward, and an undone save. The method's own error will come again.
+            Failed if error.is_lost_forward() => {}
+            // It may be an undone save. The method's own error will come again.
             Failed if !had_failed => {}
             _ => return false,
         }

@@ -76,7 +76,7 @@ fn a_close_may_overtake_the_open() {
 fn a_close_cannot_tell_a_holder_to_try_again() {
     let node = default_node();
     let (mut maker, _, gated) = hold(&node);
-    let fault = Fault { kind: ErrorKind::Overloaded, text: "busy" };
+    let fault = Fault { kind: ErrorKind::Overloaded, is_lost_forward: false, text: "busy" };
     maker.write(&Frame::Close { hold: maker.heard.holds[0], fault }, false);
     maker.send(&node);
     assert_eq!(failure(&gated), Some(ErrorKind::NotDelivered));

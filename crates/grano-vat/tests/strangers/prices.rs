@@ -154,7 +154,8 @@ fn a_batch_of_repeated_closes_or_labels_takes_no_more_than_its_own_size() {
         let node = default_node();
         let (mut stranger, held) = meet(&node, 0);
         let promise = ExportId(1);
-        let (gates, fault) = (named(&[gate_of(0, 1)]), Fault { kind: ErrorKind::Revoked, text: "" });
+        let (gates, fault) =
+            (named(&[gate_of(0, 1)]), Fault { kind: ErrorKind::Revoked, is_lost_forward: false, text: "" });
         let _kept = [held.home(out(&gates, None)), Descriptor::SenderPromise { promise }]
             .map(|reference| crate::pass(&node, &mut stranger, held, reference));
         let hold = stranger.heard.holds[0];

@@ -21,7 +21,7 @@ use super::stranger::{FIRST, Held, Stranger, gate_of, kind_of, named};
 
 /// The first keys of the two strangers, the node, and a node that never answers.
 const SEEDS: [u8; 4] = [0, 20, 10, 30];
-const FAULT: Fault<'static> = Fault { kind: ErrorKind::Failed, text: "no" };
+const FAULT: Fault<'static> = Fault { kind: ErrorKind::Failed, is_lost_forward: false, text: "no" };
 
 /// One of the latest few of something.
 #[derive(Arbitrary, Clone, Copy, Debug)]

@@ -438,3 +438,35 @@ async fn a_holder_with_no_ticket_cannot_spell_anothers_key() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_outlasts_an_outage_behind_two_facets_but_not_a_methods_own_error() -> Result<()> {
+    let bank = Bank::new().await?;
+    let ((_site, _other, tickets), bob) = (bank.drawer(true).await?, bank.network.peer().await);
+    let hatch = give(&bob, &bob.host(Hatch(bob.open(&tickets[0]).await?)), &bank.alice).await?;
+    bank.network.isolate(&bank.node);
+    let (forwarded, called, ()) = tokio::join!(
+        grano::retry(|| hatch.spend(CallKey::new("rent"))),
+        grano::retry(|| hatch.spend_by_a_call(CallKey::new("tax"))),
+        async {
+            sleep(Duration::from_secs(300)).await;
+            bank.network.heal();
+        }
+    );
+    assert_eq!((forwarded, called.map_err(|error| error.kind())), (Ok(1), Err(ErrorKind::Failed)));
+    Ok(())
+}
+
+#[derive(Trace)]
+struct Hatch(Ref<Drawer>);
+
+#[grano::object]
+impl Hatch {
+    pub fn spend(&self, key: CallKey) -> Forward<u64> {
+        self.0.forward().spend(key)
+    }
+
+    pub async fn spend_by_a_call(&self, key: CallKey) -> Result<u64> {
+        self.0.spend(key).await
+    }
+}
