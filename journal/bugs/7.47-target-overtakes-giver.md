@@ -6,4 +6,13 @@
 
 **Cause.** `Mailbox::is_call_back` lets any message of the target pass the hold, to avoid a deadlock.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/target_overtakes_giver.rs`. In a trial, exempting only calls hung a target that sent one way and then awaited a call.
+**Fix.** The target passes a hold only if the facet has not come to its node from that sender since. Otherwise it waits, and her forward is told that it is in a ring, so her next 8 MiB go on to the target. If the target has no memory for them, the forward is refused.
+A giver on the facet's own node had the same bug, so passing a facet in a message within a node is now noted too.
+
+**What failed.** Exempting only calls hung a target that sent one way and then awaited a call.
+
+**Not changed.** The hold for a tenant's own call that found its inbox full cannot give way, and the target still passes it.
+
+**Cost.** One lock for each facet that is passed within a node. Such a target waits up to 2 s more.
+
+**Test.** `a_target_that_is_handed_its_facet_neither_passes_the_giver_nor_waits_for_ever`.

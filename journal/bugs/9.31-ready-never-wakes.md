@@ -6,4 +6,8 @@
 
 **Cause.** `clear_next` looks for room before it takes the message off `local_bytes`. If that was the last message, nobody offers room again.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/ready_never_wakes.rs`.
+**Fix.** It looks after. And each tick offers room wherever somebody wants it, so any other missed wake-up, as after a refused message, costs 0.1 s.
+
+**Cost.** A waiter in `ready()` within one node is polled ten times a second.
+
+**Test.** `ready_completes_once_a_neighbour_has_taken_its_last_large_message`.

@@ -6,4 +6,10 @@
 
 **Cause.** `Handed::followers` answers that anyone may follow her, once the tenant has had 1,024 hand-offs, whoever made them.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/parked_forward_holds_everybody.rs`.
+**Fix.** A facet with a backlog, and any object with a hold, is *watched*. Its hand-offs that leave the tenant's log are kept with it, one for each giver and recipient.
+
+**Rejected.** A map for every object would grow with all that a busy tenant returns, and pruning it needs to know which objects have messages, which every call would pay for.
+
+**Not changed.** A message that has waited while over 1,024 different pairs passed on its own object still holds everybody there. That bounds the memory.
+
+**Test.** `a_parked_forward_holds_no_bystander_however_much_its_tenant_hands_out`.

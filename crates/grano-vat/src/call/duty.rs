@@ -17,7 +17,7 @@ use crate::call::{Message, Recipient, Responder};
 use crate::cap::{Cap, Gated, Kind, Session};
 use crate::flat::Section;
 use crate::forward::{InboxRoom, Trail};
-use crate::mailbox::Hold;
+use crate::mailbox::{Hold, Purpose};
 use crate::peer::Peer;
 use crate::relay::party::{Party, Slip};
 use crate::run::Command;
@@ -81,7 +81,7 @@ impl Message {
         }
         let is_elsewhere = target.hosted().is_none_or(|(_, host)| !Arc::ptr_eq(host, &peer));
         let _room = is_elsewhere.then(|| InboxRoom::take(peer, cost));
-        let _hold = (!has_room).then(|| Hold::take(target)).flatten();
+        let _hold = (!has_room).then(|| Hold::take(target, Purpose::Call)).flatten();
         self.pass_on(Passing { upstream, trail: None, _room, _hold });
     }
 

@@ -33,7 +33,8 @@ const LONGEST_RING: u8 = 64;
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 impl Peer {
-    /// Completes if a forward of this lane, which waits for room on `route`, is waiting for itself.
+    /// Completes if a forward of this lane, which waits for room on `route`, is waiting for itself. So it is if a
+    /// local target's message waits behind it.
     pub(super) async fn find_ring(&self, lane: (Sender, ObjectId), route: &Cap) {
         let label = self.vat.env.random();
         let stuck =
@@ -47,6 +48,8 @@ impl Peer {
                 pause = LONGEST_PAUSE.min(2 * pause);
                 if route.object().is_none() {
                     route.pass_probe(Probe { label, hops: 0 });
+                } else if self.vat.lock_at(lane.1).host.tenant(self.id).mailbox.is_awaited(lane) {
+                    return;
                 }
             }
         };

@@ -4,7 +4,7 @@
 //! whomever he has passed the object on to. Its other holders go on.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use grano_proto::rules::mark;
 use grano_proto::{Hand, PeerId};
@@ -23,9 +23,21 @@ pub(crate) struct Handed {
     pub recipients: HashMap<(Sender, ObjectId), usize, foldhash::fast::FixedState>,
     /// Of all so far. It wraps.
     pub count: u32,
+    /// The objects whose messages can be held for long. Other objects' hand-offs must not crowd theirs out.
+    watched: BTreeMap<ObjectId, Watched>,
 }
 
-/// A message that has waited through more than this holds up everybody, since its followers are no longer known.
+/// One object's hand-offs that are no longer among the latest.
+struct Watched {
+    /// None is missing from this count on.
+    since: u32,
+    /// Each giver and recipient, with the count before their last.
+    steps: BTreeMap<(Sender, Sender), u32>,
+    was_idle: bool,
+}
+
+/// How many are remembered of a peer, and how many givers and recipients of an object that is watched. A message that has
+/// waited through more holds up everybody, since its followers are no longer known.
 const REMEMBERED: usize = 1024;
 /// An idle peer keeps room for this many, since every method that returns an object adds one.
 const SPARE: usize = 4;
@@ -42,18 +54,46 @@ impl From<Hand> for Sender {
 
 impl Handed {
     fn push(&mut self, object: ObjectId, giver: Sender, recipient: Sender) {
-        if self.latest.len() == REMEMBERED
-            && let Some((object, _, recipient)) = self.latest.pop_front()
-            && let Entry::Occupied(mut count) = self.recipients.entry((recipient, object))
-        {
+        if self.latest.len() == REMEMBERED {
+            self.drop_oldest();
+        }
+        self.latest.push_back((object, giver, recipient));
+        *self.recipients.entry((recipient, object)).or_default() += 1;
+        self.count = self.count.wrapping_add(1);
+    }
+
+    fn drop_oldest(&mut self) {
+        let (now, then) = (self.count, self.oldest());
+        let Some((object, giver, recipient)) = self.latest.pop_front() else { return };
+        if let Entry::Occupied(mut count) = self.recipients.entry((recipient, object)) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
                 count.remove();
             }
         }
-        self.latest.push_back((object, giver, recipient));
-        *self.recipients.entry((recipient, object)).or_default() += 1;
-        self.count = self.count.wrapping_add(1);
+        let Some(Watched { since, steps, .. }) = self.watched.get_mut(&object) else { return };
+        steps.insert((giver, recipient), then);
+        if steps.len() > REMEMBERED
+            && let Some((&oldest, &count)) = steps.iter().max_by_key(|&(_, &count)| now.wrapping_sub(count))
+        {
+            steps.remove(&oldest);
+            *since = count.wrapping_add(1);
+        }
+    }
+
+    fn oldest(&self) -> u32 {
+        self.count.wrapping_sub(self.latest.len() as u32)
+    }
+
+    /// Keeps this object's hand-offs for as long as its messages wait.
+    pub fn watch(&mut self, object: ObjectId) {
+        let new = Watched { since: self.oldest(), steps: BTreeMap::new(), was_idle: false };
+        self.watched.entry(object).or_insert(new).was_idle = false;
+    }
+
+    fn may_be_recipient(&self, sender: Sender, object: ObjectId) -> bool {
+        self.recipients.contains_key(&(sender, object))
+            || self.watched.get(&object).is_some_and(|it| !it.steps.is_empty())
     }
 
     fn forget(&mut self) {
@@ -65,13 +105,17 @@ impl Handed {
     }
 
     /// Those who have got the object from `giver`, through any hands, since the count was `since`.
-    fn followers(&self, giver: Sender, object: ObjectId, since: u32) -> Vec<Sender> {
-        let Some(first) = self.latest.len().checked_sub(self.count.wrapping_sub(since) as usize) else {
+    pub fn followers(&self, giver: Sender, object: ObjectId, since: u32) -> Vec<Sender> {
+        let age = |count: u32| self.count.wrapping_sub(count) as usize;
+        let watched = self.watched.get(&object);
+        if age(since) > age(watched.map_or(self.oldest(), |it| it.since)) {
             mark("a message held up all its object's holders");
             return vec![Sender::Anyone];
-        };
-        let of_object = self.latest.range(first..).filter(|it| it.0 == object);
+        }
+        let of_object = self.latest.iter().rev().take(age(since)).filter(|it| it.0 == object);
         let mut steps: BTreeSet<_> = of_object.map(|&(_, giver, recipient)| (giver, recipient)).collect();
+        let older = watched.into_iter().flat_map(|it| &it.steps);
+        steps.extend(older.filter(|&(_, &count)| age(count) <= age(since)).map(|(&step, _)| step));
         let (mut found, mut givers) = (Vec::new(), vec![giver]);
         while let Some(giver) = givers.pop() {
             let from_her = (giver, Sender::Here)..=(giver, Sender::Anyone);
@@ -96,6 +140,16 @@ impl Mailbox {
     /// Whether such a message would have any.
     pub fn has_followers(&self, (giver, object): (Sender, ObjectId), since: u32) -> bool {
         !self.handed.followers(giver, object, since).is_empty()
+    }
+
+    /// Call it every tick. An object seems idle while its last message is starting, so that takes two.
+    pub fn review_watched(&mut self) {
+        let mut watched = std::mem::take(&mut self.handed.watched);
+        watched.retain(|object, it| {
+            let is_idle = !self.backlogs.objects.contains_key(object) && !self.has_parked(*object);
+            !(std::mem::replace(&mut it.was_idle, is_idle) && is_idle)
+        });
+        self.handed.watched = watched;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -123,7 +177,7 @@ impl Tables {
         // Nothing counts this node's own messages, and lanes are not held while they are being put back.
         let may_wait =
             has_sent || giver == Sender::Here || *starting > 0 || is_held || mailbox.is_putting_back;
-        let follows = may_wait || mailbox.handed.recipients.contains_key(&(giver, object));
+        let follows = may_wait || mailbox.handed.may_be_recipient(giver, object);
         if follows {
             mailbox.handed.push(object, giver, recipient);
         }

@@ -11,5 +11,5 @@ pub(crate) mod sweep;
 pub(crate) use self::backlogs::{Backlogs, Line};
 pub(crate) use self::delivery::{Delivery, Metered, Sender, Source};
 pub(crate) use self::handed::Handed;
-pub(crate) use self::parking::{Hold, HoldKey, Parked};
+pub(crate) use self::parking::{Hold, HoldKey, Parked, Purpose};
 pub(crate) use self::queue::Mailbox;

@@ -11,6 +11,8 @@ use grano_proto::rules::mark;
 use grano_wire::ObjectId;
 
 use crate::cap::Cap;
+use crate::cap::hollow::WITNESS;
+use crate::cap::object::FACET;
 use crate::mailbox::{Delivery, Mailbox, Sender, Source};
 use crate::peer::Peer;
 use crate::turn::{self, Origin, Turn};
@@ -29,6 +31,16 @@ pub(crate) struct Parked {
     pub from: ObjectId,
     /// The object that it waits for, as a [giver](crate::cap::Object::giver), if that is on this node.
     pub target: Option<ObjectId>,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// The method's own call is unanswered.
+    Call,
+    Forward,
+    /// A forward whose target has a message waiting behind it, and so may never have room.
+    AwaitedForward,
 }
 
 impl Turn {
@@ -45,7 +57,7 @@ impl Turn {
 impl Hold {
     /// For the sender of the message whose method is running, which waits for `target`. A method that has returned
     /// holds nobody.
-    pub fn take(target: &Cap) -> Option<Hold> {
+    pub fn take(target: &Cap, purpose: Purpose) -> Option<Hold> {
         turn::with_turn(|turn| {
             mark("a method held its sender's later messages");
             let ((_, peer), (sender, object)) = (turn.target.hosted()?, turn.lane());
@@ -60,7 +72,7 @@ impl Hold {
             let key = (object, sender, number);
             peer.vat.held_here.lock().extend(awaited.map(|awaited| (key, awaited)));
             let mailbox = &mut state.host.tenant(peer.id).mailbox;
-            mailbox.parked.insert(key, Parked { handed, from, target });
+            mailbox.parked.insert(key, Parked { handed, from, target, purpose });
             mailbox.hold_lane((sender, object), handed);
             Some(Hold(peer.clone(), key))
         })
@@ -133,17 +145,65 @@ impl Mailbox {
         !self.parked.is_empty() && self.parked_at(object, Sender::Here).next().is_some()
     }
 
-    /// Whether a message is from an object that a hold waits for, and follows none of its own. If it waited too, each
-    /// could be waiting for the other.
-    pub fn is_call_back(&self, delivery: &Delivery) -> bool {
+    /// Whether the target of this lane's forward is waiting for that lane.
+    pub fn is_awaited(&self, (sender, object): (Sender, ObjectId)) -> bool {
+        let mut holds = self.parked.range((object, sender, 0)..=(object, sender, u64::MAX));
+        holds.any(|(_, it)| it.purpose == Purpose::AwaitedForward)
+    }
+
+    /// Whether a hold on this lane may be keeping a method from starting.
+    pub fn holds_any(&self, (sender, object): (Sender, ObjectId)) -> bool {
+        let is_held_otherwise = |it: &Delivery| {
+            let kin = if let (remote @ Sender::Remote(_), _) = it.lane() { remote } else { Sender::Here };
+            kin != sender && self.parked.range((object, kin, 0)..=(object, kin, u64::MAX)).next().is_some()
+        };
+        let is_flush = |it: &Delivery| it.payload.split_call().is_some_and(|(name, _)| name == WITNESS);
+        self.aside.iter().any(|it| it.object().id() == object && !is_flush(it) && !is_held_otherwise(it))
+    }
+
+    /// Whether a message may pass the holds, since it is from an object that one of them waits for. If it waited too,
+    /// each could be waiting for the other.
+    ///
+    /// It passes none of its sender's own, and none of a giver's. Her forward is told to go on instead.
+    pub fn admit_call_back(&mut self, delivery: &Delivery) -> bool {
         let Source::Local { from, .. } = delivery.source else { return false };
-        let parked = || self.parked_at(delivery.object().id(), Sender::Anyone);
+        let object = delivery.object().id();
+        if !self.parked_at(object, Sender::Anyone).any(|it| it.target == Some(from)) {
+            return false;
+        }
+        let mut may_pass = true;
+        for (&(_, sender, _), it) in
+            self.parked.range_mut((object, Sender::Here, 0)..=(object, Sender::Anyone, 0))
+        {
+            let is_givers = it.purpose != Purpose::Call
+                && self.handed.followers(sender, object, it.handed).contains(&Sender::Here);
+            if is_givers && it.target == Some(from) {
+                it.purpose = Purpose::AwaitedForward;
+            }
+            may_pass &= !is_givers && it.from != from;
+        }
         let is_its_own = |earlier: &Delivery| {
             earlier.has_object_of(delivery)
                 && matches!(earlier.source, Source::Local { from: it, .. } if it == from)
         };
-        parked().any(|it| it.target == Some(from))
-            && parked().all(|it| it.from != from)
-            && !self.aside.iter().any(is_its_own)
+        may_pass && !self.aside.iter().any(is_its_own)
+    }
+}
+
+impl Cap {
+    /// This is being passed on within its node. If it is a facet, whoever gets it may be its target.
+    #[inline]
+    pub(crate) fn note_passed_here(&self) {
+        if self.object().is_some_and(|object| object.has(FACET)) {
+            self.note_handed_here(Sender::Here);
+        }
+    }
+
+    pub(crate) fn note_handed_here(&self, giver: Sender) {
+        if let Some((object, host)) = self.hosted() {
+            let mut state = host.vat.lock_at(object.id());
+            state.host.open_mail();
+            state.host.note_handed(host.id, object.id(), [giver, Sender::Here], true);
+        }
     }
 }

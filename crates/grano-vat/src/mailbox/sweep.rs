@@ -21,9 +21,15 @@ impl Tables {
     pub(crate) fn schedule_sweeps(&mut self) {
         for peer in (0..self.tenants.len() as u32).map(PeerId) {
             let Some(tenant) = &mut self.tenants[peer.0 as usize] else { continue };
+            tenant.mailbox.review_watched();
+            let wants_room = tenant.mailbox.wants_room;
             if !tenant.mailbox.backlogs.stuck.is_empty() {
                 tenant.mailbox.is_sweep_due = true;
                 self.list(peer);
+            }
+            // Room comes in many ways, and no waiter may depend on each of them to say so.
+            if wants_room {
+                self.offer_room(peer);
             }
         }
     }

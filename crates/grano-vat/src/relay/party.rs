@@ -167,16 +167,7 @@ impl Cap {
 
     /// A party is passing this on behind messages that wait. Whoever gets it may not overtake those.
     pub fn note_passed_by(&self, party: &dyn Party) {
-        if let Some((object, host)) = self.hosted() {
-            let mut state = host.vat.lock_at(object.id());
-            state.host.open_mail();
-            state.host.note_handed(
-                host.id,
-                object.id(),
-                [Sender::Party(party.address()), Sender::Here],
-                true,
-            );
-        }
+        self.note_handed_here(Sender::Party(party.address()));
     }
 
     /// What [`Party::enter_queue`] calls its object, if that is on this node.

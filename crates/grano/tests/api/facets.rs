@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use grano::testing::{Network, give};
 use grano::{
-    Bytes, CallOptions, Data, ErrorKind, Forward, Node, Peer, Quotas, Ref, Reply, Result, Trace, Unsaved,
+    Bytes, CallOptions, Data, ErrorKind, Forward, Node, Peer, Promise, Quotas, Ref, Reply, Resolver, Result,
+    Trace, Unsaved,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -54,6 +55,11 @@ impl Doc {
 
     pub async fn call_back(&mut self, role: Ref<Role>) -> Result<()> {
         sleep(SECOND).await;
+        role.ping().await
+    }
+
+    pub async fn sign(&mut self, role: Ref<Role>, number: usize) -> Result<()> {
+        role.oneway().append(number, 0usize)?;
         role.ping().await
     }
 }
@@ -419,4 +425,68 @@ async fn large_forwards_wait_for_room_in_a_small_inbox_on_another_node() {
     sleep(30 * SECOND).await;
     assert_eq!(role.append(100usize, 0usize).await, Ok(()));
     assert_eq!(*doc.lines.lock(), Vec::from_iter(0..=100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_target_that_is_handed_its_facet_neither_passes_the_giver_nor_waits_for_ever() {
+    for (of_doc, of_alice) in each_pair().filter(|(of_doc, _)| *of_doc != Place::Far) {
+        let it = Scene::new(of_doc).await;
+        let (alice, role) = it.holder(of_alice, &it.role).await;
+        let (doc, _busy) = (give(&it.dave, &it.own, &alice).await.unwrap(), it.own.stay_busy());
+        (0..12usize).try_for_each(|number| role.oneway().append(number, PAGE)).unwrap();
+        sleep(SECOND / 2).await;
+        timeout(20 * SECOND, doc.sign(&role, 12usize)).await.expect("each waits for the other").unwrap();
+        role.len(None::<usize>).await.unwrap();
+        assert_eq!(it.lines(), Vec::from_iter(0..=12), "{of_doc:?}, {of_alice:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parked_forward_holds_no_bystander_however_much_its_tenant_hands_out() {
+    let it = Scene::new(Place::Neighbour).await;
+    let ((alice, role), (_bob, bobs)) =
+        (it.holder(Place::Far, &it.role).await, it.holder(Place::Far, &it.role).await);
+    let (doc, resolver) = Promise::<Doc>::pending();
+    it.role.point_at(doc).await.unwrap();
+    (0..12usize).try_for_each(|number| role.oneway().append(number, PAGE)).unwrap();
+    let (mut reads, other) =
+        (Vec::new(), give(&it.carol, &it.carol.host(Doc::default()), &alice).await.unwrap());
+    for _ in 0..3 {
+        reads.push(give(&alice, &role, &it.network.peer().await).await.unwrap().own_len());
+        futures_util::future::try_join_all((0..1100).map(async |_| other.fork().await)).await.unwrap();
+    }
+    timeout(SECOND, bobs.ping()).await.expect("he waits for her").unwrap();
+    resolver.resolve(give(&it.dave, &it.own, &it.carol).await);
+    for read in reads {
+        assert_eq!(read.await, Ok(12));
+    }
+}
+
+#[derive(Trace)]
+struct Draft(Ref<Doc>, #[trace(skip)] Option<Resolver<Doc>>);
+
+#[grano::object]
+impl Draft {
+    pub fn len(&self) -> Forward<usize> {
+        self.0.forward().len()
+    }
+
+    pub fn choose(&mut self) {
+        self.1.take().unwrap().resolve(Ok(Ref::new(Doc::default())));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forward_on_a_promise_gives_way_to_the_call_that_resolves_it() {
+    for place in PLACES {
+        let (it, (doc, resolver)) = (Scene::new(Place::Carol).await, Promise::<Doc>::pending());
+        let (share, _revoker) = it.carol.host(Draft(doc.into_ref(), Some(resolver))).revocable().unwrap();
+        let draft =
+            give(&it.carol, &share, &peer(&it.network, &it.node, &it.carol, place).await).await.unwrap();
+        let mut first = draft.len();
+        timeout(200 * SECOND, &mut first).await.expect_err("it holds up nothing yet");
+        timeout(100 * SECOND, draft.choose()).await.expect("each waits for the other").unwrap();
+        assert_eq!(first.await.unwrap_err().kind(), ErrorKind::Overloaded);
+        assert_eq!(draft.len().await, Ok(0));
+    }
 }

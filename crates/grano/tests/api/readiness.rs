@@ -168,3 +168,18 @@ async fn a_guest_s_forwards_leave_the_facet_s_owner_a_place() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn ready_completes_once_a_neighbour_has_taken_its_last_large_message() -> Result<()> {
+    let node = Network::new().node(Node::builder()).await?;
+    let file = offer(&node.transient_peer(), File, &node.transient_peer()).await;
+    [0, 0, 1 << 20].into_iter().try_for_each(|length| file.oneway().write(Bytes::from(vec![7; length])))?;
+    // Messages that have waited for a moment are sorted into backlogs.
+    let (ready, ()) = tokio::join!(
+        biased;
+        timeout(Duration::from_secs(20), file.ready()),
+        tokio::time::advance(Duration::from_millis(20))
+    );
+    assert!(ready.is_ok(), "it waits for an idle tenant");
+    Ok(())
+}
