@@ -194,6 +194,12 @@ rules! {
     RemovalAwaitsTurns,
     /// A method that blocks its thread holds up no other object of its peer.
     NeighboursGoOn,
+    /// A one-way forward that ends with any error is lost, even with that of a failed promise.
+    FailedForwardIsLost,
+    /// So is one whose answer a revoked share has withheld.
+    WithheldForwardIsLost,
+    /// A forward to a tenant waits for those that went to it on another node.
+    ForwardFollowsOldHome,
 }
 
 #[cfg(feature = "sabotage")]

@@ -29,19 +29,24 @@ struct Options {
     /// Run only the worlds in which threads are held up at random. It needs `--features grano-sim/sabotage`
     #[arg(long, conflicts_with_all = ["nodes", "membranes", "heists"])]
     threads: bool,
+    /// Run only the worlds that send through a chain of facets
+    #[arg(long, conflicts_with_all = ["nodes", "membranes", "heists", "threads"])]
+    forwards: bool,
     /// Run one world of this many nodes, in place of many small ones. Give it again to replay
     #[arg(long, value_parser = clap::value_parser!(u16).range(2..=50_000))]
     nodes: Option<u16>,
 }
 
 fn main() -> ExitCode {
-    let Options { from, seeds, keep_going, replay, membranes, heists, threads, nodes } = Options::parse();
+    let Options { from, seeds, keep_going, replay, membranes, heists, threads, forwards, nodes } =
+        Options::parse();
     let range = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let run = |seed| match nodes {
         Some(nodes) => grano_sim::run_large_seed(seed, nodes.into(), replay.is_some()),
         None if membranes => grano_sim::run_sharing_seed(seed, replay.is_some()),
         None if heists => grano_sim::run_heist_seed(seed, replay.is_some()),
         None if threads => grano_sim::run_threads_seed(seed, replay.is_some()),
+        None if forwards => grano_sim::run_forwards_seed(seed, replay.is_some()),
         None => grano_sim::run_seed(seed, replay.is_some()),
     };
     if keep_going {
@@ -61,9 +66,14 @@ fn main() -> ExitCode {
         }
         Err(failure) => {
             let world = nodes.map(|nodes| format!(" --nodes {nodes}"));
-            let only = [(membranes, " --membranes"), (heists, " --heists"), (threads, " --threads")]
-                .into_iter()
-                .find(|(is_on, _)| *is_on);
+            let only = [
+                (membranes, " --membranes"),
+                (heists, " --heists"),
+                (threads, " --threads"),
+                (forwards, " --forwards"),
+            ]
+            .into_iter()
+            .find(|(is_on, _)| *is_on);
             println!("{failure}{}", world.as_deref().or(only.map(|(_, flag)| flag)).unwrap_or_default());
             ExitCode::FAILURE
         }

@@ -7,6 +7,7 @@ mod actions;
 mod certificates;
 mod faults;
 mod finish;
+mod forwards;
 mod heist;
 mod held_up;
 mod holds;
@@ -29,7 +30,8 @@ pub use certificates::{Fraud, Note};
 pub use network::{Carrier, Climate, Weather};
 pub use program::{Manner, Wants};
 pub use scenario::{
-    Failure, run_heist_seed, run_large_seed, run_seed, run_sharing_seed, run_threads_seed, search,
+    Failure, run_forwards_seed, run_heist_seed, run_large_seed, run_seed, run_sharing_seed, run_threads_seed,
+    search,
 };
 pub use shadow::{GateId, HandleId, MessageId, Tenant};
 pub use sharing::{Ask, Gift, Grant, Sharing};

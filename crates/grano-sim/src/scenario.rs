@@ -48,7 +48,7 @@ pub fn search(
 }
 
 /// Runs one seed to its end. A panic in a vat counts as a failure. Every fourth also has a run of membranes,
-/// another fourth long polls, another a heist, and the last drains and first meetings.
+/// another fourth long polls, another a heist and a chain of facets, and the last drains and first meetings.
 pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     let summary = judge(seed, || {
         let mut run = Run::new(seed, trace);
@@ -58,7 +58,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     Ok(match seed % 4 {
         0 => summary + run_sharing_seed(seed, trace)?,
         1 => summary + judge(seed, || polls::play(seed, trace))? + judge(seed, || strain::play(seed, trace))?,
-        2 => summary + run_heist_seed(seed, trace)?,
+        2 => summary + run_heist_seed(seed, trace)? + run_forwards_seed(seed, trace)?,
         _ => summary + run_holds_seed(seed, trace)? + judge(seed, || meeting::play(seed, trace))?,
     })
 }
@@ -102,6 +102,11 @@ pub fn run_threads_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
 /// Runs only a seed's heist, in which a hostile holder tries to outlast its revocation.
 pub fn run_heist_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     judge(seed, || heist::play(seed, trace))
+}
+
+/// Runs only a seed's chain of facets.
+pub fn run_forwards_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
+    judge(seed, || crate::forwards::play(seed, trace))
 }
 
 /// Runs one world of many nodes with default settings: 20 s with no fault, and then 30 s with every kind.

@@ -1,0 +1,266 @@
+//! A search for a hidden gap behind facets, or a flush that succeeds falsely.
+//!
+//! Alice sends numbered lines through a chain of facets to a document. Meanwhile shares are revoked, the facets' targets
+//! are replaced by promises that may fail, nodes are cut off, and a keeper takes the document over.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use grano_vat::{
+    Call, Cap, Config, Error, ErrorKind, Gate, GateSpec, Method, Payload, Peer, Quotas, Resolver, Servant,
+    probe,
+};
+use parking_lot::Mutex;
+
+use crate::machine::key;
+use crate::{Setup, Summary, World};
+
+/// One more is the keeper.
+const NODES: usize = 3;
+const QUIET: Duration = Duration::from_millis(100);
+/// A method that gets this after a line's number panics, once it has started.
+const PANIC: u8 = 1;
+
+#[derive(Default)]
+struct Books {
+    /// The one-way messages that were accepted.
+    sent: BTreeSet<u8>,
+    started: BTreeSet<u8>,
+    violations: Vec<String>,
+}
+
+impl Books {
+    fn expect_all_before(&mut self, number: u8, what: &str) {
+        if let Some(missing) = self.sent.range(..number).find(|it| !self.started.contains(it)) {
+            self.violations
+                .push(format!("P2: {what} {number} passed the one-way line {missing}, behind a facet"));
+        }
+    }
+}
+
+/// An object with one synchronous `&self` method, by any name.
+struct Plain<F>(F, bool);
+
+impl<F: Fn(Call) + Send + Sync + 'static> Servant for Plain<F> {
+    fn method(&self, _: &str) -> Option<Method> {
+        Some(Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    fn answers_later(&self, _: u32) -> bool {
+        self.1
+    }
+
+    fn is_facet(&self) -> bool {
+        self.1
+    }
+
+    fn call(&self, call: Call) {
+        self.0(call);
+    }
+}
+
+fn document(books: Arc<Mutex<Books>>) -> Box<dyn Servant> {
+    let append = move |Call { payload, responder, .. }| {
+        let Some((_, &[number, mood, ..])) = payload.split_call() else { return };
+        let mut books = books.lock();
+        books.expect_all_before(number, "line");
+        if books.started.last() >= Some(&number) {
+            books.violations.push(format!("P2: line {number} started twice or late, behind a facet"));
+        }
+        books.started.insert(number);
+        drop(books);
+        if mood == PANIC {
+            std::panic::resume_unwind(Box::new(()));
+        }
+        responder.reply(Ok(Payload::default()));
+    };
+    Box::new(Plain(append, false))
+}
+
+/// A facet or the document, and its host.
+struct Stop {
+    node: usize,
+    host: Arc<Peer>,
+    /// What is fetched from its host's root comes through this.
+    gate: Arc<Mutex<Option<Arc<Gate>>>>,
+}
+
+struct Chain {
+    world: World,
+    rng: Rng,
+    books: Arc<Mutex<Books>>,
+    /// The document comes first.
+    stops: Vec<Stop>,
+    /// For each but the last, the next one's reference to it.
+    targets: Vec<Arc<Mutex<Cap>>>,
+    promises: Vec<(usize, Resolver)>,
+}
+
+/// Returns the promises that were broken.
+pub fn play(seed: u64, trace: bool) -> (Vec<String>, Summary) {
+    let mut chain = Chain::new(seed, trace);
+    let node = chain.rng.usize(..NODES);
+    let alice = chain.add_peer(node, chain.stops.len());
+    let facet = chain.fetch(&alice, chain.stops.len() - 1);
+    chain.world.advance(QUIET);
+    for step in 0..chain.rng.u8(10..80) {
+        let stop = chain.rng.usize(..chain.targets.len());
+        match chain.rng.u8(..60) {
+            0 => chain.revoke(stop),
+            1 => chain.cut(),
+            2 => chain.take_over(),
+            3 => chain.point_at(stop),
+            4 => chain.promise(stop),
+            5..8 => chain.settle(),
+            8 => chain.stops[stop].host.throttle(chain.rng.bool().then_some(20.0)),
+            9..15 => chain.flush(&alice, &facet, step),
+            _ => chain.send(&alice, &facet, step),
+        }
+        if chain.rng.bool() {
+            chain.world.advance(Duration::from_millis(chain.rng.u64(..10)));
+        }
+    }
+    chain.flush(&alice, &facet, u8::MAX);
+    (0..chain.promises.len()).for_each(|_| chain.settle());
+    chain.world.advance(Duration::from_secs(6));
+    let violations = std::mem::take(&mut chain.books.lock().violations);
+    (violations, chain.world.summary())
+}
+
+fn share() -> Arc<Gate> {
+    Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() })
+}
+
+impl Chain {
+    fn new(seed: u64, trace: bool) -> Chain {
+        let mut rng = Rng::with_seed(seed ^ 0xfacade);
+        let small = Quotas { running_methods: 6, inbox_bytes: 1 << 20, ..Quotas::default() };
+        let config = |_| {
+            let quotas = if rng.u8(..4) == 0 { small.clone() } else { Quotas::default() };
+            Config { lease: Duration::from_secs(2), quotas, ..Config::default() }
+        };
+        let (configs, delay) = ((0..=NODES).map(config).collect(), Duration::from_millis(1));
+        let world = World::new(Setup { seed, configs, peers: 0, delay, trace, ..Setup::default() });
+        let (books, stops, targets, promises) = Default::default();
+        let mut chain = Chain { world, rng, books, stops, targets, promises };
+        let mut servant = document(chain.books.clone());
+        for stop in 0..chain.rng.usize(2..5) {
+            let node = chain.rng.usize(..NODES);
+            let hosted = chain.host(node, stop, servant);
+            chain.stops.push(hosted);
+            let target = Arc::new(Mutex::new(Cap::promise().0));
+            chain.targets.push(target.clone());
+            let forward = move |call: Call| {
+                let target = target.lock().clone();
+                target.forward(call.payload, call.responder);
+            };
+            servant = Box::new(Plain(forward, true));
+        }
+        chain.targets.pop();
+        (0..chain.targets.len()).for_each(|stop| chain.point_at(stop));
+        chain
+    }
+
+    fn log(&self, event: std::fmt::Arguments<'_>) {
+        self.world.shared.shadow.lock().log(event);
+    }
+
+    fn add_peer(&self, node: usize, number: usize) -> Arc<Peer> {
+        self.log(format_args!("peer {number} is on node {node}"));
+        self.world.machines[node].vat.add_peer(key(0, Some(number)))
+    }
+
+    fn host(&mut self, node: usize, stop: usize, servant: Box<dyn Servant>) -> Stop {
+        let (host, gate) = (self.add_peer(node, stop), Arc::new(Mutex::new(self.rng.bool().then(share))));
+        let (object, latest) = (host.host(servant), gate.clone());
+        let give = move |call: Call| {
+            let shared = latest.lock().iter().try_fold(object.clone(), |object, gate| object.through(gate));
+            call.responder.reply(shared.map(Payload::of_cap));
+        };
+        host.set_root(host.host(Box::new(Plain(give, false))));
+        Stop { node, host, gate }
+    }
+
+    fn fetch(&self, holder: &Arc<Peer>, stop: usize) -> Cap {
+        let Stop { node, host, .. } = &self.stops[stop];
+        let root = holder.root_of(&self.world.machines[*node].contact, host.key());
+        probe::as_peer(holder, || root.call_for_cap(Payload::call("give")))
+    }
+
+    /// Gives the facet in front of it a new reference, as a saved one gets after a break.
+    fn point_at(&self, stop: usize) {
+        self.log(format_args!("stop {stop} is fetched"));
+        *self.targets[stop].lock() = self.fetch(&self.stops[stop + 1].host, stop);
+    }
+
+    fn promise(&mut self, stop: usize) {
+        self.log(format_args!("stop {stop} is promised"));
+        let (promise, resolver) = Cap::promise();
+        *self.targets[stop].lock() = promise;
+        self.promises.push((stop, resolver));
+    }
+
+    fn settle(&mut self) {
+        let Some((stop, resolver)) = self.promises.pop() else { return };
+        let is_kept = self.rng.bool();
+        self.log(format_args!("the promise of stop {stop} is kept: {is_kept}"));
+        if is_kept {
+            resolver.resolve(self.fetch(&self.stops[stop + 1].host, stop));
+        } else {
+            drop(resolver);
+            self.point_at(stop);
+        }
+    }
+
+    fn revoke(&self, stop: usize) {
+        self.log(format_args!("stop {stop} is revoked, and shared anew"));
+        let old = self.stops[stop].gate.lock().replace(share());
+        old.into_iter().for_each(|gate| gate.close(Error::new(ErrorKind::Revoked, "revoked by its host")));
+        self.point_at(stop);
+    }
+
+    fn cut(&mut self) {
+        let from = self.rng.usize(..NODES);
+        let to = (from + self.rng.usize(1..NODES)) % NODES;
+        self.world.cut(from, to, Duration::from_millis(self.rng.u64(..4000)));
+    }
+
+    /// The facet reaches the keeper before its reference to the dead home has broken.
+    fn take_over(&mut self) {
+        let home = self.stops[0].node;
+        if home == NODES || self.stops[1..].iter().any(|it| it.node == home) {
+            return;
+        }
+        self.world.pause(home, Duration::from_secs(3600));
+        self.stops[0] = self.host(NODES, 0, document(self.books.clone()));
+        let again = self.fetch(&self.stops[1].host, 0);
+        self.world.advance(QUIET);
+        *self.targets[0].lock() = again;
+    }
+
+    fn send(&mut self, alice: &Arc<Peer>, facet: &Cap, number: u8) {
+        let mut payload = Payload::call("append");
+        payload.bytes.extend([number, self.rng.u8(..12)]);
+        payload.bytes.extend(std::iter::repeat_n(0, if self.rng.u8(..40) == 0 { 600_000 } else { 0 }));
+        let is_call = self.rng.u8(..4) == 0;
+        self.log(format_args!("line {number} is sent, as a call: {is_call}"));
+        if is_call {
+            drop(probe::as_peer(alice, || facet.call(payload)));
+        } else if probe::as_peer(alice, || facet.send(payload)).is_ok() {
+            self.books.lock().sent.insert(number);
+        }
+    }
+
+    fn flush(&self, alice: &Arc<Peer>, facet: &Cap, number: u8) {
+        self.log(format_args!("flush {number} is sent"));
+        let (reply, books) = (probe::as_peer(alice, || facet.flush()), self.books.clone());
+        let judge = async move {
+            if reply.await.is_ok() {
+                books.lock().expect_all_before(number, "flush");
+            }
+        };
+        alice.spawn(judge).detach();
+    }
+}
