@@ -26,12 +26,27 @@ pub struct GateName {
 }
 
 /// The lasting names of a gate and its ancestors, which no restart, takeover or move changes. They grant nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Lineage {
     /// The grant that it stands for, or zero.
     pub grant: u128,
     /// That grant and all its ancestors, except those for first contact.
     pub shares: Vec<u128>,
+}
+
+impl Lineage {
+    /// Its form in a frame.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.grant].into_iter().chain(&self.shares).flat_map(|id| id.to_le_bytes()).collect()
+    }
+
+    /// `None` if it is malformed or too long.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Lineage> {
+        let (ids, []) = bytes.as_chunks() else { return None };
+        let mut ids = ids.iter().copied().map(u128::from_le_bytes);
+        let grant = ids.next().unwrap_or(0);
+        (ids.len() <= MAX_GATES).then(|| Lineage { grant, shares: ids.collect() })
+    }
 }
 
 /// A gate, and where to ask about it. There are no hints for a gate of the giver's or the host's own node.

@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use grano_wire::{
-    Error, ErrorKind, Frame, GateId, GateName, Lineage, MAX_GATES, Malformed, NamedGate, PublicKey, Result,
-    Time,
+    Error, ErrorKind, Frame, GateId, GateName, Lineage, Malformed, NamedGate, PublicKey, Result, Time,
 };
 
 use crate::accounts::Resource;
@@ -148,11 +147,10 @@ impl<H: Host> Link<H> {
         &mut self,
         hold: u64,
         until: Option<Time>,
-        lineage: Lineage,
+        lineage: &[u8],
     ) -> Result<(), Malformed> {
-        if lineage.shares.len() > MAX_GATES {
-            return Err(Malformed("a gate with too many ancestors"));
-        }
+        let lineage =
+            Lineage::from_bytes(lineage).ok_or(Malformed("a gate's lineage of the wrong length"))?;
         if let Some(gate) = self.gates.opened(hold, size_of_val(&*lineage.shares)) {
             self.host.open_gate(
                 gate,
@@ -221,7 +219,7 @@ impl<H: Host> Link<H> {
         let (theirs, left) = (self.lease.their_clock(now), expires - now);
         let until = (expires != Time::NEVER).then(|| theirs + (left - drift(left)));
         self.write(
-            &Frame::Open { hold: loan.1, until, lineage: lineage.into() },
+            &Frame::Open { hold: loan.1, until, lineage: lineage.to_bytes()[..].into() },
             false,
             Some(Urgency::Urgent),
         );
