@@ -120,6 +120,7 @@ impl Mailbox {
             .and_then(|it| it.messages.front())
             .map_or(since, |it| it.handed);
         self.aside_lanes.insert(lane);
+        self.handed.watch(lane.1);
         self.hold_followers(lane, max_by_key(since, oldest, |&it| self.handed.count.wrapping_sub(it)));
     }
 

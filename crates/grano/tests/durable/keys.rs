@@ -125,7 +125,7 @@ async fn start(network: &Network, site: &Site) -> Result<Node> {
                 .saved::<Purse>()
                 .allow_saved_refs::<Purse>()
                 .saved::<Tray>()
-                .saved::<Drawer>()
+                .saved::<Satchel>()
                 .restore_with(card),
         )
         .await
@@ -338,10 +338,10 @@ async fn a_ticket_at_its_quota_of_keys_waits_for_the_next_day_and_no_other_does(
 }
 
 #[derive(Data)]
-struct Drawer(SavedRef<Purse>);
+struct Satchel(SavedRef<Purse>);
 
 #[grano::object]
-impl Drawer {
+impl Satchel {
     pub fn purse(&self) -> Promise<Purse> {
         self.0.get()
     }
@@ -355,13 +355,13 @@ impl Drawer {
     }
 
     pub async fn invite(_: &This<Self>) -> Result<Ticket> {
-        Ok(Peer::current().unwrap().mint::<Self>("drawer").under(&grano::access()?).await?.into_ticket())
+        Ok(Peer::current().unwrap().mint::<Self>("satchel").under(&grano::access()?).await?.into_ticket())
     }
 }
 
 impl Bank {
-    /// Dave's node, and four tickets for his drawer. The last two are re-shares of the first.
-    async fn drawer(&self, has_ticket: bool) -> Result<(Site, Node, Vec<Ticket>)> {
+    /// Dave's node, and four tickets for his satchel. The last two are re-shares of the first.
+    async fn satchel(&self, has_ticket: bool) -> Result<(Site, Node, Vec<Ticket>)> {
         let site = Site::new();
         let (carol, other) = (self.node.peer("carol").await?, start(&self.network, &site).await?);
         for node in [&self.node, &other] {
@@ -372,13 +372,13 @@ impl Bank {
             true => dave.open(carol.mint::<Purse>("purse").outright().await?.ticket()).await?,
             false => give(&carol, &self.purse().await, &dave).await?,
         };
-        dave.create("drawer", Drawer(Ref::save(&purse).await?)).await?;
+        dave.create("satchel", Satchel(Ref::save(&purse).await?)).await?;
         let mut tickets = Vec::new();
         for _ in 0..2 {
-            tickets.push(dave.mint::<Drawer>("drawer").outright().await?.into_ticket());
+            tickets.push(dave.mint::<Satchel>("satchel").outright().await?.into_ticket());
         }
         for _ in 0..2 {
-            tickets.push(self.alice.open::<Drawer>(&tickets[0]).invite().await?);
+            tickets.push(self.alice.open::<Satchel>(&tickets[0]).invite().await?);
         }
         Ok((site, other, tickets))
     }
@@ -388,10 +388,10 @@ impl Bank {
 async fn a_folders_guests_have_their_own_keys_wherever_the_tenants_are() -> Result<()> {
     for has_ticket in [true, false] {
         let bank = Bank::new().await?;
-        let (_site, other, tickets) = bank.drawer(has_ticket).await?;
+        let (_site, other, tickets) = bank.satchel(has_ticket).await?;
         let pay_all = async || {
             for (ticket, total) in tickets.iter().zip(1..) {
-                let pay = || bank.alice.open::<Drawer>(ticket).purse().spend(CallKey::new("rent"), 1);
+                let pay = || bank.alice.open::<Satchel>(ticket).purse().spend(CallKey::new("rent"), 1);
                 assert_eq!(grano::retry(pay).await, Ok(total));
             }
         };
@@ -407,12 +407,12 @@ async fn a_folders_guests_have_their_own_keys_wherever_the_tenants_are() -> Resu
 async fn another_tenants_facet_gives_one_key_however_it_passes_it_on() -> Result<()> {
     for has_ticket in [true, false] {
         let bank = Bank::new().await?;
-        let (_site, other, tickets) = bank.drawer(has_ticket).await?;
+        let (_site, other, tickets) = bank.satchel(has_ticket).await?;
         let pay_all = async || {
             for (ticket, total) in tickets.iter().zip(1..) {
-                let (drawer, key) = (|| bank.alice.open::<Drawer>(ticket), CallKey::new("rent"));
-                assert_eq!(grano::retry(|| drawer().spend(&key)).await, Ok(total));
-                assert_eq!(drawer().spend_by_a_call(&key).await, Ok(total));
+                let (satchel, key) = (|| bank.alice.open::<Satchel>(ticket), CallKey::new("rent"));
+                assert_eq!(grano::retry(|| satchel().spend(&key)).await, Ok(total));
+                assert_eq!(satchel().spend_by_a_call(&key).await, Ok(total));
             }
         };
         pay_all().await;
@@ -425,10 +425,10 @@ async fn another_tenants_facet_gives_one_key_however_it_passes_it_on() -> Result
 #[tokio::test(start_paused = true)]
 async fn a_holder_with_no_ticket_cannot_spell_anothers_key() -> Result<()> {
     let bank = Bank::new().await?;
-    let (carol, (_site, _other, guests)) = (bank.node.peer("carol").await?, bank.drawer(false).await?);
+    let (carol, (_site, _other, guests)) = (bank.node.peer("carol").await?, bank.satchel(false).await?);
     let direct = bank.alice.open::<Purse>(carol.mint::<Purse>("purse").outright().await?.ticket()).await?;
     let mut totals = 1..;
-    for hers in [direct, bank.alice.open::<Drawer>(&guests[0]).purse().await?] {
+    for hers in [direct, bank.alice.open::<Satchel>(&guests[0]).purse().await?] {
         for (mallory, key) in [(bank.network.peer().await, "rent"), (bank.node.transient_peer(), "tax")] {
             let spelt = CallKey::new(hers.spell(CallKey::new(key)).await?);
             let gift = give(&carol, &bank.purse().await, &mallory).await?;
@@ -442,7 +442,7 @@ async fn a_holder_with_no_ticket_cannot_spell_anothers_key() -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn a_retry_outlasts_an_outage_behind_two_facets_but_not_a_methods_own_error() -> Result<()> {
     let bank = Bank::new().await?;
-    let ((_site, _other, tickets), bob) = (bank.drawer(true).await?, bank.network.peer().await);
+    let ((_site, _other, tickets), bob) = (bank.satchel(true).await?, bank.network.peer().await);
     let hatch = give(&bob, &bob.host(Hatch(bob.open(&tickets[0]).await?)), &bank.alice).await?;
     bank.network.isolate(&bank.node);
     let (forwarded, called, ()) = tokio::join!(
@@ -458,7 +458,7 @@ async fn a_retry_outlasts_an_outage_behind_two_facets_but_not_a_methods_own_erro
 }
 
 #[derive(Trace)]
-struct Hatch(Ref<Drawer>);
+struct Hatch(Ref<Satchel>);
 
 #[grano::object]
 impl Hatch {
