@@ -14,6 +14,6 @@ New receipts are filed apart from those of 0.4.0, which are still looked up unde
 
 **Not changed.** Holders of one and the same reference are one caller, so each can spell the keys that another's facet passes on through it. With a modified node, so can a guest of a folder that hands that reference out.
 
-**Cost.** Open grows by 19 bytes for each grant, a first call takes a fourth read, and a guest's key is longer. A repeat through other folders is a new call. So is one whose first attempt still waits in a facet's saved state from before the upgrade, if its caller is such a guest.
+**Cost.** Open grows by 16 bytes for each grant, a first call takes a fourth read, and a guest's key is longer. A repeat through other folders is a new call. So is one whose first attempt still waits in a facet's saved state from before the upgrade, if its caller is such a guest.
 
-**Tests.** `a_folders_guests_have_their_own_keys_wherever_the_tenants_are`, `a_holder_with_no_ticket_cannot_spell_anothers_key` and `another_tenants_facet_gives_one_key_however_it_passes_it_on`.
+**Tests.** `a_folders_guests_have_their_own_keys_wherever_the_tenants_are` and `a_holder_with_no_ticket_cannot_spell_anothers_key`. `another_tenants_facet_gives_one_key_however_it_passes_it_on` and `a_receipt_that_version_0_4_filed_still_answers_its_repeat` guard what worked before.

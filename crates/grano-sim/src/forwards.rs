@@ -3,7 +3,7 @@
 //! Alice sends numbered lines through a chain of facets to a document. Meanwhile shares are revoked, the facets' targets
 //! are replaced by promises that may fail, nodes are cut off, and a keeper takes the document over.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ struct Books {
     /// The one-way messages that were accepted.
     sent: BTreeSet<u8>,
     started: BTreeSet<u8>,
+    /// The references on which each line was forwarded. Calls on different ones have no order.
+    routes: BTreeMap<u8, Vec<usize>>,
     violations: Vec<String>,
 }
 
@@ -66,7 +68,7 @@ fn document(books: Arc<Mutex<Books>>) -> Box<dyn Servant> {
         let Some((_, &[number, mood, ..])) = payload.split_call() else { return };
         let mut books = books.lock();
         books.expect_all_before(number, "line");
-        if books.started.last() >= Some(&number) {
+        if books.started.range(number..).any(|&later| books.routes[&later] == books.routes[&number]) {
             books.violations.push(format!("P2: line {number} started twice or late, behind a facet"));
         }
         books.started.insert(number);
@@ -93,8 +95,8 @@ struct Chain {
     books: Arc<Mutex<Books>>,
     /// The document comes first.
     stops: Vec<Stop>,
-    /// For each but the last, the next one's reference to it.
-    targets: Vec<Arc<Mutex<Cap>>>,
+    /// For each but the last, the next one's references to it so far.
+    targets: Vec<Arc<Mutex<Vec<Cap>>>>,
     promises: Vec<(usize, Resolver)>,
 }
 
@@ -150,10 +152,13 @@ impl Chain {
             let node = chain.rng.usize(..NODES);
             let hosted = chain.host(node, stop, servant);
             chain.stops.push(hosted);
-            let target = Arc::new(Mutex::new(Cap::promise().0));
+            let (target, books) = (Arc::new(Mutex::new(Vec::new())), chain.books.clone());
             chain.targets.push(target.clone());
             let forward = move |call: Call| {
-                let target = target.lock().clone();
+                let (index, target) =
+                    target.lock().iter().cloned().enumerate().next_back().expect("it has one");
+                let Some((_, &[number, ..])) = call.payload.split_call() else { return };
+                books.lock().routes.entry(number).or_default().push(index);
                 target.forward(call.payload, call.responder);
             };
             servant = Box::new(Plain(forward, true));
@@ -192,13 +197,13 @@ impl Chain {
     /// Gives the facet in front of it a new reference, as a saved one gets after a break.
     fn point_at(&self, stop: usize) {
         self.log(format_args!("stop {stop} is fetched"));
-        *self.targets[stop].lock() = self.fetch(&self.stops[stop + 1].host, stop);
+        self.targets[stop].lock().push(self.fetch(&self.stops[stop + 1].host, stop));
     }
 
     fn promise(&mut self, stop: usize) {
         self.log(format_args!("stop {stop} is promised"));
         let (promise, resolver) = Cap::promise();
-        *self.targets[stop].lock() = promise;
+        self.targets[stop].lock().push(promise);
         self.promises.push((stop, resolver));
     }
 
@@ -237,7 +242,7 @@ impl Chain {
         self.stops[0] = self.host(NODES, 0, document(self.books.clone()));
         let again = self.fetch(&self.stops[1].host, 0);
         self.world.advance(QUIET);
-        *self.targets[0].lock() = again;
+        self.targets[0].lock().push(again);
     }
 
     fn send(&mut self, alice: &Arc<Peer>, facet: &Cap, number: u8) {

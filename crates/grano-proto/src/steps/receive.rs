@@ -371,7 +371,7 @@ impl<H: Host> Link<H> {
             Frame::Leaving => self.note_drained(),
             Frame::Drained => self.on_drained(),
             Frame::Hold { hold, gate } => self.on_hold(hold, gate)?,
-            Frame::Open { hold, until, lineage } => self.on_open(hold, until, &lineage)?,
+            Frame::Open { hold, until, lineage } => self.on_open(hold, until, lineage)?,
             Frame::Close { hold, fault } => self.on_close(hold, fault.into()),
             Frame::Unhold { hold } => self.on_unhold(hold),
             Frame::Pace { session, object, ration } => self.on_pace(parties(session)?, object, ration),

@@ -81,12 +81,14 @@ impl CallKey {
         format!("{}:{rest}", String::from_iter(owners.iter().map(name)))
     }
 
-    /// The same before version 0.5.0, when an owner was only a tenant's own grant.
-    pub(crate) fn former_receipt_name(&self) -> String {
-        let (owners, rest) = self.parts();
+    /// The same before version 0.5.0, when an owner was only a tenant's own grant. The second is for a key whose own
+    /// text looks like an owner.
+    pub(crate) fn former_receipt_names(&self) -> BTreeSet<String> {
+        let ((owners, rest), front) = (self.parts(), |grant| Owner { grant, list: Vec::new() }.front());
         let mut grants = Vec::from_iter(owners.iter().map(|it| it.grant).filter(|&it| it != NO_GRANT));
         grants.dedup();
-        String::from_iter(grants.into_iter().map(|grant| Owner { grant, list: Vec::new() }.front())) + rest
+        let as_written = self.0.strip_prefix(&front(NO_GRANT)).unwrap_or(&self.0);
+        [String::from_iter(grants.into_iter().map(front)) + rest, as_written.into()].into()
     }
 
     /// For an argument of the running method. An empty key stays empty, to be refused.

@@ -187,8 +187,9 @@ impl FirstCall {
         }
         let check = |desk: &mut Desk| {
             let call = Topic::Call(&desk.outbox.name, &key.receipt_name()).hash();
-            let former = Topic::FormerCall(&desk.outbox.name, &key.former_receipt_name()).hash();
-            let note = [call, former].iter().find_map(|topic| desk.note(topic).transpose());
+            let (outbox, names) = (desk.outbox.clone(), key.former_receipt_names());
+            let former = names.iter().map(|name| Topic::FormerCall(&outbox.name, name).hash());
+            let note = [call].into_iter().chain(former).find_map(|topic| desk.note(&topic).transpose());
             Err(match note.transpose().map_err(Err)? {
                 None => return desk.admit(key, call, message, wants_reply).map_err(Err),
                 Some(Note::Receipt { message: first, result }) if first == message || first == as_sent => {

@@ -7,8 +7,10 @@ use grano_ledger::Batch;
 use tempfile::{TempDir, tempdir};
 use tokio::time::sleep;
 
+use super::keyed::hash;
 use super::receipts::WINDOW;
 use crate::durable::group::Tenant;
+use crate::durable::records::to_bytes;
 use crate::durable::salvage::settle_ranges;
 use crate::testing::Network;
 use crate::{CallKey, ErrorKind, Node, Peer, Ref, Result, SavedRef};
@@ -265,5 +267,27 @@ async fn a_call_runs_once_though_a_salvage_has_lost_either_of_its_rows() -> Resu
 #[tokio::test(start_paused = true)]
 async fn if_both_are_lost_only_newer_tickets_can_bring_new_keys() -> Result<()> {
     assert_eq!(taken_once_after_losing(&[b"k", b"k", b"e"]).await?, [1, 3, 4]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receipt_that_version_0_4_filed_still_answers_its_repeat() -> Result<()> {
+    let (network, folder) = (Network::new(), tempdir().unwrap());
+    let (node, carol) = start(&network, &folder).await?;
+    carol.create("till", Till::default()).await?;
+    let grant = carol.mint::<Till>("till").outright().await?;
+    carol.open::<Till>(grant.ticket()).take_once(CallKey::new("rent"), 1).await?;
+
+    let (tenant, mut batch) = (Tenant::of(&carol)?, Batch::new());
+    rows(&carol, b"k").await?.iter().for_each(|row| batch.delete(row));
+    let topic = hash(&to_bytes(&(0u8, "Till", "till", format!("{}/rent", grant.id()))));
+    let receipt = (0u8, hash(b"\xa9take_once\x92\xa4rent\x01"), Ok::<_, String>(vec![0xc0u8]));
+    batch.put(&[tenant.space.all(), b"k", &topic].concat(), &to_bytes(&receipt));
+    tenant.serving().await?.write(batch)?.await?;
+    node.close().await;
+
+    let (_node, carol) = start(&network, &folder).await?;
+    carol.open::<Till>(grant.ticket()).take_once(CallKey::new("rent"), 1).await?;
+    assert_eq!(carol.load::<Till>("till").await?.taken().await?, [1]);
     Ok(())
 }
