@@ -13,7 +13,7 @@ use crate::calls::Unsent;
 use crate::client::Client;
 use crate::closing::Closing;
 use crate::hosting::{Alive, Foreign};
-use crate::seam::{Command, Id, Outcome};
+use crate::seam::{Body, Command, Id};
 use crate::tables::Row;
 
 /// A longer time limit is none.
@@ -152,7 +152,7 @@ impl Client {
         scope.enter(|| self.obey(command, Some(scope.clone())))
     }
 
-    fn answer(&self, call: Id, result: Outcome) -> Result<()> {
+    fn answer(&self, call: Id, result: Result<Body, (ErrorKind, String)>) -> Result<()> {
         // A bad body leaves the call to be answered again.
         let result = match result {
             Ok(body) => Ok(self.tables.append(Payload::default(), body)?),

@@ -121,7 +121,7 @@ impl Binding {
 
     pub fn give_bytes(&self, command: &[u8]) -> Result<(), ErrorKind> {
         self.commanded.notify_one();
-        decode::<Option<Failure>>(&self.client.command(command)).map_or(Ok(()), |(kind, _)| Err(kind))
+        decode::<Option<Failure>>(&self.client.command(command)).map_or(Ok(()), |(kind, ..)| Err(kind))
     }
 
     pub fn give(&self, command: Command) -> Result<(), ErrorKind> {
@@ -151,7 +151,7 @@ impl Binding {
 
     pub async fn done(&self, id: Id) -> Result<Body, ErrorKind> {
         self.event(|event| match event {
-            Event::Done { wait, outcome } if *wait == id => Some(outcome.clone().map_err(|(kind, _)| kind)),
+            Event::Done { wait, outcome } if *wait == id => Some(outcome.clone().map_err(|(kind, ..)| kind)),
             _ => None,
         })
         .await
