@@ -8,4 +8,6 @@
 
 **Fix.** The host hashes one spelling of each value, in which 2.0 is 2. A repeat also matches by its bytes as sent, so stored receipts match what they did before. Shortening JavaScript's forms instead would have broken those. The cost is a copy and a second hash for each keyed call.
 
-**Test.** "A keyed call's repeat may come from another language", in `node.test.ts`.
+A model testing the clients then found that a repeat which left out a trailing `None` still differed. Those are now left out of the hash.
+
+**Tests.** `a_repeat_may_leave_out_a_trailing_none`, and "A keyed call's repeat may come from another language", in `node.test.ts`.

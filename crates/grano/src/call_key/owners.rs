@@ -3,7 +3,7 @@
 //! | Owner | The call came |
 //! |---|---|
 //! | `D` | through the tenant's own grant D |
-//! | `D+A+D` | through other tenants' grants too. The list has all of them, with their ancestors, in order. |
+//! | `D+A+D` | through other grants too, as of a folder. The list has all of them, with their ancestors, in order. |
 //! | Zeros in the place of the first D | through none of its own |
 //!
 //! A caller chooses only what follows her owner, and can take no grant out of it.
@@ -41,8 +41,11 @@ impl Owner {
         Some(owner)
     }
 
-    fn of_guest(grant: u128, mut shares: BTreeSet<u128>) -> Owner {
-        shares.extend(Some(grant).filter(|&it| it != NO_GRANT));
+    fn of(grant: u128) -> Owner {
+        Owner { grant, list: Vec::new() }
+    }
+
+    fn of_guest(grant: u128, shares: BTreeSet<u128>) -> Owner {
         if shares.len() <= LONGEST_LIST {
             return Owner { grant, list: Vec::from_iter(shares) };
         }
@@ -81,37 +84,53 @@ impl CallKey {
         format!("{}:{rest}", String::from_iter(owners.iter().map(name)))
     }
 
-    /// The same before version 0.5.0, when an owner was only a tenant's own grant. The second is for a key whose own
-    /// text looks like an owner.
+    /// What it may have been filed under before version 0.5.0, when an owner was only the last of a tenant's own grants.
     pub(crate) fn former_receipt_names(&self) -> BTreeSet<String> {
-        let ((owners, rest), front) = (self.parts(), |grant| Owner { grant, list: Vec::new() }.front());
-        let mut grants = Vec::from_iter(owners.iter().map(|it| it.grant).filter(|&it| it != NO_GRANT));
-        grants.dedup();
+        let ((owners, rest), front) = (self.parts(), |grant| Owner::of(grant).front());
+        let name = |latest: Option<GrantId>| {
+            let earlier = owners.iter().skip(1).map(|it| it.grant).filter(|&it| it != NO_GRANT);
+            let mut grants = Vec::from_iter(latest.map(GrantId::gate_tag).into_iter().chain(earlier));
+            grants.dedup();
+            String::from_iter(grants.into_iter().map(front)) + rest
+        };
+        // Its own text may look like an owner.
         let as_written = self.0.strip_prefix(&front(NO_GRANT)).unwrap_or(&self.0);
-        [String::from_iter(grants.into_iter().map(front)) + rest, as_written.into()].into()
+        [name(crate::grant().or(self.grant())), as_written.into()].into()
     }
 
     /// For an argument of the running method. An empty key stays empty, to be refused.
+    ///
+    /// The order of its gates, and so [`grant`](crate::grant), depends on which tenants share a node. Their set does not.
     pub(super) fn with_owner(self) -> Self {
-        let (gates, grant) = (turn::gates(), crate::grant().map_or(NO_GRANT, GrantId::gate_tag));
-        let (all, (owners, _)) = (gates.shares(), self.parts());
+        let (gates, host, (owners, _)) = (turn::gates(), turn::peer().map(|it| it.key()), self.parts());
+        let own = || gates.iter().map(|gate| gate.spec()).filter(|it| it.tag != NO_GRANT && it.host == host);
+        let first_contacts =
+            gates.innermost().into_iter().map(|gate| gate.spec()).filter(|it| !it.is_membrane);
+        let mut unnamed = gates.shares();
+        unnamed.extend(first_contacts.filter(|it| it.tag != NO_GRANT && it.host == host).map(|it| it.tag));
+
         // A forward brings the gates of a caller whom its facet has named already. A call of the facet's own does not.
+        let (all, is_trusted) = (unnamed.clone(), turn::is_from_own_peer());
         let is_passed = |id: &u128| *id == NO_GRANT || all.contains(id) || gates.shares_of(*id).is_some();
-        let named = owners.iter().take_while(|it| is_passed(&it.grant) && it.list.iter().all(is_passed));
-        let mut unnamed = all.clone();
-        for owner in named.clone() {
-            let accounted_for = gates.shares_of(owner.grant).into_iter().flatten().chain(&owner.list);
-            accounted_for.for_each(|id| _ = unnamed.remove(id));
+        if is_trusted || owners.first().is_some_and(|latest| own().all(|it| it.tag != latest.grant)) {
+            for owner in owners.iter().take_while(|it| is_passed(&it.grant) && it.list.iter().all(is_passed))
+            {
+                let ancestors = gates.shares_of(owner.grant).into_iter().flatten();
+                ancestors.chain([&owner.grant]).chain(&owner.list).for_each(|id| _ = unnamed.remove(id));
+            }
         }
-        let own = BTreeSet::from_iter(gates.shares_of(grant).into_iter().flatten().copied());
-        let owner = if !unnamed.is_subset(&own) {
-            Owner::of_guest(grant, unnamed)
-        } else if named.take(1).any(|latest| latest.grant == grant)
-            || grant == NO_GRANT && (owners.is_empty() || turn::is_from_own_peer())
-        {
-            return self;
-        } else {
-            Owner { grant, list: Vec::new() }
+
+        let accounts_for_all = |grant: &u128| {
+            unnamed
+                .is_subset(&gates.shares_of(*grant).into_iter().flatten().chain([grant]).copied().collect())
+        };
+        let owner = match own().map(|it| it.tag).find(|it| unnamed.contains(it)).filter(accounts_for_all) {
+            Some(grant) => Owner::of(grant),
+            None if !unnamed.is_empty() => {
+                Owner::of_guest(crate::grant().map_or(NO_GRANT, GrantId::gate_tag), unnamed)
+            }
+            None if owners.is_empty() || is_trusted => return self,
+            None => Owner::of(NO_GRANT),
         };
         let front = owner.front();
         if self.0.is_empty() || self.0.starts_with(&front) { self } else { Self(front + &self.0) }

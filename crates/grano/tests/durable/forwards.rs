@@ -103,3 +103,26 @@ async fn a_move_waits_for_the_forwards_that_are_held_after_a_takeover() -> Resul
     assert_eq!(dave.load::<Bureau>("bureau").await?.notes().await?, ["first", "second"]);
     Ref::flush(&clerk).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_forward_to_a_keeper_passes_a_flushed_one_that_its_home_never_saved() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let (network, carol) = (cluster.network(), cluster.carol().await);
+    let (bob, bureau) = (network.peer().await, carol.create("bureau", Bureau::default()).await?);
+    let target = Arc::new(Mutex::new(give(&carol, &bureau, &bob).await?));
+    let clerk = give(&bob, &bob.host(Clerk(target.clone())), &cluster.alice).await?;
+
+    (1..3).for_each(|keeper| network.cut(cluster.node(0), cluster.node(keeper)));
+    clerk.oneway().note("unsaved")?;
+    // On a slow machine the home's lease may end first. The rest must hold either way.
+    let _started = Ref::flush(&clerk).await;
+    network.isolate(cluster.node(0));
+    let carol = cluster.await_takeover().await;
+    let bureau = carol.load::<Bureau>("bureau").await?;
+    let again = give(&carol, &bureau, &bob).await?;
+    *target.lock() = again;
+    assert!(clerk.note("later").await.is_err());
+    assert!(Ref::flush(&clerk).await.is_err_and(|why| why.is_broken()));
+    assert_eq!(bureau.notes().await?, [""; 0]);
+    Ok(())
+}

@@ -5,8 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures_util::future::{join_all, try_join_all};
 use grano::testing::{Network, give};
 use grano::{
-    CallKey, Data, ErrorKind, Fleet, Forward, Node, Peer, Promise, Quotas, Ref, Reply, Result, SavedRef,
-    This, Ticket, Trace,
+    Any, CallKey, Data, ErrorKind, Fleet, Forward, Node, Peer, Promise, Quotas, Ref, Reply, Result, SavedRef,
+    This, Ticket, Trace, Value,
 };
 use tokio::time::sleep;
 
@@ -32,6 +32,10 @@ impl Purse {
     pub fn itself(&mut self, #[once] key: CallKey, _other: Option<Ref<Purse>>) -> Ref<Purse> {
         self.runs += 1;
         grano::this()
+    }
+
+    pub fn label(&mut self, #[once] key: CallKey, _marks: Vec<Option<u8>>, _colour: Option<u8>) {
+        self.runs += 1;
     }
 
     pub fn spell(&self, key: CallKey) -> String {
@@ -126,6 +130,8 @@ async fn start(network: &Network, site: &Site) -> Result<Node> {
                 .allow_saved_refs::<Purse>()
                 .saved::<Tray>()
                 .saved::<Satchel>()
+                .allow_saved_refs::<Satchel>()
+                .saved::<Hall>()
                 .restore_with(card),
         )
         .await
@@ -469,4 +475,54 @@ impl Hatch {
     pub async fn spend_by_a_call(&self, key: CallKey) -> Result<u64> {
         self.0.spend(key).await
     }
+}
+
+#[derive(Data)]
+struct Hall(SavedRef<Satchel>);
+
+#[grano::object]
+impl Hall {
+    pub fn satchel(&self) -> Promise<Satchel> {
+        self.0.get()
+    }
+
+    pub fn spend(&self, key: CallKey) -> Forward<u64> {
+        self.0.get().forward().spend(key)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_holds_when_a_folder_between_two_of_its_hosts_objects_moves() -> Result<()> {
+    for has_tickets in [true, false] {
+        let bank = Bank::new().await?;
+        let (_site, other, tickets) = bank.satchel(has_tickets).await?;
+        let (carol, dave) = (bank.node.peer("carol").await?, other.peer("dave").await?);
+        let satchel = match has_tickets {
+            true => carol.open(&tickets[0]).await?,
+            false => give(&dave, &dave.load("satchel").await?, &carol).await?,
+        };
+        carol.create("hall", Hall(Ref::save(&satchel).await?)).await?;
+        let ticket = carol.mint::<Hall>("hall").outright().await?.into_ticket();
+        let pay = async || {
+            let hall = || bank.alice.open::<Hall>(&ticket);
+            assert_eq!(grano::retry(|| hall().satchel().purse().spend(CallKey::new("rent"), 1)).await, Ok(1));
+            assert_eq!(grano::retry(|| hall().spend(CallKey::new("tax"))).await, Ok(2));
+        };
+        pay().await;
+        other.move_peer(&dave, bank.node.key()).await?;
+        pay().await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_may_leave_out_a_trailing_none() -> Result<()> {
+    let bank = Bank::new().await?;
+    let (purse, key) = (bank.purse().await, || Value::from("rent"));
+    purse.label(CallKey::new("rent"), vec![None::<u8>], None::<u8>).await?;
+    let any = purse.clone().cast::<Any>();
+    any.call("label", &[key(), Value::List(vec![Value::Null])]).await?;
+    let other = any.call("label", &[key(), Value::List(vec![]), Value::Null]).await;
+    assert_eq!((other.unwrap_err().kind(), purse.runs().await?), (ErrorKind::Invalid, 1));
+    Ok(())
 }

@@ -163,7 +163,7 @@ impl Desk {
             return Err(why);
         }
         let (time, quota) = (millis(outbox.term.core.date()), outbox.term.core.config().quotas.keys_per_day);
-        let day = Topic::Day(&outbox.name, key.grant(), time - time % DAY).hash();
+        let day = Topic::Day(&outbox.name, key.grant().or_else(crate::grant), time - time % DAY).hash();
         let count = if let Some(Note::Count(count)) = self.note(&day)? { count } else { 0 };
         if count >= quota {
             let why = format_args!("{} has had its {quota} `keys_per_day` through this ticket", outbox.name);

@@ -20,6 +20,8 @@ impl Request {
 }
 
 /// One spelling for what each language writes in its own way. JavaScript cannot tell 2.0 from 2.
+///
+/// Trailing `None`s are left out, as a caller may.
 fn shortest(mut message: &[u8]) -> Vec<u8> {
     let number = |float: f64| match float as i64 {
         whole if whole.unsigned_abs() < 1 << 53 && (whole as f64).to_bits() == float.to_bits() => {
@@ -27,16 +29,33 @@ fn shortest(mut message: &[u8]) -> Vec<u8> {
         }
         _ => Head::F64(float),
     };
-    let mut out = Vec::with_capacity(message.len());
+    let (Ok(name), Ok(Head::List(_))) = (Head::read(&mut message), Head::read(&mut message)) else {
+        return Vec::new();
+    };
+    // How many arguments have begun, and how many values the last one lacks.
+    let (mut arguments, mut count, mut lacking) = (Vec::with_capacity(message.len()), 0, 0usize);
+    let (mut kept, mut end) = (0, 0);
     while !message.is_empty()
         && let Ok(head) = Head::read(&mut message)
     {
         match head {
-            Head::F32(float) => number(float.into()).write(&mut out),
-            Head::F64(float) => number(float).write(&mut out),
-            other => other.write(&mut out),
+            Head::F32(float) => number(float.into()).write(&mut arguments),
+            Head::F64(float) => number(float).write(&mut arguments),
+            other => other.write(&mut arguments),
         }
+        count += usize::from(lacking == 0);
+        if lacking > 0 || head != Head::Nil {
+            (kept, end) = (count, arguments.len());
+        }
+        lacking = lacking.saturating_sub(1).saturating_add(match head {
+            Head::List(items) => items,
+            Head::Map(keys) => keys.saturating_mul(2),
+            _ => 0,
+        });
     }
+    let mut out = Vec::new();
+    [name, Head::List(kept)].into_iter().for_each(|head| head.write(&mut out));
+    out.extend(&arguments[..end]);
     out
 }
 
