@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use grano_wire::{
-    Error, ErrorKind, Frame, GateId, GateName, Lineage, Malformed, NamedGate, PublicKey, Result, Time,
+    Error, ErrorKind, Frame, GateId, GateName, Lineage, MAX_VOUCHER, Malformed, NamedGate, PublicKey, Result,
+    Time,
 };
 
 use crate::accounts::Resource;
@@ -147,16 +148,17 @@ impl<H: Host> Link<H> {
         &mut self,
         hold: u64,
         until: Option<Time>,
+        voucher: &[u8],
         lineage: &[u8],
     ) -> Result<(), Malformed> {
+        if voucher.len() > MAX_VOUCHER {
+            return Err(Malformed("a voucher that is too long"));
+        }
         let lineage =
             Lineage::from_bytes(lineage).ok_or(Malformed("a gate's lineage of the wrong length"))?;
-        if let Some(gate) = self.gates.opened(hold, size_of_val(&*lineage.shares)) {
-            self.host.open_gate(
-                gate,
-                until.filter(|_| Rule::HeldGatesExpire.holds()).unwrap_or(Time::NEVER),
-                lineage,
-            );
+        if let Some(gate) = self.gates.opened(hold, voucher.len() + size_of_val(&*lineage.shares)) {
+            let until = until.filter(|_| Rule::HeldGatesExpire.holds()).unwrap_or(Time::NEVER);
+            self.host.open_gate(gate, until, voucher, lineage);
         }
         Ok(())
     }
@@ -211,7 +213,7 @@ impl<H: Host> Link<H> {
         self.is_open() && self.gates.loans.rows.contains_key(&hold)
     }
 
-    pub(crate) fn open_loan(&mut self, loan: HoldId, expires: Time, lineage: Lineage) {
+    pub(crate) fn open_loan(&mut self, loan: HoldId, expires: Time, voucher: &[u8], lineage: Lineage) {
         if !self.is_lent(loan) {
             return;
         }
@@ -219,7 +221,12 @@ impl<H: Host> Link<H> {
         let (theirs, left) = (self.lease.their_clock(now), expires - now);
         let until = (expires != Time::NEVER).then(|| theirs + (left - drift(left)));
         self.write(
-            &Frame::Open { hold: loan.1, until, lineage: lineage.to_bytes()[..].into() },
+            &Frame::Open {
+                hold: loan.1,
+                until,
+                voucher: voucher.into(),
+                lineage: lineage.to_bytes()[..].into(),
+            },
             false,
             Some(Urgency::Urgent),
         );

@@ -371,7 +371,7 @@ impl<H: Host> Link<H> {
             Frame::Leaving => self.note_drained(),
             Frame::Drained => self.on_drained(),
             Frame::Hold { hold, gate } => self.on_hold(hold, gate)?,
-            Frame::Open { hold, until, lineage } => self.on_open(hold, until, lineage)?,
+            Frame::Open { hold, until, voucher, lineage } => self.on_open(hold, until, voucher, lineage)?,
             Frame::Close { hold, fault } => self.on_close(hold, fault.into()),
             Frame::Unhold { hold } => self.on_unhold(hold),
             Frame::Pace { session, object, ration } => self.on_pace(parties(session)?, object, ration),
@@ -383,11 +383,14 @@ impl<H: Host> Link<H> {
                 self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }
             Frame::Lull { session } => self.on_lull(parties(session)?),
-            Frame::ShutLane { session, object, number, is_shut } => {
-                self.on_shut_lane(parties(session)?, object, number, is_shut)
+            Frame::ShutLane { session, object, hops, number, is_shut } => {
+                self.on_shut_lane(parties(session)?, (object, hops), number, is_shut)
             }
-            Frame::LaneSent { session, object, number } => {
-                self.on_lane_sent(parties(session)?, object, number)
+            Frame::LaneSent { session, object, hops, number } => {
+                self.on_lane_sent(parties(session)?, (object, hops), number)
+            }
+            Frame::Gave { session, expiry, count, age } => {
+                self.on_gave(parties(session)?, expiry, count, age)
             }
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),

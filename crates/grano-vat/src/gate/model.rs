@@ -71,6 +71,7 @@ pub(crate) struct Held {
     /// Tells the maker, once that has been asked, when the gate is dropped.
     pub release: OnceLock<Box<dyn Send + Sync>>,
     /// It comes with the maker's answer.
+    pub voucher: OnceLock<Box<[u8]>>,
     pub lineage: OnceLock<Box<Lineage>>,
 }
 
