@@ -54,6 +54,8 @@ fn config(spec: &Spec) -> Config {
 async fn visit(spec: &Spec, door: &Ticket, relay: &Arc<Relay>) -> Result<()> {
     let node = Node::builder().config(config(spec)).threads(1).start().await?;
     let (me, is_outpost) = (node.transient_peer(), roll(6) > 0);
+    // Few strangers' lives end before the storm, so this is noted after each meeting.
+    let mut ended_with_no_storm = 0;
     if let Some(usher) = noted("finding the usher", me.open::<Usher>(door).await) {
         for _ in 0..=roll(8) {
             let is_storm = spec.folder.has_reached(Phase::Storm);
@@ -65,16 +67,17 @@ async fn visit(spec: &Spec, door: &Ticket, relay: &Arc<Relay>) -> Result<()> {
                 break;
             }
             sleep(millis_below(2000)).await;
+            let ended = node.stats().links_broken;
+            if !spec.folder.has_reached(Phase::Storm) {
+                ended_with_no_storm = ended;
+            }
         }
     }
     let stats = node.stats();
     for (what, times) in [
         ("first meetings in which the hand-off went with the handshake", stats.meetings_fast),
         ("first meetings that waited for the handshake", stats.meetings_slow),
-        (
-            "links of strangers that ended with no storm",
-            stats.links_broken * usize::from(!spec.folder.has_reached(Phase::Storm)),
-        ),
+        ("links of strangers that ended with no storm", ended_with_no_storm),
     ] {
         log(Event::Counted { what: what.into(), times });
     }
