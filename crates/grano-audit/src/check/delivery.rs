@@ -118,10 +118,14 @@ fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl Fn
 /// withdrawn it by `at` and it never ran.
 fn may_be_passed(message: &Message, at: Time) -> bool {
     // A host that must never be late with another node's deadline is a little early, and its caller is then told so.
-    let was_told = message
-        .failure()
-        .is_some_and(|(_, failure)| matches!(failure.kind, ErrorKind::Cancelled | ErrorKind::TimedOut));
-    let is_late = message.deadline.is_some_and(|deadline| deadline <= at + if was_told { SLACK } else { 0 });
+    // She has no answer at all only if she was killed first, or `Progress` is breached.
+    let may_be_early = message.answer.as_ref().is_none_or(|(_, answer)| {
+        answer
+            .as_ref()
+            .is_err_and(|failure| matches!(failure.kind, ErrorKind::Cancelled | ErrorKind::TimedOut))
+    });
+    let is_late =
+        message.deadline.is_some_and(|deadline| deadline <= at + if may_be_early { SLACK } else { 0 });
     let was_withdrawn = is_late || message.cancelled.is_some_and(|time| time <= at);
     message.failure().is_some_and(|(_, failure)| failure.kind == ErrorKind::Overloaded)
         || was_withdrawn && message.deliveries.is_empty()

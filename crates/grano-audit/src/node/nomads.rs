@@ -22,8 +22,9 @@ pub async fn run(node: &Node, spec: &Spec) -> Result<()> {
             .filter(|&to| Some(key(to).public()) != peer.home())?;
         log(Event::Moving { tenant, to });
         let outcome = node.move_peer(&peer, key(to).public()).await.map_err(Into::into);
+        let has_moved = outcome.is_ok();
         log(Event::Moved { tenant, outcome });
-        Some(())
+        has_moved.then(|| spec.folder.enter(Phase::Moved))
     };
     while !client::is_resting() {
         // Only an even node's tenants lend their gates.
@@ -33,7 +34,8 @@ pub async fn run(node: &Node, spec: &Spec) -> Result<()> {
         }
         sleep(Duration::from_secs(1) + millis_below(2000)).await;
         if !client::is_resting() {
-            join_all(node.hosted_peers().into_iter().map(&send_on)).await;
+            let moves = join_all(node.hosted_peers().into_iter().map(&send_on)).await;
+            moves.into_iter().flatten().collect::<Result<()>>()?;
         }
     }
     Ok(())

@@ -126,11 +126,12 @@ impl Cell {
     }
 
     /// Holds its worker too briefly for that, so a node with one takes at most a thousand of these a second.
-    pub fn grind(&self, stamp: Stamp) -> Seen {
+    pub fn grind(&self, stamp: Stamp) -> Reply<Seen> {
         self.witness(stamp);
-        swamp::note_grind(stamp);
+        let follows_gap = swamp::note_grind(stamp);
         std::thread::sleep(Duration::from_millis(1));
-        self.seen(stamp)
+        // So that the kill finds a call open on each reference that has a gap.
+        if follows_gap { Reply::later(std::future::pending()) } else { Reply::now(self.seen(stamp)) }
     }
 
     pub async fn poll(this: &This<Self>, stamp: Stamp, wait: Duration) -> Result<Seen> {

@@ -38,9 +38,12 @@ const LONGEST: Duration = Duration::from_secs(30);
 /// The last `grind` on each handle, and how often one has come after a gap.
 static GROUND: Mutex<(BTreeMap<Id, u32>, usize)> = Mutex::new((BTreeMap::new(), 0));
 
-pub fn note_grind(Stamp { handle, seq }: Stamp) {
+/// Returns whether it has come after a gap.
+pub fn note_grind(Stamp { handle, seq }: Stamp) -> bool {
     let (last, gaps) = &mut *GROUND.lock();
-    *gaps += usize::from(last.insert(handle, seq).is_some_and(|last| seq > last + 1));
+    let follows_gap = last.insert(handle, seq).is_some_and(|last| seq > last + 1);
+    *gaps += usize::from(follows_gap);
+    follows_gap
 }
 
 /// Hosts cells for the other nodes to flood, if it is this node's turn, and says when to kill it.

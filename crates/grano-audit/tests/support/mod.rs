@@ -20,7 +20,8 @@ pub fn audit(plan: &Plan, needed: &[&str]) -> Result<()> {
     println!("{verdict}");
     ensure!(verdict.violations.is_empty(), "the records are in {}", folder.keep().display());
     for &needed in needed {
-        ensure!(verdict.counts.get(needed).is_some_and(|&times| times > 0), "there were no {needed}");
+        let has_happened = verdict.counts.get(needed).is_some_and(|&times| times > 0);
+        ensure!(has_happened, "there were no {needed}; the records are in {}", folder.keep().display());
     }
     Ok(())
 }

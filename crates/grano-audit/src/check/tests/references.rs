@@ -336,6 +336,17 @@ fn a_call_that_timed_out_may_run_or_not_but_in_its_turn() {
 }
 
 #[test]
+fn a_killed_callers_call_may_be_passed_only_near_its_deadline() {
+    fn pass_and_die(story: &mut Story) -> &mut Story {
+        story.send(FIRST).deliver(FIRST, 2).storm(CLIENT, Fault::Kill)
+    }
+    let near: Telling = |s| pass_and_die(s.hurry().wait(1));
+    live(Rule::Order, near, |s| pass_and_die(s.hurry()));
+    live(Rule::Order, near, |s| pass_and_die(s.hurry().wait(1)).fail(1, ErrorKind::OutcomeUnknown));
+    live(Rule::Progress, near, |s| s.hurry().wait(1).send(FIRST).deliver(FIRST, 2));
+}
+
+#[test]
 fn a_call_that_starts_after_its_deadline() {
     live(
         Rule::Deadline,
