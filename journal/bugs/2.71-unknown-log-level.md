@@ -6,4 +6,8 @@
 
 **Cause.** The value is parsed as a filter, in which a word that is no level names a module.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/unknown_level_silences_log.py`.
+**Fix.** It is parsed as a level, as the manual says, and anything else stops the start with exit code 78.
+
+**Cost.** Filters such as `grano=debug`, which the manual never offered, are refused too.
+
+**Test.** `a_log_level_in_the_environment_overrides_the_setting_or_is_refused`.

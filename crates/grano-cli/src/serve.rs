@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::admin::{self, Admin, Host};
@@ -74,7 +75,7 @@ pub(crate) async fn run(
             tracing::info!("ignoring SIGHUP: the configuration is read only at a start");
         }
     });
-    let _flushes_the_log = start_logging(&config, output);
+    let _flushes_the_log = start_logging(&config, log_level(&config)?, output);
     // Each link is a socket, and the usual soft limit is 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?;
@@ -340,14 +341,23 @@ async fn supervisor_gone() {
     let _ = tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await;
 }
 
-fn start_logging(config: &NodeConfig, output: Output) -> WorkerGuard {
-    // Libraries report each retry of what grano reports once, so only grano's own events are on by default.
-    let given = std::env::var("GRANO_LOG").ok().filter(|text| !text.trim().is_empty());
-    let filter =
-        given.and_then(|text| tracing_subscriber::EnvFilter::try_new(text).ok()).unwrap_or_else(|| {
-            format!("{},openraft=off,grano={}", config.log.min(tracing::Level::WARN.into()), config.log)
-                .into()
-        });
+fn log_level(config: &NodeConfig) -> Outcome<LevelFilter> {
+    let given = std::env::var_os("GRANO_LOG").unwrap_or_default();
+    match given.to_string_lossy().trim() {
+        "" => Ok(config.log),
+        text => text.parse().map_err(|_| {
+            let levels = "error, warn, info, debug, trace or off";
+            Failure::new(
+                Exit::Config,
+                format!("GRANO_LOG is {text:?}, which is not a log level: use {levels}"),
+            )
+        }),
+    }
+}
+
+fn start_logging(config: &NodeConfig, level: LevelFilter, output: Output) -> WorkerGuard {
+    // Libraries report each retry of what grano reports once, so only their warnings are shown.
+    let filter = format!("{},openraft=off,grano={level}", level.min(LevelFilter::WARN));
     // Events are logged under the node's locks, so a log that blocks or fails must lose lines instead.
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(LOG_BACKLOG).lossy(true).finish(Redacted);

@@ -21,6 +21,19 @@ fn an_empty_variable_counts_as_unset() {
 }
 
 #[test]
+fn a_log_level_in_the_environment_overrides_the_setting_or_is_refused() {
+    let mut site = Site::running(1);
+    site.stop(0, Signal::TERM);
+    site.sh("rm node0.log");
+    site.start_after("export GRANO_LOG=WARN", 0);
+    site.await_ready(0);
+    site.stop(0, Signal::TERM);
+    assert!(!site.read("node0.log").contains("INFO"));
+    site.start_after("export GRANO_LOG=warning", 0);
+    site.await_exit(0).fails(78, "GRANO_LOG is \"warning\", which is not a log level");
+}
+
+#[test]
 fn a_node_starts_on_a_volume_that_was_opened_to_its_own_group() {
     let mut site = Site::running(1);
     site.furnish("node0", "carol", "document", "plan");
