@@ -6,4 +6,6 @@
 
 **Cause.** `offer` waits for the next term, and then compares the old instance's identity with the new one's, without looking whether the reference has broken.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/save_across_takeover.rs`.
+**Fix.** If they differ and the reference has failed, `offer` gives that failure.
+
+**Test.** `a_save_that_meets_a_takeover_fails_as_a_break`.

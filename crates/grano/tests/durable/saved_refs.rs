@@ -232,6 +232,24 @@ async fn a_saved_reference_works_at_a_keeper_on_either_side_and_repeats_no_call(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_save_that_meets_a_takeover_fails_as_a_break() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let (carol, dave) = (cluster.carol().await, Home::new(cluster.network()).await?);
+    carol.create("plan", Paper(0)).await?;
+    let plan = dave.peer.open::<Paper>(carol.mint::<Paper>("plan").outright().await?.ticket()).await?;
+    plan.edit().await?;
+
+    cluster.network().pause(cluster.node(0));
+    let (saved, ()) = tokio::join!(Ref::save(&plan), async {
+        cluster.await_takeover().await;
+        cluster.network().heal();
+    });
+    let error = saved.map(drop).unwrap_err();
+    assert!(error.is_broken(), "{error}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_is_taken_out_during_its_hosts_takeover_is_not_released_before_it_has_opened() -> Result<()> {
     let mut cluster = Cluster::in_memory(true).await;
     let (carol, mut holders) = (cluster.carol().await, Vec::new());

@@ -134,7 +134,8 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
     let term = tenant.serving().await?;
     // A facet that works by somebody's access may bear a key too, but that would restore another.
     if tenant.object(&term, &object).await?.identity() != live.identity() {
-        return Err(unnamed());
+        // After a takeover or a reload the key restores a new instance, and the old one's references have broken.
+        return Err(live.failure().unwrap_or_else(unnamed));
     }
     let SavedAccess { parents, through } = tenant.save_access(&term, live.gates()).await?;
     let place = tenant.place(&term, &parents, &object).await?;
