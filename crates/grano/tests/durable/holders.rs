@@ -2,12 +2,13 @@
 //!
 //! Dave's memo is in Carol's binder, on another node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use grano::testing::Network;
 use grano::{
-    Any, Data, ErrorKind, GrantId, Holder, Node, NodeBuilder, Peer, Promise, Ref, Result, SavedRef, Table,
-    This, Ticket, Trace,
+    Any, Data, ErrorKind, Fleet, GrantId, Holder, Node, NodeBuilder, Peer, Promise, Ref, Result, SavedRef,
+    Table, This, Ticket, Trace,
 };
 
 #[derive(Data)]
@@ -160,6 +161,32 @@ async fn a_guest_revokes_what_she_and_her_guests_have_shared_and_nothing_else() 
         }
         assert!(!memos[revoker].unshare(root).await?);
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_that_leaves_a_tenant_and_comes_back_is_whole_after_a_move() -> Result<()> {
+    let (world, ..) = World::new(true).await?;
+    let fleet = Fleet { seeds: world.nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
+    world.nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+    let (erin, ida) = (world.nodes[0].peer("erin").await?, world.nodes[0].peer("ida").await?);
+    erin.create("it", Memo).await?;
+    erin.create("it", Binder::default()).await?;
+    ida.create("it", Binder::default()).await?;
+    keep(&erin, &mint::<Binder>(&ida, "Erin").await?).await?;
+    keep(&ida, &mint::<Memo>(&erin, "Ida").await?).await?;
+    let alice = mint::<Binder>(&erin, "Alice").await?;
+    let bob = world.client.open::<Binder>(&alice).share("Bob").await?;
+    let frank = world.fetch(&bob, 1).cast::<Binder>().share("Frank").await?;
+    let gina = world.fetch(&frank, 1).share("Gina").await?;
+    let path = async || world.fetch(&gina, 0).path().await.map(BTreeSet::from_iter);
+
+    world.nodes[0].move_peer(&ida, world.nodes[1].key()).await?;
+    assert_eq!(Vec::from_iter(path().await?), ["Alice", "Bob", "Erin", "Frank", "Gina", "Ida"]);
+    let other = mint::<Binder>(&erin, "Other").await?;
+    assert!(!world.fetch(&other, 2).unshare(gina.grant_id()).await?);
+    assert!(world.fetch(&alice, 2).unshare(gina.grant_id()).await?);
+    assert_eq!(path().await.unwrap_err().kind(), ErrorKind::Refused);
     Ok(())
 }
 

@@ -105,8 +105,9 @@ impl Tenant {
 
     async fn path_to(self: &Arc<Self>, term: &Arc<LeaderTerm>, last: Parents) -> Result<Vec<Share>> {
         let local = self.ancestors(term, last.local.clone(), Some(self.key)).await?;
+        let with_route = |it: Finding| (it.entry, it.lead.map(Route::to));
         let findings = local.into_iter().chain(last.remote.iter().map(lead_to));
-        let mut entries: Vec<_> = findings.map(|it| (it.entry, it.lead.map(Route::to))).collect();
+        let mut entries: Vec<_> = findings.map(with_route).collect();
         let (mut shares, mut asked) = (HashMap::<GrantId, Vec<Share>>::new(), HashSet::new());
         let mut count = 0;
         while !entries.is_empty() {
@@ -125,13 +126,24 @@ impl Tenant {
                 }
             }
             let answers = stream::iter(routes).map(|route| async move {
-                let mut entries = self.inquire(Question::Ancestors, route.clone()).await?.unwrap_or_default();
-                // A program may trust its own grants on a path, so those count only if their gates were passed here.
-                entries.retain(|entry| entry.share.host != self.key);
+                let entries = self.inquire(Question::Ancestors, route.clone()).await?.unwrap_or_default();
                 let routes: Vec<_> = entries.iter().map(|entry| route.by(entry)).collect();
                 Result::<Vec<_>>::Ok(entries.into_iter().zip(routes).collect())
             });
             entries = answers.buffered(AT_ONCE).try_concat().await?;
+            let own =
+                entries.extract_if(.., |(it, _)| it.share.host == self.key).map(|(it, _)| it.share.key());
+            let is_known =
+                |key: &GrantKey| shares.get(&key.id).into_iter().flatten().any(|it| it.host == key.host);
+            let claimed: HashSet<_> = own.filter(|key| !is_known(key)).collect();
+            if !claimed.is_empty() {
+                // A program may trust its own grants on a path, so those count only if this access is behind their gates.
+                let gates = self.gates_of(term, &last).await?;
+                let behind = gates.iter().filter_map(|gate| term.gates.grant_of(gate.original()));
+                let proven = behind.filter(|key| claimed.contains(key)).collect();
+                entries
+                    .extend(self.ancestors(term, proven, Some(self.key)).await?.into_iter().map(with_route));
+            }
         }
         Ok(ancestors_first(last.keys().map(|key| key.id), shares))
     }
