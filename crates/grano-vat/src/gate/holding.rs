@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use async_task::Task;
 use grano_proto::rules::Rule;
 use grano_proto::{Arrival, Change, Gatekeeper, HoldId, Outward};
-use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
+use grano_wire::{Error, ErrorKind, GateName, Lineage, PublicKey, Result, Time};
 
 use crate::cap::Cap;
 use crate::gate::term::Term;
@@ -58,7 +58,12 @@ impl Gatekeeper for Tables {
     }
 
     fn expect_gate(&mut self, name: GateName) -> Arc<Gate> {
-        let held = Held { term: Term::new(expired), release: OnceLock::new(), voucher: OnceLock::new() };
+        let held = Held {
+            term: Term::new(expired),
+            release: OnceLock::new(),
+            voucher: OnceLock::new(),
+            lineage: OnceLock::new(),
+        };
         let gate = Gate::with_terms(GateSpec { is_membrane: true, ..GateSpec::default() }, Some(held));
         gate.name.get_or_init(|| self.vat().list_gate(name, &gate));
         gate
@@ -83,10 +88,11 @@ impl Gatekeeper for Tables {
         Arc::downgrade(gate)
     }
 
-    fn open_gate(&mut self, gate: &Weak<Gate>, until: Time, voucher: &[u8]) {
+    fn open_gate(&mut self, gate: &Weak<Gate>, until: Time, voucher: &[u8], lineage: Lineage) {
         let term = gate.upgrade().and_then(|gate| {
             let held = gate.held.as_ref()?;
             held.voucher.get_or_init(|| voucher.into());
+            held.lineage.get_or_init(|| lineage.into());
             Some(held.term.clone())
         });
         if let Some(term) = term.filter(|term| term.renew(until, self.env.now())) {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::Event;
-use grano_wire::{Error, ErrorKind, GateName, PublicKey, Time};
+use grano_wire::{Error, ErrorKind, GateName, Lineage, PublicKey, Time};
 use parking_lot::Mutex;
 
 use crate::gate::expiry::Expiry;
@@ -72,6 +72,7 @@ pub(crate) struct Held {
     pub release: OnceLock<Box<dyn Send + Sync>>,
     /// It comes with the maker's answer.
     pub voucher: OnceLock<Box<[u8]>>,
+    pub lineage: OnceLock<Box<Lineage>>,
 }
 
 pub(crate) fn expired() -> Error {

@@ -3,9 +3,10 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::future::{join_all, try_join_all};
-use grano::testing::Network;
+use grano::testing::{Network, give};
 use grano::{
-    CallKey, Data, ErrorKind, Fleet, Forward, Node, Peer, Quotas, Ref, Reply, Result, SavedRef, Ticket, Trace,
+    Any, CallKey, Data, ErrorKind, Fleet, Forward, Node, Peer, Promise, Quotas, Ref, Reply, Result, SavedRef,
+    This, Ticket, Trace, Value,
 };
 use tokio::time::sleep;
 
@@ -31,6 +32,14 @@ impl Purse {
     pub fn itself(&mut self, #[once] key: CallKey, _other: Option<Ref<Purse>>) -> Ref<Purse> {
         self.runs += 1;
         grano::this()
+    }
+
+    pub fn label(&mut self, #[once] key: CallKey, _marks: Vec<Option<u8>>, _colour: Option<u8>) {
+        self.runs += 1;
+    }
+
+    pub fn spell(&self, key: CallKey) -> String {
+        key.to_string()
     }
 
     pub fn runs(&self) -> u64 {
@@ -115,7 +124,16 @@ async fn start(network: &Network, site: &Site) -> Result<Node> {
     let card = async |host: Peer, key: String| host.load(&key).await.map(Card);
     let builder = site.builder().quotas(Quotas { keys_per_day: KEYS_PER_DAY, ..Quotas::default() });
     network
-        .node(builder.saved::<Purse>().allow_saved_refs::<Purse>().saved::<Tray>().restore_with(card))
+        .node(
+            builder
+                .saved::<Purse>()
+                .allow_saved_refs::<Purse>()
+                .saved::<Tray>()
+                .saved::<Satchel>()
+                .allow_saved_refs::<Satchel>()
+                .saved::<Hall>()
+                .restore_with(card),
+        )
         .await
 }
 
@@ -267,10 +285,7 @@ async fn a_key_holds_through_another_nodes_facet_and_after_its_tenant_has_joined
         (other.peer("dave").await?, carol.mint::<Purse>("purse").outright().await?.into_ticket());
     let spend = async || {
         let card = dave.host(Card(dave.open(&ticket).await?));
-        grano::testing::give(&dave, &card.revocable()?.0, &bank.alice)
-            .await?
-            .spend(CallKey::new("rent"), 5)
-            .await
+        give(&dave, &card.revocable()?.0, &bank.alice).await?.spend(CallKey::new("rent"), 5).await
     };
     assert_eq!((spend().await?, spend().await?), (5, 5));
     for node in [&bank.node, &other] {
@@ -325,5 +340,189 @@ async fn a_ticket_at_its_quota_of_keys_waits_for_the_next_day_and_no_other_does(
     try_join_all(keys().take(KEYS_PER_DAY).map(|key| purse.spend(key, 1))).await?;
     purse.oneway().spend(CallKey::new("rent"), 1)?;
     purse.runs().await.unwrap_err();
+    Ok(())
+}
+
+#[derive(Data)]
+struct Satchel(SavedRef<Purse>);
+
+#[grano::object]
+impl Satchel {
+    pub fn purse(&self) -> Promise<Purse> {
+        self.0.get()
+    }
+
+    pub fn spend(&self, key: CallKey) -> Forward<u64> {
+        self.0.get().forward().spend(key, 1)
+    }
+
+    pub fn spend_by_a_call(&self, key: CallKey) -> Reply<u64> {
+        Reply::later(self.0.get().spend(key, 1))
+    }
+
+    pub async fn invite(_: &This<Self>) -> Result<Ticket> {
+        Ok(Peer::current().unwrap().mint::<Self>("satchel").under(&grano::access()?).await?.into_ticket())
+    }
+}
+
+impl Bank {
+    /// Dave's node, and four tickets for his satchel. The last two are re-shares of the first.
+    async fn satchel(&self, has_ticket: bool) -> Result<(Site, Node, Vec<Ticket>)> {
+        let site = Site::new();
+        let (carol, other) = (self.node.peer("carol").await?, start(&self.network, &site).await?);
+        for node in [&self.node, &other] {
+            node.set_fleet(Fleet { seeds: vec![self.node.contact()], nodes: vec![other.contact()] });
+        }
+        let dave = other.peer("dave").await?;
+        let purse = match has_ticket {
+            true => dave.open(carol.mint::<Purse>("purse").outright().await?.ticket()).await?,
+            false => give(&carol, &self.purse().await, &dave).await?,
+        };
+        dave.create("satchel", Satchel(Ref::save(&purse).await?)).await?;
+        let mut tickets = Vec::new();
+        for _ in 0..2 {
+            tickets.push(dave.mint::<Satchel>("satchel").outright().await?.into_ticket());
+        }
+        for _ in 0..2 {
+            tickets.push(self.alice.open::<Satchel>(&tickets[0]).invite().await?);
+        }
+        Ok((site, other, tickets))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folders_guests_have_their_own_keys_wherever_the_tenants_are() -> Result<()> {
+    for has_ticket in [true, false] {
+        let bank = Bank::new().await?;
+        let (_site, other, tickets) = bank.satchel(has_ticket).await?;
+        let pay_all = async || {
+            for (ticket, total) in tickets.iter().zip(1..) {
+                let pay = || bank.alice.open::<Satchel>(ticket).purse().spend(CallKey::new("rent"), 1);
+                assert_eq!(grano::retry(pay).await, Ok(total));
+            }
+        };
+        pay_all().await;
+        pay_all().await;
+        bank.node.move_peer(&bank.node.peer("carol").await?, other.key()).await?;
+        pay_all().await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_tenants_facet_gives_one_key_however_it_passes_it_on() -> Result<()> {
+    for has_ticket in [true, false] {
+        let bank = Bank::new().await?;
+        let (_site, other, tickets) = bank.satchel(has_ticket).await?;
+        let pay_all = async || {
+            for (ticket, total) in tickets.iter().zip(1..) {
+                let (satchel, key) = (|| bank.alice.open::<Satchel>(ticket), CallKey::new("rent"));
+                assert_eq!(grano::retry(|| satchel().spend(&key)).await, Ok(total));
+                assert_eq!(satchel().spend_by_a_call(&key).await, Ok(total));
+            }
+        };
+        pay_all().await;
+        bank.node.move_peer(&bank.node.peer("carol").await?, other.key()).await?;
+        pay_all().await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_with_no_ticket_cannot_spell_anothers_key() -> Result<()> {
+    let bank = Bank::new().await?;
+    let (carol, (_site, _other, guests)) = (bank.node.peer("carol").await?, bank.satchel(false).await?);
+    let direct = bank.alice.open::<Purse>(carol.mint::<Purse>("purse").outright().await?.ticket()).await?;
+    let mut totals = 1..;
+    for hers in [direct, bank.alice.open::<Satchel>(&guests[0]).purse().await?] {
+        for (mallory, key) in [(bank.network.peer().await, "rent"), (bank.node.transient_peer(), "tax")] {
+            let spelt = CallKey::new(hers.spell(CallKey::new(key)).await?);
+            let gift = give(&carol, &bank.purse().await, &mallory).await?;
+            assert_eq!(gift.spend(spelt, 1).await.ok(), totals.next());
+            assert_eq!(hers.spend(CallKey::new(key), 1).await.ok(), totals.next());
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_outlasts_an_outage_behind_two_facets_but_not_a_methods_own_error() -> Result<()> {
+    let bank = Bank::new().await?;
+    let ((_site, _other, tickets), bob) = (bank.satchel(true).await?, bank.network.peer().await);
+    let hatch = give(&bob, &bob.host(Hatch(bob.open(&tickets[0]).await?)), &bank.alice).await?;
+    bank.network.isolate(&bank.node);
+    let (forwarded, called, ()) = tokio::join!(
+        grano::retry(|| hatch.spend(CallKey::new("rent"))),
+        grano::retry(|| hatch.spend_by_a_call(CallKey::new("tax"))),
+        async {
+            sleep(Duration::from_secs(300)).await;
+            bank.network.heal();
+        }
+    );
+    assert_eq!((forwarded, called.map_err(|error| error.kind())), (Ok(1), Err(ErrorKind::Failed)));
+    Ok(())
+}
+
+#[derive(Trace)]
+struct Hatch(Ref<Satchel>);
+
+#[grano::object]
+impl Hatch {
+    pub fn spend(&self, key: CallKey) -> Forward<u64> {
+        self.0.forward().spend(key)
+    }
+
+    pub async fn spend_by_a_call(&self, key: CallKey) -> Result<u64> {
+        self.0.spend(key).await
+    }
+}
+
+#[derive(Data)]
+struct Hall(SavedRef<Satchel>);
+
+#[grano::object]
+impl Hall {
+    pub fn satchel(&self) -> Promise<Satchel> {
+        self.0.get()
+    }
+
+    pub fn spend(&self, key: CallKey) -> Forward<u64> {
+        self.0.get().forward().spend(key)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_holds_when_a_folder_between_two_of_its_hosts_objects_moves() -> Result<()> {
+    for has_tickets in [true, false] {
+        let bank = Bank::new().await?;
+        let (_site, other, tickets) = bank.satchel(has_tickets).await?;
+        let (carol, dave) = (bank.node.peer("carol").await?, other.peer("dave").await?);
+        let satchel = match has_tickets {
+            true => carol.open(&tickets[0]).await?,
+            false => give(&dave, &dave.load("satchel").await?, &carol).await?,
+        };
+        carol.create("hall", Hall(Ref::save(&satchel).await?)).await?;
+        let ticket = carol.mint::<Hall>("hall").outright().await?.into_ticket();
+        let pay = async || {
+            let hall = || bank.alice.open::<Hall>(&ticket);
+            assert_eq!(grano::retry(|| hall().satchel().purse().spend(CallKey::new("rent"), 1)).await, Ok(1));
+            assert_eq!(grano::retry(|| hall().spend(CallKey::new("tax"))).await, Ok(2));
+        };
+        pay().await;
+        other.move_peer(&dave, bank.node.key()).await?;
+        pay().await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_may_leave_out_a_trailing_none() -> Result<()> {
+    let bank = Bank::new().await?;
+    let (purse, key) = (bank.purse().await, || Value::from("rent"));
+    purse.label(CallKey::new("rent"), vec![None::<u8>], None::<u8>).await?;
+    let any = purse.clone().cast::<Any>();
+    any.call("label", &[key(), Value::List(vec![Value::Null])]).await?;
+    let other = any.call("label", &[key(), Value::List(vec![]), Value::Null]).await;
+    assert_eq!((other.unwrap_err().kind(), purse.runs().await?), (ErrorKind::Invalid, 1));
     Ok(())
 }

@@ -33,11 +33,13 @@ type Hash = [u8; 24];
 
 #[derive(Serialize)]
 enum Topic<'a> {
-    Call(&'a ObjectName, &'a str),
+    /// A key that was used before version 0.5.0, by any of the callers who then shared it.
+    FormerCall(&'a ObjectName, &'a str),
     /// The new keys that an object has had through one grant, in the day that began then.
     Day(&'a ObjectName, Option<GrantId>, Millis),
     /// A salvage may have lost every trace of some of this grant's keys, or of anybody's.
     Doubt(Option<GrantId>),
+    Call(&'a ObjectName, &'a str),
 }
 
 impl Topic<'_> {
@@ -138,7 +140,7 @@ impl Desk {
             return Err(why);
         }
         let (time, quota) = (millis(outbox.term.core.date()), outbox.term.core.config().quotas.keys_per_day);
-        let day = Topic::Day(&outbox.name, key.grant(), time - time % DAY).hash();
+        let day = Topic::Day(&outbox.name, key.grant().or_else(crate::grant), time - time % DAY).hash();
         let count = if let Some(Note::Count(count)) = self.note(&day)? { count } else { 0 };
         if count >= quota {
             let why = format_args!("{} has had its {quota} `keys_per_day` through this ticket", outbox.name);
@@ -161,8 +163,11 @@ impl FirstCall {
             return Err(Err(invalid("this call's key is empty")));
         }
         let check = |desk: &mut Desk| {
-            let call = Topic::Call(&desk.outbox.name, key.as_str()).hash();
-            Err(match desk.note(&call).map_err(Err)? {
+            let call = Topic::Call(&desk.outbox.name, &key.receipt_name()).hash();
+            let (outbox, names) = (desk.outbox.clone(), key.former_receipt_names());
+            let former = names.iter().map(|name| Topic::FormerCall(&outbox.name, name).hash());
+            let note = [call].into_iter().chain(former).find_map(|topic| desk.note(&topic).transpose());
+            Err(match note.transpose().map_err(Err)? {
                 None => return desk.admit(key, call, message, wants_reply).map_err(Err),
                 Some(Note::Receipt { message: first, result }) if first == message || first == as_sent => {
                     result.map(|it| Payload::of_bytes(it.into())).map_err(Error::failed)
