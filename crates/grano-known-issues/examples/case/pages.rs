@@ -14,7 +14,6 @@ use crate::stage::{is_control, pause};
 #[derive(Default, grano::Data)]
 pub struct Page {
     lines: Log<String>,
-    archive: Log<String>,
     entries: Table<String, SavedRef<Page>>,
 }
 
@@ -35,15 +34,6 @@ impl Page {
 
     pub fn follow(&self, after: Position) -> Stream<(Position, String)> {
         self.lines.follow(after)
-    }
-
-    pub fn rotate(&mut self) {
-        self.archive = std::mem::take(&mut self.lines);
-    }
-
-    pub fn trim_and_panic(&mut self, before: u64) {
-        self.lines.forget_before(before);
-        panic!("as asked");
     }
 
     /// The entry outlasts the caller's access to this page.

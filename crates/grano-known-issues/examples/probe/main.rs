@@ -2,7 +2,6 @@
 
 mod account;
 mod board;
-mod releases;
 
 use std::time::Duration;
 
@@ -32,5 +31,5 @@ impl Probe {
 fn main() -> std::process::ExitCode {
     let app =
         grano_cli::App::new().restored("probe", Probe::restore).restored("board", board::Board::restore);
-    releases::add_to(app.saved::<account::Account>("account").allow_saved_refs("account")).run()
+    app.saved::<account::Account>("account").allow_saved_refs("account").run()
 }
