@@ -116,14 +116,14 @@ fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl Fn
 
 /// Whether later messages may pass this one, since its sender was told that there was no room for it, or had
 /// withdrawn it by `at` and it never ran.
-fn may_be_passed(message: &Message, at: Time) -> bool {
+fn may_be_passed(history: &History, handle: &Handle, message: &Message, at: Time) -> bool {
     // A host that must never be late with another node's deadline is a little early, and its caller is then told so.
-    // She has no answer at all only if she was killed first, or `Progress` is breached.
-    let may_be_early = message.answer.as_ref().is_none_or(|(_, answer)| {
-        answer
-            .as_ref()
-            .is_err_and(|failure| matches!(failure.kind, ErrorKind::Cancelled | ErrorKind::TimedOut))
-    });
+    let may_be_early = match &message.answer {
+        Some((_, answer)) => {
+            answer.as_ref().is_err_and(|it| matches!(it.kind, ErrorKind::Cancelled | ErrorKind::TimedOut))
+        }
+        None => message.deadline.is_some_and(|deadline| was_ending_by(history, handle, deadline + SLACK)),
+    };
     let is_late =
         message.deadline.is_some_and(|deadline| deadline <= at + if may_be_early { SLACK } else { 0 });
     let was_withdrawn = is_late || message.cancelled.is_some_and(|time| time <= at);
@@ -131,15 +131,23 @@ fn may_be_passed(message: &Message, at: Time) -> bool {
         || was_withdrawn && message.deliveries.is_empty()
 }
 
-/// The first of these messages that should have arrived by `at`, and had not.
-fn missing(messages: &[Message], at: Time) -> Option<usize> {
+/// Whether its holder's kill or stop had begun.
+fn was_ending_by(history: &History, handle: &Handle, at: Time) -> bool {
+    let mut ends = history.outages.iter().filter(|it| it.fault.ends_process() && it.from <= at);
+    ends.any(|end| handle.holders.iter().any(|holder| holder.process == end.process))
+}
+
+/// The first of its messages before `end` that should have arrived by `at`, and had not.
+fn missing(history: &History, handle: &Handle, end: usize, at: Time) -> Option<usize> {
     let arrived = |message: &Message| message.deliveries.iter().any(|delivery| delivery.at <= at);
-    messages.iter().position(|message| !arrived(message) && !may_be_passed(message, at))
+    handle.messages[..end]
+        .iter()
+        .position(|message| !arrived(message) && !may_be_passed(history, handle, message, at))
 }
 
 fn order(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, String)) {
     let overtaking =
-        |(seq, delivery): (usize, &Delivery)| Some((seq, missing(&handle.messages[..seq], delivery.at)?));
+        |(seq, delivery): (usize, &Delivery)| Some((seq, missing(history, handle, seq, delivery.at)?));
     if let Some((seq, earlier)) = handle.deliveries().find_map(overtaking) {
         let answer = &handle.messages[earlier].answer;
         breach(Rule::Order, format!("{:?}, message {seq} came before {earlier}: {answer:?}", handle.origin));
@@ -184,7 +192,7 @@ fn hand_off_order(
         lost.iter().all(|message| message.deliveries.is_empty())
             && (may_have_broken || ended_alone || had_broken_needlessly(history, giver, first))
     };
-    let overtaken = missing(&giver.messages[..given_after.seq as usize], first);
+    let overtaken = missing(history, giver, given_after.seq as usize, first);
     if let Some(seq) = overtaken.filter(|seq| !was_purged(seq)) {
         breach(
             Rule::HandOffOrder,

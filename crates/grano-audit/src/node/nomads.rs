@@ -20,10 +20,14 @@ pub async fn run(node: &Node, spec: &Spec) -> Result<()> {
         let tenant: Id = peer.name()?.strip_prefix(PREFIX)?.parse().ok()?;
         let to = Some(roll(spec.relays.len() as u64) as usize)
             .filter(|&to| Some(key(to).public()) != peer.home())?;
+        let is_healed = spec.folder.has_reached(Phase::Healed);
         log(Event::Moving { tenant, to });
         let outcome = node.move_peer(&peer, key(to).public()).await.map_err(Into::into);
         let has_moved = outcome.is_ok();
         log(Event::Moved { tenant, outcome });
+        if is_healed && !has_moved && !spec.folder.has_reached(Phase::Moved) {
+            log(Event::Mishap { what: "no move succeeded in the storm, nor did the first after it".into() });
+        }
         has_moved.then(|| spec.folder.enter(Phase::Moved))
     };
     while !client::is_resting() {

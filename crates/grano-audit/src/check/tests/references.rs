@@ -343,7 +343,9 @@ fn a_killed_callers_call_may_be_passed_only_near_its_deadline() {
     let near: Telling = |s| pass_and_die(s.hurry().wait(1));
     live(Rule::Order, near, |s| pass_and_die(s.hurry()));
     live(Rule::Order, near, |s| pass_and_die(s.hurry().wait(1)).fail(1, ErrorKind::OutcomeUnknown));
-    live(Rule::Progress, near, |s| s.hurry().wait(1).send(FIRST).deliver(FIRST, 2));
+    live(Rule::Order, near, |s| {
+        s.hurry().wait(1).send(FIRST).deliver(FIRST, 2).wait(3).storm(CLIENT, Fault::Kill)
+    });
 }
 
 #[test]
