@@ -18,6 +18,20 @@ pub const MAX_NOTED_BYTES: usize = 8192;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GateId(#[serde(with = "postcard::fixint::le")] pub u64);
 
+impl GateId {
+    const FIRST_CONTACT: u64 = 1 << 63;
+
+    /// A holder must know the gate's kind before its maker has answered. In the name, no giver can change it.
+    pub fn new(random: u64, is_first_contact: bool) -> GateId {
+        GateId(random & !Self::FIRST_CONTACT | if is_first_contact { Self::FIRST_CONTACT } else { 0 })
+    }
+
+    /// Whether it stands for a gate that is no membrane.
+    pub fn is_first_contact(self) -> bool {
+        self.0 & Self::FIRST_CONTACT != 0
+    }
+}
+
 /// A gate, by the node that made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GateName {

@@ -52,12 +52,12 @@ impl Gates {
     /// Whether any of its gates gives access that can be taken back, as opposed to keeping an object in order.
     #[inline]
     pub(crate) fn is_revocable(&self) -> bool {
-        self.row().is_some_and(|row| row.has_membrane || row.has_tag)
+        self.row().is_some_and(|row| row.has_membrane || row.has_tag || row.held > 0)
     }
 
     /// Those gates, unless they are excused.
     fn revocable<'a>(&'a self, excused: &'a Excused) -> impl Iterator<Item = &'a Arc<Gate>> {
-        self.iter().filter(|gate| (gate.spec.is_membrane || gate.spec.tag != 0) && !excused.covers(gate))
+        self.iter().filter(|gate| (gate.spec.is_membrane || gate.is_first_contact()) && !excused.covers(gate))
     }
 
     /// All of those, with their ancestors.

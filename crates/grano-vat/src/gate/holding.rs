@@ -64,7 +64,10 @@ impl Gatekeeper for Tables {
             voucher: OnceLock::new(),
             lineage: OnceLock::new(),
         };
-        let gate = Gate::with_terms(GateSpec { is_membrane: true, ..GateSpec::default() }, Some(held));
+        let gate = Gate::with_terms(
+            GateSpec { is_membrane: !name.id.is_first_contact(), ..GateSpec::default() },
+            Some(held),
+        );
         gate.name.get_or_init(|| self.vat().list_gate(name, &gate));
         gate
     }
@@ -140,7 +143,13 @@ impl Cap {
         let Change::Out(Outward { gates, note, .. }) = change else { return self.undo_crossing(giver) };
         let (meter, has) = (Gates::meter(&tab), |gate| self.gates().iter().any(|it| Arc::ptr_eq(it, gate)));
         let added = gates.iter().try_fold(Gates::default(), |set, (_, gate)| {
-            if gate.is_held() || has(gate) { set.with(gate) } else { set.with(&gate.stand_in()?) }
+            if gate.is_held() || has(gate) {
+                set.with(gate)
+            } else if gate.is_first_contact() {
+                set.union(&Gates::NONE.with(gate)?.claimed())
+            } else {
+                set.with(&gate.stand_in()?)
+            }
         })?;
         let has_note = note.is_some();
         let crossed = self.gain(&added, || self.as_let_out_elsewhere(giver, note, &tab))?;

@@ -68,6 +68,11 @@ impl Gate {
         self.held.is_some()
     }
 
+    /// Whether it can be revoked, but spreads to nothing that crosses it.
+    pub fn is_first_contact(&self) -> bool {
+        !self.spec.is_membrane && (self.spec.tag != 0 || self.is_held())
+    }
+
     /// What its maker calls it, if that is another node.
     pub fn held_as(&self) -> Option<GateName> {
         self.held.as_ref().and(self.name.get()).map(|(name, _)| *name)

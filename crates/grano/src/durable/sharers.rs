@@ -22,7 +22,7 @@ pub(super) enum Whose {
 impl Whose {
     /// For an object that is minted through `gates`. `None` while a method has it to itself.
     pub fn of(object: &Cap, gates: &Gates) -> Option<Self> {
-        let is_revocable = |gate: &&Arc<Gate>| gate.spec().tag != 0 || gate.spec().is_membrane;
+        let is_revocable = |gate: &&Arc<Gate>| gate.is_first_contact() || gate.spec().is_membrane;
         let grants: Vec<_> = gates.iter().filter(is_revocable).collect();
         let is_sharers =
             |held: &Cap| held.gates().iter().any(|gate| grants.iter().any(|it| Arc::ptr_eq(it, gate)));

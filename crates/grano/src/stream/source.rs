@@ -45,7 +45,7 @@ pub(super) fn host<T: Data + 'static>(items: Items<T>, origin: Option<Origin>) -
 pub(super) fn pass_on(source: &Cap) -> Cap {
     let gates = turn::gates();
     let lacks = |gate| !source.gates().iter().any(|its| Arc::ptr_eq(its, gate));
-    if !gates.tags().any(|gate| !gate.spec().is_membrane && lacks(gate)) {
+    if !gates.iter().any(|gate| gate.is_first_contact() && lacks(gate)) {
         source.clone()
     } else if source.local_peer().is_some() {
         source.through_all(&gates).unwrap_or_else(Cap::broken)

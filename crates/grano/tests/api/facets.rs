@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use grano::testing::{Network, give};
 use grano::{
-    Bytes, CallOptions, Data, ErrorKind, Forward, Node, Peer, Promise, Quotas, Ref, Reply, Resolver, Result,
-    Trace, Unsaved,
+    Bytes, CallOptions, Data, Error, ErrorKind, Forward, Node, Peer, Promise, Quotas, Ref, Reply, Resolver,
+    Result, Trace, Unsaved,
 };
+use grano_vat::untyped::AsCap;
+use grano_vat::{Gate, GateSpec};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -489,4 +491,60 @@ async fn a_forward_on_a_promise_gives_way_to_the_call_that_resolves_it() {
         assert_eq!(first.await.unwrap_err().kind(), ErrorKind::Overloaded);
         assert_eq!(draft.len().await, Ok(0));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_contact_gate_ends_forwards_and_nothing_that_they_return() {
+    for (of_doc, of_bob) in each_pair() {
+        let it = Scene::new(of_doc).await;
+        let (bob, role) = it.holder(of_bob, &it.role).await;
+        let bobs = give(&bob, &bob.host(Role { doc: Unsaved(Some(role.cast())) }), &it.carol).await.unwrap();
+        let gate = Gate::new(GateSpec { tag: 1, ..GateSpec::default() });
+        let desk = it.carol.host(Role { doc: Unsaved(Some(bobs.cast())) }).as_cap().through(&gate).unwrap();
+        let (_alice, desk) = it.holder(Place::Far, &Ref::from_cap(desk)).await;
+        let fork = desk.fork().await.unwrap();
+
+        let (busy, late) = (it.own.stay_busy(), desk.append(0usize, 0usize));
+        sleep(SECOND / 2).await;
+        gate.close(Error::new(ErrorKind::Revoked, "revoked"));
+        gate.drained().await;
+        assert!(busy.await.is_ok() && late.await.is_err());
+        assert_eq!((fork.len().await, it.own.len().await), (Ok(0), Ok(0)), "{of_doc:?}, {of_bob:?}");
+    }
+}
+
+#[derive(Trace)]
+struct Shelf(Option<Ref<Shelf>>);
+
+#[grano::object]
+impl Shelf {
+    pub fn itself(&self) -> Ref<Shelf> {
+        grano::this()
+    }
+
+    pub fn put(&mut self, item: Ref<Shelf>) {
+        self.0 = Some(item);
+    }
+
+    pub fn inner(&self) -> Forward<Ref<Shelf>> {
+        self.0.as_ref().unwrap().forward().itself()
+    }
+
+    pub fn put_in_inner(&self, item: Ref<Shelf>) -> Forward<()> {
+        self.0.as_ref().unwrap().forward().put(item)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_target_keeps_its_own_reference_that_comes_back_through_another_s_facet() -> Result<()> {
+    for place in [Place::Far, Place::Neighbour] {
+        let it = Scene::new(place).await;
+        let shelf = it.dave.host(Shelf(None));
+        let (facet, _revoker) =
+            it.carol.host(Shelf(Some(give(&it.dave, &shelf, &it.carol).await?))).revocable()?;
+        let facet = give(&it.carol, &facet, &it.network.peer().await).await?;
+        facet.put_in_inner(facet.inner().await?).await?;
+        assert_eq!(shelf.inner().await.map(drop), Ok(()), "{place:?}");
+    }
+    Ok(())
 }

@@ -1,0 +1,15 @@
+# 6.66: revoking a first-contact ticket ended what a far target had minted through it
+
+**Found by** a model comparing the same programs on one node and on three.
+
+**How it showed.** Alice had a first-contact ticket to Carol's desk, which forwarded `share` to Dave's document on another node. When Carol revoked the introduction, the ticket that Dave had minted was refused for good. So ended the references that he had returned.
+
+**Cause.** Only membranes crossed nodes until forwards took every gate along. A held gate, and the stand-in for a node's own, were always membranes.
+
+**Fix.** A gate's id says whether it is for first contact, and its holder makes it so.
+
+**Rejected.** Saying so in Open comes too late, since sets of gates are made before that. A flag beside the name would let one giver turn a membrane off for everybody who shares the hold.
+
+**Cost.** A gate's id has 63 random bits. Tickets that were minted so by an earlier release keep that parent.
+
+**Test.** `a_first_contact_gate_ends_forwards_and_nothing_that_they_return`.
