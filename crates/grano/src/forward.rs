@@ -49,7 +49,8 @@ use crate::{Data, Result};
 ///
 /// A peer's own reference to its facet cannot break. After a forward is lost, its one-way sends and flushes fail for
 /// good, and so do the forwards of the calls that it made before anything failed so. The facet's methods still run for
-/// every message that was accepted. [`revocable`](crate::Ref::revocable) makes a new reference.
+/// every message that was accepted. Loading or opening the facet again gives a new reference, which breaks as any other
+/// holder's would. So does a saved reference, or a call that returns it. [`revocable`](crate::Ref::revocable) also makes one.
 #[must_use = "a forward is sent only if its method returns it"]
 pub struct Forward<R> {
     /// Absent if the payload is the answer.

@@ -7,12 +7,14 @@ mod stage;
 mod cases {
     pub mod alarm_ends_with_outage;
     pub mod busy_facet_blocks_move;
+    pub mod call_back_waits_behind_forwards;
     pub mod cancelled_call_keeps_arguments;
     pub mod cycle_outlives_dropped_node;
     pub mod cycle_through_shared_state;
     pub mod dying_holders_block_move;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
+    pub mod forward_starts_after_break;
     pub mod forward_waits_for_later_call;
     pub mod holders_lists_namesakes_facet;
     pub mod keys_shared_by_guests;
@@ -76,6 +78,8 @@ fn main() -> Fallible<()> {
         "parked_forward_holds_everybody" => finish(virtual_time()?, parked_forward_holds_everybody::run()),
         "posts_undo_sound_state" => finish(virtual_time()?, posts_undo_sound_state::run()),
         "ready_never_wakes" => finish(real_time()?, ready_never_wakes::run()),
+        "call_back_waits_behind_forwards" => finish(virtual_time()?, call_back_waits_behind_forwards::run()),
+        "forward_starts_after_break" => finish(virtual_time()?, forward_starts_after_break::run()),
         "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "resuming_ends_behind_facet" => finish(virtual_time()?, resuming_ends_behind_facet::run()),

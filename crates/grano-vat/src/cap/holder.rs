@@ -65,7 +65,7 @@ impl Peer {
         // A relay holds nothing for itself.
         let is_neighbour =
             !Arc::ptr_eq(host, self) && Arc::ptr_eq(&host.vat, &self.vat) && !self.is_relay.load(SeqCst);
-        let holder = is_neighbour.then_some(self);
+        let holder = (is_neighbour || Arc::ptr_eq(host, self) && object.is_renewed()).then_some(self);
         (holder.map(Arc::as_ptr) != object.holder().map(Arc::as_ptr)).then(|| object.passed_to(holder))
     }
 }

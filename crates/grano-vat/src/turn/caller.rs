@@ -39,7 +39,7 @@ pub fn caller() -> Option<Caller> {
 
 /// Whether the message whose method is starting came on a reference that its own peer holds.
 pub fn is_from_own_peer() -> bool {
-    let is_foreign = |turn: &Turn| Some(turn.target.as_held().is_some());
+    let is_foreign = |turn: &Turn| Some(turn.target.as_held().is_some() && !turn.target.is_renewed());
     caller().is_none() && with_turn(is_foreign) != Some(true)
 }
 

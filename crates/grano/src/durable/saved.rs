@@ -71,7 +71,7 @@ impl Peer {
         let is_deleted = || matches!(term.read(&tenant.space.object(&name)), Ok(Some(ObjectRecord::Deleted)));
         let object = tenant.object(&term, &name).await.inspect_err(|error| note_miss(error, is_deleted))?;
         build_on(&term, tenant.space, &name, &object);
-        Ok(Ref::from_cap(object))
+        Ok(Ref::from_cap(object.renewed()))
     }
 
     /// Deletes a saved object, which ends its tickets and references. Returns whether there was one.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano::testing::give;
-use grano::{Forward, Node, Ref, Result};
+use grano::testing::{Network, give};
+use grano::{Data, Forward, Node, Ref, Result};
 use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{Gate, GateSpec, Tenure, Time};
 use parking_lot::Mutex;
@@ -124,5 +124,48 @@ async fn no_forward_to_a_keeper_passes_a_flushed_one_that_its_home_never_saved()
     assert!(clerk.note("later").await.is_err());
     assert!(Ref::flush(&clerk).await.is_err_and(|why| why.is_broken()));
     assert_eq!(bureau.notes().await?, [""; 0]);
+    Ok(())
+}
+
+#[derive(Data)]
+struct Herald;
+
+#[grano::object]
+impl Herald {
+    pub fn announce(&mut self, facet: Ref<Bureau>) -> Result<()> {
+        facet.oneway().pass("unheard")
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_that_fetches_its_own_facet_again_outlasts_each_lost_forward() -> Result<()> {
+    let (network, sites) = (Network::new(), [Site::new(), Site::new()]);
+    let nodes =
+        [network.node(sites[0].builder().saved::<Herald>()).await?, network.node(sites[1].builder()).await?];
+    let (carol, dave) = (nodes[0].peer("carol").await?, nodes[1].peer("dave").await?);
+    let (facet, log) =
+        (carol.create("it", Bureau::default()).await?, dave.create("it", Bureau::default()).await?);
+    facet.link(give(&dave, &log, &carol).await?).await?;
+    let (saved, grant) = (Ref::save(&facet).await?, carol.mint::<Bureau>("it").outright().await?);
+    for round in 0..6 {
+        let fetch = async || match round / 2 {
+            0 => carol.load::<Bureau>("it").await,
+            1 => saved.get().await,
+            _ => carol.open(grant.ticket()).await,
+        };
+        let old = fetch().await?;
+        network.isolate(&nodes[1]);
+        old.oneway().pass("lost")?;
+        Ref::flush(&old).await.unwrap_err();
+        network.heal();
+        tokio::time::sleep(Duration::from_secs(5)).await;
+
+        fetch().await?.oneway().pass("kept")?;
+        Ref::flush(&fetch().await?).await?;
+        assert!(old.oneway().pass("late").is_err());
+        assert_eq!(log.notes().await?, vec!["kept"; round + 1]);
+    }
+    let herald = carol.create("herald", Herald).await?;
+    assert!(herald.announce(&facet).await.unwrap_err().message().contains("may have been lost"));
     Ok(())
 }

@@ -156,7 +156,7 @@ impl Handle {
             if let Some(standby) = self.standby(reference) {
                 *reference = standby;
             }
-            return reference.clone();
+            return reference.clone().renewed();
         }
         let (_watching, forgotten) = oneshot::channel();
         let reference = self.open(forgotten).unwrap_or_else(Cap::broken);
