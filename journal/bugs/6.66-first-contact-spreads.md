@@ -13,3 +13,4 @@
 **Cost.** A gate's id has 63 random bits. Tickets that were minted so by an earlier release keep that parent.
 
 **Test.** `a_first_contact_gate_ends_forwards_and_nothing_that_they_return`.
+`a_mint_that_a_facet_forwards_to_another_node_ends_with_the_facets_share` asserted the bug for a first-contact ticket, against the manual. It now asserts the opposite.

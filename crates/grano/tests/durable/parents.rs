@@ -341,7 +341,7 @@ impl Tray {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_mint_that_a_facet_forwards_to_another_node_ends_with_the_facets_ticket() -> Result<()> {
+async fn a_mint_that_a_facet_forwards_to_another_node_ends_with_the_facets_share() -> Result<()> {
     let network = Network::new();
     let (alice, (_a, carol), (_b, dave)) =
         (network.peer().await, lone(&network, "carol").await?, lone(&network, "dave").await?);
@@ -356,8 +356,15 @@ async fn a_mint_that_a_facet_forwards_to_another_node_ends_with_the_facets_ticke
         assert!(is_first_contact || hers.ask_another().await.unwrap_err().message().contains("unknown here"));
         let grandchild = alice.open::<Sheet>(&bobs).share().await?;
         let sheet = alice.open::<Sheet>(&grandchild).await?;
-        cuts_off(&key, &sheet, carol.revoke(alices.id())).await?;
-        assert_refused(&alice, &bobs).await;
+        if is_first_contact {
+            carol.revoke(alices.id()).await?;
+            assert_eq!(hers.share().await.unwrap_err().kind(), ErrorKind::Revoked);
+            alice.open::<Sheet>(&bobs).await?;
+            sheet.share().await?;
+        } else {
+            cuts_off(&key, &sheet, carol.revoke(alices.id())).await?;
+            assert_refused(&alice, &bobs).await;
+        }
     }
     Ok(())
 }
