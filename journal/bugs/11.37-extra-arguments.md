@@ -7,8 +7,16 @@
 **Cause.** Both spread the arguments unchecked.
 
 **Fix.** As in Rust, extra nulls pass, and anything else is `Invalid` before the method starts. Python asks the signature. A JavaScript function's `length` stops at its first default, so its parameters are counted in its source.
-Where that is in doubt, as for a bound function, `arguments` or a pattern among the defaults, the call passes as before. The cost: a listener that leaves out parameters which it is sent must now declare them.
+The cost: a listener that leaves out parameters which it is sent must now declare them.
+
+At first a call passed wherever there was doubt. Those cases are now decided:
+
+| Case | What it takes |
+|---|---|
+| A bound function | Its `length`. It has no source, so an argument for a parameter with a default is refused too, with advice. |
+| A division, a pattern or a template among the defaults, or the word "arguments" in a text | Its parameters, since those are tokens now. |
+| A function that reads `arguments` | Any number, as with `...rest`. It sees them all, and no check could know which it will use. |
+| A Python decorator's `*args` | As many as what it wraps. Without `functools.wraps`, Python's own `TypeError` fails the call. |
 
 **Test.** "A hosted method takes no extra argument but null", and `test_a_method_takes_no_extra_argument_but_none`.
-
-**The rest is open.** Its expected failure is `grano-known-issues/scripts/client_bound_method.py`.
+For decorators, `test_a_decorator_hides_no_extra_argument`.

@@ -14,7 +14,8 @@ A failed stream gives its error again when it is passed on, wrapped in `Stream::
 | A sender type with `finish` and `fail` | A new public name, and the unsafe `From` would still have to go. |
 | Repeat the error for ever as a `futures` stream | `collect`, `select_all` and any loop that logs an error and goes on would never end. |
 
-So one case rests with the program: if it takes the error as a `futures` stream, and then passes on an *adapter* of what is left, that adapter is an empty stream.
+That at first left a twin: if the program took the error as a `futures` stream, and then passed on an *adapter* of what was left, that was an empty stream.
+A stream now remembers inside which other stream it has told its error, through a thread-local, and tells it again to a new one. An adapter that deals with the error itself still ends cleanly.
 A pipe, or a plain channel inside `Stream::new`, ends with no sign of why.
 
 **Cost.** Programs that use `Stream::from(receiver)` must be edited. Commit `f32cc6db` has that edit for the outside checks, as a patch.

@@ -10,8 +10,15 @@
 
 Closing unread sources opens a hole of its own: a program that tries again with the same source would get a clean, empty end. So an unstarted generator is left alone, and any other source that grano has closed fails a second stream.
 
-**What stays.** A program's own generator around `child.stdout` still starts late, and nothing can see that.
+**A program's own generator** around `child.stdout` still starts late. We first thought that nothing could see that. But Node tells of each child on a diagnostics channel.
+`children.ts` notes an output that nobody read before its child's exit. If a stream's source begins to read it after Node has discarded some, that throws, so the upload fails and the old file stays.
+
+| Option | Why not |
+|---|---|
+| Start each async generator at once | An unread stream would eat a job, and a generator that yields a title first would still be late. |
+| Keep children's output while any generator is unread | Nothing says whose it is. An unrelated child's `close` would wait for a stranger to read a stream. |
+
+It misses a child that was started before grano was imported. The cost is a listener on each child.
 
 **Tests.** In `uploads.test.ts`: "what a source gives before it is read is kept", "so is its error", and "a source is closed unread, and never passes for an empty one".
-
-**The rest is open.** Its expected failure is `grano-known-issues/scripts/client_generator_starts_late.py`.
+For the generator, "a child's output that Node has discarded never passes for an empty one".

@@ -10,8 +10,17 @@
 
 That at first failed a reader who had only her call left: the core freed an object while a call on it was unanswered. Each such call now keeps its object.
 
-**What stays.** JavaScript cannot close a generator that is awaiting, so such a one still takes its next item. A `ReadableStream`, a Node stream and `events.on` are closed at once.
+**No fix is possible for a JavaScript generator that is awaiting.** A `ReadableStream`, a Node stream and `events.on` are closed at once.
+In `yield await queue.take()`, the queue has promised its next job before the reader leaves. Only the queue can take that back, and grano never sees it or its promise.
+grano has only the generator's `next`, `return` and `throw`, and the language queues all three until the `await` has ended. So the job leaves the queue whatever grano does, and has no reader.
+
+| Option | Why not |
+|---|---|
+| Keep the item for a later stream of the same generator | Each reader gets a new generator, and the old one would never close. |
+| `throw` at that `yield`, so that the program can put the job back | It helps only a program that is written for it, which could as well use a `ReadableStream`. One that catches errors and goes on would eat a second job. |
+| Pull only when an item is ready | A generator cannot be asked that. |
+| Refuse async generators | Most take nothing from anybody, as when they read a file. |
 
 **Tests.** `test_a_reader_who_has_gone_takes_no_item`, and in `uploads.test.ts` "a wait can be given up, and its item is kept" and "a source is closed while it waits".
 
-**The rest is open.** Its expected failure is `grano-known-issues/scripts/client_generator_eats_item.py`.
+The expected failure is `grano-known-issues/scripts/client_generator_eats_item.py`.

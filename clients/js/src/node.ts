@@ -1,5 +1,6 @@
 import { readFile } from 'node:fs/promises';
 import { uptime } from 'node:os';
+import { watchChildren } from './children.js';
 import { type Client, type CommonOptions, startClient } from './client.js';
 import { trustUptime } from './clock.js';
 import { Udp } from './udp.js';
@@ -10,6 +11,9 @@ export interface Options extends CommonOptions {
   /** Dials only public addresses. Whoever hands this client a reference chooses where it dials. */
   readonly publicOnly?: boolean;
 }
+
+// A child may be started before the client is.
+watchChildren();
 
 let module: WebAssembly.Module | undefined;
 

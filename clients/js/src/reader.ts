@@ -5,9 +5,24 @@ const utf8 = new TextDecoder('utf-8', { fatal: true, ignoreBOM: true });
 /** One byte can stand for a list or a map, which takes much more once it is read. */
 const MAX_ITEMS = 8 << 20;
 
+/** A value that cannot be read. If it is a list, `before` has its items up to that one. */
+export class Unreadable extends RangeError {
+  constructor(
+    why: Error,
+    readonly before: unknown[],
+  ) {
+    super(why.message);
+  }
+}
+
 /** Reads a value of the user's, whose byte strings each get a buffer of their own. */
 export function readValue(bytes: Uint8Array, references: readonly object[]): unknown {
-  return new Reader(bytes, references).whole();
+  const reader = new Reader(bytes, references);
+  try {
+    return reader.whole();
+  } catch (why) {
+    throw new Unreadable(why as Error, reader.outermost);
+  }
 }
 
 /** Reads what the core says. Its byte strings are views of `bytes`. */
@@ -16,6 +31,8 @@ export function read(bytes: Uint8Array): unknown {
 }
 
 class Reader {
+  /** The items of the value itself so far, if that is a list. */
+  readonly outermost: unknown[] = [];
   #at = 0;
   #items = 0;
 
@@ -55,16 +72,15 @@ class Reader {
     return marker - 0x100;
   }
 
-  #list(count: number, depth: number): unknown[] {
+  #list(count: number, depth: number, items = depth === 0 ? this.outermost : []): unknown[] {
     this.#items += count;
     if (this.#items > MAX_ITEMS) throw new RangeError(`the value has over ${MAX_ITEMS} items`);
-    const items = [];
     while (items.length < count) items.push(this.#value(depth + 1));
     return items;
   }
 
   #map(count: number, depth: number): object {
-    const items = this.#list(count * 2, depth);
+    const items = this.#list(count * 2, depth, []);
     const object: Record<string, unknown> = {};
     for (let index = 0; index < items.length; index += 2) {
       const key = items[index];

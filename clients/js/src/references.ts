@@ -177,7 +177,7 @@ export class Pending extends Target {
     try {
       this.#ending = Ok ? { value: fromBody(this[ENGINE], Ok) } : { error: toError(Err) };
     } catch (cause) {
-      this.#ending = { error: new Failed(`the result cannot be read: ${cause}`) };
+      this.#ending = { error: new Failed(`the result cannot be read: ${cause}`, { cause }) };
     }
     if (this.#piped !== undefined) this[ENGINE].tell('Drop', this.#piped);
     if (this.#isReleased) this[DISPOSE]();

@@ -9,6 +9,15 @@ export interface Source<T> {
 /** What has been closed before its end. It would tell a second stream that it is done. */
 const cut = new WeakSet<object>();
 
+type Around = <R>(pull: () => R) => R;
+
+let around: Around = (pull) => pull();
+
+/** From now on, each iterator is asked for its items within `context`. */
+export function pullWithin(context: Around): void {
+  around = context;
+}
+
 /** It takes no item yet. */
 export function open<T>(items: Iterable<T> | AsyncIterable<T>): Source<T> {
   if (items instanceof ReadableStream) return ofWebStream(items);
@@ -33,7 +42,7 @@ function ofIterator<T>(iterator: Iterator<T> | AsyncIterator<T>): Source<T> {
   return {
     async next() {
       isHolding = true;
-      const result = await iterator.next();
+      const result = await around(() => iterator.next());
       if (result.done && cut.has(iterator))
         throw new Error('an earlier stream has closed this source: open it again');
       return result;

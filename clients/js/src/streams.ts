@@ -1,6 +1,7 @@
 // A stream is a reference whose `next` gives a list of items, or null at the end.
 import { Failed, Invalid, NotDelivered, OutcomeUnknown, Overloaded, Revoked } from './errors.js';
 import { cancel, release, withOptions } from './operations.js';
+import { Unreadable } from './reader.js';
 import { ASYNC_DISPOSE, ENGINE, targetOf } from './references.js';
 import { admit } from './steps.js';
 import type { CallOptions, Ref, Reference } from './types.js';
@@ -74,13 +75,19 @@ class Items<T> implements AsyncGenerator<T, void> {
       const [source, engine] = [withOptions(settled, options), targetOf(settled)[ENGINE]];
       opened = settled;
       for (let seen = 0; ;) {
-        const batch = await this.#nextBatch(() => source.next(seen));
+        let failure: Failed | undefined;
+        const batch = await this.#nextBatch(() => source.next(seen)).catch((error: Failed) => {
+          if (!(error.cause instanceof Unreadable)) throw error;
+          failure = error;
+          return error.cause.before as T[];
+        });
         if (!batch) break;
         seen += batch.length;
         for (const item of batch) {
           await new Promise<void>((wake) => admit(engine, wake));
           yield item;
         }
+        if (failure) throw failure;
       }
       this.#ending ??= 'whole';
     } catch (error) {

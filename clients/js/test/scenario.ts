@@ -180,12 +180,30 @@ export const checks: Record<string, (me: Client, site: Site) => Promise<void>> =
         return path;
       },
       rest: (...all: unknown[]) => all.length,
+      bound: ((path: string) => path).bind(null),
+      wordy: (path: string) => path || 'no arguments',
+      tricky: (path = `${1 / 2})`.replace(/[/)]/, '')) => path,
+      old() {
+        // biome-ignore lint/complexity/noArguments: compilers write this.
+        return arguments.length;
+      },
     });
     same(await grano.call(older, 'plain', 'a', null), 'a');
     await fails(grano.call(older, 'plain', 'a', true), grano.Invalid, 'it takes 1, not 2');
     same(await grano.call(older, 'defaults', 'a', 1, null), 'a');
     await fails(grano.call(older, 'defaults', 'a', 1, false), grano.Invalid, 'it takes 2, not 3');
-    same(await grano.call(older, 'rest', 'a', true), 2);
+    for (const name of ['rest', 'old']) same(await grano.call(older, name, 'a', true), 2);
+    for (const name of ['bound', 'wordy', 'tricky']) {
+      same(await grano.call(older, name, 'a', null), 'a');
+      await fails(grano.call(older, name, 'a', true), grano.Invalid, 'it takes 1, not 2');
+    }
+  },
+
+  async 'no item is missing before one that cannot be read'(me) {
+    const merging = new Map([1, 1n].map((key) => [key, null]));
+    const reading = grano.items(me.host({ next: (_seen?: number) => [1, 2, merging, 4] }));
+    for (const item of [1, 2]) same((await reading.next()).value, item);
+    for (const _ of upTo(2)) await fails(reading.next(), grano.Failed, 'cannot be read');
   },
 
   async 'nothing is dropped in silence'(me, site) {

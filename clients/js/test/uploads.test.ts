@@ -4,7 +4,7 @@ import { randomBytes } from 'node:crypto';
 import { EventEmitter, on, once } from 'node:events';
 import { createReadStream } from 'node:fs';
 import { createInterface } from 'node:readline';
-import { Readable } from 'node:stream';
+import { PassThrough, Readable } from 'node:stream';
 import { test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
 import { Cancelled, cancel, connect, Failed, Invalid, items, release, type Stream } from 'grano';
@@ -52,6 +52,27 @@ test('streams that a client makes', async (all) => {
     const lines = me.stream(reading);
     await once(reading, 'close');
     assert.deepEqual([await lines.next(), await lines.next(), await lines.next()], [['one'], ['two'], null]);
+  });
+
+  await all.test("a child's output that Node has discarded never passes for an empty one", soon, async () => {
+    async function* around(output: () => Readable) {
+      yield Buffer.from('a title');
+      yield* output();
+    }
+    const exited = async (text: string) => {
+      const child = spawn('printf', [text]);
+      await once(child, 'close');
+      return child.stdout;
+    };
+    for (const wrap of [
+      (output: Readable) => output,
+      (output: Readable) => around(() => output),
+      (output: Readable) => around(() => output.pipe(new PassThrough())),
+    ]) {
+      await fails(desk.join(me.stream(wrap(await exited('a report')))), Failed, 'discarded');
+      await desk.join(me.stream(wrap(await exited(''))));
+    }
+    assert.deepEqual(await (await exited('for no stream')).toArray(), []);
   });
 
   await all.test("a response's body is not left for Node to cancel", soon, async () => {

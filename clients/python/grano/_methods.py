@@ -2,6 +2,7 @@
 
 import inspect
 import sys
+import types
 from collections.abc import Callable
 from functools import cached_property, partial, partialmethod
 
@@ -26,14 +27,28 @@ class Method:
 
     @cached_property
     def _counts(self) -> tuple[int, int]:
-        try:
-            # A decorator may add or take arguments, so what it wraps says nothing.
-            parameters = inspect.signature(self._function, follow_wrapped=False).parameters.values()
-        except (TypeError, ValueError):
-            return 0, sys.maxsize
-        positional = [it for it in parameters if it.kind in (it.POSITIONAL_ONLY, it.POSITIONAL_OR_KEYWORD)]
-        has_rest = any(it.kind == it.VAR_POSITIONAL for it in parameters)
-        return sum(it.default is it.empty for it in positional), sys.maxsize if has_rest else len(positional)
+        return _count_parameters(self._function)
+
+
+def _count_parameters(function: Callable[..., object]) -> tuple[int, int]:
+    """The least and the most arguments that it takes."""
+    try:
+        parameters = inspect.signature(function, follow_wrapped=False).parameters.values()
+    except (TypeError, ValueError):
+        return 0, _most_passed_on(function)
+    positional = [it for it in parameters if it.kind in (it.POSITIONAL_ONLY, it.POSITIONAL_OR_KEYWORD)]
+    rest = _most_passed_on(function) if any(it.kind == it.VAR_POSITIONAL for it in parameters) else 0
+    return sum(it.default is it.empty for it in positional), len(positional) + rest
+
+
+def _most_passed_on(function: Callable[..., object]) -> int:
+    """A decorator's `*args` are for what it wraps. It may add some, so there is no least."""
+    wrapped = getattr(function, "__wrapped__", None)
+    if wrapped is None:
+        return sys.maxsize
+    if inspect.ismethod(function):
+        wrapped = types.MethodType(wrapped, function.__self__)
+    return _count_parameters(wrapped)[1]
 
 
 def methods_of(hosted: object) -> dict[str, Method]:

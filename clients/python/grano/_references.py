@@ -4,8 +4,9 @@ Their own members start with an underscore, so that any other name can be a meth
 """
 
 import asyncio
+import contextlib
 import dataclasses
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 
@@ -20,6 +21,7 @@ _REFERENCE = 0
 _BIG_INTEGER = 2
 _SOME = 6
 _MAX_DEPTH = 128
+_READING_ERRORS = IndexError, RecursionError, TypeError, ValueError
 
 
 class Ref:
@@ -105,13 +107,15 @@ class Handle(Ref):
 class Pending(Ref, Reply[Any]):
     """A reply, which also stands for its result in case that is a reference."""
 
-    __slots__ = ("_error", "_is_released", "_piped", "_value", "_wait", "_waiters")
+    __slots__ = ("_error", "_is_released", "_items_before", "_piped", "_value", "_wait", "_waiters")
     _wait: int
 
     def __init__(self, engine: Engine) -> None:
         self._engine = engine
         self._value: object = None
         self._error: Error | None = None
+        # If the result is a list that cannot be read whole.
+        self._items_before: Sequence[Any] = ()
         self._piped: int | None = None
         self._is_released = False
         # It is `None` once the result has come.
@@ -169,8 +173,8 @@ class Pending(Ref, Reply[Any]):
         else:
             try:
                 self._value = from_body(self._engine, outcome)
-            except Invalid as error:
-                self._error = Failed(*error.args)
+            except _Unreadable as error:
+                self._error, self._items_before = Failed(*error.args), error.before
         if self._piped is not None:
             self._engine.tell("Drop", self._piped)
         if self._is_released:
@@ -261,6 +265,12 @@ def to_body(engine: Engine, value: object) -> Body:
         raise Invalid(f"the value cannot be sent: {error}") from error
 
 
+class _Unreadable(Invalid):
+    def __init__(self, why: Exception, before: list[object]) -> None:
+        super().__init__(f"the value cannot be read: {why!r}")
+        self.before = before
+
+
 def from_body(engine: Engine, body: Body) -> Any:
     references = [Handle(engine, new) for new in body[1]]
 
@@ -273,10 +283,17 @@ def from_body(engine: Engine, body: Body) -> Any:
             _check_some(data)
         return int.from_bytes(data, signed=True) if code == _BIG_INTEGER else msgpack.ExtType(code, data)
 
+    options: dict[str, Any] = {"ext_hook": extension, "object_pairs_hook": _to_dict, "strict_map_key": False}
     try:
-        return msgpack.unpackb(body[0], ext_hook=extension, object_pairs_hook=_to_dict, strict_map_key=False)
-    except (IndexError, RecursionError, TypeError, ValueError) as error:
-        raise Invalid(f"the value cannot be read: {error!r}") from error
+        return msgpack.unpackb(body[0], **options)
+    except _READING_ERRORS as error:
+        before: list[object] = []
+        reader = msgpack.Unpacker(max_buffer_size=len(body[0]), **options)
+        reader.feed(body[0])
+        with contextlib.suppress(msgpack.OutOfData, *_READING_ERRORS):
+            for _ in range(reader.read_array_header()):
+                before.append(reader.unpack())
+        raise _Unreadable(error, before) from error
 
 
 def _check_some(inner: bytes) -> None:

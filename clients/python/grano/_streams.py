@@ -72,6 +72,7 @@ class _Items(AsyncGenerator[T, None]):
             answer: list[T] | Error | None = await self._asking
         except Error as error:
             answer = copy(error)
+            self._batch.extend(self._asking._items_before)
         self._asking = None
         if isinstance(answer, Revoked | NotDelivered | OutcomeUnknown):
             self._end(answer)

@@ -1,6 +1,7 @@
 import asyncio
 import functools
 import weakref
+from collections.abc import Callable
 
 import pytest
 from desk import Desk, Site
@@ -168,6 +169,33 @@ async def test_a_function_that_an_instance_holds_cannot_be_called(me: grano.Clie
 
     with pytest.raises(grano.Invalid):
         await me.host(Door()).on_open()
+
+
+async def test_a_decorator_hides_no_extra_argument(me: grano.Client) -> None:
+    def logged(method: Callable[..., str]) -> Callable[..., str]:
+        @functools.wraps(method)
+        def wrapper(*values: object) -> str:
+            return method(*values)
+
+        return wrapper
+
+    def with_token(method: Callable[..., str]) -> Callable[..., str]:
+        @functools.wraps(method)
+        def wrapper(self: object, _token: str, *values: object) -> str:
+            return method(self, *values)
+
+        return wrapper
+
+    class Older:
+        @logged
+        @with_token
+        def remove(self, path: str) -> str:
+            return path
+
+    older = me.host(Older())
+    assert await older.remove("token", "a") == await older.remove("token", "a", None) == "a"
+    with pytest.raises(grano.Invalid, match="it takes 2, not 3"):
+        await older.remove("token", "a", True)
 
 
 async def test_a_method_takes_no_extra_argument_but_none(me: grano.Client) -> None:

@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import os
 import subprocess
+from dataclasses import dataclass
 
 import pytest
 from desk import Site
@@ -63,3 +64,19 @@ async def test_a_loop_that_is_left_releases_the_stream(me: grano.Client, site: S
         await stream.next()
     with pytest.raises(grano.Invalid, match="released"):
         await anext(closed)
+
+
+async def test_no_item_is_missing_before_one_that_cannot_be_read(me: grano.Client) -> None:
+    @dataclass(frozen=True)
+    class Key:
+        number: int
+
+    class Source:
+        def next(self, _seen: int) -> list[object]:
+            return [1, 2, {Key(3): None}, 4]
+
+    reading = grano.items(me.host(Source(), grano.Stream[object]))
+    assert [await anext(reading), await anext(reading)] == [1, 2]
+    for _ in range(2):
+        with pytest.raises(grano.Failed, match="cannot be read"):
+            await anext(reading)

@@ -5,6 +5,7 @@ mod io;
 mod remote;
 mod source;
 
+use std::cell::Cell;
 use std::fmt;
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -63,18 +64,28 @@ enum State<T> {
     Local(BoxStream<'static, Result<T>>),
     Remote(Remote<T>),
     Ended(Option<Error>),
-    /// It has given this error as a `futures` stream. To repeat it there would make `collect` and its like endless.
-    Told(Error),
+    /// It has given this error as a `futures` stream. To repeat it to the same reader would make `collect` and its
+    /// like endless.
+    Told(Error, Outer),
+}
+
+/// The address of the items of the stream that is reading others, through any adapters.
+type Outer = Option<usize>;
+
+thread_local!(static OUTER: Cell<Outer> = const { Cell::new(None) });
+
+/// Puts back what [`OUTER`] was, also after a panic.
+struct Restore(Outer);
+
+impl Drop for Restore {
+    fn drop(&mut self) {
+        OUTER.set(self.0);
+    }
 }
 
 impl<T: Send + 'static> Stream<T> {
     /// The items of a `futures` stream, up to its first error. It is polled only when the reader asks for more.
     pub fn new(items: impl futures_util::Stream<Item = Result<T>> + Send + 'static) -> Self {
-        if let Some(Self(state)) = (&items as &dyn std::any::Any).downcast_ref()
-            && let State::Told(error) = &*state.lock()
-        {
-            return Self(State::Ended(Some(error.clone())).into());
-        }
         Self(State::Local(items.boxed()).into())
     }
 
@@ -98,10 +109,13 @@ impl<T: OwnedData> Stream<T> {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<T>>> {
         let state = self.0.get_mut();
         let item = match state {
-            State::Local(items) => ready!(items.poll_next_unpin(context)).transpose(),
+            State::Local(items) => {
+                let _restore = Restore(OUTER.replace(Some((&raw const **items).addr())));
+                ready!(items.poll_next_unpin(context)).transpose()
+            }
             State::Remote(remote) => ready!(remote.poll(context)),
             State::Ended(error) => error.clone().map_or(Ok(None), Err),
-            State::Told(error) => Err(error.clone()),
+            State::Told(error, _) => Err(error.clone()),
         };
         if !matches!(item, Ok(Some(_))) {
             *state = State::Ended(item.as_ref().err().cloned());
@@ -116,12 +130,12 @@ impl<T: OwnedData> futures_util::Stream for Stream<T> {
     type Item = Result<T>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Result<T>>> {
-        if let State::Told(_) = self.0.get_mut() {
+        if matches!(self.0.get_mut(), State::Told(_, outer) if *outer == OUTER.get()) {
             return Poll::Ready(None);
         }
         let item = ready!(self.poll(context));
         if let Err(error) = &item {
-            *self.0.get_mut() = State::Told(error.clone());
+            *self.0.get_mut() = State::Told(error.clone(), OUTER.get());
         }
         Poll::Ready(item.transpose())
     }
@@ -142,7 +156,7 @@ impl<T: Data + 'static> Data for Stream<T> {
         let remote = match std::mem::replace(&mut *state, State::Ended(None)) {
             State::Local(items) => Remote::new(source::host(items)),
             State::Ended(error) => Remote::new(source::host::<T>(stream::iter(error).map(Err).boxed())),
-            State::Told(error) => Remote::new(source::host::<T>(stream::iter([error]).map(Err).boxed())),
+            State::Told(error, _) => Remote::new(source::host::<T>(stream::iter([error]).map(Err).boxed())),
             State::Remote(remote) => remote,
         };
         let written = match remote.is_begun {

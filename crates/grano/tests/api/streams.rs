@@ -253,6 +253,11 @@ async fn a_failed_stream_that_is_passed_on_fails_again() -> Result<()> {
     for rest in [Stream::new(read), Stream::new(tried), Stream::new(adapted.map_ok(|item| 2 * item))] {
         assert_eq!(spring.sum(rest).await.unwrap_err().message(), "bad sector");
     }
+    let mut doubled = failing().map_ok(|item| 2 * item);
+    doubled.try_next().await.unwrap_err();
+    assert_eq!(spring.sum(Stream::new(doubled)).await.unwrap_err().message(), "bad sector");
+    // An adapter may deal with the error itself.
+    assert_eq!(spring.sum(Stream::new(failing().or_else(async |_| Ok(7)))).await?, 7);
     // A loop that passes over errors must still end.
     assert_eq!(futures_util::StreamExt::count(failing()).await, 1);
     Ok(())
