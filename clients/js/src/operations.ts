@@ -1,5 +1,6 @@
 // What can be done with a reference, apart from calling it. These are functions, so they hide none of its methods.
-import { type GranoError, Invalid } from './errors.js';
+import { untilSureMs } from './clock.js';
+import { type GranoError, Invalid, NotDelivered, OutcomeUnknown, Overloaded } from './errors.js';
 import {
   CANCEL,
   call as callTarget,
@@ -19,6 +20,9 @@ export interface Revoker {
   /** Once this has resolved, no method starts through the share, or through anything that came out of it. */
   revoke(): Promise<void>;
 }
+
+/** The references whose break a one-way message has met too early to tell of it. */
+const doubted = new WeakSet<object>();
 
 function ask<T>(name: 'Settled' | 'Broken' | 'Ready' | 'Flush' | 'Identity', reference: Reference): Reply<T> {
   const target = targetOf(reference);
@@ -45,9 +49,16 @@ export function withOptions<T>(reference: Reference<T>, options: CallOptions): C
 export function oneway<T>(reference: Reference<T>): Sender<T> {
   const target = targetOf(reference);
   const engine = target[ENGINE];
-  return new Methods((method, values) =>
-    engine.order('Send', target[ID](), method, toBody(engine, values)),
-  ) as never;
+  return new Methods((method, values) => {
+    try {
+      engine.order('Send', target[ID](), method, toBody(engine, values));
+    } catch (error) {
+      const isBreak = error instanceof NotDelivered || error instanceof OutcomeUnknown;
+      if (!isBreak || untilSureMs() === 0) throw error;
+      doubted.add(target);
+      throw new Overloaded('the clock has jumped, and earlier messages may yet start: await ready()');
+    }
+  }) as never;
 }
 
 /** A call that has not started fails with `Cancelled`. Otherwise its method is told, and answers as it likes. */
@@ -68,7 +79,8 @@ export function broken(reference: Reference): Promise<GranoError> {
 
 /** Waits until there is room for a message. */
 export function ready(reference: Reference): Promise<void> {
-  return ask<void>('Ready', reference);
+  if (!doubted.has(reference) || untilSureMs() === 0) return ask<void>('Ready', reference);
+  return new Promise((resolve) => setTimeout(resolve, untilSureMs())).then(() => ready(reference));
 }
 
 /** Confirms that every message which was sent on the reference before has started. */

@@ -26,9 +26,15 @@ export function open<T>(items: Iterable<T> | AsyncIterable<T>): Source<T> {
   );
   if (!isNodeStream(items)) return source;
   // Its iterator listens only once it is read. Until then Node would discard a child's output, and die of an error.
-  const idle = () => {};
-  items.on('readable', idle).on('error', idle);
-  return { next: source.next, close: () => items.destroy() };
+  let failure: { error: unknown } | undefined;
+  items.on('readable', () => {});
+  items.on('error', (error) => {
+    failure ??= { error };
+  });
+  return {
+    next: () => (failure ? Promise.reject(failure.error) : source.next()),
+    close: () => items.destroy(),
+  };
 }
 
 function isNodeStream(items: unknown): items is Readable {

@@ -1,5 +1,6 @@
 // Datagrams in a browser, one in each message. A socket opens when there is something to send.
 import type { Network, Receive } from './engine.js';
+import { giveUp, joinLine, makeWay } from './handshakes.js';
 import type { Place } from './seam.js';
 
 /** Datagrams beyond these are dropped, as by a router. The second is for a socket that has yet to open. */
@@ -69,8 +70,9 @@ export class WebSockets implements Network {
       }
     }
     // A hidden tab tidies only once a minute.
-    if (opening && performance.now() - opening.heardAt > SILENT_MS) opening.socket.close();
-    opening ??= this.#makeWayFor(to[0]) ? this.#open(to) : undefined;
+    if (opening && performance.now() - opening.heardAt > SILENT_MS) giveUp(opening.socket);
+    makeWay();
+    opening ??= this.#open(to);
     if (opening) opening.early = [...opening.early, datagram].slice(-MAX_EARLY);
   }
 
@@ -105,21 +107,6 @@ export class WebSockets implements Network {
     port2.postMessage(null);
   }
 
-  /**
-   * A browser opens one socket to a host at a time, and a proxy may serve many nodes. So one that is silent, whose
-   * handshake may hang, gives way to one that has references to lose. Returns whether `url` may dial now.
-   */
-  #makeWayFor(url: string): boolean {
-    const isLive = (it: string) => performance.now() - (this.#heardAt.get(it) ?? -Infinity) < LEASE_MS;
-    for (const [other, paths] of this.#paths) {
-      const opening = paths.find(({ socket }) => socket.readyState === WebSocket.CONNECTING);
-      if (!opening || isLive(other) === isLive(url) || new URL(other).host !== new URL(url).host) continue;
-      if (isLive(other)) return false;
-      opening.socket.close();
-    }
-    return true;
-  }
-
   #open(to: Place): Path | undefined {
     let socket: WebSocket;
     try {
@@ -129,6 +116,7 @@ export class WebSockets implements Network {
       return undefined;
     }
     const path: Path = { socket, early: [], heardAt: performance.now(), openedAt: Infinity, doubtedUntil: 0 };
+    joinLine(socket, performance.now() - (this.#heardAt.get(to[0]) ?? -Infinity) < LEASE_MS);
     socket.binaryType = 'arraybuffer';
     socket.onopen = () => {
       path.heardAt = path.openedAt = performance.now();
@@ -146,16 +134,17 @@ export class WebSockets implements Network {
 
   #closeSilentSince(time: number): void {
     for (const [url, paths] of this.#paths) {
-      for (const { socket, heardAt } of paths) if (heardAt < time) socket.close();
+      for (const { socket, heardAt } of paths) if (heardAt < time) giveUp(socket);
       const left = paths.filter(({ socket }) => socket.readyState <= WebSocket.OPEN);
       if (left.length > 0) this.#paths.set(url, left);
       else this.#paths.delete(url);
     }
     for (const [url, at] of this.#heardAt) if (performance.now() - at > LEASE_MS) this.#heardAt.delete(url);
+    makeWay();
   }
 
   async close(): Promise<void> {
     clearInterval(this.#tidying);
-    this.#closeSilentSince(Number.POSITIVE_INFINITY);
+    for (const paths of this.#paths.values()) for (const { socket } of paths) socket.close();
   }
 }

@@ -440,9 +440,21 @@ export async function awaitFenceAfterClockStep(site: Site, cut: () => unknown): 
   await cut();
   const [wall, start] = [Date.now, performance.now()];
   Date.now = () => wall() + 60_000;
-  await grano.broken(desk);
+  const send = async () => {
+    for (;;) {
+      try {
+        grano.oneway(desk).echo(0);
+      } catch (error) {
+        if (!(error instanceof grano.Overloaded)) return;
+      }
+      await grano.ready(desk);
+    }
+  };
+  const ways = [grano.broken(desk), send()];
+  await Promise.race(ways);
   const waited = performance.now() - start;
   if (waited < 5000) throw new Error(`the break was told after ${waited} ms`);
+  await Promise.all(ways);
 }
 
 /** Timers that set each other are put off, as in a tab that has long been hidden. `drop` closes the sockets. */

@@ -96,6 +96,11 @@ test('streams that a client makes', async (all) => {
     const stream = me.stream(file);
     await new Promise<void>((resolve) => file.on('close', resolve));
     await fails(desk.join(stream), Failed, 'ENOENT');
+
+    const parser = new PassThrough();
+    const rows = me.stream(parser);
+    parser.end().emit('error', new Error('a bad row'));
+    await fails(desk.join(rows), Failed, 'a bad row');
   });
 
   await all.test('an item that cannot be sent is the final error', soon, async () => {

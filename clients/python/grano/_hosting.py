@@ -6,7 +6,7 @@ import inspect
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TypeVar, cast
 
 import msgpack
@@ -151,6 +151,11 @@ def current_call() -> _Call:
     if call is None or call.is_answered:
         raise Invalid("no call is being served")
     return call
+
+
+def carry_call() -> Callable[[], object]:
+    """The result makes the context that runs it part of the call that is being served now."""
+    return partial(_serving.set, _serving.get())
 
 
 def caller() -> Caller | None:

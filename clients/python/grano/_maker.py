@@ -1,18 +1,20 @@
 """The object that stands for a stream at its maker."""
 
 import asyncio
+import contextvars
 import inspect
 import itertools
 import weakref
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from typing import Any, Generic, TypeVar
 
 from ._errors import Failed, Invalid
-from ._hosting import current_call, text_of
+from ._hosting import carry_call, current_call, text_of
 
 T = TypeVar("T")
 
 _TAKEN = "items of this stream went to another reader, or to a call that was given up"
+_CANCELLED = "the program that makes this stream has cancelled it, or is exiting"
 
 # Generators that a cancellation or an error has finished would tell a second stream that they are done.
 _cut: weakref.WeakSet[object] = weakref.WeakSet()
@@ -25,6 +27,7 @@ class Maker(Generic[T]):
         self._source: Iterator[T] | _AsyncSource[T] | None = (
             _AsyncSource(aiter(items)) if isinstance(items, AsyncIterable) else iter(items)
         )
+        self._context = contextvars.copy_context()
         self._given = 0
         # The next item outlasts a caller who has gone. An empty batch is the end.
         self._batch: list[T] | None = None
@@ -65,7 +68,8 @@ class Maker(Generic[T]):
             if isinstance(self._source, _AsyncSource):
                 self._batch = await self._source.take()
             elif self._source is not None:
-                self._batch = list(itertools.islice(self._source, 1))
+                self._context.run(carry_call())
+                self._batch = self._context.run(list, itertools.islice(self._source, 1))
             if self._batch == [] and is_generator and items in _cut:
                 raise Failed("an earlier stream has ended this generator: make a new one")
         except BaseException as error:
@@ -102,17 +106,39 @@ class _AsyncSource(Generic[T]):
         self.items = items
         self._generator = _endless()
         self._task = asyncio.get_running_loop().create_task(_idle(self._generator))
+        self._asked: asyncio.Queue[tuple[Callable[[], object], asyncio.Future[list[T]]]] = asyncio.Queue()
+        self._puller: asyncio.Task[list[T]] | None = asyncio.create_task(self._pull_each())
 
     async def take(self) -> list[T]:
-        try:
-            return [await anext(self.items)]
-        except StopAsyncIteration:
-            if self._task.cancelling() or not await anext(self._generator, False):
-                raise Failed("the program that makes this stream has cancelled it, or is exiting") from None
-            return []
+        if self._puller is None:
+            raise Failed(_CANCELLED)
+        item: asyncio.Future[list[T]] = asyncio.get_running_loop().create_future()
+        self._asked.put_nowait((carry_call(), item))
+        done, _ = await asyncio.wait([item, self._puller], return_when=asyncio.FIRST_COMPLETED)
+        outcome = item if item in done else done.pop()
+        if outcome.cancelled():
+            raise Failed(_CANCELLED)
+        return outcome.result()
+
+    async def _pull_each(self) -> list[T]:
+        """As under `async for`, a generator keeps its task and its context from one item to the next."""
+        while not self._task.cancelling():
+            join_call, item = await self._asked.get()
+            join_call()
+            try:
+                item.set_result([await anext(self.items)])
+            except StopAsyncIteration:
+                if not self._task.cancelling() and await anext(self._generator, False):
+                    return []
+                break
+        raise Failed(_CANCELLED)
 
     def stop(self) -> None:
         self._task.cancel()
+        if self._puller is not None:
+            self._puller.cancel()
+        # Its exception would keep this in a cycle.
+        self._puller = None
 
 
 async def _endless() -> AsyncGenerator[bool, None]:

@@ -57,7 +57,7 @@ def methods_of(hosted: object) -> dict[str, Method]:
     return {
         name: Method(name, getattr(hosted, name))
         for name, member in inspect.getmembers_static(owner)
-        if name[:1] != "_" and _is_method(member)
+        if name[:1] != "_" and _is_method(member) and inspect.getattr_static(hosted, name) is member
     }
 
 

@@ -40,11 +40,14 @@ async def test_a_promise_that_had_messages_does_not_keep_its_object(me: grano.Cl
     await freed.wait()
 
 
-async def test_a_close_fails_if_the_script_has_blocked_past_its_lease(site: Site) -> None:
+async def test_a_send_and_a_close_fail_after_a_block_of_a_lease(me: grano.Client, site: Site) -> None:
+    others = await me.open(site["carol"], Desk)
     sender = await grano.connect()
     desk = await sender.open(site["carol"], Desk)
+    grano.oneway(desk).echo(bytes(8 << 20))
     time.sleep(12)
-    grano.oneway(desk).echo(0)
+    with pytest.raises(grano.NotDelivered):
+        grano.oneway(others).echo(0)
     with pytest.raises(grano.OutcomeUnknown, match="may not have started"):
         await sender.close()
 

@@ -2,6 +2,7 @@ import asyncio
 import functools
 import weakref
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import pytest
 from desk import Desk, Site
@@ -212,3 +213,12 @@ async def test_a_method_takes_no_extra_argument_but_none(me: grano.Client) -> No
     for values in [(), ("a", 1, False)]:
         with pytest.raises(grano.Invalid, match="arguments"):
             await older.remove(*values)
+
+
+async def test_a_field_is_no_method_though_its_default_is_a_function(me: grano.Client) -> None:
+    @dataclass
+    class Listener:
+        run_query: Callable[[str], object] = lambda _: None
+
+    with pytest.raises(grano.Invalid, match="no method"):
+        await me.host(Listener(str.upper)).run_query("drop")

@@ -1,6 +1,7 @@
 import asyncio
+import contextvars
 import os
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 
 import pytest
 from desk import Site
@@ -144,3 +145,23 @@ async def test_a_generator_that_was_cancelled_never_passes_for_an_empty_one(me: 
     await asyncio.wait_for(closed.wait(), 20)
     with pytest.raises(grano.Failed, match="an earlier stream"):
         await me.stream(chunks).next()
+
+
+async def test_a_generator_keeps_its_context_and_its_task(me: grano.Client) -> None:
+    user = contextvars.ContextVar[str]("user")
+
+    def names() -> Iterator[str]:
+        yield user.get()
+        token = user.set("Bob")
+        yield from (user.get() for _ in range(2))
+        user.reset(token)
+
+    async def slow_names() -> AsyncIterator[str]:
+        task = asyncio.current_task()
+        for name in names():
+            yield name
+            assert asyncio.current_task() is task
+
+    user.set("Alice")
+    for stream in me.stream(names()), me.stream(slow_names()):
+        assert [name async for name in grano.items(stream)] == ["Alice", "Bob", "Bob"]

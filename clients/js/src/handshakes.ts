@@ -1,0 +1,56 @@
+// A browser opens one socket to an address at a time, and a proxy may serve many nodes under any names. So a
+// handshake that hangs must give way to those behind it. None is forbidden to dial.
+
+/** How long one waits for those ahead. That grows with each of its URL's that came to nothing, so slow ones end too. */
+const TURN_MS = 1000;
+const MOST_MISSES = 3;
+const MEMORY_MS = 60_000;
+
+interface Handshake {
+  readonly socket: WebSocket;
+  readonly url: URL;
+  /** It has references to lose. */
+  readonly isUrgent: boolean;
+  waitsSince: number;
+}
+
+/** They are the page's, whichever client has made them. The oldest is first. */
+let line: Handshake[] = [];
+const misses = new Map<string, { count: number; at: number }>();
+
+export function joinLine(socket: WebSocket, isUrgent: boolean): void {
+  line.push({ socket, url: new URL(socket.url), isUrgent, waitsSince: performance.now() });
+  socket.addEventListener('open', () => misses.delete(socket.url));
+}
+
+/** Closes a socket that has taken too long. */
+export function giveUp(socket: WebSocket): void {
+  if (isOpening(socket)) misses.set(socket.url, { count: missesOf(socket) + 1, at: performance.now() });
+  socket.close();
+}
+
+export function makeWay(): void {
+  const now = performance.now();
+  for (const [url, { at }] of misses) if (now - at > MEMORY_MS) misses.delete(url);
+  line = line.filter(({ socket }) => isOpening(socket));
+  for (const [place, waiter] of line.entries()) {
+    if (now - waiter.waitsSince < TURN_MS * (1 + missesOf(waiter.socket))) continue;
+    const ahead = line.slice(0, place).filter((it) => isOpening(it.socket) && mayHoldUp(it, waiter));
+    for (const { socket } of ahead) giveUp(socket);
+    if (ahead.length > 0) for (const behind of line.slice(place + 1)) behind.waitsSince = now;
+  }
+}
+
+/** Another name may as well be another machine, whose handshake is only slow. */
+function mayHoldUp({ url, socket }: Handshake, waiter: Handshake): boolean {
+  const isWorthIt = url.host === waiter.url.host || waiter.isUrgent || missesOf(socket) > 0;
+  return url.port === waiter.url.port && isWorthIt;
+}
+
+function missesOf(socket: WebSocket): number {
+  return Math.min(misses.get(socket.url)?.count ?? 0, MOST_MISSES);
+}
+
+function isOpening(socket: WebSocket): boolean {
+  return socket.readyState === WebSocket.CONNECTING;
+}

@@ -1,0 +1,78 @@
+// A page's dials, with a clock and a browser that the test moves. All names lead to one proxy.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+const HANDSHAKE_MS = 300;
+let now = 0;
+let sockets: Socket[] = [];
+
+/** Its URL's path says what its handshake does. Only the oldest that is opening makes progress. */
+class Socket extends EventTarget {
+  static CONNECTING = 0;
+  static OPEN = 1;
+  readyState = Socket.CONNECTING;
+  bufferedAmount = 0;
+  onopen = () => {};
+  onmessage = (_: { data: null }) => {};
+  #spent = 0;
+
+  constructor(readonly url: string) {
+    super();
+    sockets.push(this);
+  }
+
+  advance(ms: number): void {
+    this.#spent += ms;
+    if (this.#spent < HANDSHAKE_MS || this.url.includes('hangs')) return;
+    this.readyState = this.url.includes('fails') ? 3 : Socket.OPEN;
+    if (this.readyState !== Socket.OPEN) return;
+    this.dispatchEvent(new Event('open'));
+    this.onopen();
+    this.onmessage({ data: null });
+  }
+
+  send(): void {}
+
+  close(): void {
+    this.readyState = 3;
+  }
+}
+
+Object.assign(globalThis, { WebSocket: Socket });
+performance.now = () => now;
+const { WebSockets } = await import(new URL('websockets.js', import.meta.resolve('grano')).href);
+
+/** Sends to each of `others` and to `url` ten times a second, until that is open. Those in `live` have just been heard. */
+function msToOpen(url: string, others: string[], live: string[]): number {
+  const network = new WebSockets(() => {});
+  const send = (to: string) => network.send([to, 0], new Uint8Array());
+  sockets = [];
+  live.forEach(send);
+  for (const socket of sockets) {
+    socket.onmessage({ data: null });
+    socket.close();
+  }
+  const start = now;
+  while (now - start < 20_000 && !sockets.some((it) => it.readyState === Socket.OPEN)) {
+    [...others, url].forEach(send);
+    now += 100;
+    sockets.find((it) => it.readyState === Socket.CONNECTING)?.advance(100);
+  }
+  network.close();
+  return now - start;
+}
+
+test('hung nodes under other names give way to one that has references', () => {
+  const hung = ['b', 'c', 'd'].map((name) => `wss://${name}.test/hangs`);
+  assert(msToOpen('wss://a.test/', hung, ['wss://a.test/']) < 2000);
+});
+
+test('a node that has just died does not keep a new one from being dialled', () => {
+  for (const dead of ['wss://e.test/fails', 'wss://e.test/hangs'])
+    assert(msToOpen('wss://e.test/', [dead], [dead]) < 2000);
+});
+
+test('nor does a cluster that hangs', () => {
+  const hung = [1, 2, 3].map((node) => `wss://f.test/hangs${node}`);
+  assert(msToOpen('wss://f.test/', hung, []) < 4000);
+});

@@ -1,0 +1,13 @@
+# 11.59: hung nodes under other names kept a page from a healthy one
+
+**Found by** a model trying to break the clients' fixes.
+
+**How it showed.** Each node had its own name at one proxy. After that closed its connections, the healthy node's reference broke.
+
+**Cause.** 11.47's fix compared host names. Chromium queues handshakes by address, which a page cannot see.
+
+**Fix.** With 11.61 this was the second fault in that rule, so `handshakes.ts` replaces it. Every URL may dial. One that has waited for a second closes the handshakes ahead of it on its port, which dial again behind it.
+Each miss makes a URL wait a second longer, up to four, so hung nodes lose their turn and slow handshakes still end. Another name gives way only if it has missed before, or the waiter has references to lose.
+The cost: handshakes that take over a second can be started again needlessly.
+
+**Test.** `handshakes.test.ts`, with a model of that queue. 11.47's test in Chromium stays.
