@@ -6,4 +6,7 @@
 
 **Cause.** `can_introduce` asks only whether the object's host has an address, and not whether the recipient can reach it.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/ocapn_hand_off_to_loopback.py`.
+**Fix.** An object at a loopback address is relayed, unless both its host and the recipient are known to be on this machine. That is so for a peer that grano has dialled on loopback, and for all callers of an endpoint that advertises loopback.
+A caller's own address was not used, since behind a proxy every caller seems local. The cost: two local clients of a public endpoint are relayed too.
+
+**Test.** `a_peer_on_another_machine_is_not_sent_to_loopback`.

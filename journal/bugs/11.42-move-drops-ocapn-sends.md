@@ -9,8 +9,13 @@
 **Fix.** `parting.rs` first goes on in rounds, until one moves under 64 KiB and the peer has no one-way message waiting. Then this node refuses new ones, and empties the proxies.
 The cost: the peer hears of the break half a second later, and up to 60 s behind a backlog.
 
-**What stays.** The references do break in the end. So another node's message that is on its way at that moment is lost, as is what waits at other nodes or at busy objects after 60 s. `flush` then fails. Closing that gap needs those nodes' word that they have stopped, as a move has for its own objects.
+**That left other nodes' messages.** One that was on its way at the end was lost, as was a backlog of over 60 s. Silence had been taken for their word.
+Now `ShutSenders` finds each session that holds one of the proxies, and shuts that lane, as a move does for a facet. The session ends once each has answered and its messages have gone, however long the peer takes to read them.
+A holder is told of the break before her lane opens again. The cost is a look at all the exports of the endpoint's links, and a round trip to each holder.
+
+**What no fix can reach.** OCapN cannot tell a peer to stop sending. So what it sends after the last pong meets an aborted session.
+
+**Not covered, by reading.** No node is shut that has been handed a proxy and has yet to reach this one, or one that sends through a facet on this node.
 
 **Test.** `a_session_that_ends_for_one_object_first_delivers_what_others_have_sent` and `it_also_starts_what_the_peer_has_sent_to_other_objects`.
-
-**The rest is open.** Its expected failure is `grano-known-issues/scripts/ocapn_move_cuts_backlog.py`.
+For other nodes, `another_node_accepts_no_message_that_the_session_s_end_would_lose`.

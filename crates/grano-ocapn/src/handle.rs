@@ -1,7 +1,7 @@
 //! What the rest of the program knows of a session, and how it asks the session to act.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -49,6 +49,8 @@ pub(crate) struct Handle {
     pub bytes_called: AtomicUsize,
     /// The session or the endpoint is ending, so calls should no longer wait for the window.
     pub flushing: CancellationToken,
+    /// Why it is to end, once the accepted messages have gone.
+    pub parting: OnceLock<String>,
     pub runtime: runtime::Handle,
     pub commands: UnboundedSender<Command>,
 }
@@ -126,6 +128,8 @@ pub(crate) enum Command {
     /// Asks for the references that the other side holds.
     ListHeld(oneshot::Sender<Vec<Cap>>),
     ListProxies(oneshot::Sender<Vec<Cap>>),
+    /// Asks for word once all that the peer has sent so far has been read.
+    CatchUp(oneshot::Sender<()>),
     CloseIfIdle,
     /// Takes no more calls, and ends once the peer has read those before.
     Close(String),
@@ -180,6 +184,13 @@ impl Handle {
         let (asker, proxies) = oneshot::channel();
         self.command(Command::ListProxies(asker));
         proxies.await.unwrap_or_default()
+    }
+
+    /// Completes once all that the peer has sent so far has been read, or the session has ended.
+    pub async fn catch_up(&self) {
+        let (asker, word) = oneshot::channel();
+        self.command(Command::CatchUp(asker));
+        _ = word.await;
     }
 
     /// The first verdict stands.

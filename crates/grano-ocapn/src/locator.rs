@@ -3,11 +3,13 @@
 use std::{
     collections::BTreeMap,
     fmt::{self, Write},
+    net::IpAddr,
     str::FromStr,
 };
 
 use grano::{Sturdy, Value};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use tokio_tungstenite::tungstenite::http::Uri;
 
 use crate::syrup::{self, Syrup};
 
@@ -48,6 +50,16 @@ impl Locator {
 
     pub(crate) fn is_same_peer(&self, other: &Self) -> bool {
         self.transport == other.transport && self.designator == other.designator
+    }
+
+    /// Whether its address means another machine to each who dials it.
+    pub(crate) fn is_on_loopback(&self) -> bool {
+        let url = self.hints.get("url").and_then(|url| url.parse::<Uri>().ok());
+        let host = url.as_ref().and_then(Uri::host).or(self.hints.get("host").map(String::as_str));
+        let is_local = |ip: IpAddr| ip.to_canonical().is_loopback() || ip.is_unspecified();
+        host.is_some_and(|it| {
+            it.eq_ignore_ascii_case("localhost") || it.trim_matches(['[', ']']).parse().is_ok_and(is_local)
+        })
     }
 
     /// Whether it says where to dial, on one of the netlayers that we have.

@@ -37,7 +37,7 @@ use crate::{
 /// A grano peer's presence on OCapN. Dropping the last clone ends its sessions at once.
 #[derive(Clone)]
 pub struct Ocapn {
-    endpoint: Arc<Endpoint>,
+    pub(crate) endpoint: Arc<Endpoint>,
     _stop: Arc<DropGuard>,
 }
 

@@ -2,12 +2,15 @@
 
 mod support;
 
+use std::{sync::Arc, time::Duration};
+
 use grano::testing::give;
 use grano::{Error, Node, Ref};
 use grano_ocapn::Config;
 use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{Gate, GateSpec};
 use support::{Bot, Doc, Party, eventually, line::Line};
+use tokio::time::sleep;
 
 #[derive(grano::Trace)]
 struct Desk(Vec<Ref<Bot>>);
@@ -158,4 +161,76 @@ async fn it_also_starts_what_the_peer_has_sent_to_other_objects() {
     drop(busy);
     eventually("Alice is told", || Ref::failure(&desk).is_some()).await;
     assert_eq!(doc.summary().await.unwrap().lines, 20);
+}
+
+/// Alice's line to Carol's desk, whose first bot moves when `gate` closes, and whose second is `other`.
+async fn beside_a_mover(
+    alice: &Party,
+    carol: &Party,
+    gate: &Arc<Gate>,
+    other: Ref<Bot>,
+) -> (Line, [Ref<Bot>; 2]) {
+    let moving = Ref::<Bot>::from_cap(carol.peer.host(Bot::default()).as_cap().through(gate).unwrap());
+    let line = Line::to(carol.ocapn.publish(&carol.peer.host(Desk(vec![moving, other])))).await;
+    let desk = alice.ocapn.open::<Desk>(&line.link);
+    let bots = [desk.bot(0).await.unwrap(), desk.bot(1).await.unwrap()];
+    bots[0].oneway().take().unwrap();
+    bots[0].take().await.unwrap();
+    (line, bots)
+}
+
+#[tokio::test]
+async fn it_starts_what_is_still_on_the_peer_s_line() {
+    let ((alice, carol), gate) = (tokio::join!(client(), Party::start()), Gate::new(GateSpec::default()));
+    let doc = carol.peer.host(Doc::default());
+    let (line, [_mover, hers]) = beside_a_mover(&alice, &carol, &gate, doc.clone().cast()).await;
+    let hers = hers.cast::<Doc>();
+    // Until Carol knows that Alice has read all, so that closing needs no pong.
+    sleep(Duration::from_secs(1)).await;
+    line.hold();
+    (0..20).for_each(|_| hers.oneway().append("x").unwrap());
+
+    gate.close(Error::not_delivered("the ledger has moved"));
+    sleep(Duration::from_secs(1)).await;
+    line.release();
+    eventually("Alice is told", || Ref::failure(&hers).is_some()).await;
+    assert_eq!(doc.summary().await.unwrap().lines, 20);
+}
+
+#[tokio::test]
+async fn a_message_to_the_object_that_has_moved_drops_no_earlier_one() {
+    let ((alice, carol), gate) = (tokio::join!(client(), Party::start()), Gate::new(GateSpec::default()));
+    let doc = carol.peer.host(Doc::default());
+    let (_line, [mover, hers]) = beside_a_mover(&alice, &carol, &gate, doc.clone().cast()).await;
+    let (hers, busy) = (hers.cast::<Doc>(), doc.as_cap().pause());
+    (0..20).for_each(|_| hers.oneway().append("x").unwrap());
+    for _ in 0..50 {
+        mover.take().await.unwrap();
+    }
+
+    gate.close(Error::not_delivered("the ledger has moved"));
+    mover.oneway().take().unwrap();
+    sleep(Duration::from_secs(2)).await;
+    drop(busy);
+    eventually("Alice is told", || Ref::failure(&hers).is_some()).await;
+    assert_eq!(doc.summary().await.unwrap().lines, 20);
+}
+
+#[tokio::test]
+async fn another_node_accepts_no_message_that_the_session_s_end_would_lose() {
+    let (alice, carol, dave) = tokio::join!(client(), Party::start(), Party::start());
+    let (own, gate) = (carol.peer.host(Bot::default()), Gate::new(GateSpec::default()));
+    let (_line, [_mover, bot]) = beside_a_mover(&alice, &carol, &gate, own.clone()).await;
+    let doc = alice.peer.host(Doc::default());
+    bot.keep(&doc).await.unwrap();
+    let hers = give(&carol.peer, &own.take().await.unwrap().unwrap(), &dave.peer).await.unwrap();
+    hers.summary().await.unwrap();
+
+    gate.close(Error::not_delivered("the ledger has moved"));
+    let mut accepted = 0;
+    while !hers.oneway().append("x").inspect(|()| accepted += 1).is_err_and(|why| why.is_broken()) {
+        sleep(Duration::from_millis(20)).await;
+    }
+    eventually("Alice is told", || Ref::failure(&bot).is_some()).await;
+    assert_eq!(doc.summary().await.unwrap().lines, accepted);
 }

@@ -24,8 +24,8 @@ use tokio_tungstenite::{
     },
 };
 
-use super::{Connection, Frame, Heard, MAX_MESSAGE, problem, watched::Watched};
-use crate::{keys::random_bytes, syrup};
+use super::{Connection, Frame, Heard, MAX_MESSAGE, pieces::Joiner, problem, watched::Watched};
+use crate::keys::random_bytes;
 
 const FRAGMENT: usize = 64 << 10;
 
@@ -34,17 +34,17 @@ pub(crate) fn limits() -> Option<WebSocketConfig> {
     Some(config.max_message_size(Some(MAX_MESSAGE)).max_frame_size(Some(MAX_MESSAGE)))
 }
 
-pub(crate) fn connection<S>(socket: WebSocketStream<Watched<S>>) -> Connection
+pub(crate) fn connection<S>(mut socket: WebSocketStream<Watched<S>>) -> Connection
 where
     S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
 {
+    socket.get_mut().cut_frames();
+    let mut joiner = Joiner::default();
     let unsent_pongs = socket.get_ref().unsent_pongs.clone();
     let (writer, reader) = socket.split();
     let (mark, mut last_answered) = (random_bytes(), 0);
     let mut hear = move |message: io::Result<Message>| match message? {
-        Message::Binary(bytes) => {
-            Ok(Some(Heard::Message(syrup::decode(&bytes).map_err(problem)?, bytes.len())))
-        }
+        Message::Binary(piece) => joiner.join(&piece),
         Message::Pong(echo) => match number_of(&echo, &mark) {
             Some(number) if number > last_answered => {
                 last_answered = number;

@@ -74,7 +74,7 @@ impl Decoder for Codec {
         buffer.advance(length);
         let message = match (self.0, value) {
             (Framing::Bare, message) => message,
-            (Framing::Prefixed, Syrup::Bytes(bytes)) => syrup::decode(&bytes).map_err(problem)?,
+            (Framing::Prefixed, Syrup::Bytes(bytes)) => syrup::decode_message(&bytes).map_err(problem)?,
             (Framing::Prefixed, _) => return Err(problem("a message lacks its length prefix")),
         };
         Ok(Some(Heard::Message(message, length)))

@@ -11,12 +11,13 @@ use std::{
     time::Duration,
 };
 
+use bytes::BytesMut;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Instant, Sleep, sleep},
 };
 
-use super::problem;
+use super::{pieces::Cutter, problem};
 
 /// A peer from which no byte is read for this long is gone, and what it held is freed.
 const SILENCE: Duration = Duration::from_secs(30);
@@ -31,16 +32,45 @@ pub(crate) struct Watched<S> {
     /// The pings read since the last flush. tungstenite buffers a pong for each, without limit.
     pub unsent_pongs: Arc<AtomicUsize>,
     waiting_reader: Option<Waker>,
+    cutter: Option<Cutter>,
+    /// What that has made, and has yet to be read.
+    pieces: BytesMut,
 }
 
 impl<S> Watched<S> {
     pub fn new(stream: S) -> Self {
-        Self { stream, silence: Box::pin(sleep(SILENCE)), unsent_pongs: Arc::default(), waiting_reader: None }
+        Self {
+            stream,
+            silence: Box::pin(sleep(SILENCE)),
+            unsent_pongs: Arc::default(),
+            waiting_reader: None,
+            cutter: None,
+            pieces: BytesMut::new(),
+        }
+    }
+
+    /// For when the handshake is over.
+    pub(super) fn cut_frames(&mut self) {
+        self.cutter = Some(Cutter::default());
     }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let (this, start) = (&mut *self, buffer.filled().len());
+        while this.pieces.is_empty() {
+            ready!(this.read_uncut(cx, buffer))?;
+            let Some(cutter) = this.cutter.as_mut().filter(|_| buffer.filled().len() > start) else { break };
+            cutter.cut(&buffer.filled()[start..], &mut this.pieces)?;
+            buffer.set_filled(start);
+        }
+        buffer.put_slice(&this.pieces.split_to(this.pieces.len().min(buffer.remaining())));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + Unpin> Watched<S> {
+    fn read_uncut(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         if self.unsent_pongs.load(Relaxed) >= MOST_UNSENT_PONGS {
             self.waiting_reader = Some(cx.waker().clone());
         } else if let Poll::Ready(read) = Pin::new(&mut self.stream).poll_read(cx, buffer) {

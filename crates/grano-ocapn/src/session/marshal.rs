@@ -18,7 +18,7 @@ use crate::{
     origin::Origin,
     portable,
     proxy::after_earlier_messages,
-    syrup::Syrup,
+    syrup::{SKIPPED, Syrup},
     value::{clip, invalid},
 };
 
@@ -99,8 +99,14 @@ impl Session {
     /// Whether the other side can be expected to dial `exporter` and be understood. If not, its messages go through us.
     fn can_introduce(&self, exporter: &Handle) -> bool {
         let is_understood = self.handle.their_key.dialect() == exporter.their_key.dialect();
+        // A caller's own address says nothing, since it may be a proxy's.
+        let is_near = |peer: &Handle| {
+            if peer.is_trusted { &peer.locator } else { &self.endpoint.websocket.locator }.is_on_loopback()
+        };
+        let is_in_reach = !exporter.locator.is_on_loopback() || is_near(exporter) && is_near(&self.handle);
         let (receiver, exporter) = (&self.handle.locator, &exporter.locator);
         is_understood
+            && is_in_reach
             && receiver.transport == exporter.transport
             && !receiver.is_same_peer(exporter)
             && exporter.has_address()
@@ -156,6 +162,7 @@ impl Session {
                         Ok(Value::Tagged(std::mem::take(tag), std::mem::replace(value, Value::Null).into()))
                     }
                     (ERROR, [Value::Text(text)]) => Ok(Value::Error(std::mem::take(text))),
+                    (SKIPPED, _) => Err(invalid("a value is too large for OCapN, or nested too deeply")),
                     // Goblins' errors.
                     _ if label.starts_with("exn:") => Ok(Value::Error(label.into())),
                     _ => Err(invalid(format!("a record labelled {:?} means nothing here", clip(label)))),

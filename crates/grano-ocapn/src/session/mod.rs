@@ -98,8 +98,6 @@ struct Session {
     next_handoff: u64,
     their_handoffs: UsedCounts,
     pressure: Pressure,
-    /// Why it is to end, once the accepted messages have gone.
-    parting: Option<String>,
     /// Why it is to end, once the peer has read what it was sent.
     closing: Option<String>,
 }
@@ -127,6 +125,7 @@ impl Session {
             window: Semaphore::new(handle::CALL_WINDOW).into(),
             bytes_called: Default::default(),
             flushing: endpoint.flushing.child_token(),
+            parting: Default::default(),
             runtime: endpoint.runtime.clone(),
             commands,
         });
@@ -155,7 +154,6 @@ impl Session {
             next_handoff: 0,
             their_handoffs: UsedCounts::default(),
             pressure: Pressure::new(),
-            parting: None,
             closing: None,
         };
         if let Some(hello) = reply {
@@ -180,7 +178,7 @@ impl Session {
             self.calls.party.cut_off()
         }
         // A clean close would tell it that all its one-way messages start.
-        let chosen = self.closing.take().or(self.parting.take());
+        let chosen = self.closing.take().or(self.handle.parting.get().cloned());
         let gap = self.calls.party.gap().now_or_never().or(chosen).filter(|_| reason.is_none());
         let (why, reason) = gap.map_or((why, reason), |gap| (gap.clone(), Some(gap)));
         let why = grano::internals::redact(&why);
@@ -251,7 +249,7 @@ impl Session {
                     }
                     Some(Ok(Heard::Pong)) => {
                         self.ponged();
-                        self.resume()
+                        self.resume().inspect(|()| self.tell_if_caught_up())
                     }
                     Some(Err(error)) => return End::ByUs(error.to_string()),
                     // Only a netlayer with pings has a close of its own, which a killed peer does not send.

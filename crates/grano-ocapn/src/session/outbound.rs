@@ -63,6 +63,7 @@ impl Session {
             Command::ListProxies(asker) => {
                 drop(asker.send(self.proxies.values().filter_map(|(proxy, ..)| proxy.upgrade()).collect()));
             }
+            Command::CatchUp(asker) => self.tell_of_next_pong(asker),
             Command::CloseIfIdle => {
                 if self.is_idle() && self.confirm_sent() {
                     return Err("the idle connection is needed for another peer");

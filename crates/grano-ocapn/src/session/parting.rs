@@ -1,9 +1,9 @@
 //! The end of a session that grano chooses, while the connection works. Accepted messages go first, both ways.
 
-use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use futures_util::FutureExt;
-use tokio::time::{sleep, timeout};
+use grano_vat::relay::ShutSenders;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Party, Session, Violation};
 use crate::{
@@ -11,52 +11,79 @@ use crate::{
     proxy::{after_all_earlier_messages, refuse_sends},
 };
 
-/// A sender that never catches up must not keep the peer from hearing of a break.
+/// A sender that never catches up is then refused, and an object that takes nothing is no longer waited for.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
 /// Another node sends more of its backlog only once it has heard that there is room.
 const REFILL: Duration = Duration::from_millis(500);
+const REVIEW: Duration = Duration::from_millis(20);
+/// New holders could keep coming.
+const MOST_SHUTTINGS: usize = 4;
 
 impl Session {
     /// Ends the session in good order. A stop refuses and breaks much by itself, and ends it when its time has come.
     pub(super) fn close_for(&mut self, reason: String) -> Result<(), Violation> {
-        if self.parting.is_none() && !self.endpoint.flushing.is_cancelled() {
-            self.parting = Some(reason.clone());
+        if !self.endpoint.flushing.is_cancelled() && self.handle.parting.set(reason.clone()).is_ok() {
             let (handle, party) = (self.handle.clone(), self.calls.party.clone());
-            if self.proxies.is_empty() && !has_sends_to_start(&party) {
+            let lease = self.endpoint.peer.vat().config().lease;
+            let mut senders = ShutSenders::new(self.endpoint.peer.clone());
+            self.endpoint.spawn(async move {
+                _ = timeout(LONGEST_BACKLOG, await_lull(&handle, &party)).await;
+                finish_our_sends(&handle, &mut senders).await;
+                finish_their_sends(&handle, &party).await;
+                // Those may have brought further objects.
+                finish_our_sends(&handle, &mut senders).await;
                 handle.command(Command::Close(reason));
-            } else {
-                self.endpoint.spawn(async move {
-                    finish_sends(&handle, &party).await;
-                    handle.command(Command::Close(reason));
-                });
-            }
+                drop((handle, party));
+                // Each hears of the break before it is opened.
+                sleep(lease).await;
+            });
         }
         Ok(())
     }
 }
 
-/// None starts behind a gap.
-fn has_sends_to_start(party: &Arc<Party>) -> bool {
-    party.has_waiting_sends() && party.gap().now_or_never().is_none()
+/// Nobody is refused yet, since a method that has been started one way may have more to send.
+async fn await_lull(session: &Handle, party: &Party) {
+    loop {
+        let before = session.bytes_called.load(Relaxed);
+        finish_their_sends(session, party).await;
+        if session.proxies().await.is_empty() {
+            return;
+        }
+        sleep(REFILL).await;
+        after_all_earlier_messages(session.proxies().await).await;
+        if session.bytes_called.load(Relaxed).wrapping_sub(before) < CALL_WINDOW / 16 {
+            return;
+        }
+    }
 }
 
-async fn finish_sends(session: &Handle, party: &Arc<Party>) {
-    let backlogs = async {
-        loop {
-            let before = session.bytes_called.load(Relaxed);
-            sleep(REFILL).await;
-            after_all_earlier_messages(session.proxies().await).await;
-            let is_trickle = session.bytes_called.load(Relaxed).wrapping_sub(before) < CALL_WINDOW / 16;
-            if is_trickle && !has_sends_to_start(party) {
-                break;
-            }
+/// It takes as long as the peer needs to read what every node has accepted.
+async fn finish_our_sends(session: &Handle, senders: &mut ShutSenders) {
+    for _ in 0..MOST_SHUTTINGS {
+        let proxies = session.proxies().await;
+        proxies.iter().for_each(refuse_sends);
+        let has_new = senders.shut(&proxies);
+        while !senders.have_sent_all() && !session.is_ending() {
+            sleep(REVIEW).await;
         }
-    };
-    if timeout(LONGEST_BACKLOG, backlogs).await.is_err() {
-        tracing::warn!(peer = %session.locator, "an OCapN session must end, though messages for it keep coming");
+        if !has_new {
+            session.flushing.cancel();
+            return after_all_earlier_messages(proxies).await;
+        }
+        after_all_earlier_messages(proxies).await;
     }
-    let proxies = session.proxies().await;
-    proxies.iter().for_each(refuse_sends);
-    session.flushing.cancel();
-    after_all_earlier_messages(proxies).await;
+}
+
+/// Waits for those that the peer has sent so far, also if they are still on its line.
+async fn finish_their_sends(session: &Handle, party: &Party) {
+    session.catch_up().await;
+    let (end, mut stuck) = (party.next_number(), None);
+    while let Some(first) = party.first_send_to_start().filter(|&first| first < end) {
+        stuck.take_if(|(number, _)| *number != first);
+        if stuck.get_or_insert((first, Instant::now())).1.elapsed() > LONGEST_BACKLOG {
+            return tracing::warn!(peer = %session.locator, "an OCapN session ends, though its one-way messages wait");
+        }
+        sleep(REVIEW).await;
+    }
 }

@@ -203,6 +203,12 @@ impl Party {
         !self.standing.lock().waiting_sends.is_empty()
     }
 
+    /// The number of the first one-way message that waits on this node, unless it is behind a gap.
+    pub fn first_send_to_start(&self) -> Option<u64> {
+        let standing = self.standing.lock();
+        standing.waiting_sends.first().copied().filter(|&first| standing.admit(first).is_ok())
+    }
+
     /// Completes when its session has ended, and nothing that is still to start waits on this node.
     pub async fn seen_out(&self) {
         until(&self.changed, || self.standing.lock().is_seen_out()).await;

@@ -45,6 +45,12 @@ impl Refusals {
         self.ping.is_some()
     }
 
+    pub fn holds_sends(&self) -> bool {
+        let is_send =
+            |held: &Held| matches!(held, Held::Whole(Op::Deliver { answer: None, resolver: None, .. }, _));
+        self.later.iter().any(|(held, _)| is_send(held))
+    }
+
     /// One that is to be refused need not wait, so a run of those needs only one ping.
     fn next_to_go(&mut self) -> Option<Held> {
         let is_holding = self.is_holding();

@@ -12,7 +12,10 @@ use std::{
 };
 
 use grano_vat::{Gates, Passage};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Session;
@@ -45,6 +48,8 @@ pub(super) struct Releases {
     /// How many of each are one-way.
     unread_sends: [usize; 2],
     last_keep_alive: Option<Instant>,
+    /// Dropped once that ping has been answered.
+    catching_up: Option<(u64, oneshot::Sender<()>)>,
 }
 
 impl Releases {
@@ -80,6 +85,14 @@ impl Session {
         self.releases.is_answered(self.releases.behind_sent)
     }
 
+    /// A pong comes behind all that the peer had queued.
+    pub(super) fn tell_of_next_pong(&mut self, asker: oneshot::Sender<()>) {
+        if self.has_pings {
+            self.releases.catching_up = Some((self.releases.note_sent(), asker));
+            self.flush_releases();
+        }
+    }
+
     /// How many of our one-way messages the peer is not known to have read. Without pings, writing them must do.
     pub(super) fn unconfirmed_sends(&self) -> usize {
         let unread = self.releases.unread_sends.iter().sum();
@@ -103,11 +116,8 @@ impl Session {
     /// How soon [`Self::flush_releases`] should run.
     pub(super) fn patience(&self) -> Duration {
         let is_quiet = self.imports.ripe() == 0 && self.releases.answers.is_empty() && self.closing.is_none();
-        if is_quiet && self.releases.unread[1].is_empty() && !self.refusals.is_holding() {
-            PING_INTERVAL
-        } else {
-            DELAY
-        }
+        let needs_pong = self.refusals.is_holding() || self.releases.catching_up.is_some();
+        if is_quiet && self.releases.unread[1].is_empty() && !needs_pong { PING_INTERVAL } else { DELAY }
     }
 
     pub(super) fn flush_releases(&mut self) {
@@ -137,6 +147,12 @@ impl Session {
         self.releases.unread_sends[0] = 0;
         let imports = self.releases.behind_ping.take().unwrap_or_default();
         self.release_now(&imports);
+    }
+
+    /// What is held behind a refusal has yet to reach its objects.
+    pub(super) fn tell_if_caught_up(&mut self) {
+        let ponged = self.releases.ponged;
+        self.releases.catching_up.take_if(|(ping, _)| ponged >= *ping && !self.refusals.holds_sends());
     }
 
     /// The imports that have not been revived, each with its mentions.

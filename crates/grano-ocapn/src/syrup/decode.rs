@@ -11,12 +11,23 @@ pub const MAX_DIGITS: usize = 1024;
 /// How many values one message may hold. One byte on the wire can become dozens in memory.
 pub const MAX_VALUES: usize = 1 << 20;
 
+const TOO_MANY_VALUES: &str = "too many values";
+const TOO_DEEP: &str = "nested too deeply";
+const TOO_MANY_DIGITS: &str = "too many digits";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("the Syrup value is cut short")]
     Incomplete,
     #[error("bad Syrup at byte {offset}: {problem}")]
     Invalid { offset: usize, problem: &'static str },
+}
+
+impl DecodeError {
+    /// Whether the input may be good Syrup.
+    pub(super) fn is_limit(&self) -> bool {
+        matches!(self, Self::Invalid { problem: TOO_MANY_VALUES | TOO_DEEP | TOO_MANY_DIGITS, .. })
+    }
 }
 
 /// Decodes input that is exactly one value.
@@ -65,10 +76,10 @@ impl<'a> Reader<'a> {
     fn value(&mut self, depth: usize) -> Result<Syrup, DecodeError> {
         self.values += 1;
         if self.values > MAX_VALUES {
-            return self.invalid("too many values");
+            return self.invalid(TOO_MANY_VALUES);
         }
         if depth > MAX_DEPTH {
-            return self.invalid("nested too deeply");
+            return self.invalid(TOO_DEEP);
         }
         let mark = self.peek()?;
         if mark.is_ascii_digit() {
@@ -117,7 +128,7 @@ impl<'a> Reader<'a> {
             self.take(rest.iter().take(MAX_DIGITS + 1).take_while(|b| b.is_ascii_digit()).count())?;
         match digits {
             [b'0', _, ..] => return self.invalid("leading zero"),
-            _ if digits.len() > MAX_DIGITS => return self.invalid("too many digits"),
+            _ if digits.len() > MAX_DIGITS => return self.invalid(TOO_MANY_DIGITS),
             _ => {}
         }
         let small = digits

@@ -4,11 +4,13 @@
 //! whatever [`decode`] returns, [`Syrup::to_bytes`] turns back into the very same bytes.
 
 mod decode;
+mod skim;
 
 use std::{borrow::Cow, cmp::Ordering, fmt::Display, io::Write};
 
 pub use decode::{DecodeError, MAX_DEPTH, MAX_DIGITS, MAX_VALUES, decode, decode_prefix};
 use num_bigint::{BigInt, Sign};
+pub(crate) use skim::{SKIPPED, Skimmer, decode_message};
 
 const CANONICAL_NAN: u64 = 0x7ff8 << 48;
 

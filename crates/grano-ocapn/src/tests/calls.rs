@@ -253,7 +253,28 @@ async fn a_goodbye_that_crosses_the_news_of_a_break_is_not_closed_cleanly() {
 
     // The session begins to end, but waits for the pong behind that reply.
     gate.close(grano::Error::not_delivered("its ledger has moved"));
-    timeout(PATIENCE, listener.broken()).await.unwrap();
+    let directory = &host.ocapn.endpoint.directory;
+    host.reaches(|_| directory.lock().sessions.values().any(|it| it.parting.get().is_some())).await;
     wire.send(Op::Abort("goodbye".into())).await;
     wire.expect_abort("fetch it again").await;
+    timeout(PATIENCE, listener.broken()).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_argument_beyond_syrup_s_limits_fails_only_its_call() {
+    let host =
+        Host::with(Config { listen: "127.0.0.1:0".parse().ok(), ..Config::default() }, PATIENCE / 2).await;
+    let hints = vec!["127.0.0.1:1".into()];
+    let (websocket, _) = WebSocket::bind(&Config::default(), KeyPair::generate(), hints).await.unwrap();
+    let connection = websocket.dial(host.ocapn.locator()).await.unwrap();
+    let mut wire = Site::new("a").await.wire(connection).greeted().await;
+    let echo = wire.fetch("echo").await;
+    let deep = (0..100).fold(import(7), |inner, _| Syrup::List(vec![inner, text("]")]));
+    let many = Syrup::List(vec![Syrup::Bool(true); crate::syrup::MAX_VALUES]);
+    let large = Syrup::List(vec![Syrup::Bytes(vec![b']'; crate::MAX_MESSAGE + 1]), import(7)]);
+    for value in [deep, many, large, Syrup::Int(num_bigint::BigInt::from(10).pow(2000))] {
+        assert_broken(wire.call(echo, vec![value]).await, "too large for OCapN");
+    }
+    wire.call(echo, vec![]).await.unwrap();
+    wire.expect_release(7, 2).await;
 }

@@ -195,3 +195,19 @@ async fn a_gift_is_withheld_if_its_gifter_s_earlier_messages_are_lost() {
         assert_eq!(t.receiver.outcome().await.is_err(), is_lost);
     }
 }
+
+#[tokio::test]
+async fn a_peer_on_another_machine_is_not_sent_to_loopback() {
+    let (host, carol) = (Host::start().await, Site::new("carol").await);
+    let mut hers = carol.session(&host).await;
+    let object = host.import_from(&carol, &mut hers).await;
+    host.ocapn.publish_as("hers", &host.ocapn.function(move |_| Ok(Value::Ref(object.clone()))));
+    for (address, is_relayed) in [("127.0.0.1", false), ("bob.invalid", true)] {
+        let mut bob = Site::new(address).await.dial(&host).await;
+        bob.locator.hints.insert("host".into(), address.into());
+        let mut bob = bob.greeted().await;
+        let giver = bob.fetch("hers").await;
+        let given = bob.call(giver, vec![]).await.unwrap();
+        assert_eq!(op::position(&given, IMPORT_OBJECT).is_some(), is_relayed);
+    }
+}

@@ -136,3 +136,29 @@ async fn a_peer_that_reads_late_gets_every_pong_and_carries_on() {
     let _ = connection.receive().await;
     assert!(pongs.await.unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_message_is_whole_however_its_frames_are_cut() {
+    use tokio_tungstenite::tungstenite::protocol::frame::{self, coding::Data, coding::OpCode};
+
+    let value = Syrup::Bytes((0..=255).collect());
+    for buffer in 1..20 {
+        let (mut connection, theirs) = connected(buffer).await;
+        let (mut peer, bytes) = (client(theirs).await, value.to_bytes());
+        let sending = async {
+            let fragments = [
+                (0..0, Data::Binary),
+                (0..7, Data::Continue),
+                (7..260, Data::Continue),
+                (260..260, Data::Continue),
+            ];
+            for (range, kind) in fragments {
+                let is_final = range.start == bytes.len();
+                let fragment = frame::Frame::message(bytes[range].to_vec(), OpCode::Data(kind), is_final);
+                peer.send(Message::Pong(vec![1; 3].into())).await.unwrap();
+                peer.send(Message::Frame(fragment)).await.unwrap();
+            }
+        };
+        assert_eq!(tokio::join!(connection.receive(), sending).0.unwrap().as_ref(), Some(&value));
+    }
+}

@@ -2,6 +2,8 @@
 
 pub(crate) mod party;
 pub(crate) mod screen;
+mod senders;
 
 pub use self::party::{FarHost, Hearing, Lineup, Party};
+pub use self::senders::ShutSenders;
 pub use crate::wait::{notify_all, until};

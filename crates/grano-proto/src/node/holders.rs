@@ -1,0 +1,37 @@
+//! Who holds certain objects.
+
+use std::collections::BTreeSet;
+
+use grano_wire::ObjectId;
+
+use crate::host::Host;
+use crate::ids::{PeerId, SessionId};
+use crate::node::endpoint::Endpoint;
+
+impl<H: Host> Endpoint<H> {
+    /// The lanes that lead to these objects of a peer. Each holder is told of their end, as if she had watched.
+    ///
+    /// It looks at every export of that peer's links.
+    pub fn watch_lanes_to(
+        &mut self,
+        peer: PeerId,
+        objects: &BTreeSet<ObjectId>,
+    ) -> Vec<(SessionId, ObjectId)> {
+        let mut lanes = Vec::new();
+        for link in self.node.peers.links(peer, usize::MAX) {
+            self.on(link, |link| {
+                let rows = link.exports.scan(0, u32::MAX).0;
+                let its = rows.filter(|(_, row)| link.sessions[row.session()].peer == peer);
+                for export in its.map(|(export, _)| export).collect::<Vec<_>>() {
+                    if let Some((lane, _target)) = link.exported_object(export)
+                        && objects.contains(&lane.object)
+                    {
+                        lanes.push((link.sessions.id(lane.session), lane.object));
+                        link.on_watch(export);
+                    }
+                }
+            });
+        }
+        lanes
+    }
+}
