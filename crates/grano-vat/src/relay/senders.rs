@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use grano_proto::SessionId;
-use grano_wire::ObjectId;
+use grano_proto::FacetLane;
 
 use crate::cap::Cap;
 use crate::peer::Peer;
@@ -12,7 +11,7 @@ use crate::peer::Peer;
 /// Senders that accept no more one-way messages for some of a peer's objects, until this is dropped.
 pub struct ShutSenders {
     peer: Arc<Peer>,
-    lanes: BTreeSet<(SessionId, ObjectId)>,
+    lanes: BTreeSet<FacetLane>,
 }
 
 impl ShutSenders {

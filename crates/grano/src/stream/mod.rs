@@ -2,6 +2,7 @@
 
 mod channel;
 mod io;
+mod origin;
 mod remote;
 mod source;
 
@@ -15,6 +16,9 @@ use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use parking_lot::Mutex;
 
+pub(crate) use self::origin::Origin;
+#[cfg(feature = "ledger")]
+pub(crate) use self::origin::Undoable;
 use self::remote::Remote;
 use crate::data::shape::Shape;
 use crate::data::{self, Fault, Read, Reader, Writer};
@@ -61,7 +65,11 @@ pub struct Stream<T>(Mutex<State<T>>);
 
 enum State<T> {
     /// It has not been sent, so no object stands for it.
-    Local(BoxStream<'static, Result<T>>),
+    Local {
+        items: BoxStream<'static, Result<T>>,
+        /// No later turn can feed it, so it need not wait for its [`Origin`].
+        is_fixed: bool,
+    },
     Remote(Remote<T>),
     Ended(Option<Error>),
     /// It has given this error as a `futures` stream. To repeat it to the same reader would make `collect` and its
@@ -86,12 +94,17 @@ impl Drop for Restore {
 impl<T: Send + 'static> Stream<T> {
     /// The items of a `futures` stream, up to its first error. It is polled only when the reader asks for more.
     pub fn new(items: impl futures_util::Stream<Item = Result<T>> + Send + 'static) -> Self {
-        Self(State::Local(items.boxed()).into())
+        Self(State::Local { items: items.boxed(), is_fixed: false }.into())
+    }
+
+    /// For items that show nothing which could still be undone.
+    pub(crate) fn fixed(items: impl futures_util::Stream<Item = Result<T>> + Send + 'static) -> Self {
+        Self(State::Local { items: items.boxed(), is_fixed: true }.into())
     }
 
     /// The items of an iterator, which may be endless.
     pub fn iter(items: impl IntoIterator<Item = T, IntoIter: Send + 'static>) -> Self {
-        Self::new(stream::iter(items.into_iter().map(Ok)))
+        Self::fixed(stream::iter(items.into_iter().map(Ok)))
     }
 }
 
@@ -109,7 +122,7 @@ impl<T: OwnedData> Stream<T> {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<T>>> {
         let state = self.0.get_mut();
         let item = match state {
-            State::Local(items) => {
+            State::Local { items, .. } => {
                 let _restore = Restore(OUTER.replace(Some((&raw const **items).addr())));
                 ready!(items.poll_next_unpin(context)).transpose()
             }
@@ -154,9 +167,13 @@ impl<T: Data + 'static> Data for Stream<T> {
         }
         let mut state = this.0.lock();
         let remote = match std::mem::replace(&mut *state, State::Ended(None)) {
-            State::Local(items) => Remote::new(source::host(items)),
-            State::Ended(error) => Remote::new(source::host::<T>(stream::iter(error).map(Err).boxed())),
-            State::Told(error, _) => Remote::new(source::host::<T>(stream::iter([error]).map(Err).boxed())),
+            State::Local { items, is_fixed } => {
+                Remote::new(source::host(items, Origin::current().filter(|_| !is_fixed)))
+            }
+            State::Ended(error) => Remote::new(source::host::<T>(stream::iter(error).map(Err).boxed(), None)),
+            State::Told(error, _) => {
+                Remote::new(source::host::<T>(stream::iter([error]).map(Err).boxed(), None))
+            }
             State::Remote(remote) => remote,
         };
         let written = match remote.is_begun {
