@@ -7,9 +7,13 @@ const [STEPS, STEP_MS] = [600, 20];
 
 type Loop = (step: () => void, me: grano.Client, desk: grano.Ref<Desk>) => Promise<unknown>;
 
-/** As async helpers do, it puts many promises ahead of a step. */
+let setOff = 0;
+
+/** As async helpers do, it puts promises ahead of a step. No other step may be set off meanwhile. */
 async function afterHelpers(step: () => void): Promise<void> {
-  for (const _ of upTo(STEPS)) await null;
+  const place = ++setOff;
+  for (const _ of upTo(20)) await null;
+  same(setOff, place);
   step();
 }
 
