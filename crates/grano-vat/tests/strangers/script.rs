@@ -21,7 +21,7 @@ use super::stranger::{FIRST, Held, Stranger, gate_of, kind_of, named};
 
 /// The first keys of the two strangers, the node, and a node that never answers.
 const SEEDS: [u8; 4] = [0, 20, 10, 30];
-const FAULT: Fault<'static> = Fault { kind: ErrorKind::Failed, text: "no" };
+const FAULT: Fault<'static> = Fault { kind: ErrorKind::Failed, is_lost_forward: false, text: "no" };
 
 /// One of the latest few of something.
 #[derive(Arbitrary, Clone, Copy, Debug)]
@@ -713,7 +713,12 @@ impl Play<'_> {
             Step::Hold(hold, gate) => Frame::Hold { hold: hold.into(), gate: self.gate(gate).id },
             Step::Open(recent, ms) => {
                 let until = ms.map(|ms| side.stranger.echo + Duration::from_millis(ms.into()));
-                Frame::Open { hold: hold(recent), until, voucher: Default::default() }
+                Frame::Open {
+                    hold: hold(recent),
+                    until,
+                    voucher: Default::default(),
+                    lineage: Default::default(),
+                }
             }
             Step::Close(recent, is_revoked) => {
                 let kind = if is_revoked { ErrorKind::Revoked } else { FAULT.kind };
