@@ -94,6 +94,11 @@ impl Drop for Restore {
 impl<T: Send + 'static> Stream<T> {
     /// The items of a `futures` stream, up to its first error. It is polled only when the reader asks for more.
     pub fn new(items: impl futures_util::Stream<Item = Result<T>> + Send + 'static) -> Self {
+        let mut items = Box::pin(items);
+        let items = stream::poll_fn(move |context| {
+            let _restore = Restore(OUTER.replace(Some((&raw const *items).addr())));
+            items.as_mut().poll_next(context)
+        });
         Self(State::Local { items: items.boxed(), is_fixed: false }.into())
     }
 
@@ -122,10 +127,7 @@ impl<T: OwnedData> Stream<T> {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<T>>> {
         let state = self.0.get_mut();
         let item = match state {
-            State::Local { items, .. } => {
-                let _restore = Restore(OUTER.replace(Some((&raw const **items).addr())));
-                ready!(items.poll_next_unpin(context)).transpose()
-            }
+            State::Local { items, .. } => ready!(items.poll_next_unpin(context)).transpose(),
             State::Remote(remote) => ready!(remote.poll(context)),
             State::Ended(error) => error.clone().map_or(Ok(None), Err),
             State::Told(error, _) => Err(error.clone()),
