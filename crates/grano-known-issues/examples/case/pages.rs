@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use grano::testing::Network;
 use grano::{
-    Contact, Fleet, Forward, GrantId, Log, Node, NodeBuilder, Peer, Position, Promise, Ref, Result, SavedRef,
-    SecretKey, Stream, Table, This, Ticket,
+    Fleet, Forward, GrantId, Log, Node, NodeBuilder, Peer, Position, Promise, Ref, Result, SavedRef, Stream,
+    Table, This, Ticket,
 };
-
-use crate::stage::{is_control, pause};
 
 /// A document that is a folder too.
 #[derive(Default, grano::Data)]
@@ -84,27 +82,6 @@ pub fn builder() -> NodeBuilder {
 pub async fn make(host: &Peer, key: &str) -> Result<Ticket> {
     host.create(key, Page::default()).await?;
     Ok(host.mint::<Page>(key).outright().await?.into_ticket())
-}
-
-/// Three nodes that keep each other's ledgers. They hold the clock to real time.
-pub async fn ring(network: &Network) -> Result<Vec<Node>> {
-    let keys = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
-    let contact = |key: &SecretKey| Contact { key: key.public(), hints: vec!["127.0.0.1:7100".into()] };
-    let (contacts, mut nodes) = (keys.each_ref().map(contact), Vec::new());
-    for (index, key) in keys.into_iter().enumerate() {
-        let others = [1, 2].map(|step| contacts[(index + step) % 3].clone());
-        let own = builder().key(key).data_dir(format!("node{index}"));
-        nodes.push(network.node(own.keepers(others.clone()).keeps_for(others)).await?);
-    }
-    for node in &nodes {
-        node.peers().await?;
-    }
-    Ok(nodes)
-}
-
-/// Waits for long enough that a keeper replaces a paused home, or in the control for too short a time.
-pub async fn await_takeover() {
-    pause(if is_control() { 2_000 } else { 6_500 }).await;
 }
 
 /// Two nodes of one fleet, with no keepers.
