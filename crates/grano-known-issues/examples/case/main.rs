@@ -29,6 +29,7 @@ mod cases {
     pub mod old_backup_hides_lost_posts;
     pub mod outages_break_quiet_link;
     pub mod readers_panic_keeps_unsaved;
+    pub mod ready_ignores_facets_target;
     pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
     pub mod revoked_looks_broken;
@@ -72,6 +73,7 @@ fn main() -> Fallible<()> {
         "readers_panic_keeps_unsaved" => finish(virtual_time()?, readers_panic_keeps_unsaved::run()),
         "call_back_waits_behind_forwards" => finish(virtual_time()?, call_back_waits_behind_forwards::run()),
         "forward_starts_after_break" => finish(virtual_time()?, forward_starts_after_break::run()),
+        "ready_ignores_facets_target" => finish(virtual_time()?, ready_ignores_facets_target::run()),
         "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
