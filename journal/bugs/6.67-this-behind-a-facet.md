@@ -8,6 +8,8 @@
 
 **Fix.** A forward to a neighbour's object makes the same record.
 
+**Not traced.** Of 589 random programs, two others still differed between one node and three. In one, a reference was borrowed only on one node, after two such forwards. In the other, `path()` named one more first-contact grant on three.
+
 **Cost.** One allocation and a hash for each forward through a share to a neighbour.
 
 **Test.** `a_target_keeps_its_own_reference_that_comes_back_through_another_s_facet`.

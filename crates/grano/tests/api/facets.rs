@@ -537,11 +537,14 @@ impl Shelf {
 
 #[tokio::test(start_paused = true)]
 async fn a_target_keeps_its_own_reference_that_comes_back_through_another_s_facet() -> Result<()> {
-    for place in [Place::Far, Place::Neighbour] {
+    for (place, is_membrane) in
+        [Place::Far, Place::Neighbour].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
         let it = Scene::new(place).await;
-        let shelf = it.dave.host(Shelf(None));
-        let (facet, _revoker) =
-            it.carol.host(Shelf(Some(give(&it.dave, &shelf, &it.carol).await?))).revocable()?;
+        let (shelf, gate) =
+            (it.dave.host(Shelf(None)), Gate::new(GateSpec { tag: 1, is_membrane, ..GateSpec::default() }));
+        let facet = it.carol.host(Shelf(Some(give(&it.dave, &shelf, &it.carol).await?)));
+        let facet = Ref::<Shelf>::from_cap(facet.as_cap().through(&gate)?);
         let facet = give(&it.carol, &facet, &it.network.peer().await).await?;
         facet.put_in_inner(facet.inner().await?).await?;
         assert_eq!(shelf.inner().await.map(drop), Ok(()), "{place:?}");
