@@ -84,6 +84,20 @@ impl CallKey {
         format!("{}:{rest}", String::from_iter(owners.iter().map(name)))
     }
 
+    /// If a facet has passed this text on as a guest's key: its lasting name, and the text before version 0.5.0.
+    pub(crate) fn spellings(text: &[u8]) -> Option<[String; 2]> {
+        let is_owned = matches!(text.get(DIGITS), Some(b'+' | b'/'));
+        let key = Self::new(str::from_utf8(is_owned.then_some(text)?).ok()?);
+        let (owners, rest) = key.parts();
+        owners.iter().find(|it| !it.list.is_empty() || it.grant == NO_GRANT)?;
+        let mut grants = Vec::from_iter(owners.iter().map(|it| it.grant).filter(|&it| it != NO_GRANT));
+        grants.dedup();
+        Some([
+            key.receipt_name(),
+            String::from_iter(grants.into_iter().map(|it| Owner::of(it).front())) + rest,
+        ])
+    }
+
     /// What it may have been filed under before version 0.5.0, when an owner was only the last of a tenant's own grants.
     pub(crate) fn former_receipt_names(&self) -> BTreeSet<String> {
         let ((owners, rest), front) = (self.parts(), |grant| Owner::of(grant).front());

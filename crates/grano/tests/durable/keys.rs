@@ -38,6 +38,10 @@ impl Purse {
         self.runs += 1;
     }
 
+    pub fn card(&self) -> Ref<Card> {
+        Ref::new(Card(grano::this()))
+    }
+
     pub fn spell(&self, key: CallKey) -> String {
         key.to_string()
     }
@@ -507,6 +511,8 @@ async fn a_key_holds_when_a_folder_between_two_of_its_hosts_objects_moves() -> R
             let hall = || bank.alice.open::<Hall>(&ticket);
             assert_eq!(grano::retry(|| hall().satchel().purse().spend(CallKey::new("rent"), 1)).await, Ok(1));
             assert_eq!(grano::retry(|| hall().spend(CallKey::new("tax"))).await, Ok(2));
+            let by_card = || hall().satchel().purse().card().spend(CallKey::new("toll"), 1);
+            assert_eq!(grano::retry(by_card).await, Ok(3));
         };
         pay().await;
         other.move_peer(&dave, bank.node.key()).await?;

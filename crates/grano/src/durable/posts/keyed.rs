@@ -153,10 +153,10 @@ impl Desk {
 impl FirstCall {
     /// Fails with the answer to the running call, if its method must not run.
     ///
-    /// Receipts from before version 0.5.0 have the hash of the message `as_sent`.
+    /// Receipts from before version 0.5.0 have one of the later `prints`.
     pub fn check(
         key: &CallKey,
-        [message, as_sent]: [Hash; 2],
+        prints @ [message, ..]: [Hash; 3],
         wants_reply: bool,
     ) -> Result<Self, Result<Payload>> {
         if key.as_str().is_empty() {
@@ -169,7 +169,7 @@ impl FirstCall {
             let note = [call].into_iter().chain(former).find_map(|topic| desk.note(&topic).transpose());
             Err(match note.transpose().map_err(Err)? {
                 None => return desk.admit(key, call, message, wants_reply).map_err(Err),
-                Some(Note::Receipt { message: first, result }) if first == message || first == as_sent => {
+                Some(Note::Receipt { message: first, result }) if prints.contains(&first) => {
                     result.map(|it| Payload::of_bytes(it.into())).map_err(Error::failed)
                 }
                 Some(Note::Receipt { .. }) => {

@@ -8,21 +8,29 @@ use crate::glue::{Answer, ByteString, Request, failed};
 use crate::{CallKey, Data, Result, data};
 
 /// Tells a repeat from another call with the same key. A call that brings a reference has none.
-pub struct Print(Option<[[u8; 24]; 2]>);
+pub struct Print(Option<[[u8; 24]; 3]>);
 
 pub struct FirstAnswer(Answer, FirstCall);
 
 impl Request {
     pub fn print(&self) -> Print {
         let Payload { bytes, caps } = &self.payload;
-        Print(caps.is_empty().then(|| [hash(&shortest(bytes)), hash(bytes)]))
+        Print(caps.is_empty().then(|| {
+            let mut has_guests_key = false;
+            let lasting = hash(&shortest(bytes, |[lasting, _]| {
+                has_guests_key = true;
+                lasting
+            }));
+            let former = if has_guests_key { hash(&shortest(bytes, |[_, former]| former)) } else { lasting };
+            [lasting, former, hash(bytes)]
+        }))
     }
 }
 
 /// One spelling for what each language writes in its own way. JavaScript cannot tell 2.0 from 2.
 ///
-/// Trailing `None`s are left out, as a caller may.
-fn shortest(mut message: &[u8]) -> Vec<u8> {
+/// Trailing `None`s are left out, as a caller may. `choose` picks among a key's [spellings](CallKey::spellings).
+fn shortest(mut message: &[u8], mut choose: impl FnMut([String; 2]) -> String) -> Vec<u8> {
     let number = |float: f64| match float as i64 {
         whole if whole.unsigned_abs() < 1 << 53 && (whole as f64).to_bits() == float.to_bits() => {
             Head::Signed(whole)
@@ -41,6 +49,9 @@ fn shortest(mut message: &[u8]) -> Vec<u8> {
         match head {
             Head::F32(float) => number(float.into()).write(&mut arguments),
             Head::F64(float) => number(float).write(&mut arguments),
+            Head::Text(text) if let Some(spellings) = CallKey::spellings(text) => {
+                Head::Text(choose(spellings).as_bytes()).write(&mut arguments)
+            }
             other => other.write(&mut arguments),
         }
         count += usize::from(lacking == 0);
