@@ -14,4 +14,4 @@ No seed, rate or fault changed, and each audit needs all that it needed.
 **Wrong guess.** We took two passes of CI to show that it was steady.
 A model that reviewed these changes found two too lax at first: any later death excused a skipped call, and any move within 60 s would do.
 
-**Test.** `a_killed_callers_call_may_be_passed_only_near_its_deadline` plants a skip that is too early, one with another error, and one whose caller lives.
+**Test.** `a_killed_callers_call_may_be_passed_only_near_its_deadline` plants a skip that is too early, one with another error, and one whose caller is killed only later.
