@@ -39,7 +39,7 @@ impl Host {
         Some(self.node.fleet()).filter(|fleet| !fleet.seeds.is_empty()).ok_or_else(none)
     }
 
-    /// Returns the ids of its keepers: those that are named, or else two that have answered.
+    /// Returns the ids of its keepers: those that are named, or else two that agree.
     pub(super) async fn add_node(
         &self,
         node: Contact,
@@ -54,9 +54,21 @@ impl Host {
         if others.len() < 2 {
             return Err(bad_input("a new node needs two different nodes as its keepers".into()));
         }
-        let untold = self.node.add_node(node).await?;
+        let mut untold = self.node.add_node(node.clone()).await?;
         others.sort_by_key(|it| untold.iter().all(|(silent, _)| *silent != it.key));
-        Ok((others.iter().rev().take(2).map(format_contact).collect(), Untold::all(untold)))
+        let mut chosen = Vec::new();
+        while let Some(keeper) = others.pop().filter(|_| chosen.len() < 2) {
+            // A repeat of the command engages one that is silent now.
+            if untold.iter().all(|(silent, _)| *silent != keeper.key) {
+                match self.node.engage_keeper(keeper.clone(), node.clone()).await {
+                    Err(_) if chosen.len() + others.len() >= 2 => continue,
+                    Err(error) if error.is_broken() => untold.push((keeper.key, error)),
+                    outcome => outcome?,
+                }
+            }
+            chosen.push(format_contact(&keeper));
+        }
+        Ok((chosen, Untold::all(untold)))
     }
 
     /// By its address, its id or the start of its key.
@@ -68,7 +80,9 @@ impl Host {
         }));
         found.dedup();
         let [key] = found[..] else {
-            return Err(bad_input(format!("`{name}` is not one node of the fleet; see `grano fleet list`")));
+            return Err(bad_input(format!(
+                "`{name}` is not one node of the fleet, or has retired; see `grano fleet list`"
+            )));
         };
         Ok(key)
     }

@@ -26,11 +26,11 @@ pub(super) async fn run(command: FleetCommand, admin: &Ref<Admin>, output: Outpu
             let (key, untold) =
                 progress("Moving its keeping and its tenants", admin.retire_node(node, to)).await??;
             let cure = format!(
-                "It has retired, so stop it. On each of those, take {key} out of `keeps_for` and the fleet file"
+                "It has retired, so stop it. Those that are down hear of it when they start. On the others, take {key} out of `keeps_for` and the fleet file"
             );
             check_all_told(&untold, &cure)?;
             output.show(&json!({ "retired": key }), |_| {
-                format!("{} has no tenants, keeps no ledger and has left the fleet. Stop it, and delete its folder.", short(&key))
+                format!("{} has no tenants, keeps no ledger and has left the fleet. Stop it, delete its folder, and back its tenants' new homes up.", short(&key))
             })
         }
     }
@@ -41,7 +41,7 @@ async fn add(
     admin: &Ref<Admin>,
     folder: PathBuf,
     address: Address,
-    keepers: Vec<String>,
+    mut keepers: Vec<String>,
     output: Output,
 ) -> Outcome {
     super::setup::check_dialable(&address)?;
@@ -56,6 +56,9 @@ async fn add(
             folder.display()
         );
         return Err(Failure::new(Exit::Failed, message));
+    }
+    if !is_new {
+        keepers = NodeConfig::load(&folder)?.keepers.iter().map(format_contact).collect();
     }
     secrets::create_private_dir(&folder)?;
     let key = if is_new && !key_file.exists() {

@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::admin::{Admin, GrantRow, ObjectRow, PostRow, TenantRow, TreeRow};
 use crate::args::{GrantOptions, ObjectCommand, ObjectName, TenantCommand, TicketCommand};
 use crate::failure::{Exit, Failure, Outcome};
-use crate::output::{Output, progress, short, table};
+use crate::output::{Output, note, progress, short, table};
 use crate::secrets::PrivateFile;
 use crate::shell::ticket;
 
@@ -155,7 +155,11 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
                 [&depth.to_string(), &id, tenant, &grant.kind, &grant.name, &grant.label].map(String::from)
             };
             let heading = ["DEPTH", "GRANT", "TENANT", "KIND", "NAME", "LABEL"];
-            output.show_pages(heading, row, async || Ok(rows.next().await?)).await
+            output.show_pages(heading, row, async || Ok(rows.next().await?)).await?;
+            note(
+                "These are the grants in this ledger. Re-shares in other nodes' ledgers are not listed, but end with them too.",
+            );
+            Ok(())
         }
         TicketCommand::Revoke { tenant, grant } => {
             let id = grant_id(&grant).await?;

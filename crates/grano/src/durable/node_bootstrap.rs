@@ -198,6 +198,9 @@ impl NodeBootstrap {
     async fn is_removed(&self, call: Payload) -> Result<Payload> {
         let [home, peer] = arguments(&call)?;
         let (home, peer) = (PublicKey(fixed(home)?), PublicKey(fixed(peer)?));
+        if self.own().has_inherited_removal(&peer) {
+            return data::encode(&true);
+        }
         let Some(group) = self.groups.get(&home) else { return data::encode(&false) };
         if let Some(term) = group.leased() {
             within(&group.services.runtime, ABOUT_TO_SERVE, term.moves.until_settled(peer)).await;

@@ -27,6 +27,8 @@
 //! | `K` | nothing: so may one that is no longer a member |
 //! | `W` any tenant's public key | at a seed: that tenant's signed address |
 //! | `A` or `M` and a peer's public key, `G` or `R` and a name, `E` | what [moves](super::moves) leave |
+//! | `T` any tenant's public key | its count of moves when a node that has [retired](super::fleet) removed it |
+//! | `N` a node's key | nothing: that node has retired |
 //! | `U` | nothing: the ledger was restored, and has yet to ask the fleet which of its peers have moved since |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
 //! | `c` | [`LedgerClosing`](super::closings::LedgerClosing) |
@@ -49,6 +51,8 @@ pub(super) const LENT: &[u8] = b"l";
 pub(super) const KEPT: &[u8] = b"k";
 pub(super) const DROPPED: &[u8] = b"K";
 pub(super) const NOTICES: &[u8] = b"W";
+pub(super) const BEQUEATHED: &[u8] = b"T";
+pub(super) const RETIREMENTS: &[u8] = b"N";
 pub(super) const UNASKED: &[u8] = b"U";
 pub(super) const GENERATION: &[u8] = b"n";
 pub(super) const CLOSING: &[u8] = b"c";

@@ -149,6 +149,12 @@ impl Node {
         self.durable().add_node(node).await
     }
 
+    /// Has `keeper` agree to keep for a node that was [added](Self::add_node) and has yet to start, so that it does not
+    /// retire meanwhile.
+    pub async fn engage_keeper(&self, keeper: Contact, home: Contact) -> Result<()> {
+        self.durable().engage_keeper(keeper, home).await
+    }
+
     /// Retires a node for good: this one, or a lost one whose ledger this one serves as its keeper.
     ///
     /// Other nodes take its place as a keeper, and its peers [move](Self::move_peer) to `heirs`, or with none to the

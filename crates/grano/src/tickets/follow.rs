@@ -6,12 +6,13 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use grano_vat::Contact;
+use grano_vat::{Contact, Vat};
 
 use super::address::{Address, Notice, Written, contacts};
-use super::requests::request;
+use super::requests::{is_removed_call, request};
 use super::routes::is_silent;
 use super::{Routes, Ticket};
 use crate::{Peer, data};
@@ -29,10 +30,7 @@ const FOR_ANSWER: Duration = Duration::from_secs(3);
 pub(super) async fn ask_around(peer: &Peer, ticket: &Ticket, known: Vec<Address>, found: impl Fn(Notice)) {
     let vat = peer.raw().vat();
     let routes = Routes::of(vat);
-    let answers = |node: &&Contact| {
-        let link = vat.links().open_link(&node.key);
-        node.key == vat.key() || link.is_some_and(|link| !is_silent(vat, link))
-    };
+    let answers = |node: &&Contact| answers(vat, node);
     // The search is dialling the rest of its nodes already.
     let mut next: Vec<_> =
         known.iter().flat_map(|it| it.nodes.iter().filter(answers).chain(&*it.seeds)).cloned().collect();
@@ -57,6 +55,26 @@ pub(super) async fn ask_around(peer: &Peer, ticket: &Ticket, known: Vec<Address>
         let Some(referrals) = asking.next().await else { return };
         next = referrals.unwrap_or_default();
     }
+}
+
+/// Whether a seed says that the host was removed, by a home that has since retired. Only those that the ticket or its
+/// host has named are believed, and only those that have just answered are asked.
+pub(super) async fn seeds_say_removed(peer: &Peer, ticket: &Ticket, known: &[Address]) -> bool {
+    let vat = peer.raw().vat();
+    let seeds: HashSet<_> = known.iter().flat_map(|it| &*it.seeds).filter(|it| answers(vat, it)).collect();
+    let says_so = async |seed: &Contact| {
+        tokio::select! {
+            answer = peer.raw().root_of(seed, seed.key).call(is_removed_call(ticket)) => {
+                answer.and_then(data::decode) == Ok(Some(true))
+            }
+            () = peer.sleep(FOR_ANSWER) => false,
+        }
+    };
+    join_all(seeds.into_iter().map(&says_so)).await.contains(&true)
+}
+
+fn answers(vat: &Vat, node: &Contact) -> bool {
+    node.key == vat.key() || vat.links().open_link(&node.key).is_some_and(|link| !is_silent(vat, link))
 }
 
 /// Returns whom else to ask.

@@ -119,6 +119,12 @@ impl Directory {
         self.fleet.borrow().seeds.iter().map(|seed| self.locate(seed.clone())).collect()
     }
 
+    /// The nodes of the fleet that advertise an address which its list lacks.
+    pub(super) fn readdressed(&self) -> Vec<PublicKey> {
+        let has_moved = |node: &&Contact| self.with_advertised((*node).clone()).hints != node.hints;
+        self.fleet.borrow().everyone().filter(has_moved).map(|node| node.key).collect()
+    }
+
     pub(super) fn about(&self, nodes: &[PublicKey]) -> Entries {
         let entries = self.entries.read();
         nodes.iter().filter_map(|key| Some((*key, entries.get(key)?.clone()))).collect()

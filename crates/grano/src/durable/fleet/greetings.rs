@@ -1,6 +1,7 @@
 //! Neighbours tell each other where they are, so that a node can change its address and nobody's configuration has to.
 //!
-//! A node's neighbours are the members of its ledgers and its fleet's seeds. A seed's are the whole fleet.
+//! A node's neighbours are the members of its ledgers and its fleet's seeds. A seed's are the whole fleet, and it
+//! passes each new address on to them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -61,11 +62,13 @@ pub(in crate::durable) async fn run(services: Arc<Services>) {
         sent.retain(|_, (_, retry)| retry.is_none_or(|time| time > Instant::now()));
         *Routes::of(&services.core).fleet_seeds.write() = directory.seeds();
         let (ledgers, mut fleet) = (ledgers(&services), directory.fleet.borrow().seeds.clone());
+        let mut for_all = vec![services.key];
         if directory.fleet.borrow().is_seed(services.key) {
+            for_all.extend(directory.readdressed());
             fleet.extend_from_slice(&directory.fleet.borrow().nodes);
         }
         for node in ledgers.iter().flatten().chain(&fleet).filter(|node| node.key != services.key) {
-            let concerned = [shared(&ledgers, node.key), vec![services.key, node.key]].concat();
+            let concerned = [shared(&ledgers, node.key), for_all.clone(), vec![node.key]].concat();
             let entries = directory.about(&concerned);
             if sent.get(&node.key).is_none_or(|(earlier, _)| *earlier != entries) {
                 sent.insert(node.key, (entries, None));
@@ -85,6 +88,7 @@ async fn greet(services: &Services, node: &Contact, concerned: &[PublicKey]) -> 
     let mut wanted = concerned.to_vec();
     if services.directory.fleet.borrow().is_seed(node.key) {
         wanted.extend(ledgers(services).iter().flatten().map(|member| member.key));
+        wanted.extend(services.directory.fleet.borrow().everyone().map(|other| other.key));
     }
     learn(services, &reply, &wanted).await
 }
@@ -102,7 +106,11 @@ pub(in crate::durable) async fn answer(
         return Err(refusal());
     }
     concerned.extend([services.key, from]);
-    learn(services, told, &concerned).await?;
+    let mut wanted = concerned.clone();
+    if services.directory.fleet.borrow().is_seed(from) {
+        wanted.extend(services.directory.fleet.borrow().everyone().map(|other| other.key));
+    }
+    learn(services, told, &wanted).await?;
     let fleet = services.directory.fleet.borrow();
     if fleet.is_seed(services.key) {
         concerned.extend(fleet.everyone().map(|node| node.key));

@@ -6,20 +6,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use grano_ledger::{MemberId, Phase};
+use futures_util::{StreamExt, stream};
+use grano_ledger::MemberId;
 use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result};
 use tokio::time::sleep;
 
-use super::Fleet;
 use super::requests::Request;
-use crate::durable::group::{Group, Groups, Tenant};
-use crate::durable::sweep::{empty_trash, tenants};
-use crate::durable::{Durable, Services, contact, ledger_error, member, moves, stays};
+use super::{Fleet, bequests};
+use crate::durable::group::Groups;
+use crate::durable::{Durable, Services, contact, ledger_error, member, stays};
 
 const ASKED_AT_ONCE: usize = 64;
-const MOVED_AT_ONCE: usize = 4;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
+const ASK_SEED_AGAIN: Duration = Duration::from_secs(20);
+/// A spare may have been rebuilt from a folder that is older than its agreement.
+const REMIND_SPARE: Duration = Duration::from_secs(10);
 
 /// A new value for one of a node's settings. See [`NodeBuilder::on_fleet_change`](crate::NodeBuilder::on_fleet_change).
 #[derive(Clone, Debug)]
@@ -35,9 +36,9 @@ pub enum FleetChange {
 pub(crate) type Recorder = Arc<dyn Fn(FleetChange) -> Result<()> + Send + Sync>;
 
 /// The nodes that have not taken a change, and why.
-type Untold = Vec<(PublicKey, Error)>;
+pub(super) type Untold = Vec<(PublicKey, Error)>;
 
-fn invalid(why: String) -> Error {
+pub(super) fn invalid(why: String) -> Error {
     Error::new(ErrorKind::Invalid, why)
 }
 
@@ -67,13 +68,18 @@ impl Services {
         if joined.is_empty() { self.ledger.keepers() } else { joined }.into_iter().map(contact).collect()
     }
 
-    fn keeps_for(&self) -> Vec<Contact> {
+    pub(super) fn keeps_for(&self) -> Vec<Contact> {
         self.ledger.keeps_for().into_iter().map(contact).collect()
     }
 }
 
 pub(super) async fn keep_for(groups: &Groups, home: Contact) -> Result<()> {
-    let services = &groups.own.services;
+    let (services, term) = (&groups.own.services, groups.own.leased());
+    let retiring = || Error::failed(format!("node {} is retiring, and keeps no more ledgers", services.key));
+    let _not_retiring = term.as_ref().map(|term| term.may_add_peer().map_err(|_| retiring())).transpose()?;
+    if groups.own.has_retired()? {
+        return Err(retiring());
+    }
     let _one_at_a_time = services.recording.lock().await;
     let mut homes = services.keeps_for();
     if homes.iter().any(|known| known.key == home.key) {
@@ -103,7 +109,11 @@ impl Groups {
         services.ledger.replace_keeper(MemberId(old.0), member(new)).await.map_err(ledger_error)
     }
 
-    async fn tell(self: &Arc<Self>, nodes: Vec<Contact>, news: impl Fn(usize) -> Request) -> Untold {
+    pub(super) async fn tell(
+        self: &Arc<Self>,
+        nodes: Vec<Contact>,
+        news: impl Fn(usize) -> Request,
+    ) -> Untold {
         let tell = |(index, node): (usize, Contact)| {
             let (groups, news) = (self.clone(), news(index));
             async move { groups.ask::<()>(&node, news).await.err().map(|error| (node.key, error)) }
@@ -118,12 +128,43 @@ pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<
     let services = &groups.own.services;
     let enlist = async |keeper: Contact| {
         drop(services.directory.fleet.subscribe().wait_for(|fleet| fleet.has(keeper.key)).await);
-        let is_needed = || spares.contains(&keeper) || services.ledger.status()[0].members.len() < 2;
-        while is_needed() && groups.ask_to_keep(&keeper).await.is_err() {
-            sleep(ASK_AGAIN).await;
+        let is_spare = spares.contains(&keeper);
+        while is_spare || services.ledger.status()[0].members.len() < 2 {
+            match groups.ask_to_keep(&keeper).await {
+                Ok(()) if is_spare => sleep(REMIND_SPARE).await,
+                Ok(()) => break,
+                Err(_) => sleep(ASK_AGAIN).await,
+            }
         }
     };
-    join_all(services.ledger.keepers().into_iter().map(contact).chain(spares.clone()).map(&enlist)).await;
+    let enlisting = services.ledger.keepers().into_iter().map(contact).chain(spares.clone()).map(&enlist);
+    tokio::join!(join_all(enlisting), catch_up(&groups));
+}
+
+/// Asks each seed which nodes have retired, since this one may have been down then.
+async fn catch_up(groups: &Arc<Groups>) {
+    let services = &groups.own.services;
+    if services.recorder.is_none() {
+        return;
+    }
+    drop(services.directory.fleet.subscribe().wait_for(|fleet| !fleet.seeds.is_empty()).await);
+    let one_at_a_time = tokio::sync::Mutex::new(());
+    let hear = async |seed: &Contact| {
+        let retired: Vec<PublicKey> = groups.ask(seed, Request::Retirements).await?;
+        let _hearing = one_at_a_time.lock().await;
+        for node in retired.into_iter().filter(|&it| it != services.key && services.fleet_node(it).is_ok()) {
+            let heirs = Vec::from_iter(services.directory.fleet.borrow().everyone().map(|it| it.key));
+            relieve(groups, node, heirs).await?;
+            hear_of_retirement(groups, node).await?;
+        }
+        Ok::<_, Error>(())
+    };
+    let follow = async |seed: Contact| {
+        while hear(&seed).await.is_err() && services.fleet_node(seed.key).is_ok() {
+            sleep(ASK_SEED_AGAIN).await;
+        }
+    };
+    join_all(services.directory.seeds().into_iter().map(&follow)).await;
 }
 
 pub(super) async fn hear_of_joining(services: &Services, node: Contact) -> Result<()> {
@@ -158,6 +199,7 @@ pub(super) async fn relieve(groups: &Arc<Groups>, leaving: PublicKey, heirs: Vec
 
 pub(super) async fn hear_of_retirement(groups: &Groups, retired: PublicKey) -> Result<()> {
     let services = &groups.own.services;
+    bequests::note_retirement(&groups.own, retired).await?;
     if retired == services.key || services.keepers().iter().any(|keeper| keeper.key == retired) {
         return Err(Error::failed("its ledger still has that node as a member"));
     }
@@ -193,79 +235,9 @@ impl Durable {
         .await
     }
 
-    pub async fn retire_node(&self, node: PublicKey, heirs: &[PublicKey]) -> Result<Untold> {
-        let others = Vec::from_iter(self.fleet().everyone().filter(|it| it.key != node).cloned());
-        self.services.fleet_node(node)?;
-        if let Some(stranger) = heirs.iter().find(|heir| others.iter().all(|it| it.key != **heir)) {
-            return Err(invalid(format!("{stranger} is no other node of this node's fleet")));
-        }
-        let group = self.groups.get(&node).filter(|group| group.is_own() || group.leased().is_some());
-        let cure = "If it has never run, or its ledger is lost, take it out of each node's fleet yourself";
-        let elsewhere = || {
-            invalid(format!("only node {node} can retire it, or the keeper that serves its ledger. {cure}"))
-        };
-        self.spawn(retire(self.groups.clone(), group.ok_or_else(elsewhere)?, others, heirs.to_vec())).await
+    /// Has `keeper` agree to keep for a node that has yet to start, so that it does not retire meanwhile.
+    pub async fn engage_keeper(&self, keeper: Contact, home: Contact) -> Result<()> {
+        let groups = self.groups.clone();
+        self.spawn(async move { groups.ask(&keeper, Request::Keep(home)).await }).await
     }
-}
-
-async fn retire(
-    groups: Arc<Groups>,
-    group: Arc<Group>,
-    mut others: Vec<Contact>,
-    heirs: Vec<PublicKey>,
-) -> Result<Untold> {
-    let (term, leaving, services) = (group.serving().await?, group.home, &group.services);
-    let _retiring = term.moves.retiring.write().await;
-    if let Some(name) = term.ready_names()?.pop() {
-        return Err(Error::failed(format!("it has yet to hear how the move of {name:?} to it has ended")));
-    }
-    // In turn, so that no node gets it all.
-    let in_turn = |nodes: &[PublicKey], turn: usize| {
-        Vec::from_iter(nodes.iter().cycle().skip(turn).take(nodes.len()).copied())
-    };
-    let keys = |nodes: &[Contact]| Vec::from_iter(nodes.iter().map(|it| it.key));
-    let relieve = |turn| Request::Relieve {
-        leaving,
-        heirs: [in_turn(&heirs, turn), in_turn(&keys(&others), turn)].concat(),
-    };
-    let mut untold = groups.tell(others.clone(), relieve).await;
-    for (home, error) in &untold {
-        let is_kept_here =
-            services.ledger.status().iter().any(|it| it.home.0 == home.0 && it.phase != Phase::Outside);
-        if !error.is_broken() || group.is_own() && is_kept_here {
-            return Err(Error::failed(format!("node {home} cannot do without it yet: {}", error.message())));
-        }
-    }
-    others.retain(|node| untold.iter().all(|(silent, _)| *silent != node.key));
-
-    let heirs = if heirs.is_empty() { keys(&others) } else { heirs };
-    let moves =
-        tenants(&group).enumerate().map(|(turn, it)| Ok(rehome(groups.clone(), it, in_turn(&heirs, turn))));
-    let moves = Vec::from_iter(moves);
-    let emptying = async {
-        stream::iter(moves).try_for_each_concurrent(MOVED_AT_ONCE, |moving| services.spawn(moving)).await?;
-        // Its keepers' disks keep what is left.
-        empty_trash(&term).await?;
-        term.mark_retired().await
-    };
-    emptying.await.map_err(|error| error.for_started())?;
-
-    // Without them it could not be repeated.
-    let (keepers, rest) = others.into_iter().partition(|node| stays::is_member(&group, node.key));
-    for nodes in [rest, keepers] {
-        untold.extend(groups.tell(nodes, |_| Request::Retired(leaving)).await);
-    }
-    Ok(untold)
-}
-
-/// Moves a tenant to the first of these nodes that takes it.
-async fn rehome(groups: Arc<Groups>, tenant: Arc<Tenant>, heirs: Vec<PublicKey>) -> Result<()> {
-    let mut outcome = Err(Error::failed(format!("no other node is there to take {:?}", tenant.name)));
-    for heir in heirs.into_iter().take(3) {
-        outcome = moves::move_tenant(groups.clone(), tenant.clone(), heir).await;
-        if tenant.peer().is_err() {
-            break;
-        }
-    }
-    outcome
 }

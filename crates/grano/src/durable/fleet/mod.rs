@@ -1,10 +1,12 @@
 //! One operator's nodes: where they are now, and where their tenants are.
 
+mod bequests;
 pub(super) mod census;
 mod directory;
 pub(super) mod greetings;
 pub(super) mod membership;
 pub(super) mod requests;
+mod retirement;
 pub(super) mod seeds;
 
 use grano_vat::{Contact, PublicKey};

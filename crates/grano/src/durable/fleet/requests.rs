@@ -9,7 +9,8 @@ use grano_vat::{Contact, Error, ErrorKind, Payload, PublicKey, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::membership;
+use super::bequests::{self, Removal};
+use super::{membership, retirement};
 use crate::data;
 use crate::durable::group::Groups;
 use crate::durable::moves::{self, Attempt, Gone, Offer, Page, Report, Tail};
@@ -41,6 +42,10 @@ pub(in crate::durable) enum Request {
     Relieve { leaving: PublicKey, heirs: Vec<PublicKey> },
     Retired(PublicKey),
     Trace(PublicKey),
+    Revive(PublicKey),
+    Arriving(PublicKey),
+    Bequeath(Vec<Removal>),
+    Retirements,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,6 +102,10 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             }
             Request::Roll { asker, others } => to_bytes(&moves::answer_roll(groups, asker, others).await?),
             Request::Trace(tenant) => to_bytes(&moves::traces(groups, tenant)?),
+            Request::Revive(tenant) => to_bytes(&moves::revive(groups, tenant).await?),
+            Request::Arriving(source) => to_bytes(&retirement::arriving(groups, source)?),
+            Request::Bequeath(removals) => to_bytes(&bequests::inherit(own, removals).await?),
+            Request::Retirements => to_bytes(&own.leased().ok_or_else(bequests::unserved)?.retired_nodes()?),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
             Request::Joined(node) => to_bytes(&membership::hear_of_joining(&own.services, node).await?),
             Request::Relieve { leaving, heirs } => {

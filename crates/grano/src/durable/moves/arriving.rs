@@ -290,16 +290,17 @@ impl Durable {
                 return Err(Error::new(ErrorKind::Invalid, why));
             }
             let known = traces.values().map(|it| it.moves).max().unwrap_or(0);
-            let claim = traces
-                .into_iter()
-                .filter(|(_, it)| it.is_home || it.is_removed)
-                .max_by_key(|(_, it)| it.moves);
+            let claim =
+                traces.iter().filter(|(_, it)| it.is_home || it.is_removed).max_by_key(|(_, it)| it.moves);
+            if claim.is_none() {
+                traces::undo_bequests(&groups, &offer, &traces).await?;
+            }
             attempt.reach(Step::ForceAllowed).await;
             let _deciding = term.moves.deciding.lock().await;
             let Some(mut copy) = term.read::<Ready>(&key)?.filter(|it| it.attempt == attempt) else {
                 return Ok(false);
             };
-            if let Some((home, trace)) = claim {
+            if let Some((&home, trace)) = claim {
                 let fate = if home == offer.source.nodes[0].key && trace.moves + 1 == offer.moves {
                     "and will say how the move has ended"
                 } else {

@@ -1,9 +1,10 @@
 //! Restoring one tenant from its backup. It arrives as in a move, and the fleet's word that it has no home stands in
 //! for a source's.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use grano_vat::{Error, ErrorKind, Result};
+use grano_vat::{Error, ErrorKind, PublicKey, Result};
 
 use super::archive::{Piece, Reader, damaged};
 use super::arriving::make_room;
@@ -78,7 +79,7 @@ impl PeerRestore {
         let migrates = !offer.take_outdated(own, &term).await?.0.is_empty();
         let (offer, rehearsal) = match ask_fleet(&self.groups, &offer).await? {
             Home::Here => (offer.for_scratch(), Some(Rehearsal::new(Space::of(&offer.tenant), migrates))),
-            Home::Nowhere { .. } => (offer, None),
+            Home::Nowhere(_) => (offer, None),
         };
         Ok(Unfinished { attempt: make_room(own, &term, &offer, None).await?, term, rehearsal })
     }
@@ -93,18 +94,20 @@ impl PeerRestore {
             let (own, Unfinished { term, attempt, rehearsal }) = (&groups.own, &copy);
             let outdated = tail.offer.take_outdated(own, term).await?;
             let tried = outdated.try_on(own, term, &attempt.tenant).await.map_err(though_sound)?;
+            let _not_retiring = term.may_add_peer()?;
             // Again, now that any other restore of it would hear of this one.
-            let (Home::Nowhere { moves }, None) = (ask_fleet(&groups, &tail.offer).await?, rehearsal) else {
+            let (Home::Nowhere(traces), None) = (ask_fleet(&groups, &tail.offer).await?, rehearsal) else {
                 let why = format!(
                     "{:?} has its home here: remove it first, with `--for-restore` (`Node::withdraw_peer`)",
                     tail.offer.name
                 );
                 return Err(though_sound(Error::new(ErrorKind::Invalid, why)));
             };
+            traces::undo_bequests(&groups, &tail.offer, &traces).await?;
+            let moves = traces.values().map(|trace| trace.moves).max().unwrap_or(0);
             (tail.arrival.moves, tail.arrival.ledgers_generation) =
                 (moves_after_restore(moves.max(tail.offer.moves)), term.generation);
             let _locks = (own.names.lock(tail.offer.name.clone()).await, term.moves.deciding.lock().await);
-            let _not_retiring = term.may_add_peer()?;
             term.moves.while_coming(*attempt, || tail.offer.check_name(own, term))?;
             tried.settle_in(own, term, *attempt, *tail).await
         };
@@ -118,10 +121,7 @@ fn though_sound(refusal: Error) -> Error {
 
 enum Home {
     Here,
-    /// With the highest count of moves that any ledger knows of.
-    Nowhere {
-        moves: u64,
-    },
+    Nowhere(BTreeMap<PublicKey, Trace>),
 }
 
 /// Fails unless every other ledger of the fleet says that the tenant has no home there.
@@ -142,6 +142,6 @@ async fn ask_fleet(groups: &Arc<Groups>, offer: &Offer) -> Result<Home> {
     }
     Ok(match traces.get(&groups.own.home) {
         Some(Trace { is_home: true, .. }) => Home::Here,
-        _ => Home::Nowhere { moves: traces.values().map(|trace| trace.moves).max().unwrap_or(0) },
+        _ => Home::Nowhere(traces),
     })
 }

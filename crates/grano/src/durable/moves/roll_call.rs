@@ -78,12 +78,13 @@ pub(in crate::durable) async fn call_the_roll(
         return Ok(());
     }
     let (tenants, copies, words) = (term.peer_keys()?, term.ready_copies()?, term.words_given()?);
-    let removed = term.removed_tenants()?;
+    let (removed, inherited) = (term.removed_tenants()?, term.inherited_removals()?);
     let claim = |tenant| Ok(Sighting { tenant, moves: term.arrival(&tenant)?.moves, seen: Seen::Here });
     let sightings = tenants.values().map(SecretKey::public).map(claim);
     let sightings = sightings.chain(copies.iter().map(|copy| Ok(copy.sighting()))).collect::<Result<_>>()?;
     let own = Report { ledger: group.services.address(term)?, is_asking: true, sightings };
-    let others = Vec::from_iter(removed.iter().chain(words.iter().map(|(key, _)| key)).copied());
+    let others = words.iter().map(|(key, _)| key).chain(inherited.iter().map(|it| &it.tenant));
+    let others = Vec::from_iter(others.chain(&removed).copied());
     let mut reports = gather(groups, group, own, others).await;
 
     // Another restored ledger has either asked by now, or hears what is decided here.
@@ -116,6 +117,11 @@ pub(in crate::durable) async fn call_the_roll(
     for key in &removed {
         if sightings.successor(key, term.arrival(key)?.moves, group.home).is_some() {
             term.write(forgetting_removal(key))?.await?;
+        }
+    }
+    for removal in inherited {
+        if sightings.successor(&removal.tenant, removal.moves, group.home).is_some() {
+            term.forget_inherited_removal(&removal.tenant).await?;
         }
     }
     for copy in copies {
@@ -205,7 +211,7 @@ pub(in crate::durable) async fn answer_roll(
         }
         findings.extend(group.is_leased(&term).then_some((group.home, report)));
     }
-    Ok(Answer::new(groups, findings))
+    Answer::new(groups, findings)
 }
 
 /// Ends whatever rests on what the asker's ledger said before its restore.
@@ -229,6 +235,9 @@ async fn make_way(term: &LeaderTerm, asker: &Report) -> Result<()> {
         if term.has_removed(&tenant)? && term.arrival(&tenant)?.moves < moves {
             term.write(forgetting_removal(&tenant))?.await?;
         }
+        if term.inherited_removal(&tenant)? <= Some(moves) {
+            term.forget_inherited_removal(&tenant).await?;
+        }
     }
     Ok(())
 }
@@ -248,6 +257,9 @@ fn report(group: &Group, term: &LeaderTerm, asked: &HashSet<PublicKey>) -> Resul
             add(notice.moves, Seen::Away(notice.address, away.word.map(|(attempt, _)| attempt)));
         } else if term.has_removed(&tenant)? {
             add(term.arrival(&tenant)?.moves, Seen::Removed);
+        }
+        if let Some(moves) = term.inherited_removal(&tenant)? {
+            add(moves, Seen::Removed);
         }
         if let Some(moves) = seeds::announced_moves(term, &tenant)? {
             add(moves, Seen::Announced);

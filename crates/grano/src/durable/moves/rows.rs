@@ -8,6 +8,7 @@
 //! | `G` name | the public key of the tenant of that name, which has left or is withdrawn |
 //! | `E` | nothing: the ledger's node has retired |
 
+use std::collections::HashSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use grano_ledger::Batch;
@@ -21,6 +22,7 @@ use crate::durable::closings::Closing;
 use crate::durable::grant_record::absent_in_old_records;
 use crate::durable::grants::Signet;
 use crate::durable::group::Group;
+use crate::durable::ledger_error;
 use crate::durable::loans::longest_loan;
 use crate::durable::records::{self, from_bytes, to_bytes};
 use crate::durable::term::LeaderTerm;
@@ -266,6 +268,17 @@ impl LeaderTerm {
         Ok(given)
     }
 
+    /// The homes that those have left for.
+    pub fn destinations(&self) -> Result<HashSet<PublicKey>> {
+        self.words_given()?.iter().map(|(_, away)| Ok(away.notice()?.address.nodes[0].key)).collect()
+    }
+
+    /// The name of some copy that waits for that ledger's word.
+    pub fn arriving_from(&self, source: PublicKey) -> Result<Option<String>> {
+        let mut offers = self.ready_copies()?.into_iter().map(|copy| copy.tail.offer);
+        Ok(offers.find(|offer| offer.source.nodes[0].key == source).map(|offer| offer.name))
+    }
+
     /// Those that are [withdrawn](Self::withdrawn) too.
     pub fn removed_tenants(&self) -> Result<Vec<PublicKey>> {
         self.scan(records::TOMBSTONES.to_vec()).map(|record| from_bytes(&record?.0).map(PublicKey)).collect()
@@ -321,6 +334,11 @@ impl LeaderTerm {
 }
 
 impl Group {
+    /// Whether this is the node's own ledger, and says so. It needs no lease, since that is never undone.
+    pub fn has_retired(&self) -> Result<bool> {
+        Ok(self.is_own() && self.services.ledger.peek(RETIRED).map_err(ledger_error)?.is_some())
+    }
+
     /// The signed address of a tenant that is known to be in another ledger.
     pub fn forwarding_notice(&self, tenant: &PublicKey) -> Option<Vec<u8>> {
         let away: Away = match self.leased() {

@@ -1,5 +1,6 @@
 //! Asking the fleet what it knows of a tenant, when no source can say that the tenant has left it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use grano_vat::{Error, PublicKey, Result};
@@ -20,6 +21,8 @@ pub(in crate::durable) struct Trace {
     pub moves: u64,
     pub is_home: bool,
     pub is_removed: bool,
+    /// A node that has retired had removed it.
+    pub is_bequeathed: bool,
     pub is_coming: bool,
     /// Its copy there may be being forced.
     pub is_forced: bool,
@@ -35,14 +38,48 @@ pub(in crate::durable) fn traces(groups: &Groups, tenant: PublicKey) -> Result<A
         let arrived = term.arrival(&tenant)?.moves;
         let moves = term.away(&tenant)?.map_or(Ok(arrived), |away| away.notice().map(|it| it.moves))?;
         let is_home = is_home || arrived > 0 && !is_removed;
+        let is_bequeathed = term.inherited_removal(&tenant)?.is_some();
         let announced = seeds::announced_moves(&term, &tenant)?.filter(|_| !is_home);
         Ok((
             home,
-            Trace { moves: moves.max(announced.unwrap_or(0)), is_home, is_removed, is_coming, is_forced },
+            Trace {
+                moves: moves.max(announced.unwrap_or(0)),
+                is_home,
+                is_removed,
+                is_bequeathed,
+                is_coming,
+                is_forced,
+            },
         ))
     };
     let traces = groups.values().filter_map(|group| Some((group.home, group.leased()?))).map(trace);
-    Ok(Answer::new(groups, traces.collect::<Result<_>>()?))
+    Answer::new(groups, traces.collect::<Result<_>>()?)
+}
+
+/// The same, once those ledgers have forgotten that a retired node had removed the tenant.
+pub(in crate::durable) async fn revive(groups: &Groups, tenant: PublicKey) -> Result<Answer<Trace>> {
+    for term in groups.values().filter_map(|group| group.leased()) {
+        term.forget_inherited_removal(&tenant).await?;
+    }
+    traces(groups, tenant)
+}
+
+/// Before the tenant is served, or some node would go on saying that it is gone for good.
+pub(super) async fn undo_bequests(
+    groups: &Arc<Groups>,
+    offer: &Offer,
+    traces: &BTreeMap<PublicKey, Trace>,
+) -> Result<()> {
+    let holders = Vec::from_iter(traces.iter().filter(|(_, it)| it.is_bequeathed).map(|(home, _)| *home));
+    if holders.is_empty() {
+        return Ok(());
+    }
+    let need = |node: &PublicKey| if holders.contains(node) { Need::Answer } else { Need::Nothing };
+    let census =
+        Canvass::<Trace>::new(groups).round(|| Request::Revive(offer.tenant), PATIENCE / 3, need).await;
+    let is_undone = census.is_ok_and(|census| census.into_findings().values().all(|it| !it.is_bequeathed));
+    let stands = || Error::not_delivered(format_args!("some node still has the removal of {:?}", offer.name));
+    is_undone.then_some(()).ok_or_else(stands)
 }
 
 /// Fails unless every ledger of the fleet answers, but for that of the node `lost`.

@@ -1,0 +1,74 @@
+//! What retired nodes leave in the others' own ledgers: that they have retired, and whom they had removed.
+
+use std::collections::BTreeSet;
+
+use grano_ledger::Batch;
+use grano_vat::{Error, PublicKey, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::durable::group::Group;
+use crate::durable::records::{self, BEQUEATHED, RETIREMENTS};
+use crate::durable::term::LeaderTerm;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::durable) struct Removal {
+    pub tenant: PublicKey,
+    pub moves: u64,
+}
+
+fn removal_key(tenant: &PublicKey) -> Vec<u8> {
+    [BEQUEATHED, &tenant.0].concat()
+}
+
+pub(super) fn unserved() -> Error {
+    Error::not_delivered("it does not serve its own ledger just now")
+}
+
+pub(super) async fn inherit(own: &Group, removals: Vec<Removal>) -> Result<()> {
+    let mut batch = Batch::new();
+    removals.iter().for_each(|it| batch.put(&removal_key(&it.tenant), &records::to_bytes(&it.moves)));
+    own.services.patiently(own.leased().ok_or_else(unserved)?.write(batch)?).await
+}
+
+/// It is for nodes that have missed the news, so it is enough that some have it.
+pub(super) async fn note_retirement(own: &Group, node: PublicKey) -> Result<()> {
+    let Some(term) = own.leased() else { return Ok(()) };
+    let mut batch = Batch::new();
+    batch.put(&[RETIREMENTS, &node.0].concat(), &[]);
+    own.services.patiently(term.write(batch)?).await
+}
+
+impl LeaderTerm {
+    pub fn retired_nodes(&self) -> Result<BTreeSet<PublicKey>> {
+        self.scan(RETIREMENTS.to_vec()).map(|record| records::from_bytes(&record?.0).map(PublicKey)).collect()
+    }
+
+    pub fn inherited_removals(&self) -> Result<Vec<Removal>> {
+        let read = |(key, moves): (Vec<u8>, Vec<u8>)| {
+            Ok(Removal { tenant: PublicKey(records::from_bytes(&key)?), moves: records::from_bytes(&moves)? })
+        };
+        self.scan(BEQUEATHED.to_vec()).map(|record| record.and_then(read)).collect()
+    }
+
+    /// The count of moves at which a retired node had removed that tenant.
+    pub fn inherited_removal(&self, tenant: &PublicKey) -> Result<Option<u64>> {
+        self.read(&removal_key(tenant))
+    }
+
+    /// Before that tenant is served again.
+    pub async fn forget_inherited_removal(&self, tenant: &PublicKey) -> Result<()> {
+        if self.inherited_removal(tenant)?.is_none() {
+            return Ok(());
+        }
+        let mut batch = Batch::new();
+        batch.delete(&removal_key(tenant));
+        self.write(batch)?.await
+    }
+}
+
+impl Group {
+    pub fn has_inherited_removal(&self, tenant: &PublicKey) -> bool {
+        let has_it = |term: &LeaderTerm| matches!(term.inherited_removal(tenant), Ok(Some(_)));
+        self.leased().is_some_and(|term| has_it(&term) && self.is_leased(&term))
+    }
+}

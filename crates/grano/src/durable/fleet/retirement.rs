@@ -1,0 +1,217 @@
+//! Retiring a node, once nothing needs it or its ledger.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{TryStreamExt, stream};
+use grano_vat::{Contact, Error, PublicKey, Result};
+use tokio::time::{Instant, sleep};
+
+use super::bequests::Removal;
+use super::census::{Answer, Canvass, Need};
+use super::membership::{Untold, invalid};
+use super::requests::{Request, is_unlisted};
+use crate::durable::group::{Group, Groups, Tenant};
+use crate::durable::sweep::{empty_trash, tenants};
+use crate::durable::term::LeaderTerm;
+use crate::durable::{Durable, PATIENCE, moves, stays};
+
+const MOVED_AT_ONCE: usize = 4;
+const BEQUEATHED_AT_ONCE: usize = 4096;
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
+
+impl Durable {
+    pub async fn retire_node(&self, node: PublicKey, heirs: &[PublicKey]) -> Result<Untold> {
+        self.services.fleet_node(node)?;
+        if let Some(stranger) =
+            heirs.iter().find(|&&heir| heir == node || self.services.fleet_node(heir).is_err())
+        {
+            return Err(invalid(format!("{stranger} is no other node of this node's fleet")));
+        }
+        let group = self.groups.get(&node).filter(|group| group.is_own() || group.leased().is_some());
+        let cure = "If it has never run, or its ledger is lost, take it out of each node's fleet yourself";
+        let elsewhere = || {
+            invalid(format!("only node {node} can retire it, or the keeper that serves its ledger. {cure}"))
+        };
+        let retirement = Retirement { groups: self.groups.clone(), group: group.ok_or_else(elsewhere)? };
+        self.spawn(retirement.run(heirs.to_vec())).await
+    }
+}
+
+struct Retirement {
+    groups: Arc<Groups>,
+    /// That of the node which retires.
+    group: Arc<Group>,
+}
+
+/// So that no node gets it all.
+fn in_turn(nodes: &[PublicKey], turn: usize) -> Vec<PublicKey> {
+    nodes.iter().cycle().skip(turn).take(nodes.len()).copied().collect()
+}
+
+fn keys(nodes: &[Contact]) -> Vec<PublicKey> {
+    nodes.iter().map(|it| it.key).collect()
+}
+
+impl Retirement {
+    async fn run(self, heirs: Vec<PublicKey>) -> Result<Untold> {
+        // Its keepers may have let its ledger go already.
+        if self.group.has_retired()? {
+            return Ok(self.tell_all(Vec::new()).await);
+        }
+        let term = self.group.serving().await?;
+        let _retiring = term.moves.retiring.write().await;
+        if self.group.has_retired()? {
+            return Ok(self.tell_all(Vec::new()).await);
+        } else if let Some(name) = term.ready_names()?.pop() {
+            return Err(Error::failed(format!(
+                "it has yet to hear how the move of {name:?} to it has ended"
+            )));
+        }
+        removals(&term)?;
+        let silent = self.give_up_keeping(&heirs).await?;
+
+        let homes = if heirs.is_empty() { keys(&self.others_but(&silent)) } else { heirs.clone() };
+        let rehome = |(turn, it)| Ok(rehome(self.groups.clone(), it, in_turn(&homes, turn)));
+        let moves = stream::iter(Vec::from_iter(tenants(&self.group).enumerate().map(rehome)));
+        let emptying = async {
+            moves.try_for_each_concurrent(MOVED_AT_ONCE, |moving| self.group.services.spawn(moving)).await?;
+            self.await_arrivals(&term).await?;
+            self.bequeath(&term, &silent).await?;
+            // Its keepers' disks keep what is left.
+            empty_trash(&term).await?;
+            if !self.group.is_own() {
+                // The node may run, and cannot know that it must agree to no more.
+                self.give_up_keeping(&heirs).await?;
+            }
+            term.mark_retired().await
+        };
+        emptying.await.map_err(|error| error.for_started())?;
+        Ok(self.tell_all(silent).await)
+    }
+
+    /// From the fleet as it is now, since nodes may be added meanwhile.
+    fn others_but(&self, silent: &Untold) -> Vec<Contact> {
+        let is_asked = |key| key != self.group.home && silent.iter().all(|(other, _)| *other != key);
+        self.group
+            .services
+            .directory
+            .fleet
+            .borrow()
+            .everyone()
+            .filter(|it| is_asked(it.key))
+            .cloned()
+            .collect()
+    }
+
+    /// Returns the silent nodes that do not count on it.
+    async fn give_up_keeping(&self, heirs: &[PublicKey]) -> Result<Untold> {
+        let others = self.others_but(&Vec::new());
+        let relieve = |turn| Request::Relieve {
+            leaving: self.group.home,
+            heirs: [in_turn(heirs, turn), in_turn(&keys(&others), turn)].concat(),
+        };
+        let untold = self.groups.tell(others.clone(), relieve).await;
+        let kept = if self.group.is_own() { keys(&self.group.services.keeps_for()) } else { Vec::new() };
+        match untold.iter().find(|(home, error)| !error.is_broken() || kept.contains(home)) {
+            Some((home, error)) => {
+                let cure = ". Start it or retire it. If it has never run, take it out of every fleet file";
+                let (why, advice) = (error.message(), if error.is_broken() { cure } else { "" });
+                Err(Error::failed(format!("node {home} cannot do without it yet: {why}{advice}")))
+            }
+            None => Ok(untold),
+        }
+    }
+
+    /// Only this ledger can tell a destination that its copy is now the tenant.
+    async fn await_arrivals(&self, term: &LeaderTerm) -> Result<()> {
+        let (destinations, end) = (term.destinations()?, Instant::now() + PATIENCE / 3);
+        let need = |node: &PublicKey| if destinations.contains(node) { Need::Answer } else { Need::Nothing };
+        while !destinations.is_empty() {
+            let mut canvass = Canvass::new(&self.groups);
+            let why = match canvass.round(|| Request::Arriving(self.group.home), PATIENCE / 3, need).await {
+                Ok(census) => {
+                    let mut waiting =
+                        census.into_findings().into_iter().filter(|it| destinations.contains(&it.0));
+                    let Some((node, name)) =
+                        waiting.find_map(|(node, name): (_, Option<String>)| Some((node, name?)))
+                    else {
+                        break;
+                    };
+                    format!(
+                        "{name:?} is still arriving at node {node}. If it stays so, run `grano tenant force` there"
+                    )
+                }
+                Err(gaps) => format!(
+                    "{gaps} has not said whether the peers that moved there have arrived. \
+                     Start each, or take one that is lost for good out of every fleet file"
+                ),
+            };
+            if Instant::now() >= end {
+                return Err(Error::failed(why));
+            }
+            sleep(LOOK_AGAIN).await;
+        }
+        Ok(())
+    }
+
+    /// To the other nodes that its tenants' tickets may name.
+    async fn bequeath(&self, term: &LeaderTerm, silent: &Untold) -> Result<()> {
+        let (mut nodes, seeds) = (self.others_but(silent), keys(&self.group.services.directory.seeds()));
+        nodes.retain(|node| seeds.contains(&node.key) || stays::is_member(&self.group, node.key));
+        for some in removals(term)?.chunks(BEQUEATHED_AT_ONCE) {
+            let untold = self.groups.tell(nodes.clone(), |_| Request::Bequeath(some.to_vec())).await;
+            if let Some((node, error)) = untold.first().filter(|_| untold.len() == nodes.len()) {
+                let why = error.message();
+                return Err(Error::failed(format!(
+                    "node {node} cannot note which peers it has removed: {why}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    async fn tell_all(&self, mut untold: Untold) -> Untold {
+        // A keeper could not repeat it once the members know.
+        let others = self.others_but(&untold).into_iter();
+        let (keepers, rest) = others.partition(|node| stays::is_member(&self.group, node.key));
+        for nodes in [rest, keepers] {
+            untold.extend(self.groups.tell(nodes, |_| Request::Retired(self.group.home)).await);
+        }
+        untold.retain(|(_, error)| !(self.group.is_own() && is_unlisted(error)));
+        untold
+    }
+}
+
+/// Fails if one was for a restore, since others then wait for that.
+fn removals(term: &LeaderTerm) -> Result<Vec<Removal>> {
+    let removal = |tenant| match term.withdrawn(&tenant)? {
+        Some(_) => Err(Error::failed(format!(
+            "peer {tenant} waits to be restored: restore it, or remove it for good"
+        ))),
+        None => Ok(Removal { tenant, moves: term.arrival(&tenant)?.moves }),
+    };
+    term.removed_tenants()?.into_iter().map(removal).collect()
+}
+
+/// Moves a tenant to the first of these nodes that takes it.
+async fn rehome(groups: Arc<Groups>, tenant: Arc<Tenant>, heirs: Vec<PublicKey>) -> Result<()> {
+    let mut outcome = Err(Error::failed(format!("no other node is there to take {:?}", tenant.name)));
+    for heir in heirs.into_iter().take(3) {
+        outcome = moves::move_tenant(groups.clone(), tenant.clone(), heir).await;
+        if tenant.peer().is_err() {
+            break;
+        }
+    }
+    outcome
+}
+
+/// For each ledger that this node serves: some tenant whose copy waits for the word of `source`.
+pub(super) fn arriving(groups: &Groups, source: PublicKey) -> Result<Answer<Option<String>>> {
+    let mut findings = BTreeMap::new();
+    for (home, term) in groups.values().filter_map(|group| Some((group.home, group.leased()?))) {
+        findings.insert(home, term.arriving_from(source)?);
+    }
+    Answer::new(groups, findings)
+}
