@@ -218,6 +218,7 @@ impl Mallory {
             recipient: key(POSITION, Some(0)).public(),
             gift: rng.u64(..4),
             expiry: Time(self.echo.0 + rng.u64(..1 << 32)),
+            is_shut: false,
             crossing: self.crossing(&mut Vec::new(), rng),
         })
     }
@@ -296,6 +297,7 @@ impl Mallory {
             19 | 20 => Frame::Open {
                 hold: question % 8,
                 until: rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64))),
+                voucher: b"spite"[..].into(),
             },
             21 => Frame::Close { hold: question % 8, fault: LIE },
             30 => Frame::Heard { question },

@@ -371,7 +371,7 @@ impl<H: Host> Link<H> {
             Frame::Leaving => self.note_drained(),
             Frame::Drained => self.on_drained(),
             Frame::Hold { hold, gate } => self.on_hold(hold, gate)?,
-            Frame::Open { hold, until } => self.on_open(hold, until),
+            Frame::Open { hold, until, voucher } => self.on_open(hold, until, voucher)?,
             Frame::Close { hold, fault } => self.on_close(hold, fault.into()),
             Frame::Unhold { hold } => self.on_unhold(hold),
             Frame::Pace { session, object, ration } => self.on_pace(parties(session)?, object, ration),
@@ -379,13 +379,18 @@ impl<H: Host> Link<H> {
             Frame::Flush { session } => self.on_flush(parties(session)?),
             Frame::Flushed { session } => self.on_flushed(parties(session)?),
             Frame::Shut { session, number, is_shut } => self.on_shut(parties(session)?, number, is_shut),
-            Frame::Sent { session, number, unsent } => self.on_sent(parties(session)?, number, unsent),
-            Frame::Lull { session } => self.on_lull(parties(session)?),
-            Frame::ShutLane { session, object, number, is_shut } => {
-                self.on_shut_lane(parties(session)?, object, number, is_shut)
+            Frame::Sent { session, number, unsent, awaits_facets } => {
+                self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }
-            Frame::LaneSent { session, object, number } => {
-                self.on_lane_sent(parties(session)?, object, number)
+            Frame::Lull { session } => self.on_lull(parties(session)?),
+            Frame::ShutLane { session, object, hops, number, is_shut } => {
+                self.on_shut_lane(parties(session)?, (object, hops), number, is_shut)
+            }
+            Frame::LaneSent { session, object, hops, number } => {
+                self.on_lane_sent(parties(session)?, (object, hops), number)
+            }
+            Frame::Gave { session, expiry, count, age } => {
+                self.on_gave(parties(session)?, expiry, count, age)
             }
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),

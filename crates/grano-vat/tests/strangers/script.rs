@@ -180,6 +180,7 @@ pub enum Step<'a> {
     Flushed(Session),
     ShutLane(Session, Own, bool),
     LaneSent(Session, Own),
+    Gave(Session, u32),
     Lull(Session),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
@@ -455,6 +456,7 @@ impl Play<'_> {
             recipient: key(self.sides[0].stranger.seed + 1 + recipient as u8).public(),
             gift: gift.id.into(),
             expiry: giver.echo + Duration::from_millis(gift.lasts_ms.into()),
+            is_shut: false,
             crossing: self.crossing(gift.change, gates),
         }
     }
@@ -600,16 +602,25 @@ impl Play<'_> {
             Step::Shut(session, number, is_shut) => {
                 Frame::Shut { session: session.pair(), number: number.into(), is_shut }
             }
-            Step::Sent(session, number, unsent) => {
-                Frame::Sent { session: session.pair(), number: number.into(), unsent }
-            }
+            Step::Sent(session, number, unsent) => Frame::Sent {
+                session: session.pair(),
+                number: number.into(),
+                unsent,
+                awaits_facets: unsent == Some(1),
+            },
             Step::Lull(session) => Frame::Lull { session: session.pair() },
             Step::ShutLane(session, own, is_shut) => {
-                Frame::ShutLane { session: session.pair(), object: own.object(), number: 0, is_shut }
+                Frame::ShutLane { session: session.pair(), object: own.object(), hops: 1, number: 0, is_shut }
             }
             Step::LaneSent(session, own) => {
-                Frame::LaneSent { session: session.pair(), object: own.object(), number: 0 }
+                Frame::LaneSent { session: session.pair(), object: own.object(), hops: 1, number: 0 }
             }
+            Step::Gave(session, count) => Frame::Gave {
+                session: session.pair(),
+                expiry: self.sides[0].stranger.echo,
+                count,
+                age: Duration::ZERO,
+            },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {
@@ -702,7 +713,7 @@ impl Play<'_> {
             Step::Hold(hold, gate) => Frame::Hold { hold: hold.into(), gate: self.gate(gate).id },
             Step::Open(recent, ms) => {
                 let until = ms.map(|ms| side.stranger.echo + Duration::from_millis(ms.into()));
-                Frame::Open { hold: hold(recent), until }
+                Frame::Open { hold: hold(recent), until, voucher: Default::default() }
             }
             Step::Close(recent, is_revoked) => {
                 let kind = if is_revoked { ErrorKind::Revoked } else { FAULT.kind };

@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::panic::{RefUnwindSafe, UnwindSafe};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use futures_util::stream;
 use grano_vat::{Responder, turn};
 use tokio::sync::watch;
 
+use super::state;
 use crate::data::shape::Shape;
 use crate::data::{self, Fault, Head, Mode, Read, Reader, Writer};
 use crate::{Data, Error, ErrorKind, OwnedData, Position, Result, Stream, Table, Trace, Tracer};
@@ -40,7 +43,12 @@ pub struct Log<T> {
     items: Table<Key, Arc<T>>,
     /// Present once it has been followed.
     shown: OnceLock<watch::Sender<Shown<T>>>,
+    /// Its offset in its object at the last save or load, which tells one field from another.
+    field: AtomicUsize,
 }
+
+/// In place of that offset, for a log that is new or is in a collection.
+const NO_FIELD: usize = usize::MAX;
 
 /// Numbers differ within a log, so keys sort as their numbers do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,12 +67,14 @@ struct Shown<T> {
     items: VecDeque<(u32, Arc<T>)>,
     /// The number of the last that is known to be saved.
     saved: u64,
+    /// How often it has left its field. Those who followed that field would never hear of its new log.
+    moves: u64,
 }
 
 impl<T> Log<T> {
     /// An empty log.
     pub fn new() -> Self {
-        Self { items: Table::new(), shown: OnceLock::new() }
+        Self { items: Table::new(), shown: OnceLock::new(), field: NO_FIELD.into() }
     }
 
     /// The number of the last item, or 0.
@@ -82,14 +92,10 @@ impl<T> Log<T> {
         self.items.iter().map(|(key, item)| (key.number, &**item))
     }
 
-    /// Forgets the items before that number, but never the last. A reader who has yet to get one of them fails.
-    pub fn forget_before(&mut self, number: u64) {
-        for number in self.forgotten() + 1..number.min(self.last_number()) {
-            self.items.remove(&number);
-            let _dropped_once_unlocked = self.show(|shown| {
-                shown.forgotten = number;
-                shown.items.pop_front()
-            });
+    fn note_field(&self) {
+        let Some(field) = state::offset_in_saved(self).map(|it| it.unwrap_or(NO_FIELD)) else { return };
+        if ![field, NO_FIELD].contains(&self.field.swap(field, Relaxed)) {
+            self.shown.get().inspect(|shown| shown.send_modify(|shown| shown.moves += 1));
         }
     }
 
@@ -110,25 +116,35 @@ impl<T> Log<T> {
         let own = || key(number).map(|it| it.mark).or_else(|| key(number + 1).map(|it| it.earlier_mark));
         number > self.last_number() || mark.zip(own()).is_some_and(|(mark, own)| mark != own)
     }
-
-    /// It wakes no reader.
-    fn show<R>(&self, change: impl FnOnce(&mut Shown<T>) -> R) -> Option<R> {
-        let mut result = None;
-        self.shown.get()?.send_if_modified(|shown| {
-            result = Some(change(shown));
-            false
-        });
-        result
-    }
 }
 
 impl<T: Send + Sync + 'static> Log<T> {
     /// Adds an item, and returns its number. Readers get it once it is saved.
     pub fn push(&mut self, item: T) -> u64 {
         let number = self.insert(Arc::new(item));
-        self.show(|shown| shown.items.extend(self.items.last_key_value().map(marked)));
+        if let Some(shown) = self.shown.get() {
+            // It wakes no reader, and none looks beyond `saved`.
+            shown.send_if_modified(|shown| {
+                shown.items.extend(self.items.last_key_value().map(marked));
+                false
+            });
+        }
         self.publish();
         number
+    }
+
+    /// Forgets the items before that number, but never the last. Once that is saved, a reader who has yet to get one of
+    /// them fails.
+    pub fn forget_before(&mut self, number: u64) {
+        for number in self.forgotten() + 1..number.min(self.last_number()) {
+            self.items.remove(&number);
+        }
+        let forgotten = self.forgotten();
+        self.once_saved(move |shown| {
+            let count = forgotten.saturating_sub(shown.forgotten);
+            shown.forgotten += count;
+            Vec::from_iter(shown.items.drain(..count as usize))
+        });
     }
 
     /// The items after that position, and then each new one, with their positions. The stream keeps the object in memory.
@@ -143,20 +159,22 @@ impl<T: Send + Sync + 'static> Log<T> {
         let after = after.into();
         if self.lacks(after) {
             let why = format_args!("the log has no item {after}, and may have been replaced or restored");
-            return Stream::new(stream::iter([Err(Error::new(ErrorKind::Invalid, why))]));
+            return Stream::fixed(stream::iter([Err(Error::new(ErrorKind::Invalid, why))]));
         }
         let all = || Shown {
             forgotten: self.forgotten(),
             items: self.items.iter().map(marked).collect(),
             saved: 0,
+            moves: 0,
         };
         let (shown, object) =
             (self.shown.get_or_init(|| watch::Sender::new(all())).subscribe(), turn::this());
+        let moves = shown.borrow().moves;
         self.publish();
-        Stream::new(stream::try_unfold(
+        Stream::fixed(stream::try_unfold(
             (shown, after.number + 1, object),
-            async |(mut shown, number, object)| {
-                let (mark, item) = item(&mut shown, number).await?;
+            move |(mut shown, number, object)| async move {
+                let (mark, item) = item(&mut shown, number, moves).await?;
                 Ok(Some((
                     (Position { number, mark: Some(mark) }, T::clone(&item)),
                     (shown, number + 1, object),
@@ -165,19 +183,22 @@ impl<T: Send + Sync + 'static> Log<T> {
         ))
     }
 
-    /// Shows readers all that is here, once it is saved. A saved object's replies wait for just that, so this is one.
+    /// Shows readers all that is here, once it is saved.
     fn publish(&self) {
         let last = self.last_number();
-        let is_awaited = |shown: &&watch::Sender<Shown<T>>| !shown.is_closed() && shown.borrow().saved < last;
-        let Some(shown) = self.shown.get().filter(is_awaited).cloned() else { return };
+        if self.shown.get().is_some_and(|shown| !shown.is_closed() && shown.borrow().saved < last) {
+            self.once_saved(move |shown| shown.saved = last.max(shown.saved));
+        }
+    }
+
+    /// Changes what readers see once the running turn is saved. Its replies wait for just that, so this is one.
+    fn once_saved<R>(&self, change: impl FnOnce(&mut Shown<T>) -> R + Send + Sync + 'static) {
+        let Some(shown) = self.shown.get().cloned() else { return };
         let tell = move |outcome: Result<_>| {
-            shown.send_if_modified(|Shown { saved, .. }| {
-                let is_news = outcome.is_ok() && *saved < last;
-                if is_news {
-                    *saved = last;
-                }
-                is_news
-            });
+            let mut _dropped_once_unlocked = None;
+            if outcome.is_ok() {
+                shown.send_modify(|shown| _dropped_once_unlocked = Some(change(shown)));
+            }
         };
         Responder::callback(tell).reply(Ok(Default::default()));
     }
@@ -187,11 +208,12 @@ fn marked<T>((key, item): (&Key, &Arc<T>)) -> (u32, Arc<T>) {
     (key.mark, item.clone())
 }
 
-async fn item<T>(shown: &mut watch::Receiver<Shown<T>>, number: u64) -> Result<(u32, Arc<T>)> {
-    let gone = |_| Error::not_delivered("the log was unloaded or replaced: follow it again");
+async fn item<T>(shown: &mut watch::Receiver<Shown<T>>, number: u64, moves: u64) -> Result<(u32, Arc<T>)> {
+    let gone = || Error::not_delivered("the log was unloaded or replaced: follow it again");
     // Tokio would otherwise cut each batch short.
     let shown =
-        tokio::task::unconstrained(shown.wait_for(|shown| shown.saved >= number)).await.map_err(gone)?;
+        tokio::task::unconstrained(shown.wait_for(|it| it.saved >= number || it.moves != moves)).await;
+    let shown = shown.ok().filter(|shown| shown.saved >= number).ok_or_else(gone)?;
     let index = number.checked_sub(shown.forgotten + 1).ok_or_else(|| {
         let why = format_args!("the log has forgotten item {number}, and goes on after {}", shown.forgotten);
         Error::new(ErrorKind::Invalid, why)
@@ -204,10 +226,13 @@ impl<T: Data> Data for Log<T> {
     const HAS_BLANK: bool = true;
 
     fn is_blank(this: &Self) -> bool {
+        // A save leaves a blank one out.
+        this.note_field();
         this.items.is_empty()
     }
 
     fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
+        this.note_field();
         Data::write(&this.items, to)
     }
 
@@ -221,7 +246,7 @@ impl<T: Data> Data for Log<T> {
 
 impl<'de, T: OwnedData> Read<'de> for Log<T> {
     fn read(from: &mut Reader<'de>) -> data::Result<Self> {
-        let mut log = Self { items: Table::read(from)?, shown: OnceLock::new() };
+        let mut log = Self { items: Table::read(from)?, ..Self::new() };
         if log.items.contains_key(&0) || log.last_number() - log.forgotten() != log.items.len() as u64 {
             return Err(Fault::new("a log's numbers must follow one another, and start at 1 or later"));
         }

@@ -6,6 +6,7 @@
 
 mod pace;
 mod quota;
+mod room;
 mod salvage;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use grano_vat::{Error, ErrorKind, Result, turn};
 
 pub(super) use self::pace::Pace;
 pub(super) use self::quota::Quota;
+pub(super) use self::room::{ROOM, Room, tell_room};
 use super::group::Tenant;
 use super::records::{self, Space};
 use super::saved_refs::{self, Pin};
@@ -119,7 +121,7 @@ impl SavedFile {
             let range = (number * step).max(offset)..((number + 1) * step).min(file.size);
             file.handle.clone().read(range)
         });
-        Stream::new(reads.map_ok(|chunks| stream::iter(chunks).map(Ok)).try_flatten())
+        Stream::fixed(reads.map_ok(|chunks| stream::iter(chunks).map(Ok)).try_flatten())
     }
 }
 

@@ -11,6 +11,7 @@ mod books;
 mod courier;
 mod drafts;
 mod failures;
+mod gaps;
 mod keyed;
 #[doc(hidden)]
 mod keyed_answers;
@@ -19,6 +20,7 @@ mod opening;
 mod receipts;
 mod rows;
 mod salvage;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod waiting;
@@ -32,7 +34,6 @@ pub(super) use self::drafts::Desk;
 pub(crate) use self::drafts::note_failure;
 pub use self::drafts::post;
 pub use self::failures::FailedPost;
-pub(super) use self::keyed::Amendment;
 pub(super) use self::office::{Office, Ringers, run, take_up};
 pub(super) use self::opening::{method, open};
 pub(super) use self::receipts::outlasts_its_end;

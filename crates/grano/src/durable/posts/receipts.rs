@@ -23,7 +23,7 @@ use super::rows::{Run, Stamp, StreamId};
 use super::{DAY, Millis, invalid, millis};
 use crate::data;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
-use crate::durable::grants::{OneMethod, SavedAccess};
+use crate::durable::grants::OneMethod;
 use crate::durable::group::Tenant;
 use crate::durable::outbox::Outbox;
 use crate::durable::records::{self, ObjectRecord};
@@ -40,7 +40,7 @@ const MAX_STREAMS: u32 = 1_000_000;
 const MAX_RUNS: usize = 8;
 
 /// How long a hidden grant outlasts its end, so that a sender who was away can still withdraw its letters.
-const KEPT: Millis = 30 * DAY;
+pub(super) const KEPT: Millis = 30 * DAY;
 
 /// How many a tenant keeps so that have never had a letter. They count against no quota.
 const MOST_KEPT_UNUSED: usize = 100_000;
@@ -144,6 +144,10 @@ impl Progress {
 }
 
 impl Receipts {
+    pub fn taken(&self) -> u64 {
+        self.0.values().map(|run| run.next).max().unwrap_or(0)
+    }
+
     fn answer_to(&self, envelope: &Envelope) -> Option<Answer> {
         let Envelope { run, number, stamp, .. } = *envelope;
         let Some(Progress { next, latest, unusual, known_from }) = self.0.get(&run) else {
@@ -181,7 +185,7 @@ pub(super) struct Receipt {
 }
 
 pub(super) enum Arrival {
-    Next(Box<Receipt>, SavedAccess),
+    Next(Box<Receipt>),
     Repeat(Answer),
     Early,
 }
@@ -227,7 +231,7 @@ impl Envelope {
         }
         let streams = is_new.then_some((all, Streams { count: before.count + 1, ..before }));
         let receipt = Receipt { key, receipts, run: self.run, progress, missing, streams };
-        Ok(Arrival::Next(Box::new(receipt), grant.access(tenant.key)))
+        Ok(Arrival::Next(Box::new(receipt)))
     }
 }
 

@@ -28,6 +28,7 @@ use self::record::{Depth, Record, Written};
 pub(super) use self::record::{handle, version_of};
 use self::redo::{Change, Log};
 pub(crate) use self::saving::Saving;
+pub(super) use self::saving::offset_in_saved;
 pub(super) use self::schema::{Difference, Loss, Schema};
 pub(crate) use self::shared_pin::SharedPin;
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
@@ -51,6 +52,13 @@ pub(super) struct Image {
     print: Option<blake3::Hash>,
     /// What finishes a large save that was cut short. It goes before the next.
     owed: Vec<Batch>,
+}
+
+/// The keys that a save changes in the index of uses. Many are added before it takes effect, or deleted after.
+#[derive(Default)]
+pub(super) struct Index {
+    pub added: Vec<Vec<u8>>,
+    pub deleted: Vec<Vec<u8>>,
 }
 
 impl Image {
@@ -157,7 +165,8 @@ impl Image {
     }
 
     fn encode(&self, state: &impl OwnedData, saving: &mut Saving) -> data::Result<Written> {
-        let mut written = self.depth.with_stack(|| Written::of(state, self.depth, Some(saving)))?;
+        let write = || self.depth.with_stack(|| Written::of(state, self.depth, Some(saving)));
+        let mut written = saving::of(state, write)?;
         self.carried.add_to(&mut written.value).map(|()| written)
     }
 
@@ -165,17 +174,15 @@ impl Image {
     ///
     /// They must be written in order. If only some are, the object loads with all of the save or none of it.
     pub fn save<T: OwnedData>(&mut self, state: &T) -> Result<Vec<Batch>> {
-        Ok(self.save_with(state, |_, _| Ok(Vec::new()))?.0)
+        self.save_with(state, |_, _| Ok(Index::default()))
     }
 
-    /// `add` can put more in the batch that makes the save take effect. The number is that batch's index.
-    ///
-    /// `add` returns any number of keys to delete, in that batch or, if they are many, after it.
+    /// `add` can put more in the batch that makes the save take effect.
     pub fn save_with<T: OwnedData>(
         &mut self,
         state: &T,
-        add: impl FnOnce(Uses, &mut Batch) -> Result<Vec<Vec<u8>>>,
-    ) -> Result<(Vec<Batch>, usize)> {
+        add: impl FnOnce(Uses, &mut Batch) -> Result<Index>,
+    ) -> Result<Vec<Batch>> {
         let before = take(&mut self.tables);
         let mut saving = self.saving(before);
         let written = self.encode(state, &mut saving).map_err(Fault::not_encoded)?;
@@ -186,6 +193,7 @@ impl Image {
         if Some(hash) != self.hash {
             let (state, tables) = (written.as_state(T::VERSION), tables.iter().copied().collect());
             head.put(&self.key, &records::to_bytes(&ObjectRecord::Saved { state, tables }));
+            redo::check_size(head.size())?;
             self.saved_refs.set(&self.key, saved_ids(&written.value));
         }
         (self.tables, self.hash, self.print) = (tables, Some(hash), Some(print(hash, &written.caps)));
@@ -202,12 +210,12 @@ impl Image {
             Change(key, value)
         };
         let mut changes = Vec::from_iter(rows.into_iter().map(change));
-        let stale = add(self.saved_refs.take_uses(), &mut head)?;
-        redo::delete(stale, &mut head, &mut changes);
-        let (batches, decisive) = self.log.batches(head, &changes)?;
+        let Index { added, deleted } = add(self.saved_refs.take_uses(), &mut head)?;
+        let early = self.log.add(&added, &mut head);
+        redo::delete(deleted, &mut head, &mut changes);
+        let batches = self.log.batches(head, &changes)?;
         let owed = if batches.is_empty() { Vec::new() } else { take(&mut self.owed) };
-        let decisive = owed.len() + decisive;
-        Ok((owed.into_iter().chain(batches).collect(), decisive))
+        Ok(owed.into_iter().chain(early).chain(batches).collect())
     }
 }
 
@@ -307,9 +315,9 @@ mod tests {
     /// Returns what it has gained and lost.
     async fn save(term: &LeaderTerm, image: &mut Image, state: &impl OwnedData) -> Result<[Vec<u8>; 2]> {
         let mut uses = Uses::default();
-        let (batches, _) = image.save_with(state, |found, _| {
+        let batches = image.save_with(state, |found, _| {
             uses = found;
-            Ok(Vec::new())
+            Ok(Index::default())
         })?;
         for batch in batches {
             term.write(batch)?.await?;
