@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use crate::site::{Site, eventually, get};
 
 /// Node 0 has Carol, and `node0.backup` is from before she moves. Each node is kept by the next two, or by none.
-fn fleet(nodes: usize, has_keepers: bool) -> Site {
+pub fn fleet(nodes: usize, has_keepers: bool) -> Site {
     let mut site = Site::empty();
     let addresses = Vec::from_iter((0..nodes).map(|node| site.address(node)));
     site.run(&format!("init . -a {}", addresses.join(","))).text();
@@ -24,7 +24,7 @@ fn fleet(nodes: usize, has_keepers: bool) -> Site {
     site
 }
 
-fn key(site: &Site, node: usize) -> String {
+pub fn key(site: &Site, node: usize) -> String {
     site.run(&format!("-c node{node} id")).text()[..64].to_owned()
 }
 

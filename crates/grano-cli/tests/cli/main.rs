@@ -23,6 +23,7 @@ mod recovery;
 mod relays;
 mod released;
 mod retention;
+mod retiring;
 mod salvage;
 mod shares;
 mod sharing;

@@ -74,7 +74,8 @@ pub(super) async fn seeds_say_removed(peer: &Peer, ticket: &Ticket, known: &[Add
 }
 
 fn answers(vat: &Vat, node: &Contact) -> bool {
-    node.key == vat.key() || vat.links().open_link(&node.key).is_some_and(|link| !is_silent(vat, link))
+    let link = vat.links().open_link(&node.key);
+    node.key == vat.key() || link.is_some_and(|link| !is_silent(vat, link))
 }
 
 /// Returns whom else to ask.

@@ -61,6 +61,19 @@ impl Estate {
         self.nodes[to].peer(peer.name().unwrap()).await
     }
 
+    pub async fn back_up(&self, index: usize) -> Result<()> {
+        self.nodes[index].backup(self.sites[index].scratch.path().join("backup")).await
+    }
+
+    pub async fn restore(&mut self, index: usize) -> Result<()> {
+        let site = &self.sites[index];
+        self.nodes[index].close().await;
+        site.wipe();
+        grano::restore_backup(site.scratch.path().join("backup"), site.data())?;
+        self.nodes[index] = self.network.node(site.builder().fleet(self.fleet())).await?;
+        Ok(())
+    }
+
     /// Closes its grants.
     pub async fn restart_from_a_copy(&mut self, index: usize) -> Result<()> {
         self.nodes[index].close().await;

@@ -45,6 +45,23 @@ async fn nothing_ends_while_a_tenant_waits_for_its_restore_though_its_neighbour_
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_during_a_rollback_keeps_the_reshares_of_a_tenant_that_has_since_moved() -> Result<()> {
+    let mut it = Estate::new(2).await?;
+    let node = &it.nodes[0];
+    let (carol, dave) = (node.peer("carol").await?, tenant(node, "dave").await?.0);
+    let [carols, _] = drawer_with_paper(&carol, &dave).await?;
+    let (share, backup) = (paper_in(&it.alice, &carols).share().await?, back_up(&carol).await?);
+    node.withdraw_peer("carol").await?;
+    it.back_up(0).await?;
+    let carol = restore(node, &backup).await?;
+    it.send(&carol, 1).await?.reopen_all().await?;
+
+    it.restore(0).await?;
+    it.nodes[0].reopen_grants().await?;
+    it.alice.open::<Paper>(&share).edit().await.map(drop)
+}
+
 #[derive(Data)]
 struct Texts(Table<u8, String>);
 

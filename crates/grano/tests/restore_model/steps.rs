@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use grano::testing::give;
 use grano::{ErrorKind, Peer, PublicKey, Ref, Result, SecretKey, Ticket};
 use rand::prelude::*;
+use tokio::time::sleep;
 
 use crate::estate::{Drawer, Estate, OWN, Paper};
 use crate::model::{GrantId, Model, Records, TenantId, Verdict};
@@ -14,6 +16,11 @@ const NODES: usize = 4;
 const TENANTS: usize = 4;
 /// The first steps only hand out access, so that the later ones have something to break.
 const QUIET_STEPS: usize = 16;
+
+/// On the paused clock. In this time seeds hear of a move, and a copy hears from its source.
+const BETWEEN_STEPS: Duration = Duration::from_secs(7);
+/// A seed that has lost its disk is told again only this often.
+const FOR_LOST_SEEDS: Duration = Duration::from_secs(3610);
 
 /// How a grant is used.
 pub enum Way {
@@ -55,6 +62,7 @@ impl Run {
 
     pub async fn step(&mut self, number: usize) -> Result<()> {
         while !self.try_step(number).await? {}
+        sleep(BETWEEN_STEPS).await;
         Ok(())
     }
 
@@ -231,6 +239,8 @@ impl Run {
 
     async fn remove(&mut self, tenant: TenantId) -> Taken {
         println!("remove tenant {tenant}");
+        // Nobody announces a removed tenant, so the seeds must know by then where to ask.
+        sleep(FOR_LOST_SEEDS).await;
         self.model.remove(tenant);
         self.estate.nodes[self.estate.find(tenant).await?.0].remove_peer(&tenant.to_string()).await
     }

@@ -116,7 +116,7 @@ pub(in crate::durable) async fn call_the_roll(
     }
     for key in &removed {
         if sightings.successor(key, term.arrival(key)?.moves, group.home).is_some() {
-            term.write(forgetting_removal(key))?.await?;
+            term.write(forgetting_removal(term, key)?)?.await?;
         }
     }
     for removal in inherited {
@@ -140,7 +140,7 @@ pub(in crate::durable) async fn call_the_roll(
         Vec::from_iter(words.into_iter().filter(|(key, _)| sightings.home(key).is_some())).chunks(AT_ONCE)
     {
         let mut batch = Batch::new();
-        some.iter().for_each(|(key, away)| away.take_word_back(key, &mut batch));
+        some.iter().for_each(|(key, away)| away.put_without_word(key, &mut batch));
         term.write(batch)?.await?;
     }
     let mut batch = Batch::new();
@@ -153,11 +153,13 @@ pub(in crate::durable) async fn call_the_roll(
 }
 
 /// Its key went with it, so only the seeds can say where it is.
-fn forgetting_removal(tenant: &PublicKey) -> Batch {
+fn forgetting_removal(term: &LeaderTerm, tenant: &PublicKey) -> Result<Batch> {
     let mut batch = Batch::new();
     batch.delete(&records::tombstone_key(tenant));
     batch.delete(&arrival_key(tenant));
-    batch
+    // Its neighbours' grants still stand under its own.
+    term.withdrawn(tenant)?.inspect(|away| away.put_without_word(tenant, &mut batch));
+    Ok(batch)
 }
 
 /// Repeats the census until no tenant of `own` can have moved past it.
@@ -233,7 +235,7 @@ async fn make_way(term: &LeaderTerm, asker: &Report) -> Result<()> {
     });
     for (tenant, moves) in claims {
         if term.has_removed(&tenant)? && term.arrival(&tenant)?.moves < moves {
-            term.write(forgetting_removal(&tenant))?.await?;
+            term.write(forgetting_removal(term, &tenant)?)?.await?;
         }
         if term.inherited_removal(&tenant)? <= Some(moves) {
             term.forget_inherited_removal(&tenant).await?;

@@ -104,7 +104,7 @@ impl Away {
         removal.put(&records::tombstone_key(tenant), &to_bytes(self));
     }
 
-    pub(super) fn take_word_back(&self, tenant: &PublicKey, batch: &mut Batch) {
+    pub(super) fn put_without_word(&self, tenant: &PublicKey, batch: &mut Batch) {
         batch.put(&away_key(tenant), &to_bytes(&Self { word: None, ..self.clone() }));
     }
 

@@ -1,6 +1,7 @@
 //! A crash, a cut line or a restore at each step of a move.
 
 mod forks;
+mod retiring;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

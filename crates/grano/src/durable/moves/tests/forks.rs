@@ -10,12 +10,12 @@ impl Scene {
         self.node(index).peers().await.unwrap();
     }
 
-    async fn back_up_carol(&self) -> Result<Vec<u8>> {
+    pub(super) async fn back_up_carol(&self) -> Result<Vec<u8>> {
         let backup = self.node(self.settled_home().await).peer("carol").await?.begin_backup().await?;
         Ok(backup.collect::<Result<Vec<_>>>()?.concat())
     }
 
-    async fn restore_carol(&self, index: usize, backup: &[u8]) -> Result<()> {
+    pub(super) async fn restore_carol(&self, index: usize, backup: &[u8]) -> Result<()> {
         self.node(index).restore_peer().append(backup).await?.finish().await?.reopen_all().await.map(drop)
     }
 
