@@ -17,7 +17,7 @@ use crate::thing::Op;
 
 /// Beyond that of any honest node.
 const POSITION: usize = u16::MAX as usize;
-const LIE: Fault<'_> = Fault { kind: ErrorKind::Failed, text: "lie" };
+const LIE: Fault<'_> = Fault { kind: ErrorKind::Failed, is_lost_forward: false, text: "lie" };
 
 pub fn node_key() -> &'static SecretKey {
     static KEY: LazyLock<SecretKey> = LazyLock::new(|| key(POSITION, None));
@@ -298,6 +298,7 @@ impl Mallory {
                 hold: question % 8,
                 until: rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64))),
                 voucher: b"spite"[..].into(),
+                lineage: [7; 32][..].into(),
             },
             21 => Frame::Close { hold: question % 8, fault: LIE },
             30 => Frame::Heard { question },

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use grano_wire::{
-    Error, ErrorKind, Frame, GateId, GateName, MAX_VOUCHER, Malformed, NamedGate, PublicKey, Result, Time,
+    Error, ErrorKind, Frame, GateId, GateName, Lineage, MAX_VOUCHER, Malformed, NamedGate, PublicKey, Result,
+    Time,
 };
 
 use crate::accounts::Resource;
@@ -148,13 +149,16 @@ impl<H: Host> Link<H> {
         hold: u64,
         until: Option<Time>,
         voucher: &[u8],
+        lineage: &[u8],
     ) -> Result<(), Malformed> {
         if voucher.len() > MAX_VOUCHER {
             return Err(Malformed("a voucher that is too long"));
         }
-        if let Some(gate) = self.gates.opened(hold, voucher.len()) {
+        let lineage =
+            Lineage::from_bytes(lineage).ok_or(Malformed("a gate's lineage of the wrong length"))?;
+        if let Some(gate) = self.gates.opened(hold, voucher.len() + size_of_val(&*lineage.shares)) {
             let until = until.filter(|_| Rule::HeldGatesExpire.holds()).unwrap_or(Time::NEVER);
-            self.host.open_gate(gate, until, voucher);
+            self.host.open_gate(gate, until, voucher, lineage);
         }
         Ok(())
     }
@@ -209,7 +213,7 @@ impl<H: Host> Link<H> {
         self.is_open() && self.gates.loans.rows.contains_key(&hold)
     }
 
-    pub(crate) fn open_loan(&mut self, loan: HoldId, expires: Time, voucher: &[u8]) {
+    pub(crate) fn open_loan(&mut self, loan: HoldId, expires: Time, voucher: &[u8], lineage: Lineage) {
         if !self.is_lent(loan) {
             return;
         }
@@ -217,7 +221,12 @@ impl<H: Host> Link<H> {
         let (theirs, left) = (self.lease.their_clock(now), expires - now);
         let until = (expires != Time::NEVER).then(|| theirs + (left - drift(left)));
         self.write(
-            &Frame::Open { hold: loan.1, until, voucher: voucher.into() },
+            &Frame::Open {
+                hold: loan.1,
+                until,
+                voucher: voucher.into(),
+                lineage: lineage.to_bytes()[..].into(),
+            },
             false,
             Some(Urgency::Urgent),
         );

@@ -76,7 +76,7 @@ fn a_close_may_overtake_the_open() {
 fn a_close_cannot_tell_a_holder_to_try_again() {
     let node = default_node();
     let (mut maker, _, gated) = hold(&node);
-    let fault = Fault { kind: ErrorKind::Overloaded, text: "busy" };
+    let fault = Fault { kind: ErrorKind::Overloaded, is_lost_forward: false, text: "busy" };
     maker.write(&Frame::Close { hold: maker.heard.holds[0], fault }, false);
     maker.send(&node);
     assert_eq!(failure(&gated), Some(ErrorKind::NotDelivered));
@@ -172,7 +172,15 @@ fn a_gate_expires_with_no_further_word_from_its_maker() {
     let (mut maker, _, gated) = ask(&node);
     for seconds in [1, 2] {
         let until = Some(node.vat.now() + Duration::from_secs(seconds));
-        maker.write(&Frame::Open { hold: maker.heard.holds[0], until, voucher: Default::default() }, false);
+        maker.write(
+            &Frame::Open {
+                hold: maker.heard.holds[0],
+                until,
+                voucher: Default::default(),
+                lineage: Default::default(),
+            },
+            false,
+        );
     }
     maker.send(&node);
     node.wait(Duration::from_millis(1900));
