@@ -6,4 +6,8 @@
 
 **Cause.** The spare's `keeps_for` is rewritten when the home starts, and the home stops asking at its first success.
 
-**It is open.** Its expected failure is `grano-known-issues/scripts/replaced_spare_never_stands_in.py`.
+**Fix.** The home repeats its request for as long as it runs.
+
+**Cost.** One small call to each spare every 10 s.
+
+**Test.** `a_spare_that_is_rebuilt_from_an_old_folder_agrees_again`, in the command's `retiring.rs`.

@@ -12,7 +12,7 @@ No tenant's backup is needed: restore her first home while her second is empty, 
 - A home that serves the tenant displaces a restored copy, removal or word, whatever the counts.
 - Two ledgers that ask at once rank each other by count and key. The question carries the asker's claims, so one of them always knows of the other.
 - The census is repeated until it shows no new departure, since a tenant could move from a ledger that answers late to one that answered early.
-- A restore or a force leaps the count to the time, and a restored ledger takes up the seeds' counts. That only picks the likelier copy and keeps the seeds listening. One home does not depend on it.
+- Every restore or force leaps the count to the time, and beyond the seeds' counts. That only picks the likelier copy and keeps the seeds listening. One home does not depend on it.
 
 A force also excused a node that ran while its own ledger was not served, and so might hold the tenant. Now it excuses only silence.
 

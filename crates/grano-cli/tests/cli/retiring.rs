@@ -7,21 +7,18 @@ use crate::site::{Site, eventually};
 
 #[test]
 fn a_new_nodes_keeper_retires_only_once_it_is_replaced_and_the_command_can_be_repeated() {
-    let mut site = Site::running(3);
-    let add = |site: &Site, node: usize| {
-        let (address, [first, second]) = (site.address(node), [1, 2].map(|it| site.address(it)));
-        site.run(&format!("fleet add node{node} -a {address} --keeper {first} --keeper {second}"))
-    };
-    add(&site, 3).text();
-    let retire = format!("-c node2 fleet retire {}", site.address(2));
-    site.run(&retire).fails(1, &format!("{} cannot do without it", key(&site, 3)));
+    let mut site = Site::running(4);
+    let [first, second, new] = [1, 2, 4].map(|node| site.address(node));
+    site.run(&format!("fleet add node4 -a {new} --keeper {first} --keeper {second}")).text();
+    let retire = format!("-c node2 fleet retire {second}");
+    site.run(&retire).fails(1, &format!("{} cannot do without it", key(&site, 4)));
 
-    site.set(3, "metrics", &format!("{:?}", site.metrics_address(3)));
-    site.set(3, "threads", "2");
-    site.start(3);
-    (0..4).for_each(|node| site.await_ready(node));
+    site.set(4, "metrics", &format!("{:?}", site.metrics_address(4)));
+    site.set(4, "threads", "2");
+    site.start(4);
+    (0..5).for_each(|node| site.await_ready(node));
     site.run(&retire).text();
-    assert!(!site.read("node3/grano.toml").contains(&site.address(2)));
+    assert!(!site.read("node4/grano.toml").contains(&second));
     site.stop(2, Signal::KILL);
     site.start(2);
     eventually("it runs", || site.run("-c node2 status").code == 0);
@@ -50,7 +47,9 @@ fn a_node_that_is_no_seed_hears_of_anothers_new_address() {
     (0..3).for_each(|node| site.start(node));
     (0..3).for_each(|node| site.await_ready(node));
     site.run(&format!("-c node1 readdress {}", site.address(5))).text();
-    eventually("a tenant moves there", || site.run(&format!("-c node2 tenant move carol {}", key(&site, 1))).code == 0);
+    eventually("a tenant moves there", || {
+        site.run(&format!("-c node2 tenant move carol {}", key(&site, 1))).code == 0
+    });
 }
 
 #[test]

@@ -25,9 +25,31 @@ fn run(seed: u64) {
     });
 }
 
+// Each is named after what 0.4.0 gets wrong in it.
+
 #[test]
-fn first_seed() {
+fn a_rollback_revives_no_reshare() {
+    run(2);
+}
+
+#[test]
+fn a_restore_closes_no_neighbours_reshare_for_good() {
+    run(107);
+}
+
+#[test]
+fn a_node_reopens_nothing_that_an_arrival_left_closed() {
+    run(12);
+}
+
+#[test]
+fn a_restore_drops_no_only_copy() {
     run(1);
+}
+
+#[test]
+fn restores_give_no_tenant_two_homes() {
+    run(65);
 }
 
 #[test]

@@ -186,7 +186,8 @@ pub(super) async fn relieve(groups: &Arc<Groups>, leaving: PublicKey, heirs: Vec
     {
         let Ok(heir) = services.fleet_node(heir).map(|it| services.directory.locate(it)) else { continue };
         match groups.ask_to_keep(&heir).await {
-            Err(error) => failure = error,
+            // Not as a break, which would pass for this node's own silence.
+            Err(error) => failure = Error::failed(error.message()),
             Ok(()) => {
                 // It may have taken effect even if it fails.
                 let replaced = groups.replace_keeper(leaving, heir).await;

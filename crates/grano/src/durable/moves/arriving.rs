@@ -9,7 +9,7 @@ use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::rows::{self, Arrival, Gone, Ready, Tail};
-use super::{Attempt, Moves, Offer, Page, Step, traces};
+use super::{Attempt, Moves, Offer, Page, Step, lines, traces};
 use crate::Peer;
 use crate::durable::disk::check_room;
 use crate::durable::fleet::requests::Request;
@@ -310,7 +310,7 @@ impl Durable {
                 let (has, name) = (if trace.is_home { "has" } else { "has removed" }, &copy.tail.offer.name);
                 return Err(Error::new(ErrorKind::Invalid, format!("node {home} {has} {name:?}, {fate}")));
             }
-            copy.tail.arrival.moves = rows::moves_after_restore(known.max(copy.tail.arrival.moves));
+            copy.tail.arrival.moves = lines::moves_after_restore(known.max(copy.tail.arrival.moves));
             tried.settle_in(&own, &term, attempt, copy.tail).await.map(|_| true)
         };
         self.services.finish(forcing).await

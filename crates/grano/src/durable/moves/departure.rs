@@ -11,8 +11,9 @@ use tokio::time::{Instant, timeout};
 
 use super::arriving::take_up;
 use super::copying::Watch;
+use super::lines::descends;
 use super::neighbours::Mentions;
-use super::rows::{Away, CONTESTED, Gone, Tail};
+use super::rows::{Away, Gone, Tail};
 use super::{Attempt, Offer, Step};
 use crate::Peer;
 use crate::durable::fleet::requests::Request;
@@ -243,9 +244,9 @@ pub(in crate::durable) fn outcome(
     let is_here = term.of(Space::of(tenant)).is_some() || term.has_removed(tenant)?;
     let is_called_off = match term.away(tenant)? {
         Some(Away { word: Some((its, gone)), .. }) if its == attempt => return Ok(Some(gone)),
-        Some(away) => away.notice()?.moves >= moves,
-        // A ledger that was restored may never have heard of it, and then the copy is all that is left.
-        None => is_here && !is_under_way && moves != CONTESTED,
+        Some(away) => descends(away.notice()?.moves, moves),
+        // A ledger that was restored may have lost it, or have less of it than the copy.
+        None => is_here && !is_under_way && descends(term.arrival(tenant)?.moves, moves.saturating_sub(1)),
     };
     let undecided = || Error::failed("its source has not said how the move has ended");
     (is_called_off && group.is_leased(&term)).then_some(None).ok_or_else(undecided)

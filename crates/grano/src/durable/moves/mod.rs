@@ -14,6 +14,7 @@ mod arriving;
 mod copying;
 mod departure;
 mod fitness;
+mod lines;
 mod neighbours;
 mod outdated;
 mod rehearsal;

@@ -8,8 +8,8 @@ use grano_vat::{Error, ErrorKind, PublicKey, Result};
 
 use super::archive::{Piece, Reader, damaged};
 use super::arriving::make_room;
+use super::lines::moves_after_restore;
 use super::rehearsal::Rehearsal;
-use super::rows::moves_after_restore;
 use super::traces::{self, Trace};
 use super::{Attempt, Offer, Tail, take_page};
 use crate::Peer;

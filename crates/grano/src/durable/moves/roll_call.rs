@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Offer;
+use super::lines::moves_after_restore;
 use super::rows::{Arrival, Away, Ready, Tail, arrival_key};
 use super::sightings::{Report, Seen, Sighting, Sightings};
 use crate::durable::fleet::census::{Answer, Canvass, Census, Gaps, Need};
@@ -90,28 +91,31 @@ pub(in crate::durable) async fn call_the_roll(
     // Another restored ledger has either asked by now, or hears what is decided here.
     let _deciding = term.moves.deciding.lock().await;
     reports.extend(std::mem::take(&mut *term.moves.askers.lock()).into_values());
-    let sightings = Sightings::new(&reports);
+    let (sightings, mut staying) = (Sightings::new(&reports), Vec::new());
     for (name, secret) in &tenants {
-        let (key, mut batch) = (secret.public(), Batch::new());
+        let key = secret.public();
         let arrival = term.arrival(&key)?;
         if let Some(last) = sightings.successor(&key, arrival.moves, group.home) {
             tracing::warn!(
                 peer = name, to = %last.address.nodes[0].key,
-                "a restored peer has had another home since. Its copy here is dropped once that node says that it has a later \
-                 one. If the copy stays, run `grano tenant force` (`Node::force_arrival`)"
+                "a restored peer has had another home since. Its copy here is dropped once that node says that it has all \
+                 of it. A copy that stays may be the newer: `grano tenant force` (`Node::force_arrival`) serves it if the \
+                 peer has no home, and otherwise drops it"
             );
             let offer = Offer::of_records(name, &last, term)?;
             let mut tail = Tail::new(offer, secret, term.closing_of(key)?, Vec::new());
             tail.arrival.ledgers_generation = term.generation;
-            batch = Away::at(last.address.clone(), secret, last.moves).leaving(name, &key);
+            let mut batch = Away::at(last.address.clone(), secret, last.moves).leaving(name, &key);
             Ready::set_aside(tail, arrival.moves, &last).put(&mut batch);
-        } else if sightings.most_moves(&key) > arrival.moves {
-            // Or the seeds would ignore where it goes next.
-            let arrival = Arrival { moves: sightings.most_moves(&key), ..arrival };
-            batch.put(&arrival_key(&key), &records::to_bytes(&arrival));
+            term.write(batch)?.await?;
         } else {
-            continue;
+            let moves = moves_after_restore(sightings.most_moves(&key).max(arrival.moves));
+            staying.push((key, Arrival { moves, ..arrival }));
         }
+    }
+    for some in staying.chunks(AT_ONCE) {
+        let mut batch = Batch::new();
+        some.iter().for_each(|(key, arrival)| batch.put(&arrival_key(key), &records::to_bytes(arrival)));
         term.write(batch)?.await?;
     }
     for key in &removed {

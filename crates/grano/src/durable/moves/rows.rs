@@ -9,13 +9,14 @@
 //! | `E` | nothing: the ledger's node has retired |
 
 use std::collections::HashSet;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::lines::descends;
 use super::sightings::{Seen, Sighting};
 use super::{Attempt, Offer};
 use crate::durable::closings::Closing;
@@ -36,16 +37,10 @@ pub(super) const AWAY: &[u8] = b"A";
 /// In the offer of a copy that may be newer than what its tenant's home has. No word of that home drops it.
 pub(super) const CONTESTED: u64 = u64::MAX;
 
-/// A lost ledger may have counted further than the fleet knows, so this leaps to the time. A wrong clock makes no
-/// second home: it can only rank two copies wrongly of which neither is served.
-pub(super) fn moves_after_restore(known: u64) -> u64 {
-    (known + 1).max(UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64))
-}
-
 /// What a tenant has brought from its last home. The default is for one that has never moved.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(in crate::durable) struct Arrival {
-    /// Each move adds one, and a restore [leaps](moves_after_restore).
+    /// Each move adds one, and a restore [leaps](super::lines).
     pub moves: u64,
     /// That of its open grants when it came, and the ledger's at that time.
     pub generation: u64,
@@ -164,8 +159,12 @@ impl Ready {
     /// A restored copy, from when its tenant had this count of moves. It waits as if it were moving back from its last
     /// home, so only the word of that home drops it.
     pub fn set_aside(mut tail: Tail, moves: u64, last: &Notice) -> Self {
-        (tail.offer.source, tail.arrival.moves) = (last.address.clone(), last.moves.max(moves) + 1);
-        tail.offer.moves = if last.moves > moves { tail.arrival.moves } else { CONTESTED };
+        tail.offer.source = last.address.clone();
+        (tail.arrival.moves, tail.offer.moves) = if descends(last.moves, moves + 1) {
+            (last.moves + 1, last.moves + 1)
+        } else {
+            (moves + 1, CONTESTED)
+        };
         Self { attempt: Attempt { tenant: tail.offer.tenant, id: rand::random() }, tail }
     }
 

@@ -329,6 +329,9 @@ async fn a_word_from_before_a_restore_makes_no_second_home() -> Result<()> {
     if let Some(attempt) = attempt {
         super::take_word(&own, attempt, Some(rows::Gone { lent: None, stay: None })).await?;
     }
+    if it.homes() == [SOURCE] {
+        it.drop_kept_copy(DESTINATION).await?;
+    }
     it.settled_home().await;
     Ok(())
 }
@@ -451,6 +454,7 @@ async fn a_restored_ledger_keeps_a_tenant_that_has_left_it_and_come_back_since()
     assert_eq!(it.lines().await?, [7]);
     // Her count of moves has not gone back, or this copy would pass for the later one.
     it.restore(DESTINATION).await?;
+    it.drop_kept_copy(DESTINATION).await?;
     assert_eq!(it.settled_home().await, SOURCE);
     Ok(())
 }

@@ -19,6 +19,18 @@ impl Scene {
         self.node(index).restore_peer().append(backup).await?.finish().await?.reopen_all().await.map(drop)
     }
 
+    /// That node has a copy which may be newer than what Carol's home has, so no word drops it. A force does.
+    pub(super) async fn drop_kept_copy(&self, index: usize) -> Result<()> {
+        try_join_all((0..3).map(async |index| self.node(index).peers().await)).await?;
+        let copy = self.node(index).durable().own.serving().await?.ready_copies()?.pop().expect("it is kept");
+        let source = copy.tail.offer.source.nodes[0].key;
+        let source = (0..3).map(|index| self.node(index)).find(|node| node.key() == source).unwrap();
+        let (groups, moves) = (&source.durable().groups, copy.tail.offer.moves);
+        assert!(super::super::outcome(groups, source.key(), copy.attempt, moves).is_err());
+        assert_eq!(self.node(index).force_arrival("carol").await.unwrap_err().kind(), ErrorKind::Invalid);
+        Ok(())
+    }
+
     /// Carol is restored on the second node, which is backed up and lost, and then from the same file on the third.
     async fn restored_twice() -> Result<Self> {
         let it = Self::new().await?;
@@ -52,6 +64,7 @@ impl Scene {
 async fn a_backup_that_is_restored_twice_leaves_one_home() -> Result<()> {
     let it = Scene::restored_twice().await?;
     it.restore(DESTINATION).await?;
+    it.drop_kept_copy(DESTINATION).await?;
     assert_eq!((it.settled_home().await, it.lines().await?), (2, vec![7]));
     Ok(())
 }
@@ -64,23 +77,23 @@ async fn the_later_of_two_restores_wins_when_both_ledgers_are_restored_at_once()
     it.restore(2).await?;
     it.restore(DESTINATION).await?;
     it.start(SOURCE).await;
+    it.node(2).peers().await?;
+    it.drop_kept_copy(DESTINATION).await?;
     assert_eq!(it.settled_home().await, 2);
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_copy_with_more_moves_gives_way_to_a_home_and_is_kept_until_a_force() -> Result<()> {
-    let it = Scene::restored_from_before_a_move().await?;
-    it.restore(DESTINATION).await?;
-    let (home, other) = (it.node(SOURCE), it.node(DESTINATION));
-    assert!(other.peers().await?.is_empty());
-    assert_eq!(it.lines().await?, [7]);
-
-    let copy = other.durable().own.serving().await?.ready_copies()?.pop().unwrap();
-    let word = super::super::outcome(&home.durable().groups, home.key(), copy.attempt, copy.tail.offer.moves);
-    assert!(word.is_err());
-    other.force_arrival("carol").await.unwrap_err();
-    assert_eq!(it.settled_home().await, SOURCE);
+async fn a_newer_copy_gives_way_to_a_home_and_is_kept_until_a_force() -> Result<()> {
+    for home in [SOURCE, 2] {
+        let it = Scene::restored_from_before_a_move().await?;
+        if home != SOURCE {
+            it.send(SOURCE, home).await?;
+        }
+        it.restore(DESTINATION).await?;
+        it.drop_kept_copy(DESTINATION).await?;
+        assert_eq!((it.settled_home().await, it.lines().await?), (home, vec![7]));
+    }
     Ok(())
 }
 
@@ -117,6 +130,28 @@ async fn a_restored_source_takes_its_word_back_if_the_tenant_has_a_home() -> Res
     it.restore(2).await?;
     it.node(2).reopen_grants().await?;
     it.restore(SOURCE).await?;
+    it.drop_kept_copy(DESTINATION).await?;
     assert_eq!(it.settled_home().await, 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_outranks_what_a_lost_home_has_told_the_seeds() -> Result<()> {
+    let it = Scene::new().await?;
+    let backup = it.back_up_carol().await?;
+    for _ in 0..2 {
+        it.node(SOURCE).withdraw_peer("carol").await?;
+        it.restore_carol(SOURCE, &backup).await?;
+    }
+    let seed = it.node(2).durable().own.serving().await?;
+    let await_seed = async |home: usize| {
+        let carol = Tenant::of(&it.node(home).peer("carol").await.unwrap()).unwrap();
+        let kept = || crate::durable::fleet::seeds::announced_moves(&seed, &carol.key).unwrap();
+        eventually("a seed has her notice", async || kept() == Some(carol.moves)).await;
+    };
+    await_seed(SOURCE).await;
+    it.wipe(SOURCE).await;
+    it.restore_carol(DESTINATION, &backup).await?;
+    await_seed(DESTINATION).await;
     Ok(())
 }
