@@ -20,6 +20,10 @@ fn removal_key(tenant: &PublicKey) -> Vec<u8> {
     [BEQUEATHED, &tenant.0].concat()
 }
 
+fn retirement_key(node: &PublicKey) -> Vec<u8> {
+    [RETIREMENTS, &node.0].concat()
+}
+
 pub(super) fn unserved() -> Error {
     Error::not_delivered("it does not serve its own ledger just now")
 }
@@ -34,11 +38,15 @@ pub(super) async fn inherit(own: &Group, removals: Vec<Removal>) -> Result<()> {
 pub(super) async fn note_retirement(own: &Group, node: PublicKey) -> Result<()> {
     let Some(term) = own.leased() else { return Ok(()) };
     let mut batch = Batch::new();
-    batch.put(&[RETIREMENTS, &node.0].concat(), &[]);
+    batch.put(&retirement_key(&node), &[]);
     own.services.patiently(term.write(batch)?).await
 }
 
 impl LeaderTerm {
+    pub fn knows_retired(&self, node: &PublicKey) -> bool {
+        matches!(self.read(&retirement_key(node)), Ok(Some(())))
+    }
+
     pub fn retired_nodes(&self) -> Result<BTreeSet<PublicKey>> {
         self.scan(RETIREMENTS.to_vec()).map(|record| records::from_bytes(&record?.0).map(PublicKey)).collect()
     }

@@ -22,10 +22,15 @@ use crate::tickets::requests::request;
 pub(in crate::durable) const FLEET: &str = "fleet";
 
 const UNLISTED: &str = "does not list the caller";
+const RETIRED: &str = ", which has retired";
 
 /// Whether a node has answered that the caller is not in its fleet.
 pub(super) fn is_unlisted(error: &Error) -> bool {
     error.kind() == ErrorKind::Refused && error.message().contains(UNLISTED)
+}
+
+pub(super) fn says_retired(error: &Error) -> bool {
+    is_unlisted(error) && error.message().ends_with(RETIRED)
 }
 
 /// [`carry_out`] names the function that answers each.
@@ -81,7 +86,9 @@ pub(in crate::durable) async fn answer(
 ) -> Result<Payload> {
     let services = &groups.own.services;
     if !from.is_some_and(|from| services.directory.fleet.borrow().has(from)) {
-        return Err(Error::refused(format_args!("the fleet of node {} {UNLISTED}", services.key)));
+        let has_retired = groups.own.leased().zip(from).is_some_and(|(term, from)| term.knows_retired(&from));
+        let why = if has_retired { RETIRED } else { "" };
+        return Err(Error::refused(format_args!("the fleet of node {} {UNLISTED}{why}", services.key)));
     }
     // In a task, so that it ends even if its caller has gone, and holds up no worker.
     let (groups, asked) = (groups.clone(), from_bytes(asked)?);

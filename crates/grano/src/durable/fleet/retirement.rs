@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::bequests::Removal;
 use super::census::{Answer, Canvass, Need};
 use super::membership::{Untold, invalid};
-use super::requests::{Request, is_unlisted};
+use super::requests::{Request, is_unlisted, says_retired};
 use crate::durable::group::{Group, Groups, Tenant};
 use crate::durable::sweep::{empty_trash, tenants};
 use crate::durable::term::LeaderTerm;
@@ -56,8 +56,7 @@ fn keys(nodes: &[Contact]) -> Vec<PublicKey> {
 
 impl Retirement {
     async fn run(self, heirs: Vec<PublicKey>) -> Result<Untold> {
-        // Its keepers may have let its ledger go already.
-        if self.group.has_retired()? {
+        if self.is_over().await? {
             return Ok(self.tell_all(Vec::new()).await);
         }
         let term = self.group.serving().await?;
@@ -89,6 +88,16 @@ impl Retirement {
         };
         emptying.await.map_err(|error| error.for_started())?;
         Ok(self.tell_all(silent).await)
+    }
+
+    /// Its keepers may have let its ledger go already. After a restart it then cannot read its own last writes.
+    async fn is_over(&self) -> Result<bool> {
+        let has_retired = self.group.has_retired()?;
+        if has_retired || !self.group.is_own() || self.group.leased().is_some() {
+            return Ok(has_retired);
+        }
+        let refusals = self.groups.tell(self.others_but(&Vec::new()), |_| Request::Retirements).await;
+        Ok(refusals.iter().any(|(_, error)| says_retired(error)))
     }
 
     /// From the fleet as it is now, since nodes may be added meanwhile.

@@ -244,7 +244,8 @@ pub(in crate::durable) fn outcome(
     let is_here = term.of(Space::of(tenant)).is_some() || term.has_removed(tenant)?;
     let is_called_off = match term.away(tenant)? {
         Some(Away { word: Some((its, gone)), .. }) if its == attempt => return Ok(Some(gone)),
-        Some(away) => descends(away.notice()?.moves, moves),
+        // With the same count and no word, it may be this very move, whose word a restore has taken back.
+        Some(away) => descends(away.notice()?.moves, moves.saturating_add(away.word.is_none().into())),
         // A ledger that was restored may have lost it, or have less of it than the copy.
         None => is_here && !is_under_way && descends(term.arrival(tenant)?.moves, moves.saturating_sub(1)),
     };
