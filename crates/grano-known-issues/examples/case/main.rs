@@ -5,13 +5,17 @@ mod pages;
 mod stage;
 
 mod cases {
+    pub mod alarm_passes_blocked_alarm;
+    pub mod async_method_finds_undone_change;
     pub mod busy_facet_blocks_move;
+    pub mod call_back_waits_behind_forwards;
     pub mod cancelled_call_keeps_arguments;
     pub mod cycle_outlives_dropped_node;
     pub mod cycle_through_shared_state;
     pub mod dying_holders_block_move;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
+    pub mod forward_starts_after_break;
     pub mod holders_lists_namesakes_facet;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -22,14 +26,18 @@ mod cases {
     pub mod move_loses_recipients_send;
     pub mod move_refuses_bystander;
     pub mod new_holders_block_move;
+    pub mod old_backup_hides_lost_posts;
     pub mod outages_break_quiet_link;
+    pub mod readers_panic_keeps_unsaved;
     pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
+    pub mod serde_argument_drops_entries;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod task_mints_for_good;
+    pub mod two_instances_at_once;
 }
 
 use cases::*;
@@ -38,6 +46,10 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
+        "alarm_passes_blocked_alarm" => finish(virtual_time()?, alarm_passes_blocked_alarm::run()),
+        "async_method_finds_undone_change" => {
+            finish(virtual_time()?, async_method_finds_undone_change::run())
+        }
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cancelled_call_keeps_arguments" => finish(virtual_time()?, cancelled_call_keeps_arguments::run()),
         "cycle_outlives_dropped_node" => finish(virtual_time()?, cycle_outlives_dropped_node::run()),
@@ -55,14 +67,20 @@ fn main() -> Fallible<()> {
         "move_loses_recipients_send" => finish(virtual_time()?, move_loses_recipients_send::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "new_holders_block_move" => finish(virtual_time()?, new_holders_block_move::run()),
+        "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
+        "readers_panic_keeps_unsaved" => finish(virtual_time()?, readers_panic_keeps_unsaved::run()),
+        "call_back_waits_behind_forwards" => finish(virtual_time()?, call_back_waits_behind_forwards::run()),
+        "forward_starts_after_break" => finish(virtual_time()?, forward_starts_after_break::run()),
         "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
+        "serde_argument_drops_entries" => finish(virtual_time()?, serde_argument_drops_entries::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "task_mints_for_good" => finish(real_time()?, task_mints_for_good::run()),
+        "two_instances_at_once" => finish(virtual_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }
