@@ -64,6 +64,5 @@ A model that had not written this ran three node processes and a client, with on
 
 - A guest's send on a promise that never settles keeps its ledger at the keeper, until the guest is removed or the keeper stops. Nothing tells it from one that settles after 100 s on the guest's own object.
 - A one-way method that never ends is behind for ever.
-- An object's loop of messages to itself is ended after 4.5 s, even if the drain then gives up for another tenant.
 - A stop's count of unconfirmed sends is all that a session has sent since its last Flush was answered, which can be far more than was lost.
 - On slow disks a hand-over still takes about 18 syncs (2.42). An open now waits for it.

@@ -11,5 +11,6 @@ A first form of this took any piped call that had vanished for an answered one, 
 
 **What remains.** A forced lull still refuses sends on promises that have not worked yet. Beside a stream of those that always overlap, a move must refuse one, lose one or never end, since any may settle on an object that moves.
 [A move waits for a lull](../a-move-waits-for-a-lull.md) has the rules that were tried.
+Two more fail by reasoning. To spare promises whose node holds nothing that moves loses a message if that node fetches the object from a third. To need no lull when nobody holds anything is safe, but helps only a tenant that nobody uses.
 
 **Test.** `a_forced_lull_spares_a_promise_whose_answer_is_lost_once_a_call_on_it_has_its_reply` in the simulator's `races/promises.rs`.

@@ -5,11 +5,9 @@ mod pages;
 mod stage;
 
 mod cases {
-    pub mod busy_facet_blocks_move;
     pub mod cancelled_call_keeps_arguments;
     pub mod cycle_outlives_dropped_node;
     pub mod cycle_through_shared_state;
-    pub mod dying_holders_block_move;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
     pub mod holders_lists_namesakes_facet;
@@ -17,11 +15,9 @@ mod cases {
     pub mod late_free;
     pub mod light_tenant_refused;
     pub mod listener_hears_late;
-    pub mod move_loses_chained_forward;
-    pub mod move_loses_dropped_reply;
-    pub mod move_loses_recipients_send;
+    pub mod move_loses_late_forward;
     pub mod move_refuses_bystander;
-    pub mod new_holders_block_move;
+    pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
@@ -38,11 +34,9 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cancelled_call_keeps_arguments" => finish(virtual_time()?, cancelled_call_keeps_arguments::run()),
         "cycle_outlives_dropped_node" => finish(virtual_time()?, cycle_outlives_dropped_node::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
-        "dying_holders_block_move" => finish(virtual_time()?, dying_holders_block_move::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
         "holders_lists_namesakes_facet" => finish(virtual_time()?, holders_lists_namesakes_facet::run()),
@@ -50,11 +44,9 @@ fn main() -> Fallible<()> {
         "late_free" => finish(real_time()?, late_free::run()),
         "light_tenant_refused" => finish(real_time()?, light_tenant_refused::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
-        "move_loses_chained_forward" => finish(virtual_time()?, move_loses_chained_forward::run()),
-        "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
-        "move_loses_recipients_send" => finish(virtual_time()?, move_loses_recipients_send::run()),
+        "move_loses_late_forward" => finish(virtual_time()?, move_loses_late_forward::run()),
+        "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
-        "new_holders_block_move" => finish(virtual_time()?, new_holders_block_move::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),

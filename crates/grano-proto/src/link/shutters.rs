@@ -80,8 +80,6 @@ pub struct AskingLane {
     /// How many of the facet's targets want that.
     pub askers: u32,
     pub is_answered: bool,
-    /// See [`Asking::waited`].
-    pub waited: Duration,
 }
 
 /// The sender's side of one.

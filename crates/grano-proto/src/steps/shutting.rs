@@ -27,9 +27,6 @@ const STEP: u32 = 64;
 /// A link is still carrying a backlog if a full batch has come this recently.
 const BUSY: Duration = Duration::from_secs(1);
 
-/// A forward can rightly wait for longer than a lease, so a sender that awaits its facets gets this many.
-const FACET_LEASES: u32 = 3;
-
 /// A session from which accepted one-way messages may yet come.
 #[derive(Clone, Copy)]
 pub struct AwaitedSender {
@@ -305,13 +302,14 @@ impl<H: Host> Link<H> {
     fn break_overdue_senders(&mut self) {
         let mut overdue = Vec::new();
         for (&s, asking) in self.shutters.asking.iter_mut() {
-            // Its messages may be waiting for credit, or on an answer.
-            let is_kept_waiting = self.sessions[s].undelivered > 0 || self.sessions[s].answers > 0;
+            // Its messages may be waiting at a facet, for credit, or on an answer.
+            let is_kept_waiting =
+                asking.awaits_facets || self.sessions[s].undelivered > 0 || self.sessions[s].answers > 0;
             // A backlog that is on its way may take longer.
-            if self.sessions[s].has_had_send && asking.unsent.is_some() {
+            if std::mem::take(&mut self.sessions[s].has_had_send) && asking.unsent.is_some() {
                 asking.waited = Duration::ZERO;
             } else if asking.unsent.map_or(!asking.has_told, |unsent| unsent > 0 && !is_kept_waiting) {
-                asking.waited += if asking.awaits_facets { TICK / FACET_LEASES } else { TICK };
+                asking.waited += TICK;
                 overdue.extend((asking.waited > self.node.config.lease).then_some(s));
             }
         }
@@ -324,11 +322,6 @@ impl<H: Host> Link<H> {
     pub(crate) fn tick_shutters(&mut self, now: Time) {
         if now >= self.lease.last_bulk + BUSY {
             self.break_overdue_senders();
-            self.give_up_on_lanes();
-            let lanes = self.shutters.asking_lanes.keys().filter_map(|it| self.sessions.find(it.session));
-            for s in self.shutters.asking.keys().copied().chain(lanes).collect::<Vec<_>>() {
-                self.sessions[s].has_had_send = false;
-            }
         }
         for s in self.shutters.asking.keys().copied().collect::<Vec<_>>() {
             match self.shutters.asking.get(&s) {

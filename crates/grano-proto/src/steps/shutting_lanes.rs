@@ -1,10 +1,7 @@
 //! Passing a Shut back to those who send through a facet, or through a chain of them. Their other references go on working.
 
-use std::time::Duration;
-
 use grano_wire::{Frame, ObjectId};
 
-use crate::config::TICK;
 use crate::host::Host;
 use crate::ids::Lane;
 use crate::link::lines::Line;
@@ -17,15 +14,13 @@ use crate::session::Parties;
 pub const MOST_HOPS: u8 = 15;
 /// A host can make up any number of objects.
 const MOST_SHUT: usize = 4096;
-/// How many leases a lane's sender gets. A facet's node gets more from its own host, so a liar costs it no session.
-const LANE_LEASES: u32 = 2;
 
 /// The facet's node.
 impl<H: Host> Link<H> {
     /// [`Self::open_lane`] must follow each call.
     pub(crate) fn shut_lane(&mut self, lane: FacetLane) {
         let number = self.take_number();
-        let new = AskingLane { number, askers: 0, is_answered: false, waited: Duration::ZERO };
+        let new = AskingLane { number, askers: 0, is_answered: false };
         let asking = self.shutters.asking_lanes.entry(lane).or_insert(new);
         asking.askers += 1;
         if asking.askers == 1 {
@@ -62,19 +57,6 @@ impl<H: Host> Link<H> {
         let Some(s) = self.sessions.live(lane.session) else { return false };
         self.shutters.asking_lanes.get(&lane).is_some_and(|it| !it.is_answered)
             || self.parked.first(Line::Object(Lane { session: s, object: lane.object })).is_some()
-    }
-
-    /// Stops waiting for those who neither answer nor send. If they lose a message, its reference breaks.
-    pub(crate) fn give_up_on_lanes(&mut self) {
-        for (lane, asking) in self.shutters.asking_lanes.iter_mut() {
-            let Some(s) = self.sessions.live(lane.session) else { continue };
-            if self.sessions[s].has_had_send {
-                asking.waited = Duration::ZERO;
-            } else if self.sessions[s].undelivered == 0 {
-                asking.waited += TICK;
-                asking.is_answered |= asking.waited > LANE_LEASES * self.node.config.lease;
-            }
-        }
     }
 }
 

@@ -85,6 +85,61 @@ fn every_accepted_send_starts_under_pauses_long_paths_and_loss() {
 }
 
 #[test]
+fn every_accepted_send_starts_though_the_object_is_handed_on_throughout() {
+    for seed in 0..200 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let carrier = Carrier::Datagrams(Climate { loss: 0.1, ..Climate::default() });
+        let (delay, workers) = (Duration::from_millis(rng.u64(1..=300)), rng.usize(1..4));
+        stage_in(Setup { seed, carrier, delay, workers, peers: 6, ..Setup::default() }, |s, object| {
+            // Each gets it from an earlier one, on the same node or another.
+            let mut holders = vec![ALICE];
+            holders.extend([0, 1, 3].into_iter().flat_map(|node| (1..6).map(move |it| Tenant(node, it))));
+            rng.shuffle(&mut holders[1..]);
+            let paths = Vec::from_iter(holders.windows(2).map(|pair| s.open(pair[0], pair[1])));
+            while paths.iter().chain([&object]).any(|&it| s.cap(it).is_pending()) {
+                s.wait(0.1);
+            }
+            let (mut copies, mut given, mut accepted) = (vec![object], 0, Vec::new());
+            let (head_start, odds) = (rng.i32(0..100), 1 << rng.u32(..5));
+            let mut steps = head_start + rng.i32(1..150);
+            let mut step = |s: &mut Stage| {
+                let last = copies[copies.len() - 1];
+                // A promise that is passed on says nothing of its host.
+                let is_settled = !s.cap(last).is_pending() && s.cap(last).failure().is_none();
+                if let Some(copy) = s.copy_of(last) {
+                    copies.push(copy);
+                    accepted.extend(s.try_send(copy, 0));
+                } else if given < copies.len().min(paths.len()) && is_settled && rng.u32(..odds) == 0 {
+                    s.call(paths[given], Op::Echo, &[last]);
+                    given += 1;
+                }
+                if rng.u32(..4 * odds) == 0 {
+                    accepted.extend(s.try_send(copies[rng.usize(..copies.len())], 0));
+                }
+                steps -= 1;
+                if steps == 0 {
+                    s.pause(rng.usize(..4), Duration::from_millis(rng.u64(100..=3000)));
+                }
+            };
+            let go_on = |s: &mut Stage, step: &mut dyn FnMut(&mut Stage), count| {
+                for _ in 0..count {
+                    step(s);
+                    s.wait(0.01);
+                }
+            };
+            go_on(s, &mut step, head_start);
+            let mut drain = if seed % 2 == 0 { s.begin_move() } else { s.begin_stop() };
+            assert_eq!(s.drain(&mut drain, 45.0, &mut step), Progress::Done, "seed {seed}");
+            go_on(s, &mut step, 100);
+            s.wait(5.0);
+            // Her node may have been paused when the drain ended.
+            s.remove_peer(CAROL);
+            assert_eq!((s.lost(&accepted), unfinished(&mut drain)), (0, 0), "seed {seed}");
+        });
+    }
+}
+
+#[test]
 fn a_move_waits_for_sends_that_have_yet_to_leave_their_sender() {
     stage_in(Setup { delay: secs(0.3), ..Setup::default() }, |s, object| {
         s.wait(3.0);

@@ -128,6 +128,7 @@ impl Cap {
     pub(crate) fn held_by(&self, holder: Option<&Arc<Peer>>) -> Cap {
         match (self.object(), holder) {
             (Some(object), Some(holder)) => {
+                holder.owed.has_held.lock().extend(object.owner().map(|host| host.id));
                 let (object, gates, past) = (object.clone(), self.gates().clone(), self.past().clone());
                 let reference = Arc::new(Gated { object, gates, past, holder: Some(holder.clone()) });
                 if !reference.gates.is_empty() {

@@ -33,13 +33,26 @@ impl Drain {
 
     pub(super) fn is_lull(&self, state: &Whole<'_>) -> bool {
         // In this order, since a facet that is running may forward on a promise. Nothing can reach a facet meanwhile.
-        self.neighbours(state).iter().all(|it| it.unforwarded.lock().is_empty())
+        self.neighbours(state).iter().all(|it| self.busy_facets.is_lull_at(it))
             && !self.has_promised(state, 0..u32::MAX)
     }
 
     /// The work of earlier rounds than this that keeps a tenant behind.
     pub(super) fn owed(&self, state: &Whole<'_>, round: u32) -> Vec<Behind> {
         self.unfinished(state, round, false)
+    }
+
+    /// The tenants for whom a move may yet give up, since work of theirs has outlasted a whole step.
+    pub(super) fn obstacles(&self, state: &Whole<'_>) -> BTreeSet<Option<PeerId>> {
+        if self.extent.is_stop() {
+            return BTreeSet::new();
+        }
+        let has_promised = |it: &Arc<Account>| {
+            it.tokens.count(|it| it.reach == Reach::PromisedSend && it.round < self.round) > 0
+        };
+        let promised =
+            self.neighbours(state).into_iter().chain([state.host.owed.clone()]).filter(has_promised);
+        self.owed(state, self.round).iter().map(Behind::id).chain(promised.map(|it| it.peer)).collect()
     }
 
     pub(super) fn unfinished(&self, state: &Whole<'_>, round: u32, with_promised: bool) -> Vec<Behind> {

@@ -32,13 +32,15 @@ impl Reach {
 impl Account {
     pub fn new(vat: Weak<Vat>, peer: Option<(PeerId, PublicKey)>, rounds: Arc<Rounds>) -> Arc<Account> {
         let (peer, key) = peer.unzip();
-        let (unforwarded, shut_facets) = Default::default();
+        let (unforwarded, shut_facets, aimed, has_held) = Default::default();
         Arc::new(Account {
             vat,
             peer,
             key,
             unforwarded,
             shut_facets,
+            aimed,
+            has_held,
             tokens: Tokens::new(rounds),
             promised_sends_resume: 0.into(),
         })

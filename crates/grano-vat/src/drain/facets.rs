@@ -10,25 +10,24 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_proto::{FacetLane, SessionId, ShutFeeds, Stake, TICK, catching_up};
+use grano_proto::{FacetLane, ShutFeeds, Stake, TICK, catching_up};
 use grano_wire::{ObjectId, Result};
 use parking_lot::Mutex;
 
 use super::losses::is_owed_work;
+use super::unsent::UnsentSend;
+use crate::call::held;
 use crate::cap::object::FACET;
 use crate::cap::{Cap, Kind, Object, Session};
-use crate::owed::{Account, Extent, count_down};
+use crate::owed::{Account, Extent, Feed, count_down};
 use crate::peer::Peer;
 use crate::vat::Vat;
 
 /// How often the facets are looked at while they are awaited.
 const REVIEW: Duration = Duration::from_millis(5);
 
-/// One sender's messages to one facet. Those on this node count as one.
-pub(super) type Feed = (Option<SessionId>, ObjectId);
-
 /// A one-way message that is queued or parked at a facet, until this is dropped. It may be for any object.
-pub(crate) struct Unforwarded(Box<(Arc<Account>, Feed)>);
+pub(crate) struct Unforwarded(Box<(Arc<Account>, Feed, Option<bool>, Option<UnsentSend>)>);
 
 /// Those that have been forwarded in one session, or to one tenant of this node.
 #[derive(Default)]
@@ -63,7 +62,23 @@ impl Unforwarded {
     pub fn new(host: &Arc<Account>, sender: Option<&Arc<Session>>, facet: ObjectId) -> Unforwarded {
         let feed = (sender.map(|it| it.id), facet);
         *host.unforwarded.lock().entry(feed).or_default() += 1;
-        Unforwarded(Box::new((host.clone(), feed)))
+        Unforwarded(Box::new((host.clone(), feed, None, None)))
+    }
+
+    /// For one whose method has chosen its target.
+    pub fn bound_for(mut self, target: &Cap) -> Unforwarded {
+        let (host, feed, is_for_promise, unsent) = &mut *self.0;
+        // Its feed may be too new to be awaited, and yet it has been given a reference that is about to break.
+        if let Kind::Remote(remote) = &target.end().0
+            && remote.session.is_shut.load(SeqCst)
+        {
+            let session = &remote.session;
+            *unsent = session
+                .count_while(|| held::has_place_in(session) || session.vat.lock().awaits_facets(session.id));
+        }
+        let key = (*feed, *is_for_promise.insert(target.is_pending()));
+        *host.aimed.lock().entry(key).or_default() += 1;
+        self
     }
 
     /// For a message that is being queued for a local object.
@@ -76,7 +91,8 @@ impl Unforwarded {
 
 impl Drop for Unforwarded {
     fn drop(&mut self) {
-        let (host, feed) = &*self.0;
+        let (host, feed, is_for_promise, _) = &*self.0;
+        is_for_promise.inspect(|&it| _ = count_down(&mut host.aimed.lock(), (*feed, it)));
         count_down(&mut host.unforwarded.lock(), *feed);
     }
 }
@@ -180,7 +196,7 @@ impl Fed {
     }
 
     async fn keep_shut(self, hops: u8, are_awaited: Weak<AtomicBool>) {
-        let (mut seen, mut shut) = (BTreeSet::new(), Vec::new());
+        let (mut seen, mut shut, mut first) = (BTreeSet::new(), Vec::new(), None);
         while let Some(are_awaited) = are_awaited.upgrade() {
             for (feed, facet) in self.feeds(|feed| seen.insert(feed)) {
                 let host = facet.upgrade().and_then(|it| Some(it.owner()?.owed.clone()));
@@ -188,8 +204,10 @@ impl Fed {
                     |host: &Arc<Account>| !matches!(&self, Fed::Tenant(_, extent) if extent.has(host.peer));
                 shut.extend(host.filter(stays).map(|host| ShutFeed::new(host, feed, hops)));
             }
+            // Later ones are shut too, but there may be no end to them.
+            let awaited = &shut[..*first.get_or_insert(shut.len())];
             // Twice, since a message may pass from a later one to an earlier one meanwhile.
-            if are_awaited.load(SeqCst) && shut.iter().chain(&shut).all(ShutFeed::is_empty) {
+            if are_awaited.load(SeqCst) && awaited.iter().chain(awaited).all(ShutFeed::is_empty) {
                 are_awaited.store(false, SeqCst);
                 if let Fed::Session(session, _) = &self {
                     session.vat.lock().say_unsent(session.id);

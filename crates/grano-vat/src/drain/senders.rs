@@ -89,7 +89,14 @@ impl Whole<'_> {
     }
 
     pub(super) fn ask_senders_of(&mut self, extent: &Extent, shut: bool) -> Vec<AwaitedSender> {
-        self.peers_of(extent).into_iter().flat_map(|peer| self.ask_senders(peer, shut)).collect()
+        let mut peers = self.peers_of(extent);
+        // A neighbour's answers and facets may lead there. What is on its way to those is ahead of their senders' answers.
+        let holders = self
+            .host
+            .peers()
+            .filter(|it| !shut && Some(it.id) != self.host.own_peer && extent.was_held_by(&it.owed));
+        peers.extend(holders.map(|it| it.id));
+        peers.into_iter().flat_map(|peer| self.ask_senders(peer, shut)).collect()
     }
 
     /// For a drain that is over.

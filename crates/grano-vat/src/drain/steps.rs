@@ -41,7 +41,7 @@ pub struct Drain {
     pub(super) senders: Vec<AwaitedSender>,
     blame: Blame,
     lull: Lull,
-    busy_facets: BusyFacets,
+    pub(super) busy_facets: BusyFacets,
     /// See [`Rounds::forced_lulls`](crate::owed::Rounds::forced_lulls).
     _forced_lull: Option<Arc<()>>,
     /// The last two rounds that a long stop has begun to see who else stays behind, and when it began the later.
@@ -74,7 +74,7 @@ pub struct Behind {
 }
 
 impl Behind {
-    fn id(&self) -> Option<PeerId> {
+    pub(super) fn id(&self) -> Option<PeerId> {
         self.peer.as_ref().map(|peer| peer.id)
     }
 }
@@ -122,10 +122,13 @@ impl Drain {
             warned: BTreeSet::new(),
             shut_since: None,
             feeds: Vec::new(),
+            obstacles: BTreeSet::new(),
+            loopers: Arc::default(),
         });
         let mut drain = Drain {
             vat: vat.clone(),
             senders: state.ask_senders_of(&extent, false),
+            busy_facets: BusyFacets::new(extent.clone(), now),
             extent,
             id,
             first_began: now,
@@ -136,7 +139,6 @@ impl Drain {
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
             lull: Lull::new(now, id),
-            busy_facets: BusyFacets::new(now),
             _forced_lull: None,
             probes: (id, id, now),
             next_hold: now,
@@ -172,6 +174,7 @@ impl Drain {
         } else {
             self.lull = self.lull.observed(now, &vat, |round| self.has_promised(&state, round..u32::MAX));
             self.busy_facets.observe(now, self.neighbours(&state));
+            self.scope(&mut state).obstacles = self.obstacles(&state);
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
@@ -189,8 +192,8 @@ impl Drain {
         let is_shut = state.host.drains.iter().any(|it| it.id == self.id && it.shut_since.is_some());
         drop(state);
         match self.outcome {
-            None if !self.has_cut() => self.busy_facets.review(now, (!is_shut).then(|| vat.config.grace / 5)),
-            _ => self.busy_facets = BusyFacets::new(now),
+            None if !self.has_cut() => self.busy_facets.review((!is_shut).then(|| vat.config.grace / 5)),
+            _ => self.busy_facets.open(),
         }
         if self.round != round {
             notify_all(&vat.stopping.changed);

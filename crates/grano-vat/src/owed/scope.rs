@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use grano_proto::{PeerId, ShutFeeds, moving, shutting_down};
 use grano_wire::Error;
+use parking_lot::Mutex;
 
-use super::token::Reach;
+use super::token::{Account, Reach};
 use crate::gate::tenure::Tenure;
 
 /// A tenant that is behind for this long takes no new one-way messages. Tasks get as long in a hold.
@@ -50,6 +51,11 @@ impl Extent {
             Extent::Node { own } => peer.is_none() || peer != *own,
             Extent::Ledger { tenants, .. } => peer.is_some_and(|peer| tenants.contains(&peer)),
         }
+    }
+
+    /// Whether this neighbour has ever held an object of one of its tenants.
+    pub fn was_held_by(&self, neighbour: &Account) -> bool {
+        !self.has(neighbour.peer) && neighbour.has_held.lock().iter().any(|&it| self.has(Some(it)))
     }
 
     /// Whether a stranger's work of this reach does.
@@ -102,6 +108,10 @@ pub(crate) struct Scope {
     pub shut_since: Option<Duration>,
     /// Meanwhile, those who send to its tenants through their neighbours' facets.
     pub feeds: Vec<ShutFeeds>,
+    /// The tenants for whom a move may yet give up.
+    pub obstacles: BTreeSet<Option<PeerId>>,
+    /// Those that have been seen to have a loop, or to get work from one. All workers share it.
+    pub loopers: Arc<Mutex<BTreeSet<Option<PeerId>>>>,
 }
 
 impl Scope {
@@ -109,6 +119,14 @@ impl Scope {
     pub fn merge(&mut self, copy: &Scope) {
         self.feeders.extend(&copy.feeders);
         self.suppliers.extend(&copy.suppliers);
+    }
+
+    /// Whether a loop of this tenant's that has had its time is to end. It would be lost in vain if the move then gave
+    /// up for another tenant.
+    pub fn ends_loop(&self, tenant: Option<PeerId>) -> bool {
+        let mut loopers = self.loopers.lock();
+        loopers.insert(tenant);
+        self.step == Step::Hold || self.obstacles.is_subset(&loopers)
     }
 
     /// From then on it refuses what methods send too.

@@ -3,7 +3,7 @@
 //! Each holds a [`Token`] while it is queued, running, held for a save or waiting on a promise. Calls that somebody
 //! waits for hold none, and so cost nothing here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
@@ -15,6 +15,9 @@ use parking_lot::Mutex;
 use crate::gate::tenure::Tenure;
 use crate::vat::Vat;
 
+/// One sender's messages to one facet. Those on this node count as one.
+pub(crate) type Feed = (Option<SessionId>, ObjectId);
+
 /// The owed work of one tenant, or that of a node's program outside any. See `drain`.
 pub(crate) struct Account {
     pub vat: Weak<Vat>,
@@ -24,9 +27,13 @@ pub(crate) struct Account {
     /// Until this [`Time`](crate::Time), its new one-way messages on promises are refused, for another node's sake.
     pub promised_sends_resume: AtomicU64,
     /// How many one-way messages each sender has at each of its facets. See `drain::facets`.
-    pub unforwarded: Mutex<BTreeMap<(Option<SessionId>, ObjectId), usize>>,
+    pub unforwarded: Mutex<BTreeMap<Feed, usize>>,
     /// Those that take none from this node, and for how many of their targets.
     pub shut_facets: Mutex<BTreeMap<ObjectId, usize>>,
+    /// How many of those have been given a target, by whether that was a promise.
+    pub aimed: Mutex<BTreeMap<(Feed, bool), usize>>,
+    /// The neighbours of whose objects it has ever held one.
+    pub has_held: Mutex<BTreeSet<PeerId>>,
 }
 
 /// One piece of owed work, until it is dropped.

@@ -41,8 +41,8 @@ fn a_sender_that_withholds_or_falsifies_its_count_has_its_session_broken_after_a
 }
 
 #[test]
-fn a_sender_that_makes_up_facets_or_certificates_cannot_keep_a_move_waiting() {
-    for (awaits_facets, leases) in [(true, 3), (false, 1)] {
+fn a_sender_that_makes_up_certificates_delays_a_move_by_a_lease_and_one_that_awaits_facets_is_named() {
+    for awaits_facets in [true, false] {
         let node = default_node();
         let (mut mallory, _) = meet(&node, 0);
         let (began, config) = (node.vat.now(), node.vat.config());
@@ -60,8 +60,9 @@ fn a_sender_that_makes_up_facets_or_certificates_cannot_keep_a_move_waiting() {
             assert!(mallory.send(&node));
             node.wait(TICK);
         }
-        let least = leases * config.lease;
-        assert_eq!(drain.poll(), Progress::Done);
+        let (outcome, least) =
+            if awaits_facets { (Progress::GaveUp, config.grace) } else { (Progress::Done, config.lease) };
+        assert_eq!((drain.poll(), drain.awaited_nodes().len()), (outcome, awaits_facets.into()));
         assert!((least..least + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
     }
 }

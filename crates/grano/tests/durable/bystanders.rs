@@ -247,3 +247,22 @@ impl Shelf {
         self.0.clone()
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_gives_up_for_another_tenant_ends_no_loop() -> Result<()> {
+    for is_stuck in [true, false] {
+        let (network, rounds) = (Network::new(), Worker::default());
+        let node = network.node(Node::builder()).await?;
+        let ((carol, finish_work), dave) = (guest_of(&node), node.transient_peer());
+        carol.host(rounds.clone()).oneway().work_for_ever(100)?;
+        if is_stuck {
+            let own = dave.host(Worker::default());
+            own.find(60_000, &own).oneway().work(0, Bytes::new())?;
+        }
+        assert_eq!(tokio::time::timeout(Duration::from_secs(50), finish_work()).await.is_err(), is_stuck);
+        let before = rounds.done();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(rounds.done() > before, is_stuck);
+    }
+    Ok(())
+}

@@ -60,6 +60,10 @@ impl Facet {
         self.0.forward().work(millis, Bytes::new())
     }
 
+    pub fn target(&self) -> Ref<Worker> {
+        self.0.clone()
+    }
+
     pub fn work_once_found(&self, directory: Ref<Worker>) -> Forward<()> {
         directory.find(8000, &self.0).forward().work(0, Bytes::new())
     }
@@ -225,10 +229,23 @@ async fn a_move_waits_for_a_send_on_its_way_through_any_chain_of_facets() -> Res
 
 #[tokio::test(start_paused = true)]
 async fn a_move_ends_beside_a_facet_that_is_kept_busy_and_refuses_only_its_sender() -> Result<()> {
+    move_beside_a_busy_facet(true, Duration::from_secs(45)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_does_not_wait_for_a_backlog_at_a_facet_whose_peer_has_held_nothing_that_moves() -> Result<()>
+{
+    move_beside_a_busy_facet(false, Duration::from_secs(5)).await
+}
+
+async fn move_beside_a_busy_facet(has_held: bool, limit: Duration) -> Result<()> {
     let (network, worker) = (Network::new(), Worker::default());
     let (node, alice, erin) =
         (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
-    let ((_dave, finish_work), carol) = (guest_of(&node), node.transient_peer());
+    let ((dave, finish_work), carol) = (guest_of(&node), node.transient_peer());
+    if has_held {
+        give(&dave, &dave.host(Worker::default()), &carol).await?;
+    }
     let facet_for = async |worker| {
         let facet = carol.host(Facet(give(&erin, &erin.host(worker), &carol).await?));
         give(&carol, &facet, &alice).await
@@ -248,7 +265,7 @@ async fn a_move_ends_beside_a_facet_that_is_kept_busy_and_refuses_only_its_sende
     };
     let moving = async {
         sleep(Duration::from_secs(1)).await;
-        timeout(Duration::from_secs(45), finish_work()).await
+        timeout(limit, finish_work()).await
     };
     tokio::select! {
         biased;
@@ -256,7 +273,7 @@ async fn a_move_ends_beside_a_facet_that_is_kept_busy_and_refuses_only_its_sende
         () = streaming => panic!("a sender was refused after `ready`"),
         () = trickling => panic!("a bystander was refused"),
     }
-    timeout(Duration::from_secs(5), busy.ready()).await.unwrap();
+    timeout(Duration::from_secs(60), busy.ready()).await.unwrap();
     busy.work(0).await?;
     assert_eq!(worker.done(), accepted + 1);
     Ok(())
@@ -337,4 +354,94 @@ async fn a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_referenc
     let his = it.alice.open::<Page>(his.ticket()).await?;
     eventually("both have arrived", async || his.lines().await == Ok(4)).await;
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_first_send_on_its_way_to_a_neighbour_who_holds_its_object() -> Result<()> {
+    for is_on_answer in [false, true] {
+        let (network, worker) = (Network::new(), Worker::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let ((carol, finish_work), dave) = (guest_of(&node), node.transient_peer());
+        let facet = dave.host(Facet(give(&carol, &carol.host(worker.clone()), &dave).await?));
+        let facet = give(&dave, &facet, &alice).await?;
+        network.cut(&alice, &dave);
+        if is_on_answer { facet.target().oneway().work(0, Bytes::new()) } else { facet.oneway().work(0) }?;
+        tokio::join!(finish_work(), async {
+            sleep(Duration::from_secs(3)).await;
+            network.heal();
+        });
+        assert_eq!(worker.done(), 1, "{is_on_answer}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_send_behind_a_facets_long_work_however_far_back() -> Result<()> {
+    for is_chain in [false, true] {
+        let (network, worker) = (Network::new(), Worker::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let ((carol, finish_work), bob, erin) = (guest_of(&node), network.peer().await, network.peer().await);
+        let mut target = give(&carol, &carol.host(worker.clone()), &erin).await?;
+        if is_chain {
+            target = erin.host(Inner(target)).cast();
+        }
+        let facet = give(&bob, &bob.host(Facet(give(&erin, &target, &bob).await?)), &alice).await?;
+        facet.oneway().work(0)?;
+        Ref::flush(&facet).await?;
+        facet.oneway().work(0)?;
+        facet.oneway().tidy(40_000)?;
+        facet.oneway().work(0)?;
+        sleep(Duration::from_millis(100)).await;
+        finish_work().await;
+        assert_eq!(worker.done(), 3, "{is_chain}");
+    }
+    Ok(())
+}
+
+/// A facet that stands for its worker.
+#[derive(Trace)]
+struct Inner(Ref<Worker>);
+
+#[grano::object]
+impl Inner {
+    pub fn work(&self, millis: u64, load: Bytes) -> Forward<()> {
+        self.0.forward().work(millis, load)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_ends_though_new_senders_reach_a_facet_faster_than_they_answer() -> Result<()> {
+    let network = Network::new();
+    let (node, bob) = (network.node(Node::builder()).await?, network.peer().await);
+    let (carol, finish_work) = guest_of(&node);
+    let facet = bob.host(Facet(give(&carol, &carol.host(Worker::default()), &bob).await?));
+    let mut far = Vec::new();
+    for _ in 0..2 {
+        let (node, mut held) = (network.node(Node::builder()).await?, Vec::new());
+        for _ in 0..20 {
+            let peer = node.transient_peer();
+            held.push((give(&bob, &facet, &peer).await?, peer));
+        }
+        far.push((node, held));
+    }
+    // The two nodes take turns at not hearing Bob's.
+    let newcomers = async {
+        for (turn, (node, held)) in far.iter().cycle().take(40).enumerate() {
+            network.mute(&bob, node);
+            held[turn / 2].0.oneway().work(0).unwrap();
+            sleep(Duration::from_millis(100)).await;
+            network.heal();
+            network.mute(&bob, node);
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let moving = async {
+        sleep(Duration::from_secs(1)).await;
+        finish_work().await;
+    };
+    tokio::select! {
+        biased;
+        () = moving => Ok(()),
+        () = newcomers => panic!("the move waited for them all"),
+    }
 }

@@ -1,0 +1,25 @@
+//! What a tenant sent before her move starts, also if her old home cannot reach her new one for 9 s.
+
+use grano::Fallible;
+use grano::testing::Network;
+
+use crate::forwards::{Doc, lines};
+use crate::pages::pair;
+use crate::stage::{check, is_control, offer, pause};
+
+pub async fn run() -> Fallible<()> {
+    let network = Network::new();
+    let (nodes, alice) = (pair(&network).await?, network.peer().await);
+    let carol = nodes[0].peer("carol").await?;
+    let doc = offer(&alice, Doc, &carol).await?;
+    doc.oneway().append(1, 60_000)?;
+    doc.oneway().append(2, 0)?;
+    nodes[0].move_peer(&carol, nodes[1].key()).await?;
+
+    network.cut(&nodes[0], &nodes[1]);
+    pause(if is_control() { 3_000 } else { 9_000 }).await;
+    network.heal();
+    pause(70_000).await;
+    check!(lines() == [1, 2], "her old home dropped a message that she had sent");
+    Ok(())
+}
