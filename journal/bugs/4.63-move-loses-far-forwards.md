@@ -21,12 +21,13 @@ When it is [shut](../shutting-senders.md), it shuts those senders' lanes to thos
 In a ring of facets each lane would wait for the next, and keep it shut for ever. So a lane is shut apart for each count of hops that are left, and depends only on those with fewer. That ends after 16 nodes.
 A sweep on real processes then lost messages that were on their way to a neighbour's answers. So a move first asks the senders of each neighbour that has held one of its objects. A dead one delays it by a lease, as does a dead sender of a facet.
 
-A model testing that change found two faults in it.
+A model testing that change found three faults in it.
 
 | Fault | Cure |
 |---|---|
 | So that no liar could block a move, a node that awaited its facets was cut off after three leases. An honest folder with 40 s of backlog lost 20 messages of 20. | It gets the whole grace, since nothing tells it from a liar. The cost is that a liar makes a move give up, which names his node. |
 | Each new sender to a facet was awaited too, so ten a second blocked the move, as in [4.70](4.70-new-holders.md). | Only those known at the Shut are. |
+| A forward that opened its saved reference during the shutting then waited for its gates, in nobody's count. | It is counted once its promise settles, and the host asks an opener again. |
 
 **What no fix can do.** Only a facet's method knows where a message goes. So a facet with a plain reference accepts one after its target has gone, and a sender's first one may meet the cut. Her reference then breaks, and her `flush` fails.
 To break it as soon as the target goes would end a folder for one document's move, and to keep it shut would refuse her for ever. Through a saved reference, both messages [follow the move](4.67-dropped-reply-after-shut.md).

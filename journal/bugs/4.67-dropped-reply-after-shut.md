@@ -20,4 +20,6 @@ A method that got the reference just before is counted from that moment, so no m
 
 **What no fix can do.** On a plain reference the message has nowhere to go once its object has gone. That reference breaks, and its `flush` fails.
 
+**A part is open.** The promise holds 128 MiB. A model sent 20 MB a second through a shutting of 9 s, and the calls beyond that were refused unheard. Nothing slows their method's callers meanwhile.
+
 **Test.** `a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_reference` in `durable/senders.rs`.

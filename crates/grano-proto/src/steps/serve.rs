@@ -487,6 +487,9 @@ impl<H: Host> Link<H> {
             .as_ref()
             .map(|it| (it.declines && it.object.is_some(), it.has_uncounted))
             .unwrap_or_default();
+        if answer.as_ref().is_some_and(|it| it.object == Some(ObjectId::ROOT)) {
+            self.ask_opener_again(s);
+        }
         let described = self.write_references(s, &payload.caps, references, Behind::All);
         let answer =
             answer.filter(|answer| answer.asked.pipelined && !answer.declines && payload.as_cap().is_some());

@@ -152,6 +152,13 @@ impl<H: Host> Link<H> {
             .is_some_and(|it| it.standing == Standing::Newcomer && it.unsent.is_none())
     }
 
+    /// For a call to the root that is being answered. A forward may be waiting for that, in nobody's count.
+    pub(crate) fn ask_opener_again(&mut self, s: SessionSlot) {
+        if self.shutters.asking.get(&s).is_some_and(|it| it.wish == Wish::Shut && it.unsent == Some(0)) {
+            self.plan_shut(s, Wish::Shut, Standing::Newcomer);
+        }
+    }
+
     fn resume_opener(&mut self, s: SessionSlot) {
         let session = &self.sessions[s];
         if session.undelivered > 0 && self.replies.unchoke(session.peer) {

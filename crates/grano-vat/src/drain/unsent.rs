@@ -97,6 +97,12 @@ impl Promise {
 }
 
 impl Cap {
+    /// For a forward whose promise has settled on this too late for its feed to be awaited.
+    pub(crate) fn count_if_shut(&self) -> Option<UnsentSend> {
+        let Kind::Remote(remote) = &self.end().0 else { return None };
+        remote.session.is_shut.load(SeqCst).then(|| UnsentSend::new(&remote.session))
+    }
+
     /// For a message to this that must wait elsewhere first.
     pub(crate) fn admit_unsent(&self, duty: Duty) -> Result<Option<UnsentSend>> {
         match &self.end().0 {

@@ -445,3 +445,27 @@ async fn a_move_ends_though_new_senders_reach_a_facet_faster_than_they_answer() 
         () = newcomers => panic!("the move waited for them all"),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_waits_for_a_gated_forward_whose_promise_settles_after_the_shut() -> Result<()> {
+    let (network, worker) = (Network::new(), Worker::default());
+    let (node, alice, bob) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let (carol, finish_work) = guest_of(&node);
+    let target = give(&carol, &carol.host(worker.clone()), &bob).await?;
+    let (promise, resolver) = grano::Promise::<Worker>::pending();
+    let (gated, _revoker) = Ref::revocable(&bob.host(Facet((*promise).clone())))?;
+    let facet = give(&bob, &gated, &alice).await?;
+    facet.oneway().work(0)?;
+    let _keeps_hold = target.find(2000, &target);
+    sleep(Duration::from_millis(100)).await;
+    tokio::join!(finish_work(), async {
+        sleep(Duration::from_secs(1)).await;
+        network.mute(&carol, &bob);
+        resolver.resolve(Ok(target.clone()));
+        sleep(Duration::from_millis(1500)).await;
+        network.heal();
+    });
+    assert_eq!(worker.done(), 1);
+    Ok(())
+}
