@@ -27,7 +27,15 @@ use crate::vat::Vat;
 const REVIEW: Duration = Duration::from_millis(5);
 
 /// A one-way message that is queued or parked at a facet, until this is dropped. It may be for any object.
-pub(crate) struct Unforwarded(Box<(Arc<Account>, Feed, Option<bool>, Option<UnsentSend>)>);
+pub(crate) struct Unforwarded(Box<Waiting>);
+
+struct Waiting {
+    host: Arc<Account>,
+    feed: Feed,
+    /// Present once it has a target.
+    is_for_promise: Option<bool>,
+    unsent: Option<UnsentSend>,
+}
 
 /// Those that have been forwarded in one session, or to one tenant of this node.
 #[derive(Default)]
@@ -62,12 +70,12 @@ impl Unforwarded {
     pub fn new(host: &Arc<Account>, sender: Option<&Arc<Session>>, facet: ObjectId) -> Unforwarded {
         let feed = (sender.map(|it| it.id), facet);
         *host.unforwarded.lock().entry(feed).or_default() += 1;
-        Unforwarded(Box::new((host.clone(), feed, None, None)))
+        Unforwarded(Box::new(Waiting { host: host.clone(), feed, is_for_promise: None, unsent: None }))
     }
 
     /// For one whose method has chosen its target.
     pub fn bound_for(mut self, target: &Cap) -> Unforwarded {
-        let (host, feed, is_for_promise, unsent) = &mut *self.0;
+        let Waiting { host, feed, is_for_promise, unsent } = &mut *self.0;
         // Its feed may be too new to be awaited, and yet it has been given a reference that is about to break.
         if let Kind::Remote(remote) = &target.end().0
             && remote.session.is_shut.load(SeqCst)
@@ -91,7 +99,7 @@ impl Unforwarded {
 
 impl Drop for Unforwarded {
     fn drop(&mut self) {
-        let (host, feed, is_for_promise, _) = &*self.0;
+        let Waiting { host, feed, is_for_promise, .. } = &*self.0;
         is_for_promise.inspect(|&it| _ = count_down(&mut host.aimed.lock(), (*feed, it)));
         count_down(&mut host.unforwarded.lock(), *feed);
     }
