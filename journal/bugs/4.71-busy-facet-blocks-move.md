@@ -19,3 +19,5 @@ A backlog is now let be if it moves on, waits for no promise, and its facet's pe
 **Costs.** Giving an object to a neighbour takes one more lock. If the facet's peer has held one, the move still waits for the backlog, and gives up if that outlasts the grace. Its sender's `ready` waits, and her one-way messages are refused, until her backlog has gone and the move has cut.
 
 **Tests.** `a_move_ends_beside_a_facet_that_is_kept_busy_and_refuses_only_its_sender` and the one after it, in `durable/senders.rs`.
+
+**That last case stays open.** Its expected failure is `grano-known-issues/examples/case/cases/busy_facet_blocks_move.rs`.

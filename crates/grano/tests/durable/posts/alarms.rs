@@ -240,3 +240,77 @@ async fn alarms_ring_once_while_their_ledger_moves_away_and_back() -> Result<()>
     assert_eq!(notes().await, Vec::from_iter((0..300).map(|number| number.to_string())));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn none_passes_one_of_its_own_turn_or_one_whose_sharer_is_only_slow() -> Result<()> {
+    for (outage, rung) in [(A_WHILE, ["unlock", "lock", "other"]), (3 * A_WHILE, ["other", "unlock", "lock"])]
+    {
+        let (network, carol, dave, _) = linked().await?;
+        let time = dave.time_in(DAY);
+        network.peer().await.open::<Bureau>(&carol.share().await?).other().book(time).await?;
+        dave.bureau().await.remind(time + Duration::from_secs(2), "other", true).await?;
+        network.cut(&carol.node, &dave.node);
+        sleep(A_WHILE).await;
+        network.set_date(&dave.node, time);
+        sleep(outage).await;
+        network.heal();
+        dave.assert_notes(&rung).await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hosts_revocation_ends_the_wait_for_a_silent_sharer() -> Result<()> {
+    let (network, carol, dave, carols) = linked().await?;
+    network.peer().await.open::<Bureau>(&carol.share().await?).other().book(dave.time_in(DAY)).await?;
+    network.cut(&carol.node, &dave.node);
+    sleep(A_WHILE).await;
+    dave.skip(2 * DAY);
+    dave.assert_notes(&[]).await;
+    dave.peer.revoke(carols.grant_id()).await?;
+    sleep(3 * A_WHILE).await;
+    let mut notes = dave.bureau().await.notes().await?;
+    notes.sort();
+    assert_eq!(notes, ["lock", "returned unlock"]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timed_post_that_waits_for_its_receiver_still_ends_with_its_callers_access() -> Result<()> {
+    let (network, mut carol, dave, _) = linked().await?;
+    let (guest, shares) = (network.peer().await, [carol.share().await?, carol.share().await?]);
+    for (share, text) in shares.iter().zip(["revoked", "standing"]) {
+        guest.open::<Bureau>(share).tell_at(carol.time_in(DAY), text).await?;
+    }
+    network.cut(&carol.node, &dave.node);
+    carol.skip(2 * DAY);
+    let are_due =
+        async || carol.peer.waiting_posts(None, 9).await.unwrap().iter().all(|it| it.time.is_none());
+    eventually("both are due", are_due).await;
+    carol.bureau().await.tell("own").await?;
+    carol.restart(|_| {}).await?;
+    carol.peer.revoke(shares[0].grant_id()).await?;
+    network.heal();
+    dave.assert_notes(&["standing", "own"]).await;
+    carol.assert_notes(&["returned revoked"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_rings_though_its_sharer_has_moved_before_its_host_could_ask_her_anything() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    let new_home = network.node(super::register(grano::Node::builder().temporary())).await?;
+    let nodes = [&carol.node, &new_home];
+    let fleet = grano::Fleet { seeds: nodes.map(grano::Node::contact).into(), nodes: Vec::new() };
+    nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+    let bureau = network.peer().await.open::<Bureau>(&carol.share().await?).other();
+    bureau.notes().await?;
+
+    network.cut(&carol.node, &dave.node);
+    let setting = bureau.remind(dave.time_in(DAY), "shared", false);
+    tokio::try_join!(setting, carol.node.move_peer(&carol.peer, new_home.key()))?;
+    network.heal();
+    dave.skip(2 * DAY);
+    dave.assert_notes(&["shared"]).await;
+    Ok(())
+}
