@@ -69,6 +69,8 @@ struct Shown<T> {
     saved: u64,
     /// How often it has left its field. Those who followed that field would never hear of its new log.
     moves: u64,
+    /// The number of its last item then, which may have yet to be saved.
+    last_moved: u64,
 }
 
 impl<T> Log<T> {
@@ -95,7 +97,8 @@ impl<T> Log<T> {
     fn note_field(&self) {
         let Some(field) = state::offset_in_saved(self).map(|it| it.unwrap_or(NO_FIELD)) else { return };
         if ![field, NO_FIELD].contains(&self.field.swap(field, Relaxed)) {
-            self.shown.get().inspect(|shown| shown.send_modify(|shown| shown.moves += 1));
+            let note = |it: &mut Shown<T>| (it.moves, it.last_moved) = (it.moves + 1, self.last_number());
+            self.shown.get().inspect(|shown| shown.send_modify(note));
         }
     }
 
@@ -166,6 +169,7 @@ impl<T: Send + Sync + 'static> Log<T> {
             items: self.items.iter().map(marked).collect(),
             saved: 0,
             moves: 0,
+            last_moved: 0,
         };
         let (shown, object) =
             (self.shown.get_or_init(|| watch::Sender::new(all())).subscribe(), turn::this());
@@ -211,8 +215,10 @@ fn marked<T>((key, item): (&Key, &Arc<T>)) -> (u32, Arc<T>) {
 async fn item<T>(shown: &mut watch::Receiver<Shown<T>>, number: u64, moves: u64) -> Result<(u32, Arc<T>)> {
     let gone = || Error::not_delivered("the log was unloaded or replaced: follow it again");
     // Tokio would otherwise cut each batch short.
-    let shown =
-        tokio::task::unconstrained(shown.wait_for(|it| it.saved >= number || it.moves != moves)).await;
+    let shown = tokio::task::unconstrained(
+        shown.wait_for(|it| it.saved >= number || it.moves != moves && it.last_moved < number),
+    )
+    .await;
     let shown = shown.ok().filter(|shown| shown.saved >= number).ok_or_else(gone)?;
     let index = number.checked_sub(shown.forgotten + 1).ok_or_else(|| {
         let why = format_args!("the log has forgotten item {number}, and goes on after {}", shown.forgotten);

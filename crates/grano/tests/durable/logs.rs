@@ -41,7 +41,8 @@ impl Chat {
         self.lines.forget_before(number);
     }
 
-    pub fn rotate(&mut self) {
+    pub fn rotate(&mut self, last_line: Option<String>) {
+        last_line.into_iter().for_each(|line| _ = self.lines.push(line));
         self.archive = std::mem::take(&mut self.lines);
     }
 
@@ -364,8 +365,8 @@ async fn a_reader_gets_the_rest_of_a_log_that_has_left_its_field_and_then_an_err
     let (_node, _, chat) = start(&network, &site).await?;
     for said in [None, Some("old")] {
         let lines = &mut chat.follow(Position::from(0)).await?;
-        try_join_all(said.map(|line| chat.say(line))).await?;
-        chat.rotate().await?;
+        assert_waits(lines).await;
+        chat.rotate(said.map(String::from)).await?;
         if let Some(line) = said {
             assert_hears(lines, 1, line).await;
         }
