@@ -8,6 +8,7 @@
 In a message, even derived code merged keys.
 
 **Fix.** A migration writes such a value back, and compares the two place by place. Each stored list or map needs one that is at least as long. Entries whose key has changed are compared as one pool, which may not have fewer values that are not blank.
+A model testing that found that any new default which is not blank stood in for a dropped field. So each name that is not written back is also probed: the value is read again with a marker in that field, and must refuse or keep it.
 Otherwise the trial fails. Derived code now refuses a message's merged keys too, but lets a list repeat an item of a set.
 
 **Rejected.**

@@ -27,7 +27,13 @@ pub enum Page {
     },
     Accepted {
         means: BTreeSet<Means>,
+        #[serde(default = "yes")]
+        is_open: bool,
     },
+}
+
+fn yes() -> bool {
+    true
 }
 
 runs!(
@@ -58,6 +64,7 @@ async fn one_that_would_lose_a_key_an_item_or_a_field_fails_its_trial() {
         json!({ "type": "Takings", "sums": { "Card": 20, "Debit": 20 } }),
         json!({ "type": "Takings", "by": {}, "remark": "short by 5" }),
         json!({ "type": "Accepted", "means": ["Credit", "Debit"] }),
+        json!({ "type": "Accepted", "means": [], "credit": 500 }),
     ] {
         assert_says(migrate(json!([sound, page])).await.unwrap_err(), "drops or merges");
     }

@@ -6,10 +6,40 @@ use std::collections::HashMap;
 
 use crate::data::{Head, Result};
 
+/// More new names than this at one place are a map's keys, and no struct's fields.
+const MOST_FIELDS: usize = 64;
+
+/// Each takes one more reading of the value.
+const MOST_PROBES: usize = 256;
+
+const PROBE: &[u8] = b"\0-0-\0-1-\0-2-\0";
+
 /// Whether each stored field, key and item has one that stands for it. Names and scalars may have changed.
 ///
-/// It compares all the values that are at one place, such as a list's items, since any list may be a hash set.
-pub(super) fn are_kept(stored: &[&[u8]], written: &[&[u8]]) -> Result<bool> {
+/// `rewrite` reads other bytes, and writes them back.
+pub(super) fn are_kept(
+    stored: &[u8],
+    written: &[u8],
+    rewrite: impl Fn(&[u8]) -> Result<Vec<u8>>,
+) -> Result<bool> {
+    let mut doubted = Doubted::new();
+    // A field that is read either refuses the probe, or keeps it.
+    let is_ignored = |value: &&[u8]| {
+        let (before, rest) = stored.split_at(value.as_ptr().addr() - stored.as_ptr().addr());
+        let mut probed = before.to_vec();
+        Head::Text(PROBE).write(&mut probed);
+        probed.extend(&rest[value.len()..]);
+        rewrite(&probed).is_ok_and(|again| !again.windows(PROBE.len()).any(|it| it == PROBE))
+    };
+    Ok(have_counterparts(&[stored], &[written], &mut doubted)?
+        && !doubted.values().take(MOST_PROBES).any(is_ignored))
+}
+
+/// The keys that were not written back, each with a value that is not blank. Each was renamed, or else dropped.
+type Doubted<'a> = HashMap<&'a [u8], &'a [u8]>;
+
+/// Compares all the values that are at one place, such as a list's items, since any list may be a hash set.
+fn have_counterparts<'a>(stored: &[&'a [u8]], written: &[&[u8]], doubted: &mut Doubted<'a>) -> Result<bool> {
     let stored = Place::of(stored)?;
     if stored.parts.is_empty() {
         return Ok(true);
@@ -18,17 +48,25 @@ pub(super) fn are_kept(stored: &[&[u8]], written: &[&[u8]]) -> Result<bool> {
     if stored.lengths.iter().enumerate().any(|(rank, length)| written.lengths.get(rank) < Some(length)) {
         return Ok(false);
     }
-    let mut renamed = Vec::new();
+    let (mut renamed, mut gone) = (Vec::new(), Vec::new());
     for (key, values) in stored.parts {
         match written.parts.get(&key).filter(|same| same.len() == values.len()) {
-            Some(same) if !are_kept(&values, same)? => return Ok(false),
+            Some(same) if !have_counterparts(&values, same, doubted)? => return Ok(false),
             Some(_) => _ = written.parts.remove(&key),
-            None => renamed.extend(values),
+            None => {
+                if written.parts.get(&key).is_none_or(|same| same.len() < values.len()) {
+                    gone.extend(key.zip(values.iter().copied().find(|value| filled(&[value]) > 0)));
+                }
+                renamed.extend(values);
+            }
         }
+    }
+    if gone.len() <= MOST_FIELDS {
+        doubted.extend(gone);
     }
     // A new field's blank must not pass for one that was dropped.
     let new = Vec::from_iter(written.parts.into_values().flatten());
-    Ok(filled(&new) >= filled(&renamed) && are_kept(&renamed, &new)?)
+    Ok(filled(&new) >= filled(&renamed) && have_counterparts(&renamed, &new, doubted)?)
 }
 
 #[derive(Default)]

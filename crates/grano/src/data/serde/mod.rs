@@ -126,12 +126,19 @@ impl<T: Comparable> With<T> {
             (self.serialize)(value, &mut Encoder::new(&mut again, from.is_compact, u32::MAX)).map(|()| again)
         };
         let again = || written(&value);
+        let rewrite = |other: &[u8]| {
+            let from = &mut Reader { is_compact: from.is_compact, ..Reader::new(other, from.mode) };
+            written(&(self.deserialize)(Decoder::new(from))?)
+        };
         if !from.converts() {
             let again = again()?;
             if again != bytes && unordered(&mut &again[..])? != unordered(&mut { bytes })? {
                 return Err(Fault::new("its `Deserialize` changes what was saved: raise the type's version"));
             }
-        } else if from.mode != Mode::Call && !from.is_compact && !entries::are_kept(&[bytes], &[&again()?])? {
+        } else if from.mode != Mode::Call
+            && !from.is_compact
+            && !entries::are_kept(bytes, &again()?, rewrite)?
+        {
             return Err(Fault::new(
                 "its `Deserialize` drops or merges saved fields, keys or items: do that in a migration `from` a type \
                  that reads them all",
@@ -141,12 +148,8 @@ impl<T: Comparable> With<T> {
             let again = again()?;
             let is_infinite = |head: Head<'_>| matches!(head, Head::F32(number) if number.is_infinite());
             let infinite = count(&again, is_infinite);
-            let were_infinite = || {
-                let narrow = narrowed(bytes);
-                let from = &mut Reader { is_compact: from.is_compact, ..Reader::new(&narrow, from.mode) };
-                let again = (self.deserialize)(Decoder::new(from)).and_then(|value| written(&value));
-                again.is_ok_and(|again| count(&again, is_infinite) == infinite)
-            };
+            let were_infinite =
+                || rewrite(&narrowed(bytes)).is_ok_and(|again| count(&again, is_infinite) == infinite);
             if count(&again, is_too_wide) < wide && infinite > 0 && !were_infinite() {
                 return Err(Fault::new("a number does not fit in an f32"));
             }
