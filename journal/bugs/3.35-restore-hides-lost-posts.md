@@ -22,5 +22,6 @@ A saved reference that such a tenant does not know has lost all its posts, if on
 Both sides keep a dropped reference's counts for 30 days, a few hundred bytes. At first they forgot them at once, which hid the loss of a payment to a payee who was used only once.
 
 **Still open.** Posts that are over 29 days old when the backup is restored are not listed, if their saved reference is newer than that backup or has been dropped for 30. Listing them would take a record of every reference for ever.
+Nor are posts to a tenant that is itself newer than its node's backup, since nobody answers for it. And a post that came back after three panics, or with its alarm's access, counts as lost.
 
 **Tests.** `a_gap_is_listed_once_with_no_further_post_and_though_its_sender_is_restored_too`, `so_is_that_of_a_saved_reference_which_is_newer_than_the_backup`, `so_is_that_of_one_which_has_been_dropped_and_no_more`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Doing that to every async method beside a panic would let anybody's panic cut a transfer in two.
 
-**Still open.** A method that was waiting for something else, and finds the value in the channel later, loses only its answer. Nothing shows that it has looked.
+**Still open.** A method that was waiting for something else, or that an earlier turn had already woken, and finds the value in the channel later, loses only its answer. Nothing shows that it has looked.
 
 **Test.** `an_async_method_neither_sends_nor_saves_what_a_panicking_turn_told_it`.

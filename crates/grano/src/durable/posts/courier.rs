@@ -180,8 +180,11 @@ impl<'a> Courier<'a> {
                 Fate::Ran => Ok(()),
                 Fate::Failed(why) => Err(Error::failed(why)),
                 Fate::Invalid(why) => Err(Error::new(ErrorKind::Invalid, why)),
-                Fate::Withdrawn => Err(if_withdrawn.clone()),
-                Fate::Unreceived => {
+                // Later ones may arrive, unless the saved reference has ended.
+                Fate::Withdrawn if !is_final(if_withdrawn) || !letters[0].1.under.parents.is_empty() => {
+                    Err(if_withdrawn.clone())
+                }
+                Fate::Withdrawn | Fate::Unreceived => {
                     self.give_up_from(&letters[outcomes.len()].1).await?;
                     Err(if_withdrawn.clone())
                 }

@@ -32,12 +32,17 @@ pub(super) async fn list(
     lost: Range<u64>,
 ) -> Result<()> {
     let list = |gap: Gap, batch: &mut Batch| {
-        let (count, Range { start, end }) =
-            (Some(gap.count_unlisted(&lost)).filter(|it| *it > 0)?, gap.listed);
-        let why = format_args!("a receiver was restored, and has lost the effect of {count} posts");
-        failures::list(tenant, sender, &Bytes::new(), &Error::new(ErrorKind::OutcomeUnknown, why), batch);
+        let unlisted = Some(gap.count_unlisted(&lost)).filter(|it| *it > 0)?;
+        // A gap that goes beyond those that were given up shows that the stream is in use again.
+        let passed = gap.given_up.filter(|it| (lost.start..lost.end).contains(&it.count));
+        let count = passed.map_or(unlisted, |it| gap.count_unlisted(&(lost.start..it.count)));
+        if count > 0 {
+            let why = format_args!("a receiver was restored, and has lost the effect of {count} posts");
+            failures::list(tenant, sender, &Bytes::new(), &Error::new(ErrorKind::OutcomeUnknown, why), batch);
+        }
+        let (Range { start, end }, given_up) = (gap.listed, gap.given_up.filter(|_| passed.is_none()));
         let touches = lost.start <= end && start <= lost.end;
-        Some(Gap { listed: if touches { start.min(lost.start)..end.max(lost.end) } else { lost }, ..gap })
+        Some(Gap { listed: if touches { start.min(lost.start)..end.max(lost.end) } else { lost }, given_up })
     };
     change(tenant, term, key, list).await
 }

@@ -139,7 +139,7 @@ pub(super) struct Released {
 pub(super) struct Gap {
     /// The numbers that were last listed as lost.
     pub listed: Range<u64>,
-    /// The letters before the first that was given up with no receipt.
+    /// The letters before the first that was given up because its saved reference or its receiver had ended.
     pub given_up: Option<Reach>,
 }
 

@@ -386,6 +386,25 @@ async fn so_is_that_of_one_which_has_been_dropped_and_no_more() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_that_a_revocation_has_refunded_is_no_part_of_a_gap() -> Result<()> {
+    let (_network, carol, mut dave, ticket) = linked().await?;
+    dave.restart(Site::copy_aside).await?;
+    carol.bureau().await.tell("lost").await?;
+    dave.assert_notes(&["lost"]).await;
+    dave.peer.revoke(ticket.grant_id()).await?;
+    carol.bureau().await.tell("late").await?;
+    carol.assert_notes(&["returned late"]).await;
+
+    dave.restart(Site::put_copy_back).await?;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    dave.node.reopen_grants().await?;
+    carol.bureau().await.tell("next").await?;
+    dave.assert_notes(&["next"]).await;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_waiting_post_keeps_the_guard_of_its_reference_and_a_third_nodes_gate() -> Result<()> {
     for is_guard in [true, false] {
         let (network, folder, dave, ticket) = linked().await?;
