@@ -25,6 +25,10 @@ pub(in crate::durable) const ROOM: &str = "room";
 const LARGEST_STEP: u64 = 16 << 20;
 const FRESH: Duration = Duration::from_secs(10);
 
+/// The store copies a write that is shorter than this into its tables later, and again when it merges those.
+const SMALL: u64 = 33 << 10;
+const MOST_UNCOPIED: u64 = 64 << 20;
+
 /// After this, a member's last answer stands.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -41,6 +45,8 @@ pub(in crate::durable) struct Room {
 #[derive(Default)]
 struct Credit {
     reserved: u64,
+    /// The part of that in small writes.
+    small: u64,
     /// Up to which count, and until when, nobody need be asked.
     granted: Option<(u64, Instant)>,
 }
@@ -104,14 +110,16 @@ impl Room {
     pub(super) async fn reserve(&self, group: &Group, bytes: u64) -> Result<impl Send + use<>> {
         let mut credit = self.credit.lock().await;
         let wanted = credit.reserved + bytes;
-        if !credit.granted.is_some_and(|(most, until)| wanted <= most && Instant::now() < until) {
+        let small = credit.small + if bytes < SMALL { bytes } else { 0 };
+        let needed = wanted + MOST_UNCOPIED.min(2 * small);
+        if !credit.granted.is_some_and(|(most, until)| needed <= most && Instant::now() < until) {
             let mut step = LARGEST_STEP;
             for (member, Limit { bytes, ledgers }) in self.limits(group).await? {
-                step = step.min(bytes.checked_sub(wanted).ok_or_else(|| no_room(member))? / ledgers);
+                step = step.min(bytes.checked_sub(needed).ok_or_else(|| no_room(member))? / ledgers);
             }
-            credit.granted = Some((wanted + step, Instant::now() + FRESH));
+            credit.granted = Some((needed + step, Instant::now() + FRESH));
         }
-        credit.reserved = wanted;
+        (credit.reserved, credit.small) = (wanted, small);
         Ok(scopeguard::guard(self.counts.clone(), move |counts| counts.lock().ended += bytes))
     }
 
