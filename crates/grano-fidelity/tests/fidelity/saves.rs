@@ -138,17 +138,22 @@ async fn a_panic_that_has_changed_nothing_undoes_nothing_after_a_load() -> Resul
         }
 
         pub fn sales(&self) -> grano::Stream<(grano::Position, u8)> {
-            self.sold.follow(0)
+            self.sold.follow(self.sold.last_number())
         }
     }
     let mut disk = Disk::new();
-    disk.create(Stock { items: (0..20).map(|item| (item, 1)).collect(), sold: grano::Log::new() }).await?;
-    let stock = disk.restart::<Stock>().await?;
-    // A rollback would end this.
-    let mut sales = stock.sales().await?;
-    stock.take(99).await.unwrap_err();
-    stock.take(7).await?;
-    assert_eq!(sales.next().await?.unwrap().1, 7);
+    // First as it was created, and then as it is loaded.
+    let mut stock = disk
+        .create(Stock { items: (0..20).map(|item| (item, 1)).collect(), sold: [0].into_iter().collect() })
+        .await?;
+    for item in [7, 8] {
+        // A rollback would end this.
+        let mut sales = stock.sales().await?;
+        stock.take(99).await.unwrap_err();
+        stock.take(item).await?;
+        assert_eq!(sales.next().await?.unwrap().1, item);
+        stock = disk.restart::<Stock>().await?;
+    }
     Ok(())
 }
 

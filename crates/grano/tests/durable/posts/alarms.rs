@@ -154,6 +154,7 @@ async fn a_keys_alarm_rings_once_though_its_sharer_is_silent() -> Result<()> {
         let remind = || bureau.remind_once(&key, time, ballast);
         tokio::try_join!(remind(), remind())?;
         network.heal();
+        remind().await?;
 
         dave.restart(|_| {}).await?;
         sleep(A_WHILE).await;
