@@ -8,12 +8,14 @@ mod cases {
     pub mod alarm_passes_blocked_alarm;
     pub mod async_method_finds_undone_change;
     pub mod busy_facet_blocks_move;
+    pub mod call_back_waits_behind_forwards;
     pub mod cancelled_call_keeps_arguments;
     pub mod cycle_outlives_dropped_node;
     pub mod cycle_through_shared_state;
     pub mod dying_holders_block_move;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
+    pub mod forward_starts_after_break;
     pub mod holders_lists_namesakes_facet;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -68,6 +70,8 @@ fn main() -> Fallible<()> {
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "readers_panic_keeps_unsaved" => finish(virtual_time()?, readers_panic_keeps_unsaved::run()),
+        "call_back_waits_behind_forwards" => finish(virtual_time()?, call_back_waits_behind_forwards::run()),
+        "forward_starts_after_break" => finish(virtual_time()?, forward_starts_after_break::run()),
         "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
