@@ -9,7 +9,7 @@
 **Fix.** Every write of a file reserves its bytes in the ledger's term. That asks each member for its room and for how much of the log it has applied, and takes off all that the member has yet to write, twice over.
 It asks again after 16 MiB or 10 s, and sooner as room runs out. Each ledger takes only its share of what is left, since several write to one disk.
 Files of 28 kB still ended nodes with 150 or 300 MB, in 5 of a tester's 8 runs, because the store copies small values into its tables later. So small writes keep up to 128 MiB more free. Only that tester's script shows this.
-A keeper that was never asked may lack the room when it returns. So once half of the spare room has gone, a member refuses the ledger's messages that hold a file's bytes, and stays behind.
+A keeper that was never asked may lack the room when it returns, or when a tenant moves in. So once half of the spare room has gone, a member refuses the ledger's messages that hold a file's bytes, and stays behind.
 
 **Rejected.** Refusing uploads while a keeper is silent would turn one dead keeper into an outage. Its last answer stands instead.
 
