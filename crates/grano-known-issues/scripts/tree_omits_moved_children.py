@@ -1,6 +1,4 @@
-"""`ticket tree` shows each ticket that a revocation would end, or says that it may lack those of other nodes."""
-
-import re
+"""`ticket tree` shows each ticket that a revocation would end."""
 
 from rig import CONTROL, PROBE, bug, call, fleet, must
 
@@ -15,5 +13,5 @@ tree = home.run("ticket", "tree", "carol", carol)
 must(tree)
 home.ok("ticket", "revoke", "carol", carol)
 assert call(reshared, "balance").returncode == 77
-if not re.search("dave|node|ledger", tree.said):
+if "dave" not in tree.said:
     bug(f"the revocation ended a ticket that this tree lacks: {tree.said}")
