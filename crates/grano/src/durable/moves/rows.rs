@@ -8,19 +8,22 @@
 //! | `G` name | the public key of the tenant of that name, which has left or is withdrawn |
 //! | `E` | nothing: the ledger's node has retired |
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::collections::HashSet;
+use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::lines::descends;
 use super::sightings::{Seen, Sighting};
 use super::{Attempt, Offer};
 use crate::durable::closings::Closing;
 use crate::durable::grant_record::absent_in_old_records;
 use crate::durable::grants::Signet;
 use crate::durable::group::Group;
+use crate::durable::ledger_error;
 use crate::durable::loans::longest_loan;
 use crate::durable::records::{self, from_bytes, to_bytes};
 use crate::durable::term::LeaderTerm;
@@ -34,16 +37,10 @@ pub(super) const AWAY: &[u8] = b"A";
 /// In the offer of a copy that may be newer than what its tenant's home has. No word of that home drops it.
 pub(super) const CONTESTED: u64 = u64::MAX;
 
-/// A lost ledger may have counted further than the fleet knows, so this leaps to the time. A wrong clock makes no
-/// second home: it can only rank two copies wrongly of which neither is served.
-pub(super) fn moves_after_restore(known: u64) -> u64 {
-    (known + 1).max(UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64))
-}
-
 /// What a tenant has brought from its last home. The default is for one that has never moved.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(in crate::durable) struct Arrival {
-    /// Each move adds one, and a restore [leaps](moves_after_restore).
+    /// Each move adds one, and a restore [leaps](super::lines).
     pub moves: u64,
     /// That of its open grants when it came, and the ledger's at that time.
     pub generation: u64,
@@ -102,7 +99,7 @@ impl Away {
         removal.put(&records::tombstone_key(tenant), &to_bytes(self));
     }
 
-    pub(super) fn take_word_back(&self, tenant: &PublicKey, batch: &mut Batch) {
+    pub(super) fn put_without_word(&self, tenant: &PublicKey, batch: &mut Batch) {
         batch.put(&away_key(tenant), &to_bytes(&Self { word: None, ..self.clone() }));
     }
 
@@ -162,8 +159,12 @@ impl Ready {
     /// A restored copy, from when its tenant had this count of moves. It waits as if it were moving back from its last
     /// home, so only the word of that home drops it.
     pub fn set_aside(mut tail: Tail, moves: u64, last: &Notice) -> Self {
-        (tail.offer.source, tail.arrival.moves) = (last.address.clone(), last.moves.max(moves) + 1);
-        tail.offer.moves = if last.moves > moves { tail.arrival.moves } else { CONTESTED };
+        tail.offer.source = last.address.clone();
+        (tail.arrival.moves, tail.offer.moves) = if descends(last.moves, moves + 1) {
+            (last.moves + 1, last.moves + 1)
+        } else {
+            (moves + 1, CONTESTED)
+        };
         Self { attempt: Attempt { tenant: tail.offer.tenant, id: rand::random() }, tail }
     }
 
@@ -266,6 +267,17 @@ impl LeaderTerm {
         Ok(given)
     }
 
+    /// The homes that those have left for.
+    pub fn destinations(&self) -> Result<HashSet<PublicKey>> {
+        self.words_given()?.iter().map(|(_, away)| Ok(away.notice()?.address.nodes[0].key)).collect()
+    }
+
+    /// The name of some copy that waits for that ledger's word.
+    pub fn arriving_from(&self, source: PublicKey) -> Result<Option<String>> {
+        let mut offers = self.ready_copies()?.into_iter().map(|copy| copy.tail.offer);
+        Ok(offers.find(|offer| offer.source.nodes[0].key == source).map(|offer| offer.name))
+    }
+
     /// Those that are [withdrawn](Self::withdrawn) too.
     pub fn removed_tenants(&self) -> Result<Vec<PublicKey>> {
         self.scan(records::TOMBSTONES.to_vec()).map(|record| from_bytes(&record?.0).map(PublicKey)).collect()
@@ -321,6 +333,11 @@ impl LeaderTerm {
 }
 
 impl Group {
+    /// Whether this is the node's own ledger, and says so. It needs no lease, since that is never undone.
+    pub fn has_retired(&self) -> Result<bool> {
+        Ok(self.is_own() && self.services.ledger.peek(RETIRED).map_err(ledger_error)?.is_some())
+    }
+
     /// The signed address of a tenant that is known to be in another ledger.
     pub fn forwarding_notice(&self, tenant: &PublicKey) -> Option<Vec<u8>> {
         let away: Away = match self.leased() {
