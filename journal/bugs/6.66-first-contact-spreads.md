@@ -8,6 +8,8 @@
 
 **Fix.** A gate's id says whether it is for first contact, and its holder makes it so.
 
+**What failed.** At first a forward still named only its innermost gates. If that was a first-contact ticket under a share, the target saw no membrane, and what it minted outlived the share. A model trying to break the fix found that. The share is now named too.
+
 **Rejected.** Saying so in Open comes too late, since sets of gates are made before that. A flag beside the name would let one giver turn a membrane off for everybody who shares the hold.
 
 **Cost.** A gate's id has 63 random bits. Tickets that were minted so by an earlier release keep that parent.

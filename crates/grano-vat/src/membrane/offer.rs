@@ -94,8 +94,13 @@ impl Vat {
 
     /// The same for a set. A maker closes a gate when an ancestor closes, so those are left out. But if this node only
     /// holds that ancestor, others would hear a term later than the revoker allows for, so they hold that one too.
+    /// A first-contact gate spreads to nothing, so it does not stand for the membranes above it.
     pub(crate) fn name_all(self: &Arc<Self>, gates: &Gates) -> Named<Arc<Gate>> {
-        let innermost = gates.innermost();
+        let mut innermost = gates.innermost();
+        if innermost.iter().any(|gate| gate.is_first_contact()) {
+            innermost.retain(|gate| !gate.spec().is_membrane);
+            innermost.extend(gates.membranes().innermost());
+        }
         let is_held_ancestor =
             |gate: &&Arc<Gate>| gate.is_held() && !innermost.iter().any(|it| Arc::ptr_eq(it, gate));
         innermost

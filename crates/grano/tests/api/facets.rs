@@ -9,7 +9,7 @@ use grano::{
     Result, Trace, Unsaved,
 };
 use grano_vat::untyped::AsCap;
-use grano_vat::{Gate, GateSpec};
+use grano_vat::{Gate, GateSpec, Gates};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -499,7 +499,9 @@ async fn a_first_contact_gate_ends_forwards_and_nothing_that_they_return() {
         let it = Scene::new(of_doc).await;
         let (bob, role) = it.holder(of_bob, &it.role).await;
         let bobs = give(&bob, &bob.host(Role { doc: Unsaved(Some(role.cast())) }), &it.carol).await.unwrap();
-        let gate = Gate::new(GateSpec { tag: 1, ..GateSpec::default() });
+        let share = Gate::new(GateSpec { tag: 2, is_membrane: true, ..GateSpec::default() });
+        let parents = Gates::default().with(&share).unwrap();
+        let gate = Gate::new(GateSpec { tag: 1, parents, ..GateSpec::default() });
         let desk = it.carol.host(Role { doc: Unsaved(Some(bobs.cast())) }).as_cap().through(&gate).unwrap();
         let (_alice, desk) = it.holder(Place::Far, &Ref::from_cap(desk)).await;
         let fork = desk.fork().await.unwrap();
@@ -510,6 +512,14 @@ async fn a_first_contact_gate_ends_forwards_and_nothing_that_they_return() {
         gate.drained().await;
         assert!(busy.await.is_ok() && late.await.is_err());
         assert_eq!((fork.len().await, it.own.len().await), (Ok(0), Ok(0)), "{of_doc:?}, {of_bob:?}");
+
+        share.close(Error::new(ErrorKind::Revoked, "revoked"));
+        share.drained().await;
+        assert_eq!(
+            fork.len().await.map_err(|it| it.kind()),
+            Err(ErrorKind::Revoked),
+            "{of_doc:?}, {of_bob:?}"
+        );
     }
 }
 
