@@ -35,6 +35,11 @@ impl Doc {
         self.lines.lock().len()
     }
 
+    /// How many shares a ticket that it minted would be under.
+    pub fn shares(&self) -> Result<usize> {
+        Ok(grano_vat::turn::membranes()?.innermost().len())
+    }
+
     pub fn fork(&self) -> Ref<Doc> {
         Ref::new(Doc::default())
     }
@@ -85,6 +90,10 @@ impl Role {
 
     pub fn append(&self, number: usize, length: usize) -> Forward<()> {
         self.doc().forward().append(number, Bytes::from(vec![0; length]))
+    }
+
+    pub fn shares(&self) -> Forward<usize> {
+        self.doc().forward().shares()
     }
 
     pub fn fork(&self) -> Forward<Ref<Doc>> {
@@ -505,6 +514,7 @@ async fn a_first_contact_gate_ends_forwards_and_nothing_that_they_return() {
         let desk = it.carol.host(Role { doc: Unsaved(Some(bobs.cast())) }).as_cap().through(&gate).unwrap();
         let (_alice, desk) = it.holder(Place::Far, &Ref::from_cap(desk)).await;
         let fork = desk.fork().await.unwrap();
+        assert_eq!(desk.shares().await, Ok(1), "{of_doc:?}, {of_bob:?}");
 
         let (busy, late) = (it.own.stay_busy(), desk.append(0usize, 0usize));
         sleep(SECOND / 2).await;
