@@ -13,6 +13,8 @@ After each it compares every ticket, saved reference and object with a model tha
 
 **On 0.4.0,** with `remove_peer` for `withdraw_peer`, 96 of the first 135 seeds that ended failed. CI runs five of those: 2 shows 6.50, 107 shows 6.51, 12 shows 6.52, 1 shows 2.61, and 65 gives a tenant two homes.
 
+Seeds 200 to 399 then passed on the fixed code.
+
 **What it found.** [4.74](bugs/4.74-close-hangs-on-a-paused-clock.md). Also [2.88](bugs/2.88-lost-seeds-forget-a-removal.md), which is open: if a seed has lost its disk and a tenant is removed within the hour, nobody tells that seed where to ask. Old tickets may then give `NotDelivered` in place of `Refused`. The test waits that hour.
 
 **What it lacks.** Keepers, posts, faults in the middle of a step, and whether a dropped copy was the newer.

@@ -8,4 +8,4 @@
 
 **Fix.** That error now says that the outcome is unknown.
 
-**Test.** None in the suites, which have no way to stop the command between its write and that read. It was checked with the finder's script.
+**Test.** `a_reopening_that_is_cut_short_after_its_writes_does_not_say_that_it_did_nothing`, in the command's `tenants.rs`. It cannot stop the command, so it widens the window with 4,000 grants, and passes if it misses that.

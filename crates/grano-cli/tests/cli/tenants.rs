@@ -89,3 +89,24 @@ fn an_import_that_fails_part_way_does_not_say_that_it_did_nothing() {
     site.run("tenant import list").fails(1, "part of the list");
     assert!(site.run("tenant list").text().contains("carol"));
 }
+
+#[test]
+fn a_reopening_that_is_cut_short_after_its_writes_does_not_say_that_it_did_nothing() {
+    let site = Site::running(1);
+    site.sh("seq -f carol/document/%g 4000 > list");
+    site.run("tenant import list --out tickets").text();
+    site.run("tenant backup carol carol.backup").text();
+    site.run("tenant remove carol --force --for-restore").text();
+    site.run("tenant restore carol.backup").text();
+    let grants = site.run("ticket list carol --json").json();
+    let ids = grants.as_array().unwrap().iter().map(|grant| grant["id"].as_str().unwrap());
+
+    let mut reopening = site.command("ticket reopen carol").args(ids).spawn().unwrap();
+    // It then reads each grant again. If the removal comes too late for that, it succeeds.
+    while !site.read("node0.log").contains("grants reopened") && reopening.try_wait().unwrap().is_none() {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    site.run("tenant remove carol --force").text();
+    let code = reopening.wait().unwrap().code();
+    assert!(matches!(code, Some(0 | 76)), "{code:?}");
+}

@@ -44,11 +44,20 @@ impl Files {
             }
         }
         let Some(path) = self.waiting.pop() else { return Ok(None) };
-        let (name, file) = (path.file_name().unwrap_or_default().as_bytes().to_vec(), File::open(&path)?);
+        let Some(file) = open_unless_gone(&path)? else { return self.next_piece() };
+        let name = path.file_name().unwrap_or_default().as_bytes().to_vec();
         // A file that keeps growing, such as a log, must not keep the backup from ending.
         let length = file.metadata()?.len();
         let (_, rest) = self.current.insert((name.clone(), file.take(length)));
         Ok(Some(Piece::File { name: name.into(), contents: read_piece(rest)?.into() }))
+    }
+}
+
+/// A running node and its program write temporary files, and rename them.
+fn open_unless_gone(path: &Path) -> io::Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        opened => opened.map(Some),
     }
 }
 
@@ -60,6 +69,24 @@ fn read_piece(file: &mut impl Read) -> io::Result<Vec<u8>> {
 /// Backups that are kept in the folder would otherwise each hold all the earlier ones.
 fn is_backup(path: &Path) -> io::Result<bool> {
     let mut start = Vec::new();
-    File::open(path)?.take(MAGIC.len() as u64).read_to_end(&mut start)?;
+    if let Some(file) = open_unless_gone(path)? {
+        file.take(MAGIC.len() as u64).read_to_end(&mut start)?;
+    }
     Ok(start == MAGIC)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_has_gone_since_it_was_listed_is_left_out() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        ["draft", "kept"].iter().try_for_each(|name| fs::write(folder.path().join(name), "text"))?;
+        let mut files = Files::of(folder.path())?;
+        fs::remove_file(folder.path().join("draft"))?;
+        assert!(matches!(files.next_piece()?, Some(Piece::File { name, .. }) if name[..] == *b"kept"));
+        assert!(files.next_piece()?.is_none());
+        Ok(())
+    }
 }

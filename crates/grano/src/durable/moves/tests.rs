@@ -452,7 +452,6 @@ async fn a_restored_ledger_keeps_a_tenant_that_has_left_it_and_come_back_since()
     it.restore(SOURCE).await?;
     assert_eq!(it.node(SOURCE).reopen_grants().await?, 1);
     assert_eq!(it.lines().await?, [7]);
-    // Her count of moves has not gone back, or this copy would pass for the later one.
     it.restore(DESTINATION).await?;
     it.drop_kept_copy(DESTINATION).await?;
     assert_eq!(it.settled_home().await, SOURCE);
