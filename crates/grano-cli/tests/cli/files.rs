@@ -169,3 +169,22 @@ fn a_keeper_that_has_missed_an_upload_waits_for_room() {
         until "$0" -c small status; do kill -0 $!; sleep 0.2; done"#;
     beside_a_small_disk(script);
 }
+
+#[test]
+fn small_uploads_leave_room_for_the_copies_that_the_store_will_make() {
+    let script = r#"
+        mount -t tmpfs -o size=100m none small && cd small && ip link set lo up
+        "$0" init node -a 127.0.0.1:7100 && cd node
+        "$0" node >log 2>&1 &
+        until "$0" tenant add carol; do kill -0 $!; sleep 0.2; done
+        "$0" object create carol share files
+        "$0" ticket mint carol share files --out ticket
+        free() { df --output=avail -k . | tail -1; }
+        fallocate -l $(($(free) - 16384))K ballast && truncate -s 28K photo
+        name=0
+        while "$0" upload ticket $name photo 2>error; do name=$((name + 1)); done
+        grep 'of disk left' error
+        test $name -gt 0
+        test $(free) -gt $((10240 + 28 * name))"#;
+    beside_a_small_disk(script);
+}
