@@ -9,7 +9,8 @@ use grano_vat::{Contact, Error, ErrorKind, Payload, PublicKey, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::membership;
+use super::bequests::{self, Removal};
+use super::{membership, retirement};
 use crate::data;
 use crate::durable::group::Groups;
 use crate::durable::moves::{self, Attempt, Gone, Offer, Page, Report, Tail};
@@ -21,10 +22,15 @@ use crate::tickets::requests::request;
 pub(in crate::durable) const FLEET: &str = "fleet";
 
 const UNLISTED: &str = "does not list the caller";
+const RETIRED: &str = ", which has retired";
 
 /// Whether a node has answered that the caller is not in its fleet.
 pub(super) fn is_unlisted(error: &Error) -> bool {
     error.kind() == ErrorKind::Refused && error.message().contains(UNLISTED)
+}
+
+pub(super) fn says_retired(error: &Error) -> bool {
+    is_unlisted(error) && error.message().ends_with(RETIRED)
 }
 
 /// [`carry_out`] names the function that answers each.
@@ -41,6 +47,10 @@ pub(in crate::durable) enum Request {
     Relieve { leaving: PublicKey, heirs: Vec<PublicKey> },
     Retired(PublicKey),
     Trace(PublicKey),
+    Revive(PublicKey),
+    Arriving(PublicKey),
+    Bequeath(Vec<Removal>),
+    Retirements,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,7 +86,9 @@ pub(in crate::durable) async fn answer(
 ) -> Result<Payload> {
     let services = &groups.own.services;
     if !from.is_some_and(|from| services.directory.fleet.borrow().has(from)) {
-        return Err(Error::refused(format_args!("the fleet of node {} {UNLISTED}", services.key)));
+        let has_retired = groups.own.leased().zip(from).is_some_and(|(term, from)| term.knows_retired(&from));
+        let why = if has_retired { RETIRED } else { "" };
+        return Err(Error::refused(format_args!("the fleet of node {} {UNLISTED}{why}", services.key)));
     }
     // In a task, so that it ends even if its caller has gone, and holds up no worker.
     let (groups, asked) = (groups.clone(), from_bytes(asked)?);
@@ -97,6 +109,10 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             }
             Request::Roll { asker, others } => to_bytes(&moves::answer_roll(groups, asker, others).await?),
             Request::Trace(tenant) => to_bytes(&moves::traces(groups, tenant)?),
+            Request::Revive(tenant) => to_bytes(&moves::revive(groups, tenant).await?),
+            Request::Arriving(source) => to_bytes(&retirement::arriving(groups, source)?),
+            Request::Bequeath(removals) => to_bytes(&bequests::inherit(own, removals).await?),
+            Request::Retirements => to_bytes(&own.leased().ok_or_else(bequests::unserved)?.retired_nodes()?),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
             Request::Joined(node) => to_bytes(&membership::hear_of_joining(&own.services, node).await?),
             Request::Relieve { leaving, heirs } => {

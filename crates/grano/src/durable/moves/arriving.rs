@@ -9,7 +9,7 @@ use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::rows::{self, Arrival, Gone, Ready, Tail};
-use super::{Attempt, Moves, Offer, Page, Step, traces};
+use super::{Attempt, Moves, Offer, Page, Step, lines, traces};
 use crate::Peer;
 use crate::durable::disk::check_room;
 use crate::durable::fleet::requests::Request;
@@ -290,16 +290,17 @@ impl Durable {
                 return Err(Error::new(ErrorKind::Invalid, why));
             }
             let known = traces.values().map(|it| it.moves).max().unwrap_or(0);
-            let claim = traces
-                .into_iter()
-                .filter(|(_, it)| it.is_home || it.is_removed)
-                .max_by_key(|(_, it)| it.moves);
+            let claim =
+                traces.iter().filter(|(_, it)| it.is_home || it.is_removed).max_by_key(|(_, it)| it.moves);
+            if claim.is_none() {
+                traces::undo_bequests(&groups, &offer, &traces).await?;
+            }
             attempt.reach(Step::ForceAllowed).await;
             let _deciding = term.moves.deciding.lock().await;
             let Some(mut copy) = term.read::<Ready>(&key)?.filter(|it| it.attempt == attempt) else {
                 return Ok(false);
             };
-            if let Some((home, trace)) = claim {
+            if let Some((&home, trace)) = claim {
                 let fate = if home == offer.source.nodes[0].key && trace.moves + 1 == offer.moves {
                     "and will say how the move has ended"
                 } else {
@@ -309,7 +310,7 @@ impl Durable {
                 let (has, name) = (if trace.is_home { "has" } else { "has removed" }, &copy.tail.offer.name);
                 return Err(Error::new(ErrorKind::Invalid, format!("node {home} {has} {name:?}, {fate}")));
             }
-            copy.tail.arrival.moves = rows::moves_after_restore(known.max(copy.tail.arrival.moves));
+            copy.tail.arrival.moves = lines::moves_after_restore(known.max(copy.tail.arrival.moves));
             tried.settle_in(&own, &term, attempt, copy.tail).await.map(|_| true)
         };
         self.services.finish(forcing).await
