@@ -8,8 +8,6 @@
 
 **Fix.** A seed passes on each address that differs from the fleet's list, and nodes believe a seed about the whole fleet. Passing on every entry would cost the square of the fleet's size at each start.
 
-Each node also records the retirements that it hears of. A census excuses a node that any answer calls retired, and a node that starts asks the seeds what it has missed.
+**Test.** `a_node_that_is_no_seed_hears_of_anothers_new_address`, in the command's `retiring.rs`.
 
-**Limit.** A node that was cut off, and not down, lists the retired one until its next start. That blocks no restore.
-
-**Tests.** `a_node_that_is_no_seed_hears_of_anothers_new_address` and `a_node_that_was_down_hears_of_a_retirement`, in the command's `retiring.rs`.
+**The rest is open.** A node that is down misses a retirement. A fix for that gave a tenant two homes ([2.90](2.90-retired-key-rejoins.md)), and was undone. Its expected failure is `grano-known-issues/scripts/retirement_unheard.py`.

@@ -26,16 +26,6 @@ fn a_new_nodes_keeper_retires_only_once_it_is_replaced_and_the_command_can_be_re
 }
 
 #[test]
-fn a_node_that_was_down_hears_of_a_retirement() {
-    let mut site = fleet(4, false);
-    site.stop(1, Signal::INT);
-    site.run(&format!("-c node2 fleet retire {}", site.address(2))).fails(1, "It has retired");
-    site.stop(2, Signal::KILL);
-    site.start(1);
-    eventually("it has heard", || !site.read("node1/fleet.toml").contains(&site.address(2)));
-}
-
-#[test]
 fn a_node_that_is_no_seed_hears_of_anothers_new_address() {
     let mut site = fleet(3, false);
     let [seed, first, second] = [0, 1, 2].map(|node| format!("{}@{}", key(&site, node), site.address(node)));

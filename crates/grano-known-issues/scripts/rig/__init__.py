@@ -14,7 +14,7 @@ from .commands import (
     shell,
     soon,
 )
-from .nodes import Node, fleet, lone, new_address, start_all
+from .nodes import Node, fleet, lone, lone_homes, new_address, start_all
 
 __all__ = [
     "CONTROL",
@@ -28,6 +28,7 @@ __all__ = [
     "grano",
     "javascript",
     "lone",
+    "lone_homes",
     "must",
     "new_address",
     "run",

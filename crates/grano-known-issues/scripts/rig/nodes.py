@@ -148,3 +148,12 @@ def start_all(nodes: Sequence[Node]) -> None:
         node.start()
     for node in nodes:
         node.wait_ready()
+
+
+def lone_homes() -> list[Node]:
+    """A running fleet of three, with no keepers."""
+    nodes = fleet(start=False)
+    for node in nodes:
+        node.set(keepers=None, keeps_for=None)
+    start_all(nodes)
+    return nodes

@@ -1,7 +1,5 @@
 //! What retired nodes leave in the others' own ledgers: that they have retired, and whom they had removed.
 
-use std::collections::BTreeSet;
-
 use grano_ledger::Batch;
 use grano_vat::{Error, PublicKey, Result};
 use serde::{Deserialize, Serialize};
@@ -34,7 +32,7 @@ pub(super) async fn inherit(own: &Group, removals: Vec<Removal>) -> Result<()> {
     own.services.patiently(own.leased().ok_or_else(unserved)?.write(batch)?).await
 }
 
-/// It is for nodes that have missed the news, so it is enough that some have it.
+/// It tells that node, if it repeats the command, so it is enough that some have it.
 pub(super) async fn note_retirement(own: &Group, node: PublicKey) -> Result<()> {
     let Some(term) = own.leased() else { return Ok(()) };
     let mut batch = Batch::new();
@@ -45,10 +43,6 @@ pub(super) async fn note_retirement(own: &Group, node: PublicKey) -> Result<()> 
 impl LeaderTerm {
     pub fn knows_retired(&self, node: &PublicKey) -> bool {
         matches!(self.read(&retirement_key(node)), Ok(Some(())))
-    }
-
-    pub fn retired_nodes(&self) -> Result<BTreeSet<PublicKey>> {
-        self.scan(RETIREMENTS.to_vec()).map(|record| records::from_bytes(&record?.0).map(PublicKey)).collect()
     }
 
     pub fn inherited_removals(&self) -> Result<Vec<Removal>> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use grano_vat::{Contact, PublicKey, Result};
+use grano_vat::{Contact, PublicKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -29,14 +29,11 @@ pub(in crate::durable) struct Answer<T> {
     /// By the homes of the ledgers that it leads.
     findings: BTreeMap<PublicKey, T>,
     fleet: Nodes,
-    /// These have no tenants, though a node that has missed the news still lists them.
-    retired: BTreeSet<PublicKey>,
 }
 
 impl<T> Answer<T> {
-    pub fn new(groups: &Groups, findings: BTreeMap<PublicKey, T>) -> Result<Self> {
-        let retired = groups.own.leased().map(|term| term.retired_nodes()).transpose()?.unwrap_or_default();
-        Ok(Self { findings, fleet: listed(groups), retired })
+    pub fn new(groups: &Groups, findings: BTreeMap<PublicKey, T>) -> Self {
+        Self { findings, fleet: listed(groups) }
     }
 }
 
@@ -72,13 +69,12 @@ pub(in crate::durable) struct Canvass<T> {
     hearsay: BTreeMap<PublicKey, Nodes>,
     /// Those whose last answer was that this node is not in their fleet.
     refusers: BTreeSet<PublicKey>,
-    retired: BTreeSet<PublicKey>,
 }
 
 impl<T: DeserializeOwned> Canvass<T> {
     pub fn new(groups: &Arc<Groups>) -> Self {
-        let (findings, hearsay, refusers, retired) = Default::default();
-        Self { groups: groups.clone(), findings, hearsay, refusers, retired }
+        let (findings, hearsay, refusers) = Default::default();
+        Self { groups: groups.clone(), findings, hearsay, refusers }
     }
 
     /// Asks every node once, since any may have taken a silent one's ledger over. What earlier rounds found still counts.
@@ -104,12 +100,11 @@ impl<T: DeserializeOwned> Canvass<T> {
             let mut answers = stream::iter(asks).buffer_unordered(AT_ONCE);
             while let Some((node, answer)) = answers.next().await {
                 match answer {
-                    Ok(Ok(Answer { findings, mut fleet, retired })) => {
+                    Ok(Ok(Answer { findings, mut fleet })) => {
                         fleet.retain(|key, _| !known.contains_key(key));
                         self.hearsay.insert(node, fleet);
                         self.findings.extend(findings);
                         self.refusers.remove(&node);
-                        self.retired.extend(retired);
                         running.insert(node);
                     }
                     Ok(Err(error)) if is_unlisted(&error) => _ = self.refusers.insert(node),
@@ -127,7 +122,6 @@ impl<T: DeserializeOwned> Canvass<T> {
         let gap = |node: PublicKey| {
             let lister = self.hearsay.iter().find(|(_, nodes)| nodes.contains_key(&node));
             let gap = match lister {
-                _ if self.retired.contains(&node) => return None,
                 _ if self.refusers.contains(&node) => Gap::Refuses,
                 _ if need(&node) == Need::Nothing => return None,
                 _ if running.contains(&node) => Gap::Unserved,

@@ -18,7 +18,6 @@ use crate::durable::{Durable, Services, contact, ledger_error, member, stays};
 
 const ASKED_AT_ONCE: usize = 64;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
-const ASK_SEED_AGAIN: Duration = Duration::from_secs(20);
 /// A spare may have been rebuilt from a folder that is older than its agreement.
 const REMIND_SPARE: Duration = Duration::from_secs(10);
 
@@ -138,33 +137,7 @@ pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<
         }
     };
     let enlisting = services.ledger.keepers().into_iter().map(contact).chain(spares.clone()).map(&enlist);
-    tokio::join!(join_all(enlisting), catch_up(&groups));
-}
-
-/// Asks each seed which nodes have retired, since this one may have been down then.
-async fn catch_up(groups: &Arc<Groups>) {
-    let services = &groups.own.services;
-    if services.recorder.is_none() {
-        return;
-    }
-    drop(services.directory.fleet.subscribe().wait_for(|fleet| !fleet.seeds.is_empty()).await);
-    let one_at_a_time = tokio::sync::Mutex::new(());
-    let hear = async |seed: &Contact| {
-        let retired: Vec<PublicKey> = groups.ask(seed, Request::Retirements).await?;
-        let _hearing = one_at_a_time.lock().await;
-        for node in retired.into_iter().filter(|&it| it != services.key && services.fleet_node(it).is_ok()) {
-            let heirs = Vec::from_iter(services.directory.fleet.borrow().everyone().map(|it| it.key));
-            relieve(groups, node, heirs).await?;
-            hear_of_retirement(groups, node).await?;
-        }
-        Ok::<_, Error>(())
-    };
-    let follow = async |seed: Contact| {
-        while hear(&seed).await.is_err() && services.fleet_node(seed.key).is_ok() {
-            sleep(ASK_SEED_AGAIN).await;
-        }
-    };
-    join_all(services.directory.seeds().into_iter().map(&follow)).await;
+    join_all(enlisting).await;
 }
 
 pub(super) async fn hear_of_joining(services: &Services, node: Contact) -> Result<()> {

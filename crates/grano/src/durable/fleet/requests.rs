@@ -40,17 +40,28 @@ pub(in crate::durable) enum Request {
     Page(Attempt, Page),
     Tail(Attempt, Box<Tail>),
     Conclude(Attempt, Option<Gone>),
-    Outcome { home: PublicKey, attempt: Attempt, moves: u64 },
-    Roll { asker: Report, others: Vec<PublicKey> },
+    Outcome {
+        home: PublicKey,
+        attempt: Attempt,
+        moves: u64,
+    },
+    Roll {
+        asker: Report,
+        others: Vec<PublicKey>,
+    },
     Keep(#[serde(with = "WrittenContact")] Contact),
     Joined(#[serde(with = "WrittenContact")] Contact),
-    Relieve { leaving: PublicKey, heirs: Vec<PublicKey> },
+    Relieve {
+        leaving: PublicKey,
+        heirs: Vec<PublicKey>,
+    },
     Retired(PublicKey),
     Trace(PublicKey),
     Revive(PublicKey),
     Arriving(PublicKey),
     Bequeath(Vec<Removal>),
-    Retirements,
+    /// Only its refusal says anything.
+    IsListed,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,7 +123,7 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Revive(tenant) => to_bytes(&moves::revive(groups, tenant).await?),
             Request::Arriving(source) => to_bytes(&retirement::arriving(groups, source)?),
             Request::Bequeath(removals) => to_bytes(&bequests::inherit(own, removals).await?),
-            Request::Retirements => to_bytes(&own.leased().ok_or_else(bequests::unserved)?.retired_nodes()?),
+            Request::IsListed => to_bytes(&()),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
             Request::Joined(node) => to_bytes(&membership::hear_of_joining(&own.services, node).await?),
             Request::Relieve { leaving, heirs } => {

@@ -96,7 +96,7 @@ impl Retirement {
         if has_retired || !self.group.is_own() || self.group.leased().is_some() {
             return Ok(has_retired);
         }
-        let refusals = self.groups.tell(self.others_but(&Vec::new()), |_| Request::Retirements).await;
+        let refusals = self.groups.tell(self.others_but(&Vec::new()), |_| Request::IsListed).await;
         Ok(refusals.iter().any(|(_, error)| says_retired(error)))
     }
 
@@ -222,5 +222,5 @@ pub(super) fn arriving(groups: &Groups, source: PublicKey) -> Result<Answer<Opti
     for (home, term) in groups.values().filter_map(|group| Some((group.home, group.leased()?))) {
         findings.insert(home, term.arriving_from(source)?);
     }
-    Answer::new(groups, findings)
+    Ok(Answer::new(groups, findings))
 }

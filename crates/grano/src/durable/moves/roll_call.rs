@@ -217,7 +217,7 @@ pub(in crate::durable) async fn answer_roll(
         }
         findings.extend(group.is_leased(&term).then_some((group.home, report)));
     }
-    Answer::new(groups, findings)
+    Ok(Answer::new(groups, findings))
 }
 
 /// Ends whatever rests on what the asker's ledger said before its restore.

@@ -59,6 +59,7 @@ struct Scene {
     network: Network,
     sites: [(SecretKey, TempDir); 3],
     nodes: Mutex<[Option<Node>; 3]>,
+    fleet: Mutex<Fleet>,
     alice: Peer,
     ticket: Option<Ticket>,
 }
@@ -76,8 +77,16 @@ impl Scene {
     async fn new() -> Result<Self> {
         let sites = [(); 3].map(|()| (crate::node::random_key(), TempDir::new().unwrap()));
         let network = Network::new();
-        let mut it =
-            Self { alice: network.peer().await, network, sites, nodes: Mutex::default(), ticket: None };
+        let contact = |(key, _): &(SecretKey, _)| Contact { key: key.public(), hints: Vec::new() };
+        let fleet = Mutex::new(Fleet { seeds: sites.iter().map(contact).collect(), nodes: Vec::new() });
+        let mut it = Self {
+            alice: network.peer().await,
+            network,
+            sites,
+            fleet,
+            nodes: Mutex::default(),
+            ticket: None,
+        };
         join_all((0..3).map(|index| it.start(index))).await;
         let carol = it.node(SOURCE).peer("carol").await?;
         carol.create("diary", Diary::default()).await?;
@@ -90,8 +99,7 @@ impl Scene {
     }
 
     async fn start(&self, index: usize) {
-        let contact = |(key, _): &(SecretKey, _)| Contact { key: key.public(), hints: Vec::new() };
-        let fleet = Fleet { seeds: self.sites.iter().map(contact).collect(), nodes: Vec::new() };
+        let fleet = self.fleet.lock().clone();
         let (key, folder) = &self.sites[index];
         let builder = Node::builder().key(key.clone()).data_dir(folder.path().join("data"));
         let node = self.network.node(builder.fleet(fleet).saved::<Diary>()).await.unwrap();

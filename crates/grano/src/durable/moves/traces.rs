@@ -53,7 +53,7 @@ pub(in crate::durable) fn traces(groups: &Groups, tenant: PublicKey) -> Result<A
         ))
     };
     let traces = groups.values().filter_map(|group| Some((group.home, group.leased()?))).map(trace);
-    Answer::new(groups, traces.collect::<Result<_>>()?)
+    Ok(Answer::new(groups, traces.collect::<Result<_>>()?))
 }
 
 /// The same, once those ledgers have forgotten that a retired node had removed the tenant.

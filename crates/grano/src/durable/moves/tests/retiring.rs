@@ -1,10 +1,16 @@
-//! What a node must not take with it when it retires. These nodes cannot save a new fleet, so they go on listing it.
+//! What a node must not take with it when it retires. These nodes cannot save a new fleet, so the scene edits theirs.
 
 use super::*;
 
 impl Scene {
     async fn retire(&self, index: usize) -> Result<()> {
-        self.node(index).retire_node(self.node(index).key(), &[]).await.map(|_| self.crash(index))
+        let key = self.node(index).key();
+        self.node(index).retire_node(key, &[]).await?;
+        self.crash(index);
+        let mut fleet = self.fleet.lock();
+        fleet.seeds.retain(|it| it.key != key);
+        self.nodes.lock().iter().flatten().for_each(|node| node.set_fleet(fleet.clone()));
+        Ok(())
     }
 }
 
