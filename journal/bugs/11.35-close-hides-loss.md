@@ -8,4 +8,4 @@
 
 **Fix.** `close` gives it at once. Breaks from before the close are still not counted: programs that had recovered would fail at exit.
 
-**Test.** `test_a_close_fails_if_the_script_has_blocked_past_its_lease`.
+**Test.** `test_a_send_and_a_close_fail_after_a_block_of_a_lease`.

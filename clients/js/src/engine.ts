@@ -2,7 +2,19 @@
 import { now } from './clock.js';
 import { type Core, Panic, startCore } from './core.js';
 import { type Failure, type GranoError, NotDelivered, toError } from './errors.js';
-import type { Delivery, Event, Id, Makers, Orders, Outcome, Place, Settings, Turned, Waits } from './seam.js';
+import type {
+  Delivery,
+  Event,
+  Found,
+  Id,
+  Makers,
+  Orders,
+  Outcome,
+  Place,
+  Settings,
+  Turned,
+  Waits,
+} from './seam.js';
 import { askForTurn, type Driven, running } from './steps.js';
 
 /** How long a command's turn may wait for those of other callers. */
@@ -10,8 +22,8 @@ const PATIENCE_MS = 10;
 
 /** What carries datagrams. It may lose them. */
 export interface Network {
-  /** Where a node's hint leads. It rejects if this network cannot use the hint. */
-  resolve(hint: string): Promise<Place[]>;
+  /** Where a node's hint leads. The answer needs no more of the event loop than a datagram does. */
+  resolve(hint: string, answer: (found: Found) => void): void;
   send(to: Place, datagram: Uint8Array<ArrayBuffer>): void;
   /** What is sent there has gone unanswered. It is told so again while that lasts. */
   unheard?(to: Place): void;
@@ -168,10 +180,7 @@ export class Engine implements Driven {
       queueMicrotask(() => this.#hosting.callerGone(call, toError(why)));
     } else {
       const [hint] = event.Resolve;
-      this.#network.resolve(hint).then(
-        (Ok) => this.tell('Resolved', hint, { Ok }),
-        (error: Error) => this.tell('Resolved', hint, { Err: error.message }),
-      );
+      this.#network.resolve(hint, (found) => this.tell('Resolved', hint, found));
     }
   }
 }

@@ -5,6 +5,7 @@ export type Id = number;
 export type Body = [bytes: Uint8Array, references: Id[]];
 export type Place = [host: string, port: number];
 export type Result<T, E> = { Ok: T; Err?: undefined } | { Ok?: undefined; Err: E };
+export type Found = Result<Place[], string>;
 export type Outcome = Result<Body, Failure>;
 
 export type Settings = [hints: string[], publicOnly: boolean, relays: readonly string[]];
@@ -45,7 +46,7 @@ export interface Orders {
   Answer: [call: Id, result: Outcome];
   WhileShared: [reference: Id];
   Drop: [id: Id];
-  Resolved: [hint: string, places: Result<Place[], string>];
+  Resolved: [hint: string, places: Found];
   Receive: [from: Place, datagram: Uint8Array];
 }
 

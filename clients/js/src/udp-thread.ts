@@ -1,13 +1,17 @@
 // Holds a client's sockets, one for each family of addresses. Unlike a socket, its port can be read at any moment.
 import { createSocket, type Socket, type SocketType } from 'node:dgram';
+import { lookup } from 'node:dns/promises';
 import { type MessagePort, workerData } from 'node:worker_threads';
+import type { Found } from './seam.js';
 
 export type Datagram = [host: string, port: number, bytes: Uint8Array];
+export type Lookup = { id: number; hint: string };
+export type LookedUp = { id: number; found: Found };
 
 export interface Shared {
-  /** It carries datagrams both ways. The thread ends once it is closed. */
+  /** It carries datagrams and lookups both ways. The thread ends once it is closed. */
   port: MessagePort;
-  /** How many datagrams wait there for the client, and how many bytes. */
+  /** How many messages wait there for the client, and how many bytes. */
   unread: Int32Array;
 }
 
@@ -32,7 +36,26 @@ function open(type: SocketType): Socket {
   return socket;
 }
 
-client.on('message', ([host, port, bytes]: Datagram) => {
+async function find(hint: string): Promise<Found> {
+  if (hint.includes('://')) return { Ok: [] };
+  try {
+    const { hostname, port } = new URL(`udp://${hint}`);
+    const found = await lookup(hostname.replace(/^\[|\]$/g, ''), { all: true });
+    return { Ok: found.map(({ address }) => [address, Number(port)]) };
+  } catch (error) {
+    return { Err: (error as Error).message };
+  }
+}
+
+async function answer({ id, hint }: Lookup): Promise<void> {
+  const found = await find(hint);
+  Atomics.add(unread, 0, 1);
+  client.postMessage({ id, found } satisfies LookedUp);
+}
+
+client.on('message', (message: Datagram | Lookup) => {
+  if (!Array.isArray(message)) return void answer(message);
+  const [host, port, bytes] = message;
   const type = host.includes(':') ? 'udp6' : 'udp4';
   (sockets.get(type) ?? open(type)).send(bytes, port, host);
 });

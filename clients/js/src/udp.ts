@@ -1,13 +1,12 @@
 // Datagrams in Node. Its event loop may run any number of callbacks before it next looks at a socket, so the links
 // are served between those too.
 import { createHook } from 'node:async_hooks';
-import { lookup } from 'node:dns/promises';
 import { once } from 'node:events';
 import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from 'node:worker_threads';
 import type { Network, Receive } from './engine.js';
-import type { Place } from './seam.js';
+import type { Found, Place } from './seam.js';
 import { serveIfDue } from './steps.js';
-import type { Datagram, Shared } from './udp-thread.js';
+import type { Datagram, LookedUp, Lookup, Shared } from './udp-thread.js';
 
 const betweenCallbacks = createHook({ before: serveIfDue });
 let openCount = 0;
@@ -17,6 +16,8 @@ export class Udp implements Network {
   readonly #port: MessagePort;
   readonly #unread: Int32Array;
   readonly #thread: Worker;
+  readonly #lookups = new Map<number, (found: Found) => void>();
+  #lastLookup = 0;
 
   static async open(receive: Receive): Promise<Udp> {
     const { port1, port2 } = new MessageChannel();
@@ -30,17 +31,15 @@ export class Udp implements Network {
 
   private constructor(receive: Receive, port: MessagePort, unread: Int32Array, thread: Worker) {
     this.#receive = receive;
-    this.#port = port.on('message', (datagram) => this.#take(datagram));
+    this.#port = port.on('message', (message) => this.#take(message));
     this.#unread = unread;
     this.#thread = thread;
     if (openCount++ === 0) betweenCallbacks.enable();
   }
 
-  async resolve(hint: string): Promise<Place[]> {
-    if (hint.includes('://')) return [];
-    const { hostname, port } = new URL(`udp://${hint}`);
-    const found = await lookup(hostname.replace(/^\[|\]$/g, ''), { all: true });
-    return found.map(({ address }) => [address, Number(port)]);
+  resolve(hint: string, answer: (found: Found) => void): void {
+    this.#lookups.set(++this.#lastLookup, answer);
+    this.#port.postMessage({ id: this.#lastLookup, hint } satisfies Lookup);
   }
 
   send([host, port]: Place, datagram: Uint8Array): void {
@@ -55,8 +54,14 @@ export class Udp implements Network {
     }
   }
 
-  #take([host, port, bytes]: Datagram): void {
+  #take(message: Datagram | LookedUp): void {
     Atomics.sub(this.#unread, 0, 1);
+    if (!Array.isArray(message)) {
+      this.#lookups.get(message.id)?.(message.found);
+      this.#lookups.delete(message.id);
+      return;
+    }
+    const [host, port, bytes] = message;
     Atomics.sub(this.#unread, 1, bytes.length);
     this.#receive([host, port], bytes);
   }

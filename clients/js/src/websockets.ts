@@ -1,7 +1,7 @@
 // Datagrams in a browser, one in each message. A socket opens when there is something to send.
 import type { Network, Receive } from './engine.js';
 import { giveUp, joinLine, makeWay } from './handshakes.js';
-import type { Place } from './seam.js';
+import type { Found, Place } from './seam.js';
 
 /** Datagrams beyond these are dropped, as by a router. The second is for a socket that has yet to open. */
 const MAX_QUEUED_BYTES = 1 << 20;
@@ -42,8 +42,15 @@ export class WebSockets implements Network {
 
   constructor(readonly receive: Receive) {}
 
+  resolve(hint: string, answer: (found: Found) => void): void {
+    this.#placesOf(hint).then(
+      (Ok) => answer({ Ok }),
+      (error: Error) => answer({ Err: error.message }),
+    );
+  }
+
   /** The port is that of no address, since the URL says it all. */
-  async resolve(hint: string): Promise<Place[]> {
+  async #placesOf(hint: string): Promise<Place[]> {
     const url = new URL(/^wss?:\/\//.test(hint) ? hint : `ws://${hint}`);
     const isLoopback = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(url.hostname);
     if (url.protocol === 'ws:' && globalThis.origin?.startsWith('https:') && !isLoopback) {

@@ -12,7 +12,7 @@ let setOff = 0;
 /** As async helpers do, it puts promises ahead of a step. No other step may be set off meanwhile. */
 async function afterHelpers(step: () => void): Promise<void> {
   const place = ++setOff;
-  for (const _ of upTo(20)) await null;
+  for (const _ of upTo(STEPS)) await null;
   same(setOff, place);
   step();
 }
@@ -83,12 +83,20 @@ export const loops: Record<string, Loop> = {
 export async function outlastBurst(site: Site, later: (step: () => void) => unknown): Promise<void> {
   await using me = await grano.connect();
   const desk = await me.open<Desk>(site.carol);
+  // The client has yet to dial that node.
+  await using other = await grano.connect();
+  const hers = await other.open<Desk>(site.carol);
+  await hers.put('far', await other.open<Desk>(site.bob).new_log());
+  let far: ReturnType<typeof desk.take> | undefined;
   const work = () => {
+    far ??= desk.take('far');
+    grano.oneway(far as grano.Ref).append(0);
     for (const end = performance.now() + 200; performance.now() < end;);
   };
   const own = me.host({ work: () => new Promise((done) => later(() => done(work()))) });
   await Promise.all(upTo(60).map(() => own.work()));
-  same(await desk.echo(1), 1);
+  same([await desk.echo(1), await hers.echo(1)], [1, 1]);
+  same(await grano.call(far as grano.Ref, 'read'), Array(60).fill(0));
 }
 
 /** The first step asks a node to call back. The steps are slow until its reply or its call has come. */

@@ -4,6 +4,7 @@ crates/grano-client/src/seam.rs defines the commands and the events.
 """
 
 import asyncio
+import contextlib
 import itertools
 import os
 import threading
@@ -11,6 +12,7 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Protocol
 
 import msgpack
@@ -58,7 +60,9 @@ class Engine:
         self._driving = threading.Lock()
         self._served_at = 0.0
         self._waits: dict[int, Done] = {}
-        self._lookups: set[asyncio.Task[None]] = set()
+        # A new link's lease runs while its hint is looked up, so that must not wait for the loop.
+        self._lookups = ThreadPoolExecutor(thread_name_prefix="grano")
+        self._found: deque[bytes] = deque()
         self._timer: asyncio.TimerHandle | None = None
         # uvloop's handle does not always know that.
         self._timer_at = 0.0
@@ -73,8 +77,7 @@ class Engine:
         with self._driving:
             self._core = None
         self._udp.close()
-        for lookup in self._lookups:
-            lookup.cancel()
+        self._lookups.shutdown(wait=False, cancel_futures=True)
         while self._waits:
             self._waits.popitem()[1](OutcomeUnknown(self._why_stopped))
 
@@ -119,6 +122,7 @@ class Engine:
             return
         try:
             if (core := self._core) is not None:
+                self._give_found(core)
                 self._udp.read_now(lambda *fields: core.command(msgpack.packb({"Receive": fields})))
                 for event in msgpack.unpackb(core.command(b"\xa5Serve")):
                     self._handle(*event.popitem())
@@ -132,6 +136,7 @@ class Engine:
         while self.collected:
             self.order("Drop", self.collected.popleft())
         with self._driving:
+            self._give_found(self._core)
             events, after_ms = msgpack.unpackb(self._core.command(b"\xa4Turn"))
         if after_ms == 0:
             self.steps.ask_for_turn(0)
@@ -164,21 +169,22 @@ class Engine:
         elif event == "CallerGone":
             self._hosting.caller_gone(fields[0], to_error(*fields[1]))
         elif event == "Resolve":
-            self.loop.call_soon_threadsafe(self._look_up, *fields)
+            self._lookups.submit(self._look_up, *fields)
 
     def _look_up(self, hint: str) -> None:
-        if self._core is not None:
-            lookup = self.loop.create_task(self._resolve(hint))
-            self._lookups.add(lookup)
-            lookup.add_done_callback(self._lookups.remove)
-
-    async def _resolve(self, hint: str) -> None:
         result: dict[str, list[Place] | str]
         try:
-            result = {"Ok": await resolve(hint)}
+            result = {"Ok": resolve(hint)}
         except (OSError, ValueError) as error:
             result = {"Err": str(error)}
-        self.tell("Resolved", hint, result)
+        self._found.append(msgpack.packb({"Resolved": (hint, result)}))
+        # The loop may have closed.
+        with contextlib.suppress(RuntimeError):
+            self.loop.call_soon_threadsafe(self.steps.ask_for_turn, 0)
+
+    def _give_found(self, core: Core) -> None:
+        while self._found:
+            core.command(self._found.popleft())
 
 
 _engines: weakref.WeakSet[Engine] = weakref.WeakSet()

@@ -15,14 +15,12 @@ _BUFFER_BYTES = 2 << 20
 _DATAGRAMS_PER_PASS = 2048
 
 
-async def resolve(hint: str) -> list[Place]:
+def resolve(hint: str) -> list[Place]:
     """Where a node's hint leads. A URL is for browsers."""
     if "://" in hint:
         return []
     address = urlsplit(f"//{hint}")
-    found = await asyncio.get_running_loop().getaddrinfo(
-        address.hostname, address.port, type=socket.SOCK_DGRAM
-    )
+    found = socket.getaddrinfo(address.hostname, address.port, type=socket.SOCK_DGRAM)
     return [(str(place[0]), int(place[1])) for *_, place in found]
 
 

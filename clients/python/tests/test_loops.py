@@ -119,12 +119,16 @@ async def test_short_steps_in_one_pass_may_outlast_a_lease(kind: str, me: grano.
         time.sleep(0.2)
 
     desk = await me.open(site["carol"])
+    async with grano.connect() as other:
+        # The client has yet to dial that node.
+        await other.open(site["carol"]).put(kind, await other.open(site["bob"]).new_log())
+    grano.oneway(far := desk.take(kind)).append(1)
     if kind == "tasks":
         await asyncio.gather(*(work() for _ in range(60)))
     else:
         for _ in range(60):
             asyncio.get_running_loop().call_soon(time.sleep, 0.2)
-    assert await desk.echo(1) == 1
+    assert (await desk.echo(1), await far.read()) == (1, [1])
 
 
 async def test_one_pass_of_the_loop_reads_all_that_has_come() -> None:

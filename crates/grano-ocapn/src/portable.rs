@@ -1,4 +1,4 @@
-//! Text that Endo cannot read. It drops such a message without a word, or reads other text than was
+//! Values that Endo cannot read. It drops such a message without a word, or reads other text than was
 //! sent, so the one call fails here instead.
 
 use grano::{Error, ErrorKind, Result};
@@ -25,6 +25,7 @@ pub(crate) fn check(value: &Value) -> Result<()> {
         Value::Text(text) | Value::Error(text) => check_text(text),
         Value::Symbol(name) if name.starts_with("@@") => refuse("a symbol that starts with @@"),
         Value::Symbol(name) => check_text(name),
+        Value::Float(number) if *number == 0.0 && number.is_sign_negative() => refuse("a negative zero"),
         Value::List(items) => items.iter().try_for_each(check),
         Value::Map(fields) => fields.iter().try_for_each(|(key, value)| match key {
             Value::Text(key) => check_key(key).and(check(value)),

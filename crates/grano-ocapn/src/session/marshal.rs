@@ -41,8 +41,7 @@ impl Session {
             Value::Bool(truth) => Syrup::Bool(truth),
             Value::Int(number) => Syrup::int(number),
             Value::BigInt(number) => Syrup::Int(number),
-            // Endo disconnects on a negative zero.
-            Value::Float(number) => Syrup::Float(if number == 0.0 { 0.0 } else { number }),
+            Value::Float(number) => Syrup::Float(number),
             Value::Text(text) => Syrup::String(text),
             Value::Symbol(name) => Syrup::symbol(name),
             Value::Bytes(bytes) => Syrup::Bytes(bytes.into()),

@@ -14,6 +14,7 @@ fn unreadable() -> Vec<Value> {
     vec![
         map_with("constructor"),
         map_with("__proto__"),
+        Value::Float(-0.0),
         map_with("isPrototypeOf"),
         map_with("\u{feff}name"),
         "\u{feff}text".into(),
