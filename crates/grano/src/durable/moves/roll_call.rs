@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Offer;
+use super::lines::moves_after_restore;
 use super::rows::{Arrival, Away, Ready, Tail, arrival_key};
 use super::sightings::{Report, Seen, Sighting, Sightings};
 use crate::durable::fleet::census::{Answer, Canvass, Census, Gaps, Need};
@@ -78,44 +79,53 @@ pub(in crate::durable) async fn call_the_roll(
         return Ok(());
     }
     let (tenants, copies, words) = (term.peer_keys()?, term.ready_copies()?, term.words_given()?);
-    let removed = term.removed_tenants()?;
+    let (removed, inherited) = (term.removed_tenants()?, term.inherited_removals()?);
     let claim = |tenant| Ok(Sighting { tenant, moves: term.arrival(&tenant)?.moves, seen: Seen::Here });
     let sightings = tenants.values().map(SecretKey::public).map(claim);
     let sightings = sightings.chain(copies.iter().map(|copy| Ok(copy.sighting()))).collect::<Result<_>>()?;
     let own = Report { ledger: group.services.address(term)?, is_asking: true, sightings };
-    let others = Vec::from_iter(removed.iter().chain(words.iter().map(|(key, _)| key)).copied());
+    let others = words.iter().map(|(key, _)| key).chain(inherited.iter().map(|it| &it.tenant));
+    let others = Vec::from_iter(others.chain(&removed).copied());
     let mut reports = gather(groups, group, own, others).await;
 
     // Another restored ledger has either asked by now, or hears what is decided here.
     let _deciding = term.moves.deciding.lock().await;
     reports.extend(std::mem::take(&mut *term.moves.askers.lock()).into_values());
-    let sightings = Sightings::new(&reports);
+    let (sightings, mut staying) = (Sightings::new(&reports), Vec::new());
     for (name, secret) in &tenants {
-        let (key, mut batch) = (secret.public(), Batch::new());
+        let key = secret.public();
         let arrival = term.arrival(&key)?;
         if let Some(last) = sightings.successor(&key, arrival.moves, group.home) {
             tracing::warn!(
                 peer = name, to = %last.address.nodes[0].key,
-                "a restored peer has had another home since. Its copy here is dropped once that node says that it has a later \
-                 one. If the copy stays, run `grano tenant force` (`Node::force_arrival`)"
+                "a restored peer has had another home since. Its copy here is dropped once that node says that it has all \
+                 of it. A copy that stays may be the newer: `grano tenant force` (`Node::force_arrival`) serves it if the \
+                 peer has no home, and otherwise drops it"
             );
             let offer = Offer::of_records(name, &last, term)?;
             let mut tail = Tail::new(offer, secret, term.closing_of(key)?, Vec::new());
             tail.arrival.ledgers_generation = term.generation;
-            batch = Away::at(last.address.clone(), secret, last.moves).leaving(name, &key);
+            let mut batch = Away::at(last.address.clone(), secret, last.moves).leaving(name, &key);
             Ready::set_aside(tail, arrival.moves, &last).put(&mut batch);
-        } else if sightings.most_moves(&key) > arrival.moves {
-            // Or the seeds would ignore where it goes next.
-            let arrival = Arrival { moves: sightings.most_moves(&key), ..arrival };
-            batch.put(&arrival_key(&key), &records::to_bytes(&arrival));
+            term.write(batch)?.await?;
         } else {
-            continue;
+            let moves = moves_after_restore(sightings.most_moves(&key).max(arrival.moves));
+            staying.push((key, Arrival { moves, ..arrival }));
         }
+    }
+    for some in staying.chunks(AT_ONCE) {
+        let mut batch = Batch::new();
+        some.iter().for_each(|(key, arrival)| batch.put(&arrival_key(key), &records::to_bytes(arrival)));
         term.write(batch)?.await?;
     }
     for key in &removed {
         if sightings.successor(key, term.arrival(key)?.moves, group.home).is_some() {
-            term.write(forgetting_removal(key))?.await?;
+            term.write(forgetting_removal(term, key)?)?.await?;
+        }
+    }
+    for removal in inherited {
+        if sightings.successor(&removal.tenant, removal.moves, group.home).is_some() {
+            term.forget_inherited_removal(&removal.tenant).await?;
         }
     }
     for copy in copies {
@@ -134,7 +144,7 @@ pub(in crate::durable) async fn call_the_roll(
         Vec::from_iter(words.into_iter().filter(|(key, _)| sightings.home(key).is_some())).chunks(AT_ONCE)
     {
         let mut batch = Batch::new();
-        some.iter().for_each(|(key, away)| away.take_word_back(key, &mut batch));
+        some.iter().for_each(|(key, away)| away.put_without_word(key, &mut batch));
         term.write(batch)?.await?;
     }
     let mut batch = Batch::new();
@@ -147,11 +157,13 @@ pub(in crate::durable) async fn call_the_roll(
 }
 
 /// Its key went with it, so only the seeds can say where it is.
-fn forgetting_removal(tenant: &PublicKey) -> Batch {
+fn forgetting_removal(term: &LeaderTerm, tenant: &PublicKey) -> Result<Batch> {
     let mut batch = Batch::new();
     batch.delete(&records::tombstone_key(tenant));
     batch.delete(&arrival_key(tenant));
-    batch
+    // Its neighbours' grants still stand under its own.
+    term.withdrawn(tenant)?.inspect(|away| away.put_without_word(tenant, &mut batch));
+    Ok(batch)
 }
 
 /// Repeats the census until no tenant of `own` can have moved past it.
@@ -205,7 +217,7 @@ pub(in crate::durable) async fn answer_roll(
         }
         findings.extend(group.is_leased(&term).then_some((group.home, report)));
     }
-    Ok(Answer::new(groups, findings))
+    Answer::new(groups, findings)
 }
 
 /// Ends whatever rests on what the asker's ledger said before its restore.
@@ -227,7 +239,10 @@ async fn make_way(term: &LeaderTerm, asker: &Report) -> Result<()> {
     });
     for (tenant, moves) in claims {
         if term.has_removed(&tenant)? && term.arrival(&tenant)?.moves < moves {
-            term.write(forgetting_removal(&tenant))?.await?;
+            term.write(forgetting_removal(term, &tenant)?)?.await?;
+        }
+        if term.inherited_removal(&tenant)? <= Some(moves) {
+            term.forget_inherited_removal(&tenant).await?;
         }
     }
     Ok(())
@@ -248,6 +263,9 @@ fn report(group: &Group, term: &LeaderTerm, asked: &HashSet<PublicKey>) -> Resul
             add(notice.moves, Seen::Away(notice.address, away.word.map(|(attempt, _)| attempt)));
         } else if term.has_removed(&tenant)? {
             add(term.arrival(&tenant)?.moves, Seen::Removed);
+        }
+        if let Some(moves) = term.inherited_removal(&tenant)? {
+            add(moves, Seen::Removed);
         }
         if let Some(moves) = seeds::announced_moves(term, &tenant)? {
             add(moves, Seen::Announced);
