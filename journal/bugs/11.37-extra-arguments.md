@@ -20,3 +20,5 @@ At first a call passed wherever there was doubt. Those cases are now decided:
 
 **Test.** "A hosted method takes no extra argument but null", and `test_a_method_takes_no_extra_argument_but_none`.
 For decorators, `test_a_decorator_hides_no_extra_argument`.
+
+**The rest is open.** Cutting an extra `None` before a decorator's `*args` changed a call whose decorator took an argument out of them, as a tester found. That part is undone, so such a `None` fails loudly. Its expected failure is `client_decorator_gets_none.py`.

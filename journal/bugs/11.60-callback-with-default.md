@@ -9,3 +9,5 @@
 **Fix.** A name that the instance overrides is no method.
 
 **Test.** `test_a_field_is_no_method_though_its_default_is_a_function`.
+
+**A regression.** That also hid a method which its instance wraps in a cache, as a tester found. Now only a declared field, or a default of another name, is hidden. The test is `test_a_wrapped_method_stays_and_gets_its_none`.

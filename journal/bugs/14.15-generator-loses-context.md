@@ -9,3 +9,5 @@
 **Fix.** A stream copies its maker's context once, and pulls every async item in one task. The cost is a second task for each async stream.
 
 **Test.** `test_a_generator_keeps_its_context_and_its_task`.
+
+A tester found a cost: a context that holds the stream itself makes a cycle through the program's state, which is never freed.

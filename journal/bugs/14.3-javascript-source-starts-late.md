@@ -22,3 +22,5 @@ It misses a child that was started before grano was imported. The cost is a list
 
 **Tests.** In `uploads.test.ts`: "what a source gives before it is read is kept", "so is its error", and "a source is closed unread, and never passes for an empty one".
 For the generator, "a child's output that Node has discarded never passes for an empty one".
+
+**The rest is open.** A tester found that a `ReadableStream` around the output was not checked, which it now is. But `readline` drops lines until its iterator is taken, and Node tells nobody. Its expected failure is `client_generator_starts_late.py`.

@@ -14,3 +14,5 @@ A method that returns such an error as its own loses the mark, since a keyed met
 **Cost.** One byte in each error. If a facet keeps a broken reference for good, `retry` now tries for its whole day, as it does for a dead host. OCapN has no place for the mark.
 
 **Test.** `a_retry_outlasts_an_outage_behind_two_facets_but_not_a_methods_own_error`.
+
+**Python dropped the mark,** as a tester found: it rebuilt each reply's error from its text. It now copies it. The test is "an error keeps its mark of a lost forward", in both clients.

@@ -1,8 +1,9 @@
 // A browser opens one socket to an address at a time, and a proxy may serve many nodes under any names. So a
 // handshake that hangs must give way to those behind it. None is forbidden to dial.
 
-/** How long one waits for those ahead. That grows with each of its URL's that came to nothing, so slow ones end too. */
+/** The least that one waits for those ahead, and how long before any has ended. Each miss of its own adds as much. */
 const TURN_MS = 1000;
+const FIRST_TURN_MS = 4000;
 const MOST_MISSES = 3;
 const MEMORY_MS = 60_000;
 
@@ -16,11 +17,21 @@ interface Handshake {
 
 /** They are the page's, whichever client has made them. The oldest is first. */
 let line: Handshake[] = [];
+/** Twice what the last handshake took, and when the line last moved. */
+let turnMs = FIRST_TURN_MS;
+let movedAt = 0;
 const misses = new Map<string, { count: number; at: number }>();
 
 export function joinLine(socket: WebSocket, isUrgent: boolean): void {
   line.push({ socket, url: new URL(socket.url), isUrgent, waitsSince: performance.now() });
-  socket.addEventListener('open', () => misses.delete(socket.url));
+  const dialledAt = performance.now();
+  socket.addEventListener('open', () => {
+    const now = performance.now();
+    misses.delete(socket.url);
+    turnMs = Math.min(Math.max(2 * (now - Math.max(dialledAt, movedAt)), TURN_MS, turnMs / 4), FIRST_TURN_MS);
+    movedAt = now;
+    for (const behind of line) behind.waitsSince = now;
+  });
 }
 
 /** Closes a socket that has taken too long. */
@@ -34,10 +45,12 @@ export function makeWay(): void {
   for (const [url, { at }] of misses) if (now - at > MEMORY_MS) misses.delete(url);
   line = line.filter(({ socket }) => isOpening(socket));
   for (const [place, waiter] of line.entries()) {
-    if (now - waiter.waitsSince < TURN_MS * (1 + missesOf(waiter.socket))) continue;
+    if (now - waiter.waitsSince < turnMs * (1 + missesOf(waiter.socket))) continue;
     const ahead = line.slice(0, place).filter((it) => isOpening(it.socket) && mayHoldUp(it, waiter));
     for (const { socket } of ahead) giveUp(socket);
-    if (ahead.length > 0) for (const behind of line.slice(place + 1)) behind.waitsSince = now;
+    if (ahead.length === 0) continue;
+    movedAt = now;
+    for (const behind of line.slice(place + 1)) behind.waitsSince = now;
   }
 }
 

@@ -66,7 +66,7 @@ function ofWebStream<T>(stream: ReadableStream<T>): Source<T> {
   // At once, since Node cancels a body that is still unlocked when its response is collected.
   const reader = stream.getReader();
   return {
-    next: () => reader.read(),
+    next: () => around(() => reader.read()),
     // It rejects if the stream has failed, which its reader has heard or never will.
     close: () => reader.cancel().catch(() => {}),
   };

@@ -23,7 +23,7 @@ class Socket extends EventTarget {
 
   advance(ms: number): void {
     this.#spent += ms;
-    if (this.#spent < HANDSHAKE_MS || this.url.includes('hangs')) return;
+    if (this.#spent < (this.url.includes('slow') ? 3000 : HANDSHAKE_MS) || this.url.includes('hangs')) return;
     this.readyState = this.url.includes('fails') ? 3 : Socket.OPEN;
     if (this.readyState !== Socket.OPEN) return;
     this.dispatchEvent(new Event('open'));
@@ -49,6 +49,7 @@ function msToOpen(url: string, others: string[], live: string[]): number {
   sockets = [];
   live.forEach(send);
   for (const socket of sockets) {
+    socket.dispatchEvent(new Event('open'));
     socket.onmessage({ data: null });
     socket.close();
   }
@@ -61,6 +62,10 @@ function msToOpen(url: string, others: string[], live: string[]): number {
   network.close();
   return now - start;
 }
+
+test('slow handshakes do not close each other', () => {
+  assert(msToOpen('wss://g.test/slow', ['wss://g.test/slow1', 'wss://g.test/slow2'], []) <= 3000);
+});
 
 test('hung nodes under other names give way to one that has references', () => {
   const hung = ['b', 'c', 'd'].map((name) => `wss://${name}.test/hangs`);

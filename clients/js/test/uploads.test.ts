@@ -5,6 +5,7 @@ import { EventEmitter, on, once } from 'node:events';
 import { createReadStream } from 'node:fs';
 import { createInterface } from 'node:readline';
 import { PassThrough, Readable } from 'node:stream';
+import { ReadableStream as WebStream } from 'node:stream/web';
 import { test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
 import { Cancelled, cancel, connect, Failed, Invalid, items, release, type Stream } from 'grano';
@@ -67,6 +68,7 @@ test('streams that a client makes', async (all) => {
     for (const wrap of [
       (output: Readable) => output,
       (output: Readable) => around(() => output),
+      (output: Readable) => WebStream.from(output),
       (output: Readable) => around(() => output.pipe(new PassThrough())),
     ]) {
       await fails(desk.join(me.stream(wrap(await exited('a report')))), Failed, 'discarded');

@@ -23,7 +23,13 @@ class Method:
             raise Invalid(f"{self._name}: too few arguments: it takes {least}, not {len(values)}")
         if any(value is not None for value in values[most:]):
             raise Invalid(f"{self._name}: too many arguments: it takes {most}, not {len(values)}")
-        return partial(self._function, *values[:most])
+        # A decorator may take arguments out of its `*args`, so there a `None` may be meant.
+        return partial(self._function, *(values if self._has_rest else values[:most]))
+
+    @cached_property
+    def _has_rest(self) -> bool:
+        code = getattr(self._function, "__code__", None)
+        return code is not None and bool(code.co_flags & inspect.CO_VARARGS)
 
     @cached_property
     def _counts(self) -> tuple[int, int]:
@@ -57,8 +63,15 @@ def methods_of(hosted: object) -> dict[str, Method]:
     return {
         name: Method(name, getattr(hosted, name))
         for name, member in inspect.getmembers_static(owner)
-        if name[:1] != "_" and _is_method(member) and inspect.getattr_static(hosted, name) is member
+        if name[:1] != "_" and _is_method(member) and not _is_field(hosted, name, member)
     }
+
+
+def _is_field(hosted: object, name: str, member: object) -> bool:
+    """Whether the class's function is only a default. An instance may also wrap a method, as in a cache."""
+    is_declared = any(name in inspect.get_annotations(it) for it in type(hosted).__mro__)
+    is_default = is_declared or getattr(member, "__name__", name) != name
+    return is_default and inspect.getattr_static(hosted, name) is not member
 
 
 def _is_method(member: object) -> bool:

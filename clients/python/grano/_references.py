@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import dataclasses
 from collections.abc import Callable, Generator, Sequence
+from copy import copy
 from functools import partial
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 
@@ -156,7 +157,7 @@ class Pending(Ref, Reply[Any]):
     @staticmethod
     def _new_error(error: Error) -> Error:
         """One that was kept and raised would keep the caller's frames, and so her references, in a cycle."""
-        return type(error)(*error.args)
+        return copy(error)
 
     def _cancel(self) -> None:
         if self._waiters is not None:

@@ -7,6 +7,8 @@ import pytest
 from desk import Desk, Site
 
 import grano
+from grano._errors import to_error
+from grano._references import Pending
 
 
 async def test_values_come_back_as_they_went(me: grano.Client, site: Site) -> None:
@@ -116,3 +118,11 @@ async def test_it_can_keep_to_public_addresses(site: Site) -> None:
     async with grano.connect(public_only=True) as me:
         with pytest.raises(grano.NotDelivered, match="dial policy"):
             await me.open(site["carol"])
+
+
+async def test_an_error_keeps_its_mark_of_a_lost_forward(me: grano.Client) -> None:
+    reply = Pending(me._engine)
+    reply._finish(to_error("Failed", "broken reference", True))
+    with pytest.raises(grano.Failed) as caught:
+        await reply
+    assert caught.value.is_lost_forward

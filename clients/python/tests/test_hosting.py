@@ -194,7 +194,7 @@ async def test_a_decorator_hides_no_extra_argument(me: grano.Client) -> None:
             return path
 
     older = me.host(Older())
-    assert await older.remove("token", "a") == await older.remove("token", "a", None) == "a"
+    assert await older.remove("token", "a") == "a"
     with pytest.raises(grano.Invalid, match="it takes 2, not 3"):
         await older.remove("token", "a", True)
 
@@ -222,3 +222,19 @@ async def test_a_field_is_no_method_though_its_default_is_a_function(me: grano.C
 
     with pytest.raises(grano.Invalid, match="no method"):
         await me.host(Listener(str.upper)).run_query("drop")
+
+
+async def test_a_wrapped_method_stays_and_gets_its_none(me: grano.Client) -> None:
+    def with_token(method: Callable[..., object]) -> Callable[..., object]:
+        return functools.wraps(method)(lambda self, *values: method(self, *values[1:]))
+
+    class Index:
+        def look_up(self) -> int:
+            return 1
+
+        @with_token
+        def expire(self, days: int | None = 30) -> int | None:
+            return days
+
+    vars(index := Index())["look_up"] = functools.lru_cache(Index().look_up)
+    assert [await me.host(index).look_up(), await me.host(index).expire("token", None)] == [1, None]

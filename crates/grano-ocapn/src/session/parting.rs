@@ -1,7 +1,8 @@
 //! The end of a session that grano chooses, while the connection works. Accepted messages go first, both ways.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
+use futures_util::FutureExt;
 use grano_vat::relay::ShutSenders;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -43,16 +44,18 @@ impl Session {
 }
 
 /// Nobody is refused yet, since a method that has been started one way may have more to send.
-async fn await_lull(session: &Handle, party: &Party) {
+async fn await_lull(session: &Handle, party: &Arc<Party>) {
     loop {
         let before = session.bytes_called.load(Relaxed);
         finish_their_sends(session, party).await;
-        if session.proxies().await.is_empty() {
+        // Behind a gap, the peer loses all that it sends until it is told.
+        let is_idle = || party.first_send_to_start().is_none();
+        if party.gap().now_or_never().is_some() || session.proxies().await.is_empty() && is_idle() {
             return;
         }
         sleep(REFILL).await;
         after_all_earlier_messages(session.proxies().await).await;
-        if session.bytes_called.load(Relaxed).wrapping_sub(before) < CALL_WINDOW / 16 {
+        if session.bytes_called.load(Relaxed).wrapping_sub(before) < CALL_WINDOW / 16 && is_idle() {
             return;
         }
     }
