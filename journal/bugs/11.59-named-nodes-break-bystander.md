@@ -12,4 +12,4 @@ The cost: handshakes that take over a second can be started again needlessly.
 
 **Test.** `handshakes.test.ts`, with a model of that queue. 11.47's test in Chromium stays.
 
-**A regression.** A tester found that handshakes of 2.5 s closed each other for longer than a lease. A turn now lasts twice as long as the last handshake took, between 1 and 4 s, and 4 s until one has ended. It begins again whenever a socket opens. The test is "slow handshakes do not close each other".
+**A regression.** A tester found that handshakes of 2.5 s closed each other for longer than a lease. A turn now lasts twice as long as the last handshake took, between 1 and 4 s, and 4 s until one has ended. It begins again whenever a socket opens. That alone failed 11.47's test, so one with references to lose still waits only 1 s for one with none. The test is "slow handshakes do not close each other".

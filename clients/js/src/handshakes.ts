@@ -45,8 +45,11 @@ export function makeWay(): void {
   for (const [url, { at }] of misses) if (now - at > MEMORY_MS) misses.delete(url);
   line = line.filter(({ socket }) => isOpening(socket));
   for (const [place, waiter] of line.entries()) {
-    if (now - waiter.waitsSince < turnMs * (1 + missesOf(waiter.socket))) continue;
-    const ahead = line.slice(0, place).filter((it) => isOpening(it.socket) && mayHoldUp(it, waiter));
+    const waited = (now - waiter.waitsSince) / (1 + missesOf(waiter.socket));
+    const hasHadTurn = (it: Handshake) => waited >= (waiter.isUrgent && !it.isUrgent ? TURN_MS : turnMs);
+    const ahead = line
+      .slice(0, place)
+      .filter((it) => isOpening(it.socket) && mayHoldUp(it, waiter) && hasHadTurn(it));
     for (const { socket } of ahead) giveUp(socket);
     if (ahead.length === 0) continue;
     movedAt = now;
