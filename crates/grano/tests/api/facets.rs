@@ -9,7 +9,7 @@ use grano::{
     Result, Trace, Unsaved,
 };
 use grano_vat::untyped::AsCap;
-use grano_vat::{Gate, GateSpec};
+use grano_vat::{Gate, GateSpec, Gates};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,6 +33,11 @@ impl Doc {
 
     pub fn len(&self) -> usize {
         self.lines.lock().len()
+    }
+
+    /// How many shares a ticket that it minted would be under.
+    pub fn shares(&self) -> Result<usize> {
+        Ok(grano_vat::turn::membranes()?.innermost().len())
     }
 
     pub fn fork(&self) -> Ref<Doc> {
@@ -85,6 +90,10 @@ impl Role {
 
     pub fn append(&self, number: usize, length: usize) -> Forward<()> {
         self.doc().forward().append(number, Bytes::from(vec![0; length]))
+    }
+
+    pub fn shares(&self) -> Forward<usize> {
+        self.doc().forward().shares()
     }
 
     pub fn fork(&self) -> Forward<Ref<Doc>> {
@@ -499,10 +508,13 @@ async fn a_first_contact_gate_ends_forwards_and_nothing_that_they_return() {
         let it = Scene::new(of_doc).await;
         let (bob, role) = it.holder(of_bob, &it.role).await;
         let bobs = give(&bob, &bob.host(Role { doc: Unsaved(Some(role.cast())) }), &it.carol).await.unwrap();
-        let gate = Gate::new(GateSpec { tag: 1, ..GateSpec::default() });
+        let share = Gate::new(GateSpec { tag: 2, is_membrane: true, ..GateSpec::default() });
+        let parents = Gates::default().with(&share).unwrap();
+        let gate = Gate::new(GateSpec { tag: 1, parents, ..GateSpec::default() });
         let desk = it.carol.host(Role { doc: Unsaved(Some(bobs.cast())) }).as_cap().through(&gate).unwrap();
         let (_alice, desk) = it.holder(Place::Far, &Ref::from_cap(desk)).await;
         let fork = desk.fork().await.unwrap();
+        assert_eq!(desk.shares().await, Ok(1), "{of_doc:?}, {of_bob:?}");
 
         let (busy, late) = (it.own.stay_busy(), desk.append(0usize, 0usize));
         sleep(SECOND / 2).await;
@@ -510,6 +522,14 @@ async fn a_first_contact_gate_ends_forwards_and_nothing_that_they_return() {
         gate.drained().await;
         assert!(busy.await.is_ok() && late.await.is_err());
         assert_eq!((fork.len().await, it.own.len().await), (Ok(0), Ok(0)), "{of_doc:?}, {of_bob:?}");
+
+        share.close(Error::new(ErrorKind::Revoked, "revoked"));
+        share.drained().await;
+        assert_eq!(
+            fork.len().await.map_err(|it| it.kind()),
+            Err(ErrorKind::Revoked),
+            "{of_doc:?}, {of_bob:?}"
+        );
     }
 }
 
