@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use grano::{Bytes, Forward, Ref, Result, Trace};
+use grano::{Forward, Ref, Trace};
 
 use crate::stage::pause;
 
@@ -24,18 +24,11 @@ impl Doc {
         pause(millis).await;
     }
 
-    /// Appends a line of its own, by the reference that it is given.
-    pub fn append_through(&self, facet: Ref<Doc>, line: u64) -> Result<()> {
-        facet.oneway().append(line, 0)
-    }
-
     /// Holds its thread.
     pub fn compute(&self, micros: u64) {
         let began = Instant::now();
         while began.elapsed() < Duration::from_micros(micros) {}
     }
-
-    pub fn attach(&self, _file: Bytes) {}
 }
 
 /// Callers may hold it as a `Ref<Doc>`.
@@ -61,9 +54,5 @@ pub struct Folder(pub Vec<Ref<Doc>>);
 impl Folder {
     pub fn get(&self, index: usize) -> Ref<Doc> {
         self.0[index].clone()
-    }
-
-    pub fn append_to(&self, index: usize, line: u64) -> Forward<()> {
-        self.0[index].forward().append(line, 0)
     }
 }
