@@ -1,12 +1,9 @@
-//! One saved type for the cases about tickets, logs and takeovers, and nodes that serve it.
+//! One saved type for the cases about tickets and alarms, and nodes that serve it.
 
 use std::time::Duration;
 
 use grano::testing::Network;
-use grano::{
-    Fleet, Forward, GrantId, Log, Node, NodeBuilder, Peer, Position, Promise, Ref, Result, SavedRef, Stream,
-    Table, This, Ticket,
-};
+use grano::{Fleet, Log, Node, NodeBuilder, Peer, Promise, Ref, Result, SavedRef, Table, This, Ticket};
 
 /// A document that is a folder too.
 #[derive(Default, grano::Data)]
@@ -30,10 +27,6 @@ impl Page {
         self.lines.iter().map(|(_, line)| line.clone()).collect()
     }
 
-    pub fn follow(&self, after: Position) -> Stream<(Position, String)> {
-        self.lines.follow(after)
-    }
-
     /// The entry outlasts the caller's access to this page.
     pub async fn put(this: &This<Self>, name: String, item: Ref<Page>) -> Result<()> {
         let item = Ref::save(&Ref::outright(&item)).await?;
@@ -43,35 +36,6 @@ impl Page {
     pub fn get(&self, name: String) -> Promise<Page> {
         self.entries.get(&name).expect("an entry's name").get()
     }
-
-    pub fn add_to(&self, name: String, line: String) -> Forward<()> {
-        self.get(name).forward().add(line)
-    }
-
-    /// Saves a line, and has an entry add it too.
-    pub fn tell(&mut self, name: String) {
-        self.lines.push("News.".into());
-        drop(self.get(name).add("News."));
-    }
-
-    pub fn follow_entry(&self, name: String, after: Position) -> Forward<Stream<(Position, String)>> {
-        self.get(name).forward().follow(after)
-    }
-
-    /// A re-share, which ends with the caller's access.
-    pub async fn invite(_: &This<Self>) -> Result<(Ticket, GrantId)> {
-        let key = grano::key().expect("a page is saved");
-        let grant = host().mint::<Self>(&key).under(&grano::access()?).await?;
-        Ok((grant.ticket().clone(), grant.id()))
-    }
-
-    pub async fn unshare(_: &This<Self>, grant: GrantId) -> Result<bool> {
-        host().revoke_under(&grano::access()?, grant).await
-    }
-}
-
-fn host() -> Peer {
-    Peer::current().expect("a method is running")
 }
 
 pub fn builder() -> NodeBuilder {

@@ -61,10 +61,6 @@ class Node:
     def ok(self, *words: object) -> str:
         return must(self.run(*words))
 
-    def begin(self, *words: str) -> subprocess.Popen[bytes]:
-        """Does not wait for the command."""
-        return subprocess.Popen([self.program, "-c", self.folder, *words])
-
     def start(self) -> Self:
         with open(f"{self.folder}.log", "a") as log:
             command = [*self.prefix, self.program, "-c", str(self.folder), "node"]
@@ -81,9 +77,6 @@ class Node:
     def lose_disk(self) -> None:
         self.kill()
         must(run("rm", "-r", self.folder / "data", *self.folder.glob("admin.*")))
-
-    def has_ended(self) -> bool:
-        return self.process.poll() is not None
 
     def readyz(self) -> tuple[int, str]:
         metrics = tomllib.loads(self.text("grano.toml"))["metrics"]
@@ -107,10 +100,6 @@ class Node:
         """The names of those that it serves. There are none if it cannot say."""
         done = self.run("--json", "tenant", "list")
         return [] if done.returncode else [row["name"] for row in json.loads(done.stdout)]
-
-    def add_tenants(self, count: int) -> None:
-        Path("tenants").write_text("".join(f"tenant{number}\n" for number in range(count)))
-        self.ok("tenant", "import", "tenants")
 
     def make(self, kind: str, name: str, tenant: str = "carol") -> str:
         """Makes a saved object, and returns a ticket for it."""
