@@ -234,3 +234,70 @@ async fn another_node_accepts_no_message_that_the_session_s_end_would_lose() {
     eventually("Alice is told", || Ref::failure(&bot).is_some()).await;
     assert_eq!(doc.summary().await.unwrap().lines, accepted);
 }
+
+#[tokio::test]
+async fn it_starts_what_it_reads_while_earlier_messages_wait() {
+    let scene = async |has_listener: bool| {
+        let ((alice, carol), gate) = (tokio::join!(client(), Party::start()), Gate::new(GateSpec::default()));
+        let docs = [(); 4].map(|()| carol.peer.host(Doc::default()));
+        let mut objects = Vec::from_iter(docs.iter().map(|doc| doc.clone().cast::<Bot>()));
+        objects.push(carol.peer.host(Bot::default()));
+        let desk = carol.peer.host(Desk(objects));
+        let (_line, [_mover, desk]) = beside_a_mover(&alice, &carol, &gate, desk.cast()).await;
+        let desk = desk.cast::<Desk>();
+        if has_listener {
+            desk.bot(docs.len()).keep(alice.peer.host(Doc::default())).await.unwrap();
+        }
+
+        // Each document is busy until the next one's message has been read, so one always waits.
+        let mut busy = None;
+        for (index, doc) in docs.iter().enumerate() {
+            let next = doc.as_cap().pause();
+            let hers = desk.bot(index).await.expect("it ended while a message waited").cast::<Doc>();
+            hers.oneway().append("x").unwrap();
+            for _ in 0..50 {
+                desk.ping().await.unwrap();
+            }
+            drop(std::mem::replace(&mut busy, next));
+            if index == 0 {
+                gate.close(Error::not_delivered("the ledger has moved"));
+            }
+            // Time for the session to end too early.
+            sleep(Duration::from_secs(1)).await;
+        }
+        drop(busy);
+        eventually("Alice is told", || Ref::failure(&desk).is_some()).await;
+        for doc in docs {
+            assert_eq!(doc.summary().await.unwrap().lines, 1);
+        }
+    };
+    tokio::join!(scene(false), scene(true));
+}
+
+#[tokio::test]
+async fn behind_a_gap_it_waits_for_no_lull_in_the_peer_s_feed() {
+    let ((alice, carol), gate) = (tokio::join!(client(), Party::start()), Gate::new(GateSpec::default()));
+    let (own, doc) = (carol.peer.host(Bot::default()), alice.peer.host(Doc::default()));
+    let (_line, [mover, bot]) = beside_a_mover(&alice, &carol, &gate, own.clone()).await;
+    bot.keep(&doc).await.unwrap();
+    let (hers, news) = (own.take().await.unwrap().unwrap(), "x".repeat(20_000));
+
+    gate.close(Error::not_delivered("the ledger has moved"));
+    // It fails only if the session has ended already.
+    _ = mover.oneway().take();
+    let mut accepted = 0;
+    let feed = async {
+        while !hers
+            .oneway()
+            .append(news.clone())
+            .inspect(|()| accepted += 1)
+            .is_err_and(|why| why.is_broken())
+        {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    // Half of the longest wait for a lull.
+    tokio::time::timeout(Duration::from_secs(30), feed).await.expect("the feed kept the session open");
+    eventually("Alice is told", || Ref::failure(&bot).is_some()).await;
+    assert_eq!(doc.summary().await.unwrap().lines, accepted);
+}
