@@ -23,4 +23,22 @@ That commit lacks the later fixes of 4.56, 4.63 and 4.66. `8900be2c` has them. `
 | `create` | 36,146 | 36,383 |
 | `local` | 5,086 | 5,130 |
 
-Not measured: forwards, the clients' calls a second, and a move's pause with many sessions.
+## With counted hand-offs, and clients that serve between steps
+
+The same method, for `042d5956`. Each client's run is the median of `clients/bench/run`. All are in thousands a second.
+
+| Case | `5236d931` (0.4.0) | `042d5956` | Medians |
+|---|---|---|---|
+| `call` | 924, 767, 793 | 733, 658, 685 | -14% |
+| `oneway` | 1,143, 1,027, 1,040 | 1,188, 1,244, 907 | +14% |
+| `share` | 141, 85, 132 | 139, 132, 106 | 0% |
+| `folder` | 767, 521, 655 | 790, 721, 642 | +10% |
+| Python, 100 in flight | 58.0, 47.1, 44.0 | 33.4, 36.4, 33.0 | -29% |
+| Python, 1 in flight | 3.41, 3.25, 3.43 | 2.94, 3.12, 3.12 | -9% |
+| Node, 100 in flight | 37.7, 37.9, 44.8 | 34.0, 32.9, 41.1 | -10% |
+| Node, 1 in flight | 2.78, 2.66, 3.04 | 2.22, 2.07, 2.21 | -21% |
+
+Every new run of `call` is below every old one, though its instructions rose by under 1%. We have not traced that. The ranges of the other three Rust cases overlap, as do Node's with 100 in flight.
+`grano-instructions` counts 12,048 for `call`, 7,615 for `oneway`, 74,566 for `share`, 36,295 for `create` and 5,111 for `local`. A page's package grew from 878 to 958 kB gzipped.
+
+Not measured: forwards, and a move's pause with many sessions.
