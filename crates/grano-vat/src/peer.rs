@@ -141,6 +141,11 @@ impl Peer {
         self.vat.lock().end_flushes_of(self.id);
     }
 
+    /// Or has that wait, until it is called again with `false`.
+    pub fn suspend_flushes(&self, is_suspended: bool) {
+        self.vat.lock().suspend_flushes_of(self.id, is_suspended);
+    }
+
     /// Whether another node may still start what it has sent.
     pub fn may_still_deliver(&self) -> bool {
         !self.is_removed() || self.vat.lock().has_flushes(self.id)

@@ -31,6 +31,7 @@ pub mod rounds;
 pub mod rows;
 pub mod shutters;
 pub mod state;
+pub mod suspensions;
 pub mod sweeps;
 pub mod turns;
 pub mod uploads;

@@ -31,6 +31,7 @@ use crate::link::log::Log;
 use crate::link::names::Names;
 use crate::link::order::Order;
 use crate::link::refusals::Refusals;
+use crate::link::suspensions::Suspensions;
 use crate::link::relayed::Relayed;
 use crate::link::replies::Replies;
 use crate::link::ring::Ring;
@@ -152,6 +153,7 @@ pub(crate) struct Link<H: Host> {
     pub backlogs: Backlogs,
     pub replies: Replies,
     pub refusals: Refusals,
+    pub suspensions: Suspensions,
     pub relayed: Relayed,
 
     // What they hold of ours.
@@ -241,6 +243,7 @@ impl<H: Host> Link<H> {
             backlogs: Backlogs::default(),
             replies: Replies::new(hasher),
             refusals: Refusals::default(),
+            suspensions: Suspensions::default(),
             relayed: Relayed::default(),
             exports: Exports::new(hasher.clone()),
             followers: Sorted::default(),

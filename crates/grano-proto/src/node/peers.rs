@@ -34,6 +34,7 @@ impl<H: Host> Endpoint<H> {
     pub fn forget_peer(&mut self, peer: PeerId) {
         self.node.peers.unlist(peer);
         self.node.peers.set_moved(peer, false);
+        self.node.peers.set_suspended(peer, false);
         self.accounts.close(peer);
     }
 
@@ -73,6 +74,15 @@ impl<H: Host> Endpoint<H> {
         self.node.peers.set_moved(peer, false);
         for session in self.node.peers.flushes(|other| other == peer) {
             self.break_session(session, REMOVED);
+        }
+    }
+
+    /// Has what it sent wait at its hosts, or go on.
+    pub fn suspend_flushes_of(&mut self, peer: PeerId, is_suspended: bool) {
+        if self.node.peers.set_suspended(peer, is_suspended) {
+            for session in self.node.peers.flushes(|other| other == peer) {
+                self.on(session.link, |link| link.say_suspend(session, is_suspended));
+            }
         }
     }
 

@@ -36,6 +36,8 @@ struct Tables {
     /// Peers that have been removed, and may still have live sessions.
     removing: Vec<PeerId>,
     moved: BTreeSet<PeerId>,
+    /// Those of them whose messages may not start for now.
+    suspended: BTreeSet<PeerId>,
     flushes: VecDeque<Flush>,
     shutting: BTreeSet<PeerId>,
     /// Ended sessions whose certificates have yet to be redeemed, and until when those are awaited.
@@ -177,6 +179,16 @@ impl Peers {
     pub fn set_moved(&self, peer: PeerId, has_moved: bool) {
         let moved = &mut self.tables.lock().moved;
         _ = if has_moved { moved.insert(peer) } else { moved.remove(&peer) };
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_suspended(&self, peer: PeerId, is_suspended: bool) -> bool {
+        let suspended = &mut self.tables.lock().suspended;
+        if is_suspended { suspended.insert(peer) } else { suspended.remove(&peer) }
+    }
+
+    pub fn is_suspended(&self, peer: PeerId) -> bool {
+        self.tables.lock().suspended.contains(&peer)
     }
 
     pub fn has_moved(&self, peer: PeerId) -> bool {

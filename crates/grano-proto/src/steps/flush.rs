@@ -36,6 +36,9 @@ impl<H: Host> Link<H> {
         self.note_cut(s);
         self.open_sender(s, Opening::All);
         self.ask_for_flush(s, Some(Urgency::Normal));
+        if self.node.peers.is_suspended(peer) {
+            self.say_suspend(self.sessions.id(s), true);
+        }
         self.rejoin_if_back(self.sessions.id(s));
     }
 

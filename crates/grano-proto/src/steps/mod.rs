@@ -53,6 +53,7 @@ pub mod shutting;
 mod shutting_gifts;
 pub mod shutting_lanes;
 mod stuck;
+mod suspending;
 pub mod transmit;
 mod upkeep;
 mod watch;

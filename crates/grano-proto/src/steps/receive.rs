@@ -392,6 +392,7 @@ impl<H: Host> Link<H> {
             Frame::Gave { session, expiry, count, age } => {
                 self.on_gave(parties(session)?, expiry, count, age)
             }
+            Frame::Suspend { session, is_suspended } => self.on_suspend(parties(session)?, is_suspended),
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),

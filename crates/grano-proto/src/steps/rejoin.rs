@@ -36,6 +36,9 @@ impl<H: Host> Link<H> {
         let parties = self.sessions[s].parties;
         let Some(peer) = self.node.peers.join(self.names.key(parties.local), self.id.key) else { return };
         let Some(shared) = self.open_shared(id, peer, parties) else { return self.leave_unless_tied(peer) };
+        if self.node.peers.is_suspended(self.sessions[s].peer) {
+            self.say_suspend(id, false);
+        }
         self.fail_answers(s);
         self.move_charges(s, peer);
         let (below, session) = (self.take_number(), &mut self.sessions[s]);

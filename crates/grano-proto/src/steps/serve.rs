@@ -307,6 +307,8 @@ impl<H: Host> Link<H> {
             mark("a message waited for its sender to hear of a refusal");
             self.replies.choke(receipt.peer);
             return if self.replies.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait };
+        } else if self.is_suspended(s) {
+            return self.hold_suspended(lane, receipt);
         } else if !self.relayed.is_empty()
             && let Some(verdict) = self.clear_with_parties(lane, receipt)
         {
@@ -354,6 +356,9 @@ impl<H: Host> Link<H> {
         let Some(s) = self.sessions.find(session) else { return false };
         if Rule::LeaseAtDelivery.holds() {
             self.check_lease(now);
+        }
+        if self.is_suspended(s) {
+            self.break_if_long_suspended(s, now);
         }
         (self.sessions[s].is_live() && self.is_open()) || !Rule::PurgeQueues.holds()
     }

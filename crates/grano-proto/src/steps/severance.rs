@@ -85,6 +85,7 @@ impl<H: Host> Link<H> {
         self.unlist_session(s);
         self.stop_awaiting_flushed(s);
         self.stop_asking(s);
+        self.end_suspension(s);
         self.sessions[s].state = State::Breaking(error);
         self.sessions.note_ended(s);
         self.begin_winding_down(s);

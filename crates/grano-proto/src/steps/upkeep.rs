@@ -68,6 +68,7 @@ impl<H: Host> Link<H> {
         }
         self.tick_shutters(now);
         self.renew_lulls();
+        self.review_suspensions(now);
         self.end_old_rations(now);
         self.review_parties();
         self.resume_choked();

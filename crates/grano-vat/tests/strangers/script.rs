@@ -182,6 +182,7 @@ pub enum Step<'a> {
     LaneSent(Session, Own),
     Gave(Session, u32),
     Lull(Session),
+    Suspend(Session, bool),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
     Chunk {
@@ -609,6 +610,7 @@ impl Play<'_> {
                 awaits_facets: unsent == Some(1),
             },
             Step::Lull(session) => Frame::Lull { session: session.pair() },
+            Step::Suspend(session, is_suspended) => Frame::Suspend { session: session.pair(), is_suspended },
             Step::ShutLane(session, own, is_shut) => {
                 Frame::ShutLane { session: session.pair(), object: own.object(), hops: 1, number: 0, is_shut }
             }

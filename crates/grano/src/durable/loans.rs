@@ -5,6 +5,7 @@
 //! The mark is cleared when nothing has been lent for a while, so most never wait.
 //! Another mark does the same for the peers that a keeper hosted, since their ungated objects need no lease.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use grano_ledger::Batch;
@@ -111,18 +112,34 @@ impl LeaderTerm {
         }
     }
 
+    /// Clears it once no keeper has a lease, and makes it again when one asks for a lease.
+    async fn review_kept_mark(&self, core: &Vat) -> Result<()> {
+        let is_needed = || self.keeping_ends().max(self.stays_end(|key| *key != core.key())) > Instant::now();
+        let (is_marked, mut batch) = (self.is_marked_kept.load(SeqCst), Batch::new());
+        if is_marked == is_needed() {
+            return Ok(());
+        }
+        // First, so that a renewal is either seen below or refused.
+        self.is_marked_kept.store(false, SeqCst);
+        let is_needed = is_needed();
+        if is_needed {
+            batch.put(records::KEPT, &[]);
+        } else {
+            batch.delete(records::KEPT);
+            batch.delete(records::DROPPED);
+        }
+        self.write(batch)?.await?;
+        self.is_marked_kept.store(is_needed, SeqCst);
+        Ok(())
+    }
+
     /// Keeps the marks in the ledger for as long as they are needed. It returns only if a write fails.
     pub async fn mark_loans(&self, core: &Vat) -> Result<()> {
         let lease = self.longest_lease(core);
         let mut is_marked = self.old_lease.is_some();
-        let mut is_kept_mark_stale = self.was_kept && self.is_at_home(core);
         loop {
-            if is_kept_mark_stale && self.keeping_ends().max(self.stays_end(|_| true)) <= Instant::now() {
-                let mut batch = Batch::new();
-                batch.delete(records::KEPT);
-                batch.delete(records::DROPPED);
-                self.write(batch)?.await?;
-                is_kept_mark_stale = false;
+            if self.is_at_home(core) {
+                self.review_kept_mark(core).await?;
             }
             let mut batch = Batch::new();
             if timeout(REVIEW, self.tenure.wants_to_lend()).await.is_ok() {

@@ -4,9 +4,12 @@
 //! does not answer. When a whole cluster stops nobody serves, so the others' word that they have stopped renews the
 //! lease for a while. A process that a keeper has yet to meet allows for that.
 //!
+//! While the lease is out, the messages wait at their hosts. They go on if it is granted again.
+//!
 //! A node that a tenant has [moved](super::moves) from does the same. Its lease follows the tenant from ledger to ledger,
 //! as do those of the keepers that it has left behind. Nobody tells those of a removal, which outlasts them.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -98,7 +101,7 @@ pub(super) fn left_behind(group: &Group, own: &LeaderTerm) -> Option<Duration> {
     // A keeper may hear that the others have stopped before it hears of the move.
     let at_keepers = own.stays_end(|key| *key != group.home).duration_since(now);
     let at_keepers = (!at_keepers.is_zero()).then(|| lease.max(at_keepers + LONGEST_LAPSE + DESERTED));
-    let earlier = tenancy.arrival.stay.filter(|_| tenancy.old_stays_end() > now);
+    let earlier = tenancy.arrival.stay.filter(|_| tenancy.may_have_old_stays());
     here.then_some(lease).max(at_keepers).max(earlier)
 }
 
@@ -123,6 +126,7 @@ async fn keep_renewing(
     let core = &group.services.core;
     let (mut ticks, mut asked) = (interval(RENEW_EVERY), FuturesUnordered::new());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut has_lapsed = false;
     loop {
         let answer: Option<(Time, Renewal)> = tokio::select! {
             biased;
@@ -134,12 +138,14 @@ async fn keep_renewing(
             return;
         }
         let (now, staying) = (core.now(), Vec::from_iter(peers.iter().filter_map(Weak::upgrade)));
-        let deserted_for = status(&group).filter(|_| !group.is_own() && elsewhere.is_none());
+        // A removal may have returned during a lapse, which only a member that serves can say.
+        let deserted_for = status(&group).filter(|_| !group.is_own() && elsewhere.is_none() && !has_lapsed);
         if deserted_for.and_then(|it| it.deserted_for).is_some_and(|span| span < DESERTED) {
             expiry = now + LONGEST_LAPSE;
         }
         match answer {
-            _ if now >= expiry => {
+            // A stop counts them.
+            _ if now >= expiry && core.has_stopped_work() => {
                 tracing::warn!(home = %group.home, "nobody serves the ledger, so what its peers had sent from here is dropped");
                 return staying.iter().for_each(|peer| group.end_stay(peer));
             }
@@ -184,6 +190,10 @@ async fn keep_renewing(
                 }
             }
         }
+        if !std::mem::replace(&mut has_lapsed, now >= expiry) && has_lapsed {
+            tracing::warn!(home = %group.home, "what peers had sent before they left this node waits until their ledger answers it");
+        }
+        peers.iter().filter_map(Weak::upgrade).for_each(|peer| peer.suspend_flushes(has_lapsed));
     }
 }
 
@@ -228,12 +238,16 @@ pub(super) fn renew(group: &Group, keeper: PublicKey, peers: &[PublicKey]) -> Re
     // First, so that a removal is either seen below or sees this.
     let now = Instant::now();
     term.stays.lock().entry(keeper).and_modify(|last| *last = now.max(*last)).or_insert(now);
+    // Later terms allow for a keeper only by the mark, which is now made again if it has gone.
+    if keeper != group.home && !term.is_marked_kept.load(SeqCst) {
+        return Ok(None);
+    }
     who_has_left(group, &term, peers)
 }
 
 /// Answers a node that a tenant has sent from, before it came to this ledger with this count of moves.
 ///
-/// That node may have retired, so anybody may ask. They can only keep a lease that has yet to run out.
+/// That node may have retired, so anybody may ask. They can only have a lease that the tenant came with.
 pub(super) fn follow(group: &Group, tenant: PublicKey, moves: u64) -> Result<Renewal> {
     let Some(term) = group.leased() else { return Ok(None) };
     let tenancy = term.of(Space::of(&tenant)).and_then(|own| own.tenancy.clone());

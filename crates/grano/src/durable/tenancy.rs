@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use grano_vat::{PublicKey, Tenure};
+use grano_vat::{LONGEST_FLUSH, PublicKey, Tenure};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -40,10 +40,15 @@ impl Tenancy {
         *self.old_stays_end.lock()
     }
 
-    /// Fails once it has run out, since later terms may then not allow for it.
+    /// An earlier host whose lease has run out may ask again, for as long as it keeps the messages.
+    pub fn may_have_old_stays(&self) -> bool {
+        self.old_stays_end() + LONGEST_FLUSH > Instant::now()
+    }
+
+    /// Fails after that, since later terms may then not allow for it.
     pub fn renew_old_stays(&self) -> bool {
         let (mut end, now) = (self.old_stays_end.lock(), Instant::now());
-        self.arrival.stay.filter(|_| *end > now).inspect(|stay| *end = now + *stay).is_some()
+        self.arrival.stay.filter(|_| *end + LONGEST_FLUSH > now).inspect(|stay| *end = now + *stay).is_some()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
@@ -72,6 +73,8 @@ pub(super) struct Common {
     pub old_lease: Option<Duration>,
     /// A keeper has led lately, or does now.
     pub was_kept: bool,
+    /// The ledger has that mark now.
+    pub is_marked_kept: AtomicBool,
     /// A keeper has lately been dropped that may take the other members for stopped. See [`super::stays`].
     pub has_dropped: bool,
     /// When each keeper last renewed its lease to deliver for peers that have left it.
@@ -152,6 +155,7 @@ impl LeaderTerm {
             began: Instant::now(),
             old_lease: None,
             was_kept: false,
+            is_marked_kept: false.into(),
             has_dropped: false,
             stays: Mutex::default(),
             gates: GrantGates::default(),
@@ -194,6 +198,7 @@ impl LeaderTerm {
         }
         let it = Arc::get_mut(&mut term.common).expect("it has no tenant yet");
         (it.old_lease, it.was_kept, it.has_dropped) = (old_lease, was_kept, has_dropped);
+        it.is_marked_kept = was_kept.into();
         Ok(term)
     }
 

@@ -176,6 +176,23 @@ async fn a_removal_outlasts_a_keeper_that_is_cut_off_and_a_lease_outlasts_a_slow
 }
 
 #[tokio::test]
+async fn what_a_guest_sent_starts_though_its_keeper_was_cut_off_for_longer_than_any_lease() -> Result<()> {
+    let mut town = Town::new().await?;
+    town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
+    let keeper = town.keeper();
+    town.move_home().await;
+    [0, 3 - keeper].iter().for_each(|&other| town.network.cut(&town.nodes[keeper], &town.nodes[other]));
+    // By then the home has forgotten that a keeper has served.
+    sleep(3 * grano_vat::LONGEST_LAPSE + Duration::from_secs(1)).await;
+    town.closed = None;
+    sleep(Duration::from_millis(300)).await;
+    assert_eq!(town.takings(), 0);
+    town.network.heal();
+    eventually("the send arrives", async || town.takings() > 0).await;
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_home_removes_the_guest_whose_stuck_send_keeps_its_ledger_away() -> Result<()> {
     let remove = async |is_local: bool| -> Result<()> {
         let mut town = Town::new().await?;

@@ -469,6 +469,43 @@ async fn what_a_tenant_sent_from_her_first_home_starts_after_any_moves_but_not_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_a_tenant_sent_waits_while_her_homes_are_cut_off_and_then_starts_unless_she_was_removed()
+-> Result<()> {
+    for (moves_on, is_removed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let takings = takings_after(async |it, carol| {
+            [1, 2].iter().for_each(|&home| it.network.cut(&it.nodes[0], &it.nodes[home]));
+            sleep(A_WHILE).await;
+            if moves_on {
+                it.send(&carol, 2).await?;
+            }
+            assert!(!is_removed || it.nodes[1 + usize::from(moves_on)].remove_peer("carol").await?);
+            it.network.heal();
+            sleep(A_WHILE).await;
+            Ok(())
+        });
+        assert_eq!(takings.await?, u32::from(!is_removed), "{moves_on}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_outlasts_a_lease_that_was_granted_again_before_a_restart() -> Result<()> {
+    let takings = takings_after(async |it, _| {
+        it.network.cut(&it.nodes[0], &it.nodes[1]);
+        sleep(A_WHILE).await;
+        it.network.heal();
+        sleep(A_WHILE).await;
+        it.network.cut(&it.nodes[0], &it.nodes[1]);
+        it.nodes[1].close().await;
+        it.nodes[1] = it.network.node(it.sites[1].builder().fleet(it.fleet())).await?;
+        assert!(it.nodes[1].remove_peer("carol").await?);
+        Ok(())
+    });
+    assert_eq!(takings.await?, 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_removal_outlasts_a_first_home_that_is_cut_off_though_the_last_has_restarted() -> Result<()> {
     let takings = takings_after(async |it, carol| {
         it.send(&carol, 2).await?;

@@ -261,7 +261,7 @@ pub(in crate::durable) async fn forget_old_loans(group: &Group, term: &LeaderTer
         let (Some(tenancy), now) = (&own.tenancy, Instant::now()) else { continue };
         let arrival = own.arrival(&tenant.key)?;
         let lent = arrival.lent.filter(|_| tenancy.old_loans_end() > Some(now));
-        let stay = arrival.stay.filter(|_| tenancy.old_stays_end() > now);
+        let stay = arrival.stay.filter(|_| tenancy.may_have_old_stays());
         if (lent, stay) != (arrival.lent, arrival.stay) {
             let mut batch = Batch::new();
             batch.put(&rows::arrival_key(&tenant.key), &to_bytes(&Arrival { lent, stay, ..arrival }));

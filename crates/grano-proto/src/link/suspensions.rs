@@ -1,0 +1,17 @@
+//! The sessions of a link whose senders have said that none of their messages may start for now.
+
+use std::time::Duration;
+
+use grano_wire::Time;
+
+use crate::effort::Sorted;
+use crate::ids::SessionSlot;
+
+/// Each entry is a row of its session.
+pub type Suspensions = Sorted<SessionSlot, Suspension>;
+
+pub struct Suspension {
+    pub since: Time,
+    /// For how long somebody whom the sender has handed an object may have been waiting behind her messages.
+    pub has_held_others: Option<Duration>,
+}
