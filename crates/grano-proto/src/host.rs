@@ -157,6 +157,8 @@ pub trait Host: Gatekeeper + Sized {
     /// Shuts those whose messages facets forward in the session, to one object or to any. That goes back through
     /// `hops` further facets.
     fn shut_feeds(session: &Self::Session, object: Option<ObjectId>, hops: u8) -> ShutFeeds;
+    /// If the session's own peer has facets, has what is on its way to those forwarded. It refuses nobody.
+    fn ask_senders_to_facets(session: &Self::Session) -> ShutFeeds;
     /// Counts a one-way message that is parked here. With no `target` it is on an answer, and may be for anybody.
     fn owe(session: &Self::Session, target: Option<&Self::Cap>) -> Self::Owed;
     /// Why a local object's gates let nothing through, if so. It is pending while a turn may yet begin through them.

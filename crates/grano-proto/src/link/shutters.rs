@@ -1,6 +1,6 @@
 //! The sessions of a link that a stop or a move is asking after, at either end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use grano_wire::ObjectId;
@@ -25,14 +25,18 @@ pub struct Asking {
     pub is_outdated: bool,
     /// It has yet to be told which of its references a cut has ended.
     pub is_untold: bool,
+    /// All its references have been revoked, so nothing that it has accepted can start.
+    pub is_revoked: bool,
     /// For how long the sender has owed something, and nothing here has been in its way.
     pub waited: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Wish {
-    /// Only an answer.
-    Open,
+    /// Only an answer. It may be to follow those of the sender's own senders, who may be using its facets.
+    Open {
+        asks_facets: bool,
+    },
     Shut,
     /// It stays shut while it [is untold](Asking::is_untold).
     OpenOnceTold,
@@ -94,6 +98,10 @@ pub struct Shutters {
     /// Each entry of these two is a row of its session.
     pub asking: Sorted<SessionSlot, Asking>,
     pub shut: Sorted<SessionSlot, Shut>,
+    /// The number of each question whose answer waits for those of its peer's own senders.
+    pub passed_on: Sorted<SessionId, (u64, ShutFeeds)>,
+    /// The slot from which exports have yet to be looked at, and the senders in whose hands none has worked so far.
+    pub census: Option<(u32, BTreeSet<SessionSlot>)>,
     pub asking_lanes: Sorted<FacetLane, AskingLane>,
     pub shut_lanes: Sorted<FacetLane, ShutLane>,
     /// The slot from which exports have yet to be looked at for the untold, and whether a chore is at it.

@@ -93,9 +93,11 @@ impl<H: Host> Endpoint<H> {
 /// Stopping the senders on other nodes. See `steps::shutting`.
 impl<H: Host> Endpoint<H> {
     /// Asks all who hold anything of this peer's to answer, and perhaps to `shut`. Returns those that are awaited.
-    pub fn ask_senders(&mut self, peer: PeerId, shut: bool) -> Vec<AwaitedSender> {
-        let (links, wish) =
-            (self.node.peers.links(peer, usize::MAX), if shut { Wish::Shut } else { Wish::Open });
+    pub fn ask_senders(&mut self, peer: PeerId, shut: bool, asks_facets: bool) -> Vec<AwaitedSender> {
+        let (links, wish) = (
+            self.node.peers.links(peer, usize::MAX),
+            if shut { Wish::Shut } else { Wish::Open { asks_facets } },
+        );
         let is_again = shut && !self.node.peers.set_shutting(peer, true);
         let (standing, mut senders) =
             (if is_again { Standing::Newcomer } else { Standing::Holder }, Vec::new());
@@ -106,6 +108,20 @@ impl<H: Host> Endpoint<H> {
             senders.extend(self.on(giver.link, |link| link.awaited_sender(giver)).flatten());
         }
         senders
+    }
+
+    /// Only asks them to answer, and one link's each time that the result is called. That gives `None` at the end.
+    pub fn ask_senders_in_steps(
+        &self,
+        peer: PeerId,
+    ) -> impl FnMut(&mut Self) -> Option<Vec<AwaitedSender>> + use<H> {
+        let (mut links, wish) = (self.node.peers.links(peer, usize::MAX), Wish::Open { asks_facets: false });
+        move |this| {
+            Some(
+                this.on(links.pop()?, |link| link.ask_senders(peer, wish, Standing::Holder))
+                    .unwrap_or_default(),
+            )
+        }
     }
 
     /// Keeps those that are still awaited, with what they have said.

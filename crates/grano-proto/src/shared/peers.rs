@@ -55,13 +55,14 @@ impl Tables {
 
 impl Peers {
     pub fn new(hasher: &Hasher) -> Peers {
-        let (links, removing, moved, flushes, shutting, ended_givers) = Default::default();
+        let (links, removing, moved, suspended, flushes, shutting, ended_givers) = Default::default();
         let tables = Tables {
             ids: Table::new(hasher),
             keys: Table::new(hasher),
             links,
             removing,
             moved,
+            suspended,
             flushes,
             shutting,
             ended_givers,

@@ -50,6 +50,7 @@ mod serve;
 pub mod severance;
 mod shut;
 pub mod shutting;
+mod shutting_census;
 mod shutting_gifts;
 pub mod shutting_lanes;
 mod stuck;

@@ -11,7 +11,7 @@ use crate::session::Parties;
 use crate::steps::shutting_lanes::MOST_HOPS;
 
 impl<H: Host> Link<H> {
-    pub(crate) fn on_shut(&mut self, parties: Parties, number: u64, is_shut: bool) {
+    pub(crate) fn on_shut(&mut self, parties: Parties, number: u64, is_shut: bool, asks_facets: bool) {
         let held = |s: SessionSlot| {
             self.sessions[s].imports + self.sessions[s].promises + self.sessions[s].questions
         };
@@ -25,12 +25,35 @@ impl<H: Host> Link<H> {
             // The answer could be taken for that of the next session.
             None if self.breaks.is_stale(parties) => {}
             session => {
+                let mut awaits_facets = false;
                 if let Some(s) = session {
+                    if asks_facets && held(s) > 0 {
+                        let senders = H::ask_senders_to_facets(&self.sessions[s].shared);
+                        awaits_facets = senders.are_awaited();
+                        if awaits_facets {
+                            self.shutters.passed_on.insert(self.sessions.id(s), (number, senders));
+                        }
+                    }
                     self.say_gave(s);
                     self.end_shut(s);
                 }
-                let sent = |session| Frame::Sent { session, number, unsent: None, awaits_facets: false };
-                self.write_about(parties, Some(Urgency::Normal), sent);
+                self.say_open_answer(parties, number, awaits_facets);
+            }
+        }
+    }
+
+    fn say_open_answer(&mut self, parties: Parties, number: u64, awaits_facets: bool) {
+        let sent = |session| Frame::Sent { session, number, unsent: None, awaits_facets };
+        self.write_about(parties, Some(Urgency::Normal), sent);
+    }
+
+    /// Call it every tick.
+    pub(crate) fn review_passed_on(&mut self) {
+        let done = self.shutters.passed_on.iter().filter(|(_, it)| !it.1.are_awaited());
+        for (id, number) in done.map(|(&id, it)| (id, it.0)).collect::<Vec<_>>() {
+            self.shutters.passed_on.remove(&id);
+            if let Some(s) = self.sessions.live(id) {
+                self.say_open_answer(self.sessions[s].parties, number, false);
             }
         }
     }

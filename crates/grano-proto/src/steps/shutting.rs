@@ -27,6 +27,9 @@ const STEP: u32 = 64;
 /// A link is still carrying a backlog if a full batch has come this recently.
 const BUSY: Duration = Duration::from_secs(1);
 
+/// How long a holder waits for those who may be sending through its facets, and have never been seen to.
+pub const FOR_SENDERS_TO_FACETS: Duration = Duration::from_secs(5);
+
 /// A session from which accepted one-way messages may yet come.
 #[derive(Clone, Copy)]
 pub struct AwaitedSender {
@@ -79,9 +82,9 @@ impl<H: Host> Link<H> {
         } else if session.open_redemptions > 0 && self.node.peers.is_shutting(session.peer) {
             return Some(awaited(None, Standing::Holder));
         }
-        let &Asking { wish, unsent, standing, has_told, .. } =
-            self.shutters.asking.get(&s).filter(|_| session.exports > 0)?;
-        match if wish == Wish::Shut { unsent == Some(0) } else { has_told } {
+        let &Asking { wish, unsent, standing, has_told, awaits_facets, .. } =
+            self.shutters.asking.get(&s).filter(|it| session.exports > 0 && !it.is_revoked)?;
+        match if wish == Wish::Shut { unsent == Some(0) } else { has_told && !awaits_facets } {
             true => self.awaits_recipients(s).then(|| awaited(None, standing)),
             false => Some(awaited(unsent, standing)),
         }
@@ -90,7 +93,10 @@ impl<H: Host> Link<H> {
     /// No earlier answer counts from now on. The next tick asks, unless [`Self::say_shut`] does sooner.
     fn plan_shut(&mut self, s: SessionSlot, wish: Wish, standing: Standing) {
         let last = self.shutters.asking.get(&s);
-        let (waited, is_untold) = last.map(|it| (it.waited, it.is_untold)).unwrap_or_default();
+        let is_untold = last.is_some_and(|it| it.is_untold);
+        // One that has answered an open question has owed nothing since.
+        let has_owed = |it: &&Asking| !(it.has_told && matches!(it.wish, Wish::Open { .. }));
+        let waited = last.filter(has_owed).map(|it| it.waited).unwrap_or_default();
         let owing =
             last.filter(|it| it.wish == Wish::Shut && (it.unsent != Some(0) || self.awaits_recipients(s)));
         let asking = Asking {
@@ -102,8 +108,10 @@ impl<H: Host> Link<H> {
             has_told: false,
             is_outdated: false,
             is_untold,
+            is_revoked: false,
             waited,
         };
+        self.forget_census_of(s);
         if self.shutters.asking.insert(s, asking).is_none() {
             self.sessions.hold(s);
         }
@@ -113,8 +121,9 @@ impl<H: Host> Link<H> {
         let number = self.take_number();
         let asking = self.shutters.asking.get_mut(&s).expect("it has been planned");
         asking.number = Some(number);
-        let is_shut = asking.wish != Wish::Open;
-        let shut = |session| Frame::Shut { session, number, is_shut };
+        let is_shut = !matches!(asking.wish, Wish::Open { .. });
+        let asks_facets = asking.wish == Wish::Open { asks_facets: true };
+        let shut = |session| Frame::Shut { session, number, is_shut, asks_facets };
         self.write_about(self.sessions[s].parties, Some(Urgency::Normal), shut);
     }
 
@@ -123,6 +132,7 @@ impl<H: Host> Link<H> {
     /// The question waits for a tick, so that messages which were waiting for the object are ahead of the answer.
     #[cold]
     pub(crate) fn shuts_by_export(&mut self, s: SessionSlot) -> bool {
+        self.forget_census_of(s);
         if self.sessions[s].exports == 0 || self.shutters.wish(s) != Some(Wish::Shut) {
             self.plan_shut(s, Wish::Shut, Standing::Newcomer);
         }
@@ -199,8 +209,13 @@ impl<H: Host> Link<H> {
             return;
         };
         match (asking.wish, unsent) {
-            (Wish::Open, _) => {
-                (asking.has_told, asking.waited) = (true, Duration::ZERO);
+            (Wish::Open { asks_facets }, _) => {
+                // Only its first answer can begin that wait.
+                asking.awaits_facets =
+                    awaits_facets && asks_facets && (asking.awaits_facets || !asking.has_told);
+                if !std::mem::replace(&mut asking.has_told, true) {
+                    asking.waited = Duration::ZERO;
+                }
                 self.stop_asking_if_done(s);
             }
             (_, Some(unsent)) => {
@@ -226,7 +241,7 @@ impl<H: Host> Link<H> {
     }
 
     fn stop_asking_if_done(&mut self, s: SessionSlot) {
-        if !self.awaits_recipients(s) {
+        if !self.awaits_recipients(s) && !self.shutters.asking.get(&s).is_some_and(|it| it.awaits_facets) {
             self.stop_asking(s);
         }
     }
@@ -245,10 +260,11 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn open_sender(&mut self, s: SessionSlot, opening: Opening) {
+        self.forget_census_of(s);
         let holds = self.sessions[s].exports > 0;
         let is_done = |it: &Asking| it.unsent == Some(0) || it.standing == Standing::Newcomer || !holds;
         match self.shutters.asking.get_mut(&s).filter(|it| opening == Opening::All || is_done(it)) {
-            None | Some(Asking { wish: Wish::Open, .. }) => {}
+            None | Some(Asking { wish: Wish::Open { .. }, .. }) => {}
             Some(asking) if asking.is_untold => asking.wish = Wish::OpenOnceTold,
             Some(_) => self.say_open(s),
         }
@@ -257,7 +273,7 @@ impl<H: Host> Link<H> {
     fn say_open(&mut self, s: SessionSlot) {
         // Otherwise it is about to break, or to begin flushing.
         if self.sessions[s].is_flushing || self.node.peers.key(self.sessions[s].peer).is_some() {
-            self.plan_shut(s, Wish::Open, Standing::Holder);
+            self.plan_shut(s, Wish::Open { asks_facets: false }, Standing::Holder);
             self.say_shut(s);
         }
     }
@@ -312,6 +328,12 @@ impl<H: Host> Link<H> {
             // Its messages may be waiting at a facet, for credit, or on an answer.
             let is_kept_waiting =
                 asking.awaits_facets || self.sessions[s].undelivered > 0 || self.sessions[s].answers > 0;
+            if matches!(asking.wish, Wish::Open { .. }) && asking.has_told {
+                // No honest one waits longer for its own senders.
+                asking.waited += TICK;
+                asking.awaits_facets &= asking.waited <= 2 * FOR_SENDERS_TO_FACETS;
+                continue;
+            }
             // A backlog that is on its way may take longer.
             if std::mem::take(&mut self.sessions[s].has_had_send) && asking.unsent.is_some() {
                 asking.waited = Duration::ZERO;
@@ -333,11 +355,13 @@ impl<H: Host> Link<H> {
         for s in self.shutters.asking.keys().copied().collect::<Vec<_>>() {
             match self.shutters.asking.get(&s) {
                 Some(Asking { number: None, .. }) => self.say_shut(s),
-                Some(Asking { wish: Wish::Open, has_told: true, .. }) => self.stop_asking_if_done(s),
+                Some(Asking { wish: Wish::Open { .. }, has_told: true, .. }) => self.stop_asking_if_done(s),
                 _ => {}
             }
         }
         self.review_shut_lanes();
+        self.review_passed_on();
+        self.go_on_with_census(now);
         self.go_on_telling();
         for s in self.shutters.shut.keys().copied().collect::<Vec<_>>() {
             self.say_unsent(s);

@@ -17,6 +17,7 @@ use crate::session::gifts::count_down;
 impl<H: Host> Link<H> {
     /// Counts a new certificate if it is open, and returns whether it is shut. One that `has_waited` stands for a
     /// promise on which messages may have been accepted, so it is open while the host can still be told of it.
+    /// So is one that may have waited for a save.
     #[inline]
     pub(crate) fn count_certificate(
         &mut self,
@@ -25,7 +26,8 @@ impl<H: Host> Link<H> {
         has_waited: bool,
         now: Time,
     ) -> bool {
-        let is_shut = self.shutters.shut.get(&s).is_some_and(|shut| shut.has_told || !has_waited);
+        let may_have_waited = || has_waited || H::unsent(&self.sessions[s].shared) > 0;
+        let is_shut = self.shutters.shut.get(&s).is_some_and(|shut| shut.has_told || !may_have_waited());
         if !is_shut {
             self.sessions[s].gifts.get_or_insert_default().made.count(expiry, now);
         }

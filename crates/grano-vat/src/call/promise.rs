@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use crate::call::held::{self, Held};
 use crate::call::{Message, Payload};
 use crate::cap::{Cap, Kind, Session};
-use crate::drain::UnsentSend;
+use crate::drain::{KnownHost, UnsentSend};
 use crate::flat::{self, Section};
 use crate::gate;
 use crate::membrane::{Borrowing, Membrane, Offer};
@@ -76,6 +76,8 @@ pub(crate) struct Pending {
     /// Messages have gone ahead on the route, and have not been declined.
     pub has_piped: bool,
     pub is_resolving: bool,
+    /// Its answer can only be an object of the peer that owes it.
+    pub is_redemption: bool,
     /// What resolves a copy. It stops when nobody holds that.
     pub follower: Option<Task<()>>,
     /// The copy itself, once messages wait on it.
@@ -95,6 +97,7 @@ pub(crate) struct RarelyPending {
     pub unsent: Vec<UnsentSend>,
     /// The shut promise on which its call was made, at some remove. It is shut for as long as that is.
     pub shut_by: Weak<Promise>,
+    pub host: Option<KnownHost>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
     /// See [`Cap::call_for_any`].

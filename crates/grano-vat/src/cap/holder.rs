@@ -10,6 +10,7 @@ use grano_wire::{Error, ErrorKind, Result};
 use crate::cap::{Cap, Gated, Kind};
 use crate::flat;
 use crate::gate::{Entered, Gate, GateSpec, Gates, OnItsWay};
+use crate::owed::count_down;
 use crate::peer::Peer;
 use crate::wait::{either, notify_all};
 
@@ -94,6 +95,15 @@ impl Gated {
     }
 }
 
+impl Drop for Gated {
+    #[inline]
+    fn drop(&mut self) {
+        if let (Some(holder), Some(host)) = (&self.holder, self.object.owner()) {
+            count_down(&mut holder.owed.holds.lock(), host.id);
+        }
+    }
+}
+
 impl Cap {
     #[inline]
     pub(crate) fn holder(&self) -> Option<&Arc<Peer>> {
@@ -128,7 +138,7 @@ impl Cap {
     pub(crate) fn held_by(&self, holder: Option<&Arc<Peer>>) -> Cap {
         match (self.object(), holder) {
             (Some(object), Some(holder)) => {
-                holder.owed.has_held.lock().extend(object.owner().map(|host| host.id));
+                *holder.owed.holds.lock().entry(object.adopt(holder).id).or_default() += 1;
                 let (object, gates, past) = (object.clone(), self.gates().clone(), self.past().clone());
                 let reference = Arc::new(Gated { object, gates, past, holder: Some(holder.clone()) });
                 if !reference.gates.is_empty() {

@@ -94,6 +94,9 @@ impl Object {
         if self.owner.get().is_none() && self.owner.set(peer) {
             peer.objects.fetch_add(1, Relaxed);
             peer.vat.enrol(self);
+            if self.has(FACET) {
+                peer.owed.has_had_facet.store(true, Relaxed);
+            }
         }
         self.owner.get().expect("just set")
     }

@@ -23,7 +23,7 @@ impl Drain {
 
     /// Whether one has a one-way message on a promise, of these rounds.
     pub(super) fn has_promised(&self, state: &Whole<'_>, rounds: Range<u32>) -> bool {
-        self.neighbours_have(state, |it| it.reach == Reach::PromisedSend && rounds.contains(&it.round))
+        self.neighbours_have(state, |it| self.extent.needs_lull_in(it.reach) && rounds.contains(&it.round))
     }
 
     /// The tenants that stay.
@@ -32,9 +32,11 @@ impl Drain {
     }
 
     pub(super) fn is_lull(&self, state: &Whole<'_>) -> bool {
+        let is_awaited = |it: &Peer| it.owed.tokens.rounds.awaited_hosts.lock().contains_key(&it.key());
         // In this order, since a facet that is running may forward on a promise. Nothing can reach a facet meanwhile.
         self.neighbours(state).iter().all(|it| self.busy_facets.is_lull_at(it))
             && !self.has_promised(state, 0..u32::MAX)
+            && (self.extent.is_stop() || !tenants(state).any(|it| is_awaited(&it)))
     }
 
     /// The work of earlier rounds than this that keeps a tenant behind.
@@ -48,7 +50,7 @@ impl Drain {
             return BTreeSet::new();
         }
         let has_promised = |it: &Arc<Account>| {
-            it.tokens.count(|it| it.reach == Reach::PromisedSend && it.round < self.round) > 0
+            it.tokens.count(|it| self.extent.needs_lull_in(it.reach) && it.round < self.round) > 0
         };
         let promised =
             self.neighbours(state).into_iter().chain([state.host.owed.clone()]).filter(has_promised);
@@ -61,7 +63,7 @@ impl Drain {
             let is_inside = self.extent.has(account.peer);
             let messages = account.tokens.count(|count| match count.reach {
                 _ if is_inside => count.round < round,
-                Reach::PromisedSend => with_promised && count.round < round,
+                reach if self.extent.needs_lull_in(reach) => with_promised && count.round < round,
                 // Nothing can refuse a neighbour's, so they may never cease.
                 Reach::Promise => count.round < self.id && self.extent.is_within(Reach::Promise),
                 reach => count.round < round && self.extent.is_within(reach),

@@ -4,7 +4,7 @@
 //! to leave no lull, they all are. But while one's messages are stuck, refusing the others would make none.
 //!
 //! Her backlog may outlast any grace. So it is let be if it *leads elsewhere*: it moves on, none of it waits for a
-//! promise, and its facet's peer has never held an object that moves.
+//! promise, and its facet's peer holds no object that moves.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -69,7 +69,7 @@ impl BusyFacets {
         *has_moved
             && self.now - *since >= UNFORCED
             && !host.aimed.lock().contains_key(&(feed, true))
-            && !self.extent.was_held_by(host)
+            && !self.extent.is_held_by(host)
     }
 
     pub fn is_lull_at(&self, host: &Account) -> bool {

@@ -32,7 +32,7 @@ impl Reach {
 impl Account {
     pub fn new(vat: Weak<Vat>, peer: Option<(PeerId, PublicKey)>, rounds: Arc<Rounds>) -> Arc<Account> {
         let (peer, key) = peer.unzip();
-        let (unforwarded, shut_facets, aimed, has_held) = Default::default();
+        let (unforwarded, shut_facets, aimed, has_had_facet, next_asking, holds) = Default::default();
         Arc::new(Account {
             vat,
             peer,
@@ -40,7 +40,9 @@ impl Account {
             unforwarded,
             shut_facets,
             aimed,
-            has_held,
+            has_had_facet,
+            next_asking,
+            holds,
             tokens: Tokens::new(rounds),
             promised_sends_resume: 0.into(),
         })
@@ -86,9 +88,14 @@ impl Pending {
     #[inline]
     pub(crate) fn refusing(&self, account: &Account) -> Option<Arc<Vat>> {
         // To refuse what owed work sends would lose what that stands for.
-        let is_forced = account.tokens.rounds.is_forcing_lull() && !is_owed_work();
+        let rounds = &account.tokens.rounds;
+        let is_forced = rounds.is_forcing_lull()
+            && !is_owed_work()
+            && (rounds.is_forcing_wide_lull() || !self.leads_elsewhere(account));
         let mut resume = account.promised_sends_resume.load(Relaxed);
         if let Some(session) = self.session() {
+            // A hand-off feeds no other peer than the one that redeems it.
+            resume = if self.is_redemption { 0 } else { resume };
             resume = resume.max(session.piped_sends_resume.load(Relaxed));
         }
         let vat = (is_forced || resume > 0).then(|| account.vat.upgrade())??;
@@ -109,7 +116,11 @@ impl Pending {
 
     pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {
         let account = message.is_owed().then(|| self.account_for(message))??;
-        let reach = if message.duty.stake.is_one_way() { Reach::PromisedSend } else { Reach::Promise };
+        let reach = match message.duty.stake.is_one_way() {
+            true if self.leads_elsewhere(&account) => Reach::SendElsewhere,
+            true => Reach::PromisedSend,
+            false => Reach::Promise,
+        };
         Some((account.tokens.token(reach, message.cause), account))
     }
 
@@ -117,6 +128,9 @@ impl Pending {
     pub(crate) fn count(&mut self, message: &Message, token: Option<(Token, Arc<Account>)>) {
         if let Some((token, account)) = token {
             self.promised.get_or_insert_with(|| Box::new(account.tokens.promised())).tokens.push(token);
+            if message.duty.stake.is_one_way() {
+                self.await_host(&account.tokens.rounds);
+            }
         }
         // The promise of a call that waits here waits for whatever this one does.
         if let Some((next, account)) = message.responder.promise().cloned().zip(self.account.upgrade()) {

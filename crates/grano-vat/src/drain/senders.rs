@@ -94,9 +94,15 @@ impl Whole<'_> {
         let holders = self
             .host
             .peers()
-            .filter(|it| !shut && Some(it.id) != self.host.own_peer && extent.was_held_by(&it.owed));
+            .filter(|it| !shut && Some(it.id) != self.host.own_peer && extent.is_held_by(&it.owed));
         peers.extend(holders.map(|it| it.id));
-        peers.into_iter().flat_map(|peer| self.ask_senders(peer, shut)).collect()
+        let mut ask = |peer| {
+            // Otherwise each client that closes would have its server ask all the others.
+            let asks_facets =
+                !extent.is_stop() || self.host.live_peer(peer).is_some_and(|it| it.root.lock().is_some());
+            self.ask_senders(peer, shut, asks_facets)
+        };
+        peers.into_iter().flat_map(&mut ask).collect()
     }
 
     /// For a drain that is over.

@@ -2,18 +2,31 @@
 //!
 //! Some one-way messages cannot be refused: a forward, or a saved method's call whose reply is dropped. One that is
 //! made once its sender has been shut may miss the cut. So it waits, until the host has stayed or has gone.
+//!
+//! Nor can it be refused for want of room there. The object that sends it waits instead.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use grano_wire::Result;
 
-use crate::call::Resolver;
 use crate::call::held::{self, Place};
+use crate::call::{Pending, Resolver};
 use crate::cap::{Cap, Kind, Session};
 use crate::flat::Section;
 use crate::owed::Reach;
+use crate::turn;
 use crate::wait::{either, until};
+
+/// Once this many bytes wait for a reference to be opened, each saved object that adds to them waits too.
+const MOST_UNSLOWED: usize = 4 << 20;
+
+impl Pending {
+    /// Whether a held call on this promise is to [slow its sender](Cap::slow_sender), in place of a refusal.
+    pub(crate) fn slows_senders(&self) -> bool {
+        self.known_host().is_some() && self.parked_bytes >= MOST_UNSLOWED
+    }
+}
 
 impl Cap {
     /// Present if this reference's host is leaving, and would not wait for a message that the running code sent on it.
@@ -58,6 +71,19 @@ impl Cap {
         let (promise, resolver) = Cap::promise();
         resolver.promise().is_shut.store(true, Relaxed);
         (promise, resolver)
+    }
+
+    /// Starts no more of the running method's object until this has room. Returns whether there is such an object.
+    #[cold]
+    pub(crate) fn slow_sender(&self) -> bool {
+        let pause = turn::this().and_then(|this| this.pause());
+        let (Some(pause), Some(peer), target) = (pause, turn::peer(), self.clone()) else { return false };
+        let waiting = async move {
+            target.ready().await;
+            drop(pause);
+        };
+        peer.vat.spawn(waiting).detach();
+        true
     }
 
     fn bound_for(&self) -> Option<Arc<Session>> {

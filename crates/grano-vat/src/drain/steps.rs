@@ -188,7 +188,10 @@ impl Drain {
             };
         }
         let is_forcing = self.lull.is_forced && self.outcome.is_none() && !self.has_cut();
-        self._forced_lull = is_forcing.then(|| vat.rounds.forced_lulls.clone());
+        self._forced_lull = is_forcing.then(|| match self.extent.reaches_elsewhere() {
+            true => vat.rounds.wide_lulls.clone(),
+            false => vat.rounds.forced_lulls.clone(),
+        });
         let is_shut = state.host.drains.iter().any(|it| it.id == self.id && it.shut_since.is_some());
         drop(state);
         match self.outcome {

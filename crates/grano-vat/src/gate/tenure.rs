@@ -39,6 +39,8 @@ pub struct Tenure {
     pub(crate) changed: Event,
     loans: Mutex<Loans>,
     pub(crate) loans_changed: Event,
+    /// Other nodes may have been told of one of its gates.
+    has_named_gates: AtomicBool,
     /// A move has made its cut.
     has_stopped_work: AtomicBool,
     /// Each [`Errand`] is a copy.
@@ -211,6 +213,15 @@ impl Tenure {
     /// Whether another node has yet to be sent the closing of one of its gates.
     pub fn has_loans(&self) -> bool {
         !self.loans.lock().open.is_empty()
+    }
+
+    pub(crate) fn note_named_gate(self: &Arc<Self>) {
+        [self, self.whole()].iter().for_each(|it| it.has_named_gates.store(true, SeqCst));
+    }
+
+    /// Whether another node holds one of its gates, or may be about to.
+    pub(crate) fn has_named_gates(&self) -> bool {
+        self.has_named_gates.load(SeqCst)
     }
 
     /// The links to the nodes that hold any of its gates.

@@ -53,16 +53,26 @@ impl Extent {
         }
     }
 
-    /// Whether this neighbour has ever held an object of one of its tenants.
-    pub fn was_held_by(&self, neighbour: &Account) -> bool {
-        !self.has(neighbour.peer) && neighbour.has_held.lock().iter().any(|&it| self.has(Some(it)))
+    /// Whether this neighbour holds an object of one of its tenants.
+    pub fn is_held_by(&self, neighbour: &Account) -> bool {
+        !self.has(neighbour.peer) && neighbour.holds.lock().keys().any(|&it| self.has(Some(it)))
+    }
+
+    /// Whether an object on another node may be behind one of its gates.
+    pub fn reaches_elsewhere(&self) -> bool {
+        self.tenure().is_some_and(|tenure| tenure.has_named_gates())
+    }
+
+    /// Whether a neighbour's message of this reach keeps a lull from coming.
+    pub fn needs_lull_in(&self, reach: Reach) -> bool {
+        reach == Reach::PromisedSend || reach == Reach::SendElsewhere && self.reaches_elsewhere()
     }
 
     /// Whether a stranger's work of this reach does.
     pub fn is_within(&self, reach: Reach) -> bool {
         self.tenure().is_some_and(|tenure| match reach {
-            // The latter keeps nobody behind. See `drain::lull`.
-            Reach::Nobody | Reach::PromisedSend => false,
+            // The last two keep nobody behind. See `drain::lull`.
+            Reach::Nobody | Reach::PromisedSend | Reach::SendElsewhere => false,
             Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
             Reach::Tenures => true,
             // One tenant's move must not wait for all its neighbours' calls.

@@ -3,7 +3,7 @@
 //! Each holds a [`Token`] while it is queued, running, held for a save or waiting on a promise. Calls that somebody
 //! waits for hold none, and so cost nothing here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
@@ -32,8 +32,11 @@ pub(crate) struct Account {
     pub shut_facets: Mutex<BTreeMap<ObjectId, usize>>,
     /// How many of those have been given a target, by whether that was a promise.
     pub aimed: Mutex<BTreeMap<(Feed, bool), usize>>,
-    /// The neighbours of whose objects it has ever held one.
-    pub has_held: Mutex<BTreeSet<PeerId>>,
+    pub has_had_facet: AtomicBool,
+    /// Present while a task asks its senders. See `drain::first_forwards`.
+    pub next_asking: Mutex<Option<Arc<AtomicBool>>>,
+    /// How many references it holds to each neighbour's objects.
+    pub holds: Mutex<BTreeMap<PeerId, usize>>,
 }
 
 /// One piece of owed work, until it is dropped.
@@ -69,6 +72,8 @@ pub(crate) enum Reach {
     Tenures,
     /// It is a one-way message on a promise, which may settle on any object.
     PromisedSend,
+    /// The same, for a promise that can only settle on another node. See `drain::known_hosts`.
+    SendElsewhere,
     /// It is a call on such a promise, or has one as an argument. So a method would hear of its break.
     Promise,
 }
@@ -91,6 +96,10 @@ pub(crate) struct Rounds {
     pub is_counted: AtomicBool,
     /// Each drain that is forcing a lull has a copy.
     pub forced_lulls: Arc<()>,
+    /// Or of this, if the lull is in [`Reach::SendElsewhere`] too.
+    pub wide_lulls: Arc<()>,
+    /// How many promises with such messages each peer is the host of, hand-offs aside.
+    pub awaited_hosts: Mutex<BTreeMap<PublicKey, usize>>,
     /// Each [`Promised`] has a copy.
     promised: Arc<()>,
 }
@@ -110,7 +119,7 @@ impl Token {
 
 impl Reach {
     pub fn is_promised(self) -> bool {
-        matches!(self, Reach::PromisedSend | Reach::Promise)
+        matches!(self, Reach::PromisedSend | Reach::SendElsewhere | Reach::Promise)
     }
 
     /// This, and one more gate on the way to an object of `host`.
@@ -163,7 +172,11 @@ impl Rounds {
     }
 
     pub fn is_forcing_lull(&self) -> bool {
-        Arc::strong_count(&self.forced_lulls) > 1
+        Arc::strong_count(&self.forced_lulls) > 1 || self.is_forcing_wide_lull()
+    }
+
+    pub fn is_forcing_wide_lull(&self) -> bool {
+        Arc::strong_count(&self.wide_lulls) > 1
     }
 
     /// Whether any owed message waits on a promise.

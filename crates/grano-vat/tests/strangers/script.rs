@@ -600,9 +600,12 @@ impl Play<'_> {
                 object: own.map(Own::object),
                 ration: ration.map(|(messages, shares, is_firm)| Ration { messages, shares, is_firm }),
             },
-            Step::Shut(session, number, is_shut) => {
-                Frame::Shut { session: session.pair(), number: number.into(), is_shut }
-            }
+            Step::Shut(session, number, is_shut) => Frame::Shut {
+                session: session.pair(),
+                number: number.into(),
+                is_shut,
+                asks_facets: number % 2 == 1,
+            },
             Step::Sent(session, number, unsent) => Frame::Sent {
                 session: session.pair(),
                 number: number.into(),

@@ -1,7 +1,7 @@
 //! A sender that will not say that it has stopped delays a move by a lease, and no more.
 
 use grano_vat::wire::Frame;
-use grano_vat::{Progress, TICK, Tenure};
+use grano_vat::{Error, ErrorKind, Progress, TICK, Tenure};
 
 use crate::stranger::FIRST;
 use crate::{default_node, meet};
@@ -65,4 +65,30 @@ fn a_sender_that_makes_up_certificates_delays_a_move_by_a_lease_and_one_that_awa
         assert_eq!((drain.poll(), drain.awaited_nodes().len()), (outcome, awaits_facets.into()));
         assert!((least..least + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
     }
+}
+
+#[test]
+fn a_sender_that_says_it_has_more_keeps_a_move_waiting_only_until_it_is_revoked() {
+    let node = default_node();
+    let (mut mallory, first) = meet(&node, 0);
+    crate::fetch(&node, &mut mallory, first, "share");
+    mallory.write(&Frame::Release { export: first.export, count: 1 }, true);
+    assert!(mallory.send(&node));
+    let revocation = node.vat.now() + 2 * node.vat.config().lease;
+    let mut drain = node.vat.begin_move(Tenure::new(), &node.peers[..1]);
+    while drain.poll() == Progress::Working {
+        mallory.listen(&node);
+        if let Some(&(number, is_shut)) = mallory.heard.shuts.last() {
+            let unsent = is_shut.then_some(1);
+            mallory.write(&Frame::Sent { session: FIRST, number, unsent, awaits_facets: true }, true);
+        }
+        assert!(mallory.send(&node));
+        node.wait(TICK);
+        if node.vat.now() >= revocation {
+            let gates = std::mem::take(&mut node.kept().gates);
+            gates.iter().for_each(|gate| gate.close(Error::new(ErrorKind::Revoked, "revoked")));
+        }
+    }
+    assert_eq!(drain.poll(), Progress::Done);
+    assert!((revocation..revocation + 15 * TICK).contains(&node.vat.now()));
 }

@@ -266,3 +266,62 @@ async fn a_move_that_gives_up_for_another_tenant_ends_no_loop() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_move_neither_awaits_nor_refuses_a_neighbours_sends_on_opens_and_hand_offs_that_lead_elsewhere()
+-> Result<()> {
+    for is_open in [true, false] {
+        let (it, jobs) = (crate::rehoming::Estate::new(2).await?, Worker::default());
+        let ((_guest, finish_work), dave) = (guest_of(&it.nodes[0]), it.nodes[0].transient_peer());
+        let erin = it.nodes[1].peer("erin").await?;
+        let erins = erin.host(jobs.clone());
+        let grant = erin.mint_for(&erins, "jobs").outright().await?;
+        let alices = give(&erin, &erins, &it.alice).await?;
+        let daves = give(&dave, &dave.host(Passer), &it.alice).await?;
+        it.network.cut(&dave, &erin);
+        let sending = async {
+            for _ in 0..35 {
+                match is_open {
+                    true => dave.open::<Worker>(grant.ticket()).oneway().work(0, Bytes::new())?,
+                    false => daves.send_to(&alices).await?,
+                }
+                sleep(GAP).await;
+            }
+            it.network.heal();
+            Result::<()>::Ok(())
+        };
+        let moving = async {
+            sleep(2 * GAP).await;
+            timeout(10 * GAP, finish_work()).await.expect("it waits for none");
+        };
+        tokio::join!(sending, moving).0?;
+        crate::objects::eventually("all have started", async || jobs.done() == 35).await;
+    }
+    Ok(())
+}
+
+struct Passer;
+
+#[grano::object]
+impl Passer {
+    pub fn send_to(&self, worker: Ref<Worker>) -> Result<()> {
+        worker.oneway().work(0, Bytes::new())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_neighbours_send_on_a_hand_off_that_is_behind_its_gate() -> Result<()> {
+    let (it, jobs) = (crate::rehoming::Estate::new(2).await?, Worker::default());
+    let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].transient_peer());
+    let shelf = carol.host(Shelf(give(&it.alice, &it.alice.host(jobs.clone()), &carol).await?));
+    let shelf = dave.open::<Shelf>(carol.mint_for(&shelf, "shelf").outright().await?.ticket()).await?;
+    it.network.cut(&dave, &it.alice);
+    shelf.take().oneway().work(0, Bytes::new())?;
+    let healing = async {
+        sleep(30 * GAP).await;
+        it.network.heal();
+    };
+    tokio::join!(it.send(&carol, 1), healing).0?;
+    assert_eq!(jobs.done(), 1);
+    Ok(())
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use grano::testing::{Network, give};
 use grano::{Bytes, Forward, Node, Ref, Result, SavedRef, This, Trace};
-use grano_vat::untyped::Raw;
+use grano_vat::untyped::{AsCap, Raw};
 use tokio::time::{sleep, timeout};
 
 use crate::drains::Worker;
@@ -229,22 +229,37 @@ async fn a_move_waits_for_a_send_on_its_way_through_any_chain_of_facets() -> Res
 
 #[tokio::test(start_paused = true)]
 async fn a_move_ends_beside_a_facet_that_is_kept_busy_and_refuses_only_its_sender() -> Result<()> {
-    move_beside_a_busy_facet(true, Duration::from_secs(45)).await
+    move_beside_a_busy_facet(Holding::Still, Duration::from_secs(45)).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_move_does_not_wait_for_a_backlog_at_a_facet_whose_peer_has_held_nothing_that_moves() -> Result<()>
 {
-    move_beside_a_busy_facet(false, Duration::from_secs(5)).await
+    move_beside_a_busy_facet(Holding::Never, Duration::from_secs(5)).await
 }
 
-async fn move_beside_a_busy_facet(has_held: bool, limit: Duration) -> Result<()> {
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_move_wait_for_a_facet_whose_peer_has_let_go_of_all_that_moves() -> Result<()> {
+    move_beside_a_busy_facet(Holding::Once, Duration::from_secs(5)).await
+}
+
+/// When the facet's peer holds an object that moves.
+#[derive(PartialEq)]
+enum Holding {
+    Never,
+    Once,
+    Still,
+}
+
+async fn move_beside_a_busy_facet(holding: Holding, limit: Duration) -> Result<()> {
     let (network, worker) = (Network::new(), Worker::default());
     let (node, alice, erin) =
         (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
     let ((dave, finish_work), carol) = (guest_of(&node), node.transient_peer());
-    if has_held {
-        give(&dave, &dave.host(Worker::default()), &carol).await?;
+    let mut _held = None;
+    if holding != Holding::Never {
+        let daves = give(&dave, &dave.host(Worker::default()), &carol).await?;
+        _held = (holding == Holding::Still).then_some(daves);
     }
     let facet_for = async |worker| {
         let facet = carol.host(Facet(give(&erin, &erin.host(worker), &carol).await?));
@@ -305,6 +320,15 @@ impl Page {
         drop(self.other.as_ref().unwrap().get().add());
     }
 
+    pub fn attach(&mut self, _load: Bytes) {
+        self.lines += 1;
+    }
+
+    pub fn tell_at_length(&mut self, bytes: usize) {
+        self.lines += 1;
+        drop(self.other.as_ref().unwrap().get().attach(Bytes::from(vec![0; bytes])));
+    }
+
     pub fn pass(&self) -> Forward<()> {
         self.other.as_ref().unwrap().get().forward().add()
     }
@@ -324,8 +348,17 @@ impl Latch {
     }
 }
 
-#[tokio::test]
-async fn a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_reference() -> Result<()> {
+/// Carol's page has a saved reference to Dave's, which is on another node.
+struct Pages {
+    it: Estate,
+    carol: grano::Peer,
+    dave: grano::Peer,
+    his: grano::Grant,
+    hers: Ref<Page>,
+    latch: Latch,
+}
+
+async fn linked_pages() -> Result<Pages> {
     let it = Estate::with(3, |_, builder| builder.saved::<Page>().allow_saved_refs::<Page>()).await?;
     let (dave, carol) = (it.nodes[0].peer("dave").await?, it.nodes[2].peer("carol").await?);
     let make = async |host: &grano::Peer| {
@@ -337,9 +370,36 @@ async fn a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_referenc
     hers.tell().await?;
     hers.pass().await?;
     let latch = Latch(tokio::sync::Barrier::new(2).into());
-    let _keeps_hold = give(&dave, &dave.host(latch.clone()), &it.alice).await?.hold();
+    tokio::spawn(give(&dave, &dave.host(latch.clone()), &it.alice).await?.hold());
     latch.0.wait().await;
+    Ok(Pages { it, carol, dave, his, hers, latch })
+}
 
+#[tokio::test(start_paused = true)]
+async fn an_object_whose_dropped_replies_pile_up_during_a_move_waits_and_loses_none() -> Result<()> {
+    let Pages { it, dave, his, hers, latch, .. } = linked_pages().await?;
+    let (moved, replies) = tokio::join!(it.send(&dave, 1), async {
+        latch.0.wait().await;
+        let mut replies = Vec::new();
+        for _ in 0..6 {
+            // Each follows the save of the last, unless the page is waiting.
+            let mut reply = hers.tell_at_length(33 << 20);
+            replies.extend(timeout(Duration::from_millis(300), &mut reply).await.is_err().then_some(reply));
+        }
+        latch.0.wait().await;
+        replies
+    });
+    moved?;
+    futures_util::future::try_join_all(replies).await?;
+    assert_eq!(hers.lines().await?, 7);
+    hers.pass().await?;
+    assert_eq!(it.alice.open::<Page>(his.ticket()).lines().await?, 9);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_reference() -> Result<()> {
+    let Pages { it, carol, dave, his, hers, latch } = linked_pages().await?;
     let (moved, told) = tokio::join!(it.send(&dave, 1), async {
         latch.0.wait().await;
         it.network.mute(&carol, &dave);
@@ -467,5 +527,96 @@ async fn a_hold_waits_for_a_gated_forward_whose_promise_settles_after_the_shut()
         network.heal();
     });
     assert_eq!(worker.done(), 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_senders_first_message_through_a_facet_on_another_node() -> Result<()> {
+    for is_on_its_way in [true, false] {
+        let (network, worker) = (Network::new(), Worker::default());
+        let (node, alice, bob) =
+            (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+        let (carol, finish_work) = guest_of(&node);
+        let facet = bob.host(Facet(give(&carol, &carol.host(worker.clone()), &bob).await?));
+        let facet = give(&bob, &facet, &alice).await?;
+        if is_on_its_way {
+            network.cut(&alice, &bob);
+        } else {
+            facet.oneway().tidy(3000)?;
+        }
+        facet.oneway().work(0)?;
+        let moving = async {
+            finish_work().await;
+            assert_eq!(worker.done(), 1, "{is_on_its_way}");
+        };
+        tokio::join!(moving, async {
+            sleep(Duration::from_secs(3)).await;
+            network.heal();
+        });
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stuck_facet_of_a_holders_that_leads_elsewhere_only_delays_a_move_and_gets_nobody_refused()
+-> Result<()> {
+    let network = Network::new();
+    let (node, alice, bob) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let (carol, finish_work) = guest_of(&node);
+    let carols = give(&carol, &carol.host(Worker::default()), &bob).await?;
+    let facet = give(&bob, &bob.host(Facet(bob.host(Worker::default()))), &alice).await?;
+    facet.oneway().tidy(100_000)?;
+    let sending = async {
+        for _ in 0..45 {
+            facet.oneway().work(0)?;
+            carols.oneway().work(0, Bytes::new())?;
+            sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    };
+    let (sent, moved) = tokio::join!(sending, timeout(Duration::from_secs(6), finish_work()));
+    moved.unwrap();
+    sent
+}
+
+/// Answers as a saved method does that returns a saved reference. Its save ends when the output is released.
+struct SlowFolder(grano_vat::Cap, std::sync::mpsc::Sender<grano_vat::turn::Output>);
+
+impl grano_vat::Servant for SlowFolder {
+    fn method(&self, _: &str) -> Option<grano_vat::Method> {
+        Some(grano_vat::Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    fn call(&self, call: grano_vat::Call) {
+        let answer = || {
+            assert!(self.0.if_leaving().is_none());
+            call.responder.reply(Ok(grano_vat::Payload::of_cap(self.0.clone())));
+        };
+        self.1.send(grano_vat::turn::hold_output(answer).1).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_send_on_an_answer_that_is_held_for_a_save_and_names_its_object() -> Result<()> {
+    let (network, worker) = (Network::new(), Worker::default());
+    let (node, alice, bob) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let ((carol, finish_work), (saves, saved)) = (guest_of(&node), std::sync::mpsc::channel());
+    let carols = give(&carol, &carol.host(worker.clone()), &bob).await?;
+    let folder = Ref::<Facet>::from_cap(bob.raw().host(Box::new(SlowFolder(carols.as_cap().clone(), saves))));
+    give(&bob, &folder, &alice).await?.target().oneway().work(0, Bytes::new())?;
+    sleep(Duration::from_millis(100)).await;
+    network.cut(&alice, &carol);
+    let moving = async {
+        finish_work().await;
+        assert_eq!(worker.done(), 1);
+    };
+    tokio::join!(moving, async {
+        sleep(Duration::from_secs(1)).await;
+        saved.try_recv().unwrap().release(bob.raw());
+        sleep(Duration::from_secs(1)).await;
+        network.heal();
+    });
     Ok(())
 }

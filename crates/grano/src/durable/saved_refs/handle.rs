@@ -170,14 +170,15 @@ impl Handle {
     /// If the host is about to stop or to move, a promise for the reference that works once that is decided.
     fn standby(self: &Arc<Self>, reference: &Cap) -> Option<Cap> {
         let stayed = reference.if_leaving()?;
-        let peer = Peer::from_raw(self.term.core.peer(&self.row().ok()?.holder)?);
+        let row = self.row().ok()?;
+        let (peer, host) = (Peer::from_raw(self.term.core.peer(&row.holder)?), row.ticket().ok()?.host());
         let (handle, reference, (promise, resolver)) = (self.clone(), reference.clone(), Cap::shut_promise());
         resolver.belong_to(peer.raw());
         peer.spawn_own(async move {
             let has_stayed = stayed.await.is_ok();
             resolver.resolve(if has_stayed { reference } else { handle.open_in_place() });
         });
-        Some(promise)
+        Some(promise.hosted_by(host))
     }
 
     /// For the live reference to settle on.
@@ -197,7 +198,7 @@ impl Handle {
         let peer = Peer::from_raw(self.term.core.peer(&row.holder).ok_or_else(moved)?);
         let (tenant, (promise, resolver)) = (Tenant::of(&peer)?, Cap::promise());
         resolver.belong_to(peer.raw());
-        let handle = self.clone();
+        let (handle, host) = (self.clone(), row.ticket()?.host());
         // Later calls share it, so it must be no part of the one that is running.
         peer.spawn_own(async move {
             let reference = reopen(tenant, row).await.unwrap_or_else(Cap::broken);
@@ -210,7 +211,7 @@ impl Handle {
             drop(reference);
             future::select(pin!(ended), forgotten).await;
         });
-        Ok(promise)
+        Ok(promise.hosted_by(host))
     }
 }
 
