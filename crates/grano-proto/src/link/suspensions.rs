@@ -14,4 +14,6 @@ pub struct Suspension {
     pub since: Time,
     /// For how long somebody whom the sender has handed an object may have been waiting behind her messages.
     pub has_held_others: Option<Duration>,
+    /// One of them is for a root, which needs no reference.
+    pub has_called_root: bool,
 }

@@ -174,6 +174,9 @@ impl<H: Host> Link<H> {
                     false,
                 );
                 let shuts = self.node.peers.is_shutting(host) && self.shuts_by_export(holder);
+                if !self.shutters.asking.is_empty() {
+                    self.forget_census_of(holder);
+                }
                 let (export, _) = self.add_export(holder, path, cap);
                 let (session, follows_break) = self.pair(holder);
                 out.is_ordered |= follows_break || shuts;

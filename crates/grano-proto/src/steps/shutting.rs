@@ -132,7 +132,6 @@ impl<H: Host> Link<H> {
     /// The question waits for a tick, so that messages which were waiting for the object are ahead of the answer.
     #[cold]
     pub(crate) fn shuts_by_export(&mut self, s: SessionSlot) -> bool {
-        self.forget_census_of(s);
         if self.sessions[s].exports == 0 || self.shutters.wish(s) != Some(Wish::Shut) {
             self.plan_shut(s, Wish::Shut, Standing::Newcomer);
         }
@@ -260,7 +259,6 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn open_sender(&mut self, s: SessionSlot, opening: Opening) {
-        self.forget_census_of(s);
         let holds = self.sessions[s].exports > 0;
         let is_done = |it: &Asking| it.unsent == Some(0) || it.standing == Standing::Newcomer || !holds;
         match self.shutters.asking.get_mut(&s).filter(|it| opening == Opening::All || is_done(it)) {

@@ -41,7 +41,7 @@ impl<H: Host> Link<H> {
 
     fn owing_senders(&self) -> BTreeSet<SessionSlot> {
         let owing = self.shutters.asking.iter().filter(|(_, it)| it.unsent > Some(0) && !it.is_revoked);
-        owing.map(|(&s, _)| s).filter(|&s| self.node.peers.is_shutting(self.sessions[s].peer)).collect()
+        owing.map(|(&s, _)| s).collect()
     }
 
     /// For a session that may be getting a reference that works.

@@ -44,7 +44,10 @@ impl<H: Host> Link<H> {
             self.go_on_after_refusals();
         } else if !self.is_suspended(s) {
             self.sessions.hold(s);
-            self.suspensions.insert(s, Suspension { since: self.host.now(), has_held_others: None });
+            self.suspensions.insert(
+                s,
+                Suspension { since: self.host.now(), has_held_others: None, has_called_root: false },
+            );
         }
     }
 
@@ -62,10 +65,12 @@ impl<H: Host> Link<H> {
     #[cold]
     pub(crate) fn hold_suspended(&mut self, lane: Lane, receipt: &Receipt) -> Verdict {
         self.replies.choke(receipt.peer);
+        let suspension = self.suspensions.get_mut(&lane.session).expect("it is suspended");
+        suspension.has_called_root |= lane.object == ObjectId::ROOT;
         if !self.replies.is_exempt(lane, receipt.number) {
             return Verdict::Wait;
         }
-        self.suspensions.get_mut(&lane.session).map(|it| it.has_held_others.get_or_insert_default());
+        suspension.has_held_others.get_or_insert_default();
         Verdict::Hold
     }
 
@@ -83,7 +88,7 @@ impl<H: Host> Link<H> {
         for (&s, it) in self.suspensions.iter_mut() {
             it.has_held_others.iter_mut().for_each(|span| *span += TICK);
             let is_overdue = it.has_held_others > Some(self.node.config.lease)
-                || self.sessions[s].exports == 0
+                || self.sessions[s].exports == 0 && (self.sessions[s].unstarted == 0 || it.has_called_root)
                 || now - it.since > LONGEST_FLUSH;
             overdue.extend(is_overdue.then_some(s));
         }

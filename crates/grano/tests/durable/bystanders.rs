@@ -309,19 +309,20 @@ impl Passer {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_move_waits_for_a_neighbours_send_on_a_hand_off_that_is_behind_its_gate() -> Result<()> {
-    let (it, jobs) = (crate::rehoming::Estate::new(2).await?, Worker::default());
+#[tokio::test]
+async fn a_drain_waits_for_a_neighbours_send_on_a_hand_off_that_is_behind_its_gate() -> Result<()> {
+    let (it, jobs) = (Bank::new().await?, Worker::default());
     let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].transient_peer());
-    let shelf = carol.host(Shelf(give(&it.alice, &it.alice.host(jobs.clone()), &carol).await?));
+    let alice = it.network.peer().await;
+    let shelf = carol.host(Shelf(give(&alice, &alice.host(jobs.clone()), &carol).await?));
     let shelf = dave.open::<Shelf>(carol.mint_for(&shelf, "shelf").outright().await?.ticket()).await?;
-    it.network.cut(&dave, &it.alice);
+    it.network.cut(&dave, &alice);
     shelf.take().oneway().work(0, Bytes::new())?;
     let healing = async {
-        sleep(30 * GAP).await;
+        sleep(20 * GAP).await;
         it.network.heal();
     };
-    tokio::join!(it.send(&carol, 1), healing).0?;
+    tokio::join!(it.nodes[0].drain(), healing).0?;
     assert_eq!(jobs.done(), 1);
     Ok(())
 }
