@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use grano_wire::PublicKey;
 
 use crate::host::Host;
-use crate::ids::{LinkId, PeerId, SessionId};
+use crate::ids::{Lane, LinkId, PeerId, SessionId};
 use crate::link::shutters::{FacetLane, Standing, Wish};
 use crate::link::state::Link;
 use crate::node::endpoint::Endpoint;
-use crate::receipt::Receipt;
+use crate::receipt::{Receipt, Verdict};
 use crate::shared::closing::Spared;
 use crate::slice::Slice;
 use crate::steps::shutting::{AwaitedSender, Opening};
@@ -176,6 +176,15 @@ impl<H: Host> Endpoint<H> {
             link.sessions.find(session).into_iter().for_each(|s| link.say_unsent(s));
             link.review_shut_lanes();
         });
+    }
+
+    /// Has a message wait for a lull, unless the lull may be waiting for a call behind it.
+    #[cold]
+    pub fn put_off(&mut self, send: &Receipt) -> Option<Verdict> {
+        self.on(send.session.link, |link| {
+            let s = link.sessions.live(send.session).filter(|&s| link.sessions[s].piped_sends == 0)?;
+            Some(link.keep_waiting(Lane { session: s, object: send.object }, send))
+        })?
     }
 
     /// Whether a one-way message may be waiting for this call's answer, or for one behind it.

@@ -267,7 +267,7 @@ impl<H: Host> Link<H> {
             session.piped_sends += 1;
             self.warnings.lulled.extend(self.host.is_forcing_lull().then_some(id));
             // Its call may be held.
-            if session.piped_sends == 1 && self.shutters.wish(s).is_some() {
+            if session.piped_sends == 1 && (self.shutters.wish(s).is_some() || self.host.is_forcing_lull()) {
                 self.host.resume(session.peer);
             }
         }
@@ -305,8 +305,7 @@ impl<H: Host> Link<H> {
         let lane = Lane { session: s, object: receipt.object };
         if self.refusals.precede(self.sessions[s].parties, receipt.number) {
             mark("a message waited for its sender to hear of a refusal");
-            self.replies.choke(receipt.peer);
-            return if self.replies.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait };
+            return self.keep_waiting(lane, receipt);
         } else if self.is_suspended(s) {
             return self.hold_suspended(lane, receipt);
         } else if !self.relayed.is_empty()
@@ -349,6 +348,12 @@ impl<H: Host> Link<H> {
         mark("a cancelled or late call was dropped");
         self.answer(receipt.session, receipt.number, Err(error));
         Verdict::Drop
+    }
+
+    /// Whoever has been let in behind the message waits with it.
+    pub(crate) fn keep_waiting(&mut self, lane: Lane, receipt: &Receipt) -> Verdict {
+        self.replies.choke(receipt.peer);
+        if self.replies.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait }
     }
 
     #[inline]

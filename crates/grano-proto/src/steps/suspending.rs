@@ -64,14 +64,13 @@ impl<H: Host> Link<H> {
 
     #[cold]
     pub(crate) fn hold_suspended(&mut self, lane: Lane, receipt: &Receipt) -> Verdict {
-        self.replies.choke(receipt.peer);
+        let verdict = self.keep_waiting(lane, receipt);
         let suspension = self.suspensions.get_mut(&lane.session).expect("it is suspended");
         suspension.has_called_root |= lane.object == ObjectId::ROOT;
-        if !self.replies.is_exempt(lane, receipt.number) {
-            return Verdict::Wait;
+        if verdict == Verdict::Hold {
+            suspension.has_held_others.get_or_insert_default();
         }
-        suspension.has_held_others.get_or_insert_default();
-        Verdict::Hold
+        verdict
     }
 
     /// For a message that was cleared, and can no longer be put back.

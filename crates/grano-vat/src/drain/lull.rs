@@ -31,10 +31,17 @@ impl Lull {
     }
 
     /// What follows from one more poll. `has_sends` says whether any such message is of that round or a later one.
-    pub fn observed(mut self, now: Duration, vat: &Vat, has_sends: impl Fn(u32) -> bool) -> Lull {
+    pub fn observed(
+        mut self,
+        now: Duration,
+        vat: &Vat,
+        is_shut: bool,
+        has_sends: impl Fn(u32) -> bool,
+    ) -> Lull {
         if !has_sends(0) {
             // Something else has come in the way after all.
-            self.is_forced &= now - self.last_missed < PATIENCE.max(vat.config.grace / 5);
+            let for_senders = if is_shut { vat.config.lease } else { Duration::ZERO };
+            self.is_forced &= now - self.last_missed < PATIENCE.max(vat.config.grace / 5) + for_senders;
             return Lull { last: now, last_but_for_old: now, ..self };
         }
         if now - self.spans.2 >= self.span(now) {
@@ -57,6 +64,10 @@ impl Lull {
 
     /// Whether the next can be expected soon.
     pub fn is_near(&self, now: Duration) -> bool {
-        self.is_forced || now - self.last < PATIENCE
+        self.is_forced || !self.is_overdue(now)
+    }
+
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        now - self.last >= PATIENCE
     }
 }

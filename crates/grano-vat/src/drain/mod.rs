@@ -24,6 +24,7 @@ mod leaving;
 mod losses;
 mod lull;
 mod order;
+mod quiet;
 mod senders;
 mod standby;
 mod steps;

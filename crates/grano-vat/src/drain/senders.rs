@@ -51,6 +51,10 @@ impl Drain {
         self.scope(state).feeds.iter().any(ShutFeeds::are_awaited)
     }
 
+    pub(super) fn awaits_silent_holder(&self) -> bool {
+        self.senders.iter().any(|it| it.unsent.is_none() && it.standing == Standing::Holder)
+    }
+
     /// Whether a hold may begin.
     pub(super) fn have_senders_stopped(&mut self, state: &mut Whole<'_>) -> bool {
         let is_shut = self.scope(state).shut_since.is_some();
@@ -116,7 +120,11 @@ impl Whole<'_> {
     /// Except those that another drain has shut too.
     fn open_senders_of(&mut self, extent: &Extent, opening: Opening) {
         for peer in self.peers_of(extent) {
-            if !self.host.drains.iter().any(|it| it.shut_since.is_some() && it.extent.has(Some(peer))) {
+            // Its references work until it is removed, which is at hand. That tells its senders, and opens them.
+            let has_left = self.host.live_peer(peer).is_some_and(|it| it.is_leaving_keeper());
+            if !has_left
+                && !self.host.drains.iter().any(|it| it.shut_since.is_some() && it.extent.has(Some(peer)))
+            {
                 self.open_senders(peer, opening);
             }
         }

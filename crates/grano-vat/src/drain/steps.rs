@@ -17,7 +17,7 @@ use crate::vat::{State, Tables, Vat};
 use crate::wait::notify_all;
 use crate::workers::Whole;
 
-const LONGEST_HOLD: Duration = Duration::from_secs(4);
+pub(super) const LONGEST_HOLD: Duration = Duration::from_secs(4);
 const LONGEST_COMMIT: Duration = Duration::from_secs(8);
 
 /// A stop, or a move of one ledger. [Poll](Self::poll) it now and then. Dropping it before its cut calls it off.
@@ -40,7 +40,11 @@ pub struct Drain {
     /// Those on other nodes that it is waiting to hear from.
     pub(super) senders: Vec<AwaitedSender>,
     blame: Blame,
-    lull: Lull,
+    /// When it last waited for one of those to answer.
+    senders_missed: Duration,
+    pub(super) lull: Lull,
+    /// When it last began to have its neighbours' one-way messages wait.
+    pub(super) quiet_since: Option<Duration>,
     pub(super) busy_facets: BusyFacets,
     /// See [`Rounds::forced_lulls`](crate::owed::Rounds::forced_lulls).
     _forced_lull: Option<Arc<()>>,
@@ -121,6 +125,7 @@ impl Drain {
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
             shut_since: None,
+            quieted: BTreeSet::new(),
             feeds: Vec::new(),
             obstacles: BTreeSet::new(),
             loopers: Arc::default(),
@@ -138,7 +143,9 @@ impl Drain {
             all_listed: None,
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
+            senders_missed: now,
             lull: Lull::new(now, id),
+            quiet_since: None,
             _forced_lull: None,
             probes: (id, id, now),
             next_hold: now,
@@ -172,9 +179,12 @@ impl Drain {
         if state.host.drains.iter().all(|it| it.id != self.id) {
             self.outcome.get_or_insert(Progress::Done);
         } else {
-            self.lull = self.lull.observed(now, &vat, |round| self.has_promised(&state, round..u32::MAX));
+            let is_shut = self.scope(&mut state).shut_since.is_some();
+            self.lull =
+                self.lull.observed(now, &vat, is_shut, |round| self.has_promised(&state, round..u32::MAX));
             self.busy_facets.observe(now, self.neighbours(&state));
             self.scope(&mut state).obstacles = self.obstacles(&state);
+            self.quiet_neighbours(&mut state);
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
@@ -246,9 +256,18 @@ impl Drain {
     /// For a drain that lacks nothing else. Returns whether a lull is forced.
     fn force_lull(&mut self, state: &Whole<'_>) -> bool {
         self.busy_facets.is_in_the_way = true;
-        // While the oldest are stuck, a refusal would make none.
-        self.lull.is_forced |= self.lull.is_stream(state.host.awake) && !self.has_promised(state, 0..self.id);
+        // While the oldest are stuck, a refusal would make none. While a sender is silent, it would be of no use.
+        self.lull.is_forced |= self.lull.is_stream(state.host.awake)
+            && !self.has_promised(state, 0..self.id)
+            && !self.awaits_silent_holder();
         self.lull.is_forced
+    }
+
+    /// Whether one is worth waiting for. The longer that the shutting has taken, the longer it is.
+    fn is_lull_near(&self, state: &mut Whole<'_>) -> bool {
+        let (now, shut_since) = (state.host.awake, self.scope(state).shut_since);
+        let shutting = shut_since.map_or(Duration::ZERO, |since| self.senders_missed.saturating_sub(since));
+        self.lull.is_near(now) || now - self.senders_missed < shutting.min(LONGEST_HOLD)
     }
 
     fn list_sends(&mut self, state: &mut Whole<'_>) {
@@ -261,7 +280,9 @@ impl Drain {
         let scope = self.scope(state);
         if std::mem::replace(&mut scope.step, step) == Step::Hold && step != Step::Cut {
             state.tables_mut().for_each(Tables::end_cuts);
-            self.open_senders(state);
+            if !self.lull.is_forced {
+                self.open_senders(state);
+            }
         }
         (self.scope(state).since, self.all_listed) = (now, None);
         self.round = self.vat.rounds.begin();
@@ -323,11 +344,16 @@ impl Drain {
             // In a later round the senders have been refused, so only a hold could shorten the next.
             let fits_hold = !is_slow || self.round != self.first_round && now - since < LONGEST_HOLD;
             let is_ready = is_clear || fits_hold && now >= self.next_hold;
-            if is_ready && self.is_lull(state) {
-                if self.have_senders_stopped(state) {
+            let is_lull = is_ready && self.is_lull(state);
+            // Shutting can take a lease, so a lull that is missing meanwhile must not undo it.
+            let is_shutting = self.scope(state).shut_since.is_some() && self.awaits_silent_holder();
+            if is_lull || is_ready && (is_shutting || self.lull.is_forced) {
+                if self.have_senders_stopped(state) && is_lull {
                     return self.enter(state, Step::Hold);
+                } else if !is_lull {
+                    self.force_lull(state);
                 }
-            } else if is_ready && !self.force_lull(state) && !self.lull.is_near(now) {
+            } else if is_ready && !self.force_lull(state) && !self.is_lull_near(state) {
                 return self.enter(state, Step::Wait);
             } else if is_slow && now - began < grace {
                 // Much may have come in meanwhile.
@@ -348,12 +374,17 @@ impl Drain {
                 self.slow_down(state, &self.owed(state, self.probes.0));
             }
         }
-        // While one is silent the others stay shut, since another of them might be silent the next time.
-        if self.scope(state).shut_since.is_some_and(|since| now - since >= LONGEST_HOLD)
-            && self.senders.iter().all(|it| it.unsent.is_some())
-            && !self.awaits_feeds(state)
-        {
-            self.open_senders(state);
+        // While one is silent the others stay shut, since another of them might be silent the next time. So they do while
+        // bystanders are refused, which opening them would prolong.
+        if let Some(shut_since) = self.scope(state).shut_since {
+            if self.awaits_silent_holder() || self.awaits_feeds(state) {
+                self.senders_missed = now;
+            } else if now - shut_since.max(self.senders_missed) >= LONGEST_HOLD
+                && self.senders.iter().all(|it| it.unsent.is_some())
+                && !self.lull.is_forced
+            {
+                self.open_senders(state);
+            }
         }
         self.end_grace(state, &behind)
     }
@@ -397,7 +428,10 @@ impl Drain {
         {
             return match is_lull {
                 true => self.cut(state),
-                false => held >= PATIENCE && self.enter(state, Step::Wait),
+                false if held < PATIENCE || !self.scope(state).quieted.is_empty() && held < LONGEST_HOLD => {
+                    false
+                }
+                false => self.enter(state, if self.lull.is_forced { Step::CatchUp } else { Step::Wait }),
             };
         }
         // A list that is made as the time runs out still gets its round trip.

@@ -118,6 +118,8 @@ pub(crate) struct Scope {
     pub shut_since: Option<Duration>,
     /// Meanwhile, those who send to its tenants through their neighbours' facets.
     pub feeds: Vec<ShutFeeds>,
+    /// The neighbours whose one-way messages wait. See `drain::quiet`.
+    pub quieted: BTreeSet<PeerId>,
     /// The tenants for whom a move may yet give up.
     pub obstacles: BTreeSet<Option<PeerId>>,
     /// Those that have been seen to have a loop, or to get work from one. All workers share it.

@@ -326,3 +326,63 @@ async fn a_drain_waits_for_a_neighbours_send_on_a_hand_off_that_is_behind_its_ga
     assert_eq!(jobs.done(), 1);
     Ok(())
 }
+
+/// Passes each job on, to whichever worker its directory names.
+#[derive(grano::Trace)]
+struct Dispatcher(Ref<Worker>);
+
+#[grano::object]
+impl Dispatcher {
+    pub fn dispatch(&self, worker: Ref<Worker>) -> Result<()> {
+        self.0.find(500, &worker).oneway().work(0, Bytes::new())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_ends_and_refuses_nobody_though_a_neighbours_one_way_methods_keep_sending_on_promises()
+-> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let ((_guest, finish_work), dave, alices) =
+        (guest_of(&node), node.transient_peer(), alice.host(jobs.clone()));
+    let directory = give(&alice, &alice.host(Worker::default()), &dave).await?;
+    let daves = give(&dave, &dave.host(Dispatcher(directory)), &alice).await?;
+    let sending = async {
+        for _ in 0..1000 {
+            daves.oneway().dispatch(&alices)?;
+            sleep(GAP / 10).await;
+        }
+        Result::<()>::Ok(())
+    };
+    let moving = async {
+        sleep(GAP).await;
+        timeout(60 * GAP, finish_work()).await.expect("the move ends");
+    };
+    tokio::join!(sending, moving).0?;
+    sleep(10 * GAP).await;
+    assert_eq!(jobs.done(), 1000);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_does_not_begin_its_shutting_again_because_a_lull_is_missing_meanwhile() -> Result<()> {
+    let network = Network::new();
+    let (node, alice, bob) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
+    let alices = give(&guest, &guest.host(Worker::default()), &alice).await?;
+    let daves = dave.host(Worker::default());
+    let load = async {
+        loop {
+            // Each shutting waits a lease for a hand-off that never comes, and meets promises of 2 s.
+            grano_vat::probe::certify(alices.as_cap(), bob.key())?;
+            _ = daves.find(2000, &daves).oneway().work(0, Bytes::new());
+            sleep(25 * GAP).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        failed = load => failed,
+        ended = timeout(GRACE / 3 * 2, finish_work()) => ended.map_err(grano::Error::failed),
+    }
+}

@@ -620,3 +620,23 @@ async fn a_move_waits_for_a_send_on_an_answer_that_is_held_for_a_save_and_names_
     });
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_accepts_nothing_for_a_guest_between_its_hand_back_and_its_removal() -> Result<()> {
+    let network = Network::new();
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let (guest, tenure) = (node.transient_peer(), grano_vat::Tenure::new());
+    tenure.extend(grano_vat::Time(u64::MAX / 2));
+    guest.raw().keep_for(tenure.clone());
+    let worker = give(&guest, &guest.host(Worker::default()), &alice).await?;
+    let mut drain = node.raw().begin_move(tenure.clone(), std::slice::from_ref(guest.raw()));
+    eventually("it has cut", async || drain.poll() == grano_vat::Progress::Done).await;
+    tenure.end(grano::Error::not_delivered("it has moved"));
+    sleep(Duration::from_secs(1)).await;
+    assert!(worker.oneway().work(0, Bytes::new()).is_err());
+    assert!(guest.host(Worker::default()).oneway().work(0, Bytes::new()).is_err());
+    node.raw().remove_moved_peer(guest.raw());
+    timeout(Duration::from_secs(1), worker.ready()).await.unwrap();
+    assert!(Ref::failure(&worker).is_some());
+    Ok(())
+}
