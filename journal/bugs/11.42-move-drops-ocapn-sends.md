@@ -23,4 +23,4 @@ For other nodes, `another_node_accepts_no_message_that_the_session_s_end_would_l
 **A regression.** The lull had stopped asking whether the peer's messages wait, so those that were read during the last wait were dropped. A tester found it, and the lull asks again. It also ends at a gap now, behind which the peer only loses more.
 Their tests are `it_starts_what_it_reads_while_earlier_messages_wait` and `behind_a_gap_it_waits_for_no_lull_in_the_peer_s_feed`.
 
-**Still open.** Behind a gap, the session still waits out the lease of a dead holder of the peer's listener. The finder's script then loses 17 messages over 8.5 s, where it lost 2 before `ShutSenders`. That has no test. What is left is listed with 13.3.
+Waiting for holders also caused 11.64. What is left is listed with 13.3.

@@ -301,3 +301,28 @@ async fn behind_a_gap_it_waits_for_no_lull_in_the_peer_s_feed() {
     eventually("Alice is told", || Ref::failure(&bot).is_some()).await;
     assert_eq!(doc.summary().await.unwrap().lines, accepted);
 }
+
+#[tokio::test]
+async fn a_message_to_the_object_that_has_moved_drops_no_later_one_to_another() {
+    let ((alice, carol), gate) = (tokio::join!(client(), Party::start()), Gate::new(GateSpec::default()));
+    let docs = [(); 2].map(|()| carol.peer.host(Doc::default()));
+    let desk = carol.peer.host(Desk(docs.iter().map(|doc| doc.clone().cast()).collect()));
+    let (_line, [mover, desk]) = beside_a_mover(&alice, &carol, &gate, desk.cast()).await;
+    let desk = desk.cast::<Desk>();
+    let (slow, idle) = (desk.bot(0).await.unwrap().cast::<Doc>(), desk.bot(1).await.unwrap().cast::<Doc>());
+    // This keeps the session open, as a dead holder of one of Alice's objects does.
+    let busy = docs[0].as_cap().pause();
+    slow.oneway().append("x").unwrap();
+    for _ in 0..50 {
+        desk.ping().await.unwrap();
+    }
+
+    gate.close(Error::not_delivered("the ledger has moved"));
+    for _ in 0..20 {
+        mover.oneway().take().unwrap();
+        idle.oneway().append("x").unwrap();
+    }
+    assert_eq!(idle.summary().await.unwrap().lines, 20);
+    drop(busy);
+    eventually("Alice is told", || Ref::failure(&desk).is_some()).await;
+}

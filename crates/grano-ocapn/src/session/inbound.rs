@@ -2,7 +2,6 @@
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use grano_vat::relay::Party as _;
 use grano_vat::{Cap, Error, Payload, Responder, Result};
 
 use super::references::Exported;
@@ -184,11 +183,11 @@ impl Session {
         match queued {
             Ok(()) => self.pressure.delivered(target, charge, &self.handle.budget),
             Err(why) if (is_unheard || is_untold) && why.is_broken() => {
-                self.calls.party.leave_gap(number, &why)
+                self.calls.party.leave_gap_at(&target, number, &why)
             }
             // On a reference that has failed, no later message could hide the gap.
             Err(_) if target.failure().is_some() => {}
-            Err(why) if is_one_way => self.calls.party.leave_gap(number, &why),
+            Err(why) if is_one_way => self.calls.party.leave_gap_at(&target, number, &why),
             Err(_) => self.refused(None),
         }
         Ok(())

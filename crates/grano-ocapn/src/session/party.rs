@@ -13,13 +13,13 @@ use parking_lot::Mutex;
 
 const NOT_READ: &str = "a refusal was not read in time";
 
-/// Its messages are numbered, and those that start are always the first so many.
+/// Its messages are numbered, and those that start at an object are always the first so many.
 #[derive(Default)]
 pub struct Party {
     /// Absent if its wire cannot show what it has heard. Nothing then waits for that.
     id: Option<PartyId>,
     standing: Mutex<Standing>,
-    /// Why it has been cut off, if its session has yet to end.
+    /// Why it has been cut off from any object, if its session has yet to end.
     gap: OnceLock<String>,
     changed: Event,
 }
@@ -29,6 +29,8 @@ struct Standing {
     next: u64,
     /// The first message that may not start.
     cut: Option<u64>,
+    /// The same for single objects on this node.
+    cuts: BTreeMap<ObjectId, u64>,
     /// The one-way messages that wait on this node, the last of all, and the last that has left for another.
     waiting_sends: BTreeSet<u64>,
     last_send: Option<u64>,
@@ -57,6 +59,10 @@ type Gift = (Cap, Resolver);
 
 fn lost_gift() -> Error {
     Error::not_delivered("the giver's earlier messages on this reference were lost")
+}
+
+fn refused(why: &Error) -> String {
+    format!("a one-way message was refused: {}", why.message())
 }
 
 impl Party {
@@ -157,7 +163,8 @@ impl Party {
     pub fn behind_messages(&self, cap: Cap) -> Cap {
         let Some(object) = cap.local_id() else { return cap };
         let mut standing = self.standing.lock();
-        if self.gap.get().is_some() || standing.cut.is_some() && !standing.has_left {
+        let is_cut_off = standing.cut.is_some() && (self.gap.get().is_some() || !standing.has_left);
+        if is_cut_off || standing.cuts.contains_key(&object) {
             return Cap::broken(lost_gift());
         }
         let Some(last) = standing.last_queued(object, u64::MAX) else { return cap };
@@ -220,6 +227,18 @@ impl Party {
         standing.last_send_out > Some(number) || standing.admit(number).is_ok()
     }
 
+    /// That one-way message was not queued. Later ones to other objects still start, until the party can be told.
+    pub fn leave_gap_at(&self, target: &Cap, number: u64, why: &Error) {
+        match target.local_id() {
+            Some(object) => _ = self.standing.lock().cuts.entry(object).or_insert(number),
+            None if target.failure().is_some() => {}
+            // Another node could not tell which of the later ones to drop.
+            None => return self.cut_from(number, refused(why)),
+        }
+        self.gap.get_or_init(|| refused(why));
+        notify_all(&self.changed);
+    }
+
     fn cut_from(&self, number: u64, why: String) {
         let mut standing = self.standing.lock();
         standing.cut = Some(standing.cut.map_or(number, |cut| cut.min(number)));
@@ -243,7 +262,7 @@ impl Standing {
     /// A message has left its mailbox. Returns the gifts that waited for nothing else, and whether they are good.
     fn leave_queue(&mut self, object: ObjectId, number: u64) -> Option<(Vec<Gift>, bool)> {
         self.queued.remove(&(object, number));
-        let (gifts, is_good) = (self.gifts.remove(&number)?, self.admit(number).is_ok());
+        let (gifts, is_good) = (self.gifts.remove(&number)?, self.admit_at(object, number).is_ok());
         let Some(earlier) = self.last_queued(object, number).filter(|_| is_good) else {
             return Some((gifts, is_good));
         };
@@ -253,6 +272,13 @@ impl Standing {
 
     fn is_seen_out(&self) -> bool {
         self.cut.is_some_and(|cut| self.waiting.first().is_none_or(|&first| first >= cut))
+    }
+
+    fn admit_at(&self, object: ObjectId, number: u64) -> Result<()> {
+        match self.cuts.get(&object).is_some_and(|&cut| number >= cut) {
+            true => Err(Error::not_delivered("an earlier one-way message to this object was lost")),
+            false => self.admit(number),
+        }
     }
 
     fn admit(&self, number: u64) -> Result<()> {
@@ -288,7 +314,7 @@ impl relay::Party for Party {
 
     fn clear(&self, number: u64, lineup: &mut Lineup<'_>) -> Result<bool> {
         let standing = self.standing.lock();
-        standing.admit(number)?;
+        standing.admit_at(lineup.object(), number)?;
         let follows_refusal =
             !standing.has_left && standing.unheard.first().is_some_and(|&first| first < number);
         let is_choked =
@@ -359,7 +385,7 @@ impl relay::Party for Party {
     }
 
     fn leave_gap(&self, number: u64, why: &Error) {
-        self.cut_from(number, format!("a one-way message was refused: {}", why.message()));
+        self.cut_from(number, refused(why));
     }
 
     fn lose(&self, number: u64, why: &Error) {

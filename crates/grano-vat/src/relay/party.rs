@@ -64,6 +64,11 @@ pub struct Lineup<'a> {
 }
 
 impl Lineup<'_> {
+    /// The object that the message is for.
+    pub fn object(&self) -> ObjectId {
+        self.delivery.object().id()
+    }
+
     /// Whether the object stands for one on another wire.
     pub fn is_for_relay(&self) -> bool {
         self.delivery.target.keepsake::<Screen>().is_some()
