@@ -6,4 +6,7 @@
 
 **Cause.** `Pending::sweep` runs only when something more is sent on that promise.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/cancelled_call_keeps_arguments.rs`.
+**Fix.** A promise on which such a call waits with a reference among its arguments is swept every 2 s, by that argument's node. A promise may belong to no node.
+Taking the call out as it is cancelled would search the queue each time, which is quadratic if many end in no order. The cost is a task for each such promise.
+
+**Test.** `a_call_that_timed_out_on_a_pending_promise_lets_go_of_its_argument`. Its call waits between two live ones, where the old sweep would not have found it even at the next send.

@@ -200,6 +200,7 @@ impl Port {
         vat.close();
         self.station.exchange();
         vat.halt();
+        vat.collect_last_cycles();
     }
 }
 

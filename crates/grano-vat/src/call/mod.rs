@@ -9,6 +9,7 @@ pub(crate) mod promise;
 pub(crate) mod reply;
 pub(crate) mod send;
 pub(crate) mod slot;
+mod withdrawn;
 
 pub use self::control::Control;
 pub(crate) use self::control::Stage;

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use async_task::Task;
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{Reason, Resource, WINDOW, cancelled};
+use grano_proto::{Reason, Resource, WINDOW};
 use grano_wire::{Error, Identity, MAX_MESSAGE, Note, Result};
 use parking_lot::Mutex;
 
@@ -99,6 +99,8 @@ pub(crate) struct RarelyPending {
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
     /// See [`Cap::call_for_any`].
     pub on_data: Option<super::Responder>,
+    /// See [`Promise::keep_swept`].
+    pub sweeper: Option<Task<()>>,
 }
 
 /// Waiting bytes on a peer's account, until this is dropped.
@@ -178,6 +180,7 @@ impl Promise {
 
     pub fn send(self: &Arc<Self>, mut message: Message) -> Result<()> {
         self.take_offer();
+        let sweeper = message.sweeper();
         let _section = Section::locked();
         let mut pending = self.pending.lock();
         if let Some(target) = self.resolution() {
@@ -214,6 +217,9 @@ impl Promise {
         }
         if let Some(unsent) = unsent.filter(|_| !pending.parked.is_empty()) {
             pending.rare.get_or_insert_default().unsent.push(unsent);
+        }
+        if let Some(vat) = sweeper.filter(|_| !pending.parked.is_empty()) {
+            pending.rare.get_or_insert_default().sweeper.get_or_insert_with(|| self.keep_swept(vat));
         }
         let is_wanted = pending.parked.len() == 1;
         drop(pending);
@@ -343,37 +349,6 @@ impl Pending {
             true => Err(Error::overloaded("too many messages wait on this promise")),
             false => Ok(()),
         }
-    }
-
-    /// Takes out the calls that have been cancelled or have timed out: those at the ends, or all if the rest has doubled.
-    pub(crate) fn sweep(&mut self) {
-        if self.parked.is_empty() {
-            return self.swept_bytes = 0;
-        }
-        let is_dead = |it: &Message| it.responder.control().is_some_and(|it| it.withdrawal(None).is_some());
-        let (parked, mut dead) = (&mut self.parked, Vec::new());
-        let is_whole = self.parked_bytes >= WINDOW.max(2 * self.swept_bytes);
-        if is_whole {
-            let (gone, kept): (VecDeque<_>, _) = std::mem::take(parked).into_iter().partition(is_dead);
-            (dead, *parked) = (gone.into(), kept);
-        }
-        dead.extend(std::iter::from_fn(|| {
-            parked.pop_front_if(|it| is_dead(it)).or_else(|| parked.pop_back_if(|it| is_dead(it)))
-        }));
-        for message in dead {
-            let cost = message.payload.cost();
-            self.parked_bytes -= cost;
-            self.sent_bytes = self.sent_bytes.saturating_sub(cost);
-            let is_its =
-                |it: &&mut Charge| message.sender.as_ref().is_some_and(|sender| Arc::ptr_eq(sender, &it.0));
-            if let Some(charge) = self.charges.iter_mut().filter(is_its).find(|it| it.1 >= cost) {
-                charge.1 -= cost;
-                drop(Charge(charge.0.clone(), cost));
-            }
-            // One that was cancelled on its way, and then declined, has yet to be told.
-            let _ = message.responder.refuse(cancelled());
-        }
-        self.swept_bytes = if is_whole { self.parked_bytes } else { self.swept_bytes.min(self.parked_bytes) };
     }
 
     /// Charges a message to its sender until the promise resolves, which whoever made it can put off for ever.

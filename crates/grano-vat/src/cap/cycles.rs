@@ -77,17 +77,34 @@ impl Vat {
     /// Starts a pass if one is due.
     pub(crate) fn collect_cycles(self: &Arc<Self>) {
         self.find_dead_references();
+        self.begin_pass(|due| self.now() >= due).into_iter().for_each(Pass::resume);
+    }
+
+    /// Frees the cycles of a node that has halted without [clearing out](Self::clear_out), on this thread.
+    pub fn collect_last_cycles(self: &Arc<Self>) {
+        // A cycle may be held by another's garbage, so passes go on until one frees nothing.
+        while let Some(mut pass) = self.begin_pass(|due| due != Time::NEVER) {
+            let mut has_freed = false;
+            while pass.step() {
+                has_freed |= !pass.garbage.is_empty();
+            }
+            if !has_freed {
+                return;
+            }
+        }
+    }
+
+    fn begin_pass(self: &Arc<Self>, is_due: impl FnOnce(Time) -> bool) -> Option<Pass> {
         let mut books = self.books.lock();
-        if books.listed.is_empty() || self.now() < books.next_pass {
-            return;
+        if books.listed.is_empty() || !is_due(books.next_pass) {
+            return None;
         }
         books.next_pass = Time::NEVER;
         let waiting = std::mem::take(&mut books.listed);
         drop(books);
         let nodes = Vec::with_capacity(waiting.len());
         let (edges, wrappers, live, garbage) = Default::default();
-        Pass { vat: self.clone(), phase: Phase::Number, waiting, nodes, edges, wrappers, live, garbage }
-            .resume();
+        Some(Pass { vat: self.clone(), phase: Phase::Number, waiting, nodes, edges, wrappers, live, garbage })
     }
 }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 
-use grano::{Peer, Promise, Ref, SecretKey, Trace};
+use grano::testing::{Network, give};
+use grano::{Node, Peer, Promise, Ref, SecretKey, Trace};
 use grano_vat::untyped::AsCap;
 use grano_vat::{Config, Env, Time, Vat};
 use rand::rngs::StdRng;
@@ -203,4 +204,22 @@ fn a_holder_that_dies_in_mid_pass_takes_no_shared_object_with_it() {
         (0..100).for_each(|_| Rig::step(&rig.core, &rig.clock, 10));
         assert_eq!(rig.census.alive(), 202, "after {jobs} jobs");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_node_frees_the_cycles_that_the_program_does_not_hold() -> grano::Result<()> {
+    let (network, census) = (Network::new(), Census::default());
+    let node = network.node(Node::builder()).await?;
+    let (carol, dave) = (node.transient_peer(), node.transient_peer());
+    let cycle = async || {
+        let [hers, his] = [&carol, &dave].map(|it| it.host(Cell { next: None, _census: census.clone() }));
+        hers.link(give(&dave, &his, &carol).await?).await?;
+        his.link(give(&carol, &hers, &dave).await?).await.map(|()| hers)
+    };
+    let (_held, _) = (cycle().await?, cycle().await?);
+
+    drop(node);
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    assert_eq!(census.alive(), 2);
+    Ok(())
 }

@@ -6,6 +6,8 @@ use grano::testing::{Network, give};
 use grano::{Bytes, CallOptions, ErrorKind, Node, Promise, Quotas, Result};
 use tokio::time::{sleep, timeout};
 
+use crate::support::{Census, Doc};
+
 const SECOND: Duration = Duration::from_secs(1);
 
 struct Sheet;
@@ -66,5 +68,23 @@ async fn calls_that_time_out_behind_another_take_no_room() -> Result<()> {
         });
         retries.await?;
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_timed_out_on_a_pending_promise_lets_go_of_its_argument() -> Result<()> {
+    let (network, census) = (Network::new(), Census::default());
+    let carol = network.peer().await;
+    let (promise, resolver) = Promise::<Doc>::pending();
+    let (target, other) = (promise.into_ref(), carol.host(Doc::default()));
+    let (first, doc) = (target.is_here(&other), carol.host(Doc::counted(&census)));
+    let late = CallOptions::new().timeout(100 * SECOND).apply(|| target.is_here(doc));
+    let last = target.is_here(&other);
+
+    assert!(late.await.is_err());
+    sleep(10 * SECOND).await;
+    assert_eq!(census.alive(), 0);
+    resolver.resolve(Ok(other));
+    assert!(first.await? && last.await?);
     Ok(())
 }
