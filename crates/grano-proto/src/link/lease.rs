@@ -6,6 +6,9 @@ use grano_wire::{Process, Time};
 
 use crate::config::{TICK, drift};
 
+/// For how long a path is distrusted after a late or lost heartbeat.
+const WARY_LEASES: u32 = 6;
+
 /// What the other side announced when the link was made.
 #[derive(Clone, Copy)]
 pub struct Terms {
@@ -52,6 +55,8 @@ pub struct Lease {
     last_batch: Time,
     echoed: Option<Heard>,
     unechoed_since: Option<Time>,
+    /// Until then the path is not trusted, since our lease has lately been stale.
+    wary_until: Time,
 }
 
 impl Lease {
@@ -143,10 +148,14 @@ impl Lease {
     }
 
     /// Whether our own lease is older than heartbeats explain. At their pace it might not be renewed before the next outage.
-    pub fn should_ask_for_echo(&self, now: Time, lease: Duration, period: Duration) -> bool {
-        self.has_echo
-            && now + lease > self.deliver_until + period * 7 / 4
-            && now >= self.last_batch + period / 5
+    ///
+    /// It is then kept fresher for a while. At the usual age, an outage leaves no time for repairs on a long path.
+    pub fn should_ask_for_echo(&mut self, now: Time, lease: Duration, period: Duration) -> bool {
+        let is_older_than = |age| self.has_echo && now + lease > self.deliver_until + age;
+        if is_older_than(period * 8 / 5) {
+            self.wary_until = now + lease * WARY_LEASES;
+        }
+        now < self.wary_until && is_older_than(period * 3 / 4) && now >= self.last_batch + period / 5
     }
 
     /// Whether the other side has gone unusually long without an echo, as after an outage.

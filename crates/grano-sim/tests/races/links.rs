@@ -312,3 +312,16 @@ fn a_copy_that_finds_its_batches_accepted_from_another_reads_no_call() {
         assert_eq!((s.outcome(answered), s.delivered(next)), (Some(Err(OutcomeUnknown)), false));
     });
 }
+
+#[test]
+fn a_link_that_has_had_trouble_keeps_time_in_hand_for_repairs() {
+    for phase in 0..25 {
+        stage(|s, object| {
+            for outage in [4.0, 7.0] {
+                [(0, 2), (2, 0)].into_iter().for_each(|(from, to)| s.cut(from, to, secs(outage)));
+                s.wait(20.0 + f64::from(phase) / 10.0);
+            }
+            assert_eq!(s.try_out(object), Ok(()));
+        });
+    }
+}
