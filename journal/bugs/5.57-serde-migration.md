@@ -18,8 +18,19 @@ Otherwise the trial fails. Derived code now refuses a message's merged keys too,
 | Note lengths in `deserialize_map` | A tagged, untagged or flattened type is read from serde's buffer, and never calls it. |
 | Read again in reverse order, and compare | It misses sets, and equal values. |
 | Leave each entry out, and see whether the value changes | Quadratic. |
-| The same check for arguments that serde reads | Those may pass over unknown fields and unreadable items, which looks the same. That part is still open. |
+| The same check for arguments that serde reads | Those may pass over unknown fields and unreadable items, which looks the same. |
 
 **Cost.** A migration that means to drop a field or an item inside a serde type, or to turn a list into something shorter, needs a `From`.
 
 **Tests.** `one_that_would_lose_a_key_an_item_or_a_field_fails_its_trial`, `a_message_whose_keys_would_merge_is_refused`.
+
+## Arguments and results
+
+`merging.rs` writes the value back too. If a key or an item is missing from that, it reads the value again with its maps reversed: another result proves that one entry replaced another.
+For equal values and for sets it leaves members out. One that changes the value by itself, but not beside its like, has been merged. An unknown field or an unreadable item never changes it, and so passes.
+
+That second test is made for 256 missing names, and for fewer in a value of over 128 KiB. Beyond those it misses a repeat of an equal value. A type that makes something up at each reading cannot be compared.
+
+**Cost.** Each argument that serde reads, and that has a list or a map, is also written. One with unknown fields is read up to three times more for each. A `Deserialize` that means to merge different items is refused, as derived code's is.
+
+**Test.** `so_is_one_whose_keys_serde_would_merge_but_not_one_with_parts_that_it_passes_over`.

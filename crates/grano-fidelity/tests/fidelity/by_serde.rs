@@ -30,6 +30,9 @@ pub enum Page {
         #[serde(default = "yes")]
         is_open: bool,
     },
+    Counted {
+        coins: f64,
+    },
 }
 
 fn yes() -> bool {
@@ -79,4 +82,18 @@ async fn one_that_renames_and_adds_passes() -> Result<()> {
     ]);
     assert_says(migrate(pages).await?, r#"by: {Cash: 1, Card: 300}, note: """#);
     Ok(())
+}
+
+#[tokio::test]
+async fn no_namesake_stands_in_for_a_dropped_field_nor_a_default_for_a_blank_nor_a_float_for_a_number() {
+    let takings = |field: &str| json!({ "type": "Takings", field: { "Cash": 1 } });
+    for pages in [
+        json!([takings("by"), { "type": "Accepted", "means": [], "note": "refund agreed" }]),
+        json!([takings("sums"), { "type": "Accepted", "means": [], "sums": 7 }, takings("sums")]),
+        json!([{ "type": "Accepted", "means": [], "open": false }]),
+        json!([{ "type": "Counted", "coins": (1u64 << 53) + 1 }]),
+    ] {
+        let outcome = migrate(pages.clone()).await;
+        assert_says(outcome.expect_err(&pages.to_string()), "drops or merges");
+    }
 }

@@ -208,3 +208,53 @@ fn a_message_whose_keys_would_merge_is_refused() -> Result<()> {
     assert_eq!(set(&[Means::Debit, Means::Cash, Means::Debit])?, [Fewer::Cash, Fewer::Card].into());
     Ok(())
 }
+
+#[test]
+fn so_is_one_whose_keys_serde_would_merge_but_not_one_with_parts_that_it_passes_over() -> Result<()> {
+    use serde_json::json;
+
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+    enum Means {
+        Cash,
+        #[serde(alias = "Debit")]
+        Card,
+    }
+
+    fn readable<'de, D: serde::Deserializer<'de>>(from: D) -> std::result::Result<Vec<Means>, D::Error> {
+        let items: Vec<serde_json::Value> = serde::Deserialize::deserialize(from)?;
+        Ok(items.into_iter().flat_map(serde_json::from_value).collect())
+    }
+
+    #[derive(Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+    #[serde(default)]
+    struct Day {
+        takings: BTreeMap<Means, u32>,
+        taken: BTreeSet<Means>,
+        #[serde(deserialize_with = "readable")]
+        offered: Vec<Means>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        note: Option<String>,
+    }
+
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    #[serde(untagged)]
+    enum Buffered {
+        Days(Vec<Day>),
+    }
+
+    let read = |day: serde_json::Value| {
+        let days = Value::of(&grano::Serde(json!([{ "takings": { "Cash": 1, "Card": 2 } }, day])))?;
+        let plain = days.to::<grano::Serde<Vec<Day>>>().map(drop);
+        assert_eq!(days.to::<grano::Serde<Buffered>>().is_ok(), plain.is_ok());
+        plain
+    };
+    for merged in [
+        json!({ "takings": { "Card": 20, "Debit": 300 } }),
+        json!({ "takings": { "Card": 20, "Cash": 20, "Debit": 20 }, "clerk": "Ann" }),
+        json!({ "taken": ["Debit", "Cash", "Card"] }),
+    ] {
+        assert_says(read(merged).unwrap_err(), "takes two of its keys for one");
+    }
+    read(json!({ "takings": { "Cash": 20, "Debit": 20 }, "taken": ["Debit", "Cash", "Debit"] }))?;
+    read(json!({ "offered": ["Cash", "Cheque", "Debit"], "note": null, "clerk": null, "tills": [1, 2] }))
+}

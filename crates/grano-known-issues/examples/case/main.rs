@@ -9,8 +9,6 @@ mod cases {
     pub mod async_method_finds_undone_change;
     pub mod busy_facet_blocks_move;
     pub mod call_back_waits_behind_forwards;
-    pub mod cancelled_call_keeps_arguments;
-    pub mod cycle_outlives_dropped_node;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
@@ -31,7 +29,6 @@ mod cases {
     pub mod removed_tenant_still_holds;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
-    pub mod serde_argument_drops_entries;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod task_mints_for_good;
@@ -49,8 +46,6 @@ fn main() -> Fallible<()> {
             finish(virtual_time()?, async_method_finds_undone_change::run())
         }
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
-        "cancelled_call_keeps_arguments" => finish(virtual_time()?, cancelled_call_keeps_arguments::run()),
-        "cycle_outlives_dropped_node" => finish(virtual_time()?, cycle_outlives_dropped_node::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
@@ -72,7 +67,6 @@ fn main() -> Fallible<()> {
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
-        "serde_argument_drops_entries" => finish(virtual_time()?, serde_argument_drops_entries::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "task_mints_for_good" => finish(real_time()?, task_mints_for_good::run()),

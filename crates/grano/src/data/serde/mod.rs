@@ -5,6 +5,7 @@
 mod decoder;
 mod encoder;
 mod entries;
+mod merging;
 pub mod unused;
 
 use std::fmt::Debug;
@@ -143,6 +144,12 @@ impl<T: Comparable> With<T> {
                 "its `Deserialize` drops or merges saved fields, keys or items: do that in a migration `from` a type \
                  that reads them all",
             ));
+        } else if from.mode == Mode::Call
+            && heads(bytes).any(|head| matches!(head, Head::List(2..) | Head::Map(2..)))
+            && let Ok(again) = again()
+            && merging::has_merged(bytes, &again, |other| unordered(&mut &rewrite(other).ok()?[..]).ok())
+        {
+            return Err(Fault::new("its `Deserialize` takes two of its keys for one"));
         } else if let wide @ 1.. = count(bytes, is_too_wide) {
             // Serde narrows what it has buffered by a cast, out of the decoder's sight.
             let again = again()?;

@@ -1,0 +1,107 @@
+//! Finds out whether serde has taken two of a message's keys, or two different items of a set, for one.
+//!
+//! Unlike a migration, a call may pass over unknown fields and unreadable items, so a shorter value proves nothing.
+//! The proof is in how the value changes when it is read again with its entries reversed, or with some left out.
+
+use std::collections::{HashMap, HashSet};
+
+use crate::data::{Head, MAX_DEPTH};
+
+/// Each suspect takes up to three more readings, so fewer are tried in a large value.
+const MOST_SUSPECTS: usize = 256;
+const MOST_BYTES_READ: usize = 32 << 20;
+
+/// `read` gives what other bytes are written back as, in a fixed order, unless they are refused.
+pub(super) fn has_merged(sent: &[u8], written: &[u8], read: impl Fn(&[u8]) -> Option<Vec<u8>>) -> bool {
+    let suspects = if sent == written { Vec::new() } else { suspects(sent, written) };
+    if suspects.is_empty() {
+        return false;
+    }
+    let (whole, mut reversed) = (read(sent), sent.to_vec());
+    reverse_maps(sent, &mut reversed, 0);
+    let depends_on_order = read(&reversed).is_some_and(|other| Some(other) != whole);
+    // Order cannot tell equal values apart. But such a member counts by itself, and not beside its like.
+    let is_absorbed = |&(collection, (name, value)): &Suspect<'_>| {
+        let only = |keep: &dyn Fn(&Member<'_>) -> bool| read(&with_only(sent, collection, keep));
+        only(&|it| it.0 != name) == whole
+            && only(&|it| it.1 != value || it.0 == name) != only(&|it| it.1 != value)
+    };
+    // A type that makes something up at each reading shows nothing.
+    (depends_on_order || suspects.iter().any(is_absorbed)) && read(sent) == whole
+}
+
+/// A map's key and value, or a list's item and nothing.
+type Member<'a> = (&'a [u8], &'a [u8]);
+
+/// A list or a map, and a member of it that was not written back.
+type Suspect<'a> = (&'a [u8], Member<'a>);
+
+/// One for each name.
+fn suspects<'a>(sent: &'a [u8], written: &[u8]) -> Vec<Suspect<'a>> {
+    let (mut names, mut lengths) = (HashMap::<_, usize>::new(), HashMap::<_, usize>::new());
+    walk(written, 0, &mut |collection, depth| {
+        members(collection).for_each(|(name, _)| *names.entry(name).or_default() += 1);
+        *lengths.entry((depth, items(collection))).or_default() += 1;
+    });
+    let take = |count: Option<&mut usize>| count.filter(|count| **count > 0).map(|count| *count -= 1);
+    let most = (MOST_BYTES_READ / sent.len()).clamp(1, MOST_SUSPECTS);
+    let (mut seen, mut suspects) = (HashSet::new(), Vec::new());
+    walk(sent, 0, &mut |collection, depth| {
+        let items = items(collection);
+        let is_whole = items.is_some() && take(lengths.get_mut(&(depth, items))).is_some();
+        for member @ (name, _) in members(collection) {
+            if take(names.get_mut(name)).is_none() && !is_whole && suspects.len() < most && seen.insert(name)
+            {
+                suspects.push((collection, member));
+            }
+        }
+    });
+    suspects
+}
+
+/// Visits each list and map that a reader can reach.
+fn walk<'a>(value: &'a [u8], depth: usize, visit: &mut impl FnMut(&'a [u8], usize)) {
+    if depth < MAX_DEPTH && Head::read(&mut { value }).is_ok_and(|head| head.parts() > 0) {
+        visit(value, depth);
+        members(value).flat_map(<[_; 2]>::from).for_each(|part| walk(part, depth + 1, visit));
+    }
+}
+
+fn items(mut value: &[u8]) -> Option<usize> {
+    if let Ok(Head::List(length)) = Head::read(&mut value) { Some(length) } else { None }
+}
+
+fn members(mut value: &[u8]) -> impl Iterator<Item = Member<'_>> {
+    let (length, values) = match Head::read(&mut value) {
+        Ok(Head::List(length)) => (length, 0),
+        Ok(Head::Map(length)) => (length, 1),
+        _ => (0, 0),
+    };
+    let mut take = move |count| {
+        let start = value;
+        Head::skip(&mut value, count).ok().map(|_| &start[..start.len() - value.len()])
+    };
+    (0..length).map_while(move |_| Some((take(1)?, take(values)?)))
+}
+
+/// `whole`, with some members of one of its collections left out.
+fn with_only(whole: &[u8], collection: &[u8], keep: &dyn Fn(&Member<'_>) -> bool) -> Vec<u8> {
+    let (before, rest) = whole.split_at(collection.as_ptr().addr() - whole.as_ptr().addr());
+    let (mut out, length) = (before.to_vec(), members(collection).filter(keep).count());
+    if items(collection).is_some() { Head::List(length) } else { Head::Map(length) }.write(&mut out);
+    members(collection).filter(keep).flat_map(<[_; 2]>::from).for_each(|part| out.extend(part));
+    out.extend(&rest[collection.len()..]);
+    out
+}
+
+/// `copy` begins as a copy of `value`.
+fn reverse_maps(value: &[u8], copy: &mut [u8], depth: usize) {
+    let (is_list, mut end) = (items(value).is_some(), value.len());
+    for part in members(value).take_while(|_| depth < MAX_DEPTH).flat_map(|(name, value)| [value, name]) {
+        end -= part.len();
+        let start = if is_list { part.as_ptr().addr() - value.as_ptr().addr() } else { end };
+        let place = &mut copy[start..start + part.len()];
+        place.copy_from_slice(part);
+        reverse_maps(part, place, depth + 1);
+    }
+}
