@@ -34,4 +34,23 @@ To break it as soon as the target goes would end a folder for one document's mov
 
 **Tests.** In `durable/senders.rs`, `a_hold_runs_the_sends_that_a_facet_on_another_node_forwards`, `a_stop_has_the_senders_refused_whose_messages_a_facet_forwards_to_it` and `a_move_waits_for_a_send_on_its_way_through_any_chain_of_facets`.
 
-**That part stays a known issue,** together with messages on promises and dropped replies on plain references. Its expected failure is `grano-known-issues/examples/case/cases/move_loses_late_forward.rs`.
+## Two more cases
+
+| Loss | Cure | Test |
+|---|---|---|
+| A sender's first message through a facet on another node | A holder that has facets passes the host's first question on to all its senders, and answers once their messages have passed. See `drain/first_forwards.rs`. | `a_move_waits_for_a_senders_first_message_through_a_facet_on_another_node` |
+| A saved method returned a saved reference just before the Shut. Its reply left after its node had said 0, with a shut certificate, and its caller had messages on that answer. | The reference counts until the method's output has left, and such a certificate is open. | `a_move_waits_for_a_send_on_an_answer_that_is_held_for_a_save_and_names_its_object` |
+
+The first waits 5 s at most, and goes back one node. Those senders are mostly strangers to the host: with no bound, any of them could prevent its move, which is [4.71](4.71-busy-facet-blocks-move.md).
+It costs a move a round trip to them and a tick, or 5 s if one is dead or a facet is never idle. Nobody is refused or paused meanwhile.
+
+## Why the rest cannot be fixed
+
+A move breaks plain references, and an object that is not saved has no successor. So a message that comes to such a reference after the cut has nowhere to go. It is saved only if the cut waits for it, or if it is refused when it is sent.
+
+- **A promise** on a node that holds nothing of the host's may settle there at any later time. The host cannot tell that run from one with no such promise, in which it must cut.
+- **A facet** goes on accepting messages after the move, since only its method knows where they go. One that is sent during the move is as one sent just after.
+- **A call whose reply is dropped** cannot be refused. News of the cut takes time to reach its sender, and a method that runs meanwhile loses its call. If that method is made to wait, it calls a broken reference instead, and loses calls that would have been in time.
+  To undo it would read its object again, which drops the plain references in its unsaved fields: one listener's stop would reset a whole room.
+
+A saved reference has none of these losses. The expected failure is `grano-known-issues/examples/case/cases/move_loses_dropped_reply.rs`.

@@ -20,6 +20,7 @@ A method that got the reference just before is counted from that moment, so no m
 
 **What no fix can do.** On a plain reference the message has nowhere to go once its object has gone. That reference breaks, and its `flush` fails.
 
-**A part is open.** The promise holds 128 MiB. A model sent 20 MB a second through a shutting of 9 s, and the calls beyond that were refused unheard. Nothing slows their method's callers meanwhile.
+**The promise overflowed.** It held 128 MiB. A model sent 20 MB a second through a shutting of 9 s, and the calls beyond that were refused unheard.
+Now, once 4 MiB wait there or on an open, each saved object that adds a call is paused until the reference has room, and the call is not refused. Its callers wait, and a host that stays shut keeps them waiting.
 
-**Test.** `a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_reference` in `durable/senders.rs`.
+**Tests.** `a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_reference` and `an_object_whose_dropped_replies_pile_up_during_a_move_waits_and_loses_none` in `durable/senders.rs`.

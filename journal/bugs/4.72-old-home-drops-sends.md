@@ -6,12 +6,21 @@
 
 **Cause.** Nothing of hers may start once she has been removed. So the old home delivers only under a lease of 8 s from her new ledger, and breaks her sessions when that runs out.
 
-**It is open.** These were thought through, and none was built.
+**Fix.** When the lease runs out, the old home sends Suspend in place of Break, and the receiver holds her messages. That stops them as soon as a break did, so a removal waits no longer than before.
+The lease can now be granted again. Her new home keeps its mark of the lease for the ten minutes that her messages are kept. A keeper that has handed her back had the same loss: its home writes its mark again before it renews.
 
-| Option | What is in its way |
+| Option | Why not |
 |---|---|
 | The move waits until her messages have started | Any slow receiver could keep her from moving. |
-| A removal waits until each old home has heard of it | Beside one that has crashed, that takes ten minutes, and every later home must know of them all. |
-| The receiver holds her messages while the lease is out | It loses nothing. It needs a new frame, and a lease that can be granted again after it has run out. |
+| A removal waits until each old home has heard of it | Beside one that has crashed, that takes ten minutes. |
+| Keep the keepers' mark for ten minutes too | Each restart in that time would hold up forwards and removals. |
 
-Its expected failure is `grano-known-issues/examples/case/cases/old_home_drops_sends.rs`.
+**A wrong guess.** So that no stranger could keep messages at a host, a suspended session with no export was broken at once. But a sender who drops her reference after sending has none, and the keeper's test lost its message. Now it takes a message to the root.
+
+**Costs.** Suspended messages keep their receiver behind, so its own move waits or gives up. For ten minutes after a move that left messages behind, a removal just after a restart or a further move waits 18 s.
+If she is removed and restored within one cut, her old messages can start afterwards.
+
+**Tests.** `what_a_tenant_sent_waits_while_her_homes_are_cut_off_and_then_starts_unless_she_was_removed` and the next in `durable/rehoming.rs`, and `what_a_guest_sent_starts_though_its_keeper_was_cut_off_for_longer_than_any_lease` in `handing_back.rs`.
+
+**A part is open.** Whoever she has handed the object waits behind her messages, and any holder can send Suspend. So that none can keep another from an object, the host then breaks her session after a lease.
+Its expected failure is `grano-known-issues/examples/case/cases/old_home_drops_sends.rs`. An old home that is stopping still drops them when the lease runs out, and counts them.

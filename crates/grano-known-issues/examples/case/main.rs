@@ -18,7 +18,7 @@ mod cases {
     pub mod late_free;
     pub mod light_tenant_refused;
     pub mod listener_hears_late;
-    pub mod move_loses_late_forward;
+    pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
     pub mod old_backup_hides_lost_posts;
     pub mod old_home_drops_sends;
@@ -54,7 +54,7 @@ fn main() -> Fallible<()> {
         "late_free" => finish(real_time()?, late_free::run()),
         "light_tenant_refused" => finish(real_time()?, light_tenant_refused::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
-        "move_loses_late_forward" => finish(virtual_time()?, move_loses_late_forward::run()),
+        "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),

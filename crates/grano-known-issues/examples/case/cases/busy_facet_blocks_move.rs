@@ -1,6 +1,6 @@
 //! An idle tenant can move, also while somebody keeps a neighbour's facet busy and awaits `ready()`.
 //!
-//! That neighbour has once held an object of the tenant's.
+//! That neighbour holds an object of the tenant's.
 
 use grano::Fallible;
 use grano::testing::{Network, give};
@@ -13,7 +13,7 @@ pub async fn run() -> Fallible<()> {
     let network = Network::new();
     let (nodes, alice, erin) = (pair(&network).await?, network.peer().await, network.peer().await);
     let (carol, dave) = (nodes[0].peer("carol").await?, nodes[0].peer("dave").await?);
-    offer(&dave, Doc, &carol).await?;
+    let _daves = offer(&dave, Doc, &carol).await?;
     let doc = offer(&erin, Doc, &carol).await?;
     let shared =
         give(&carol, &if is_control() { doc } else { carol.host(Facet(doc)).cast() }, &alice).await?;

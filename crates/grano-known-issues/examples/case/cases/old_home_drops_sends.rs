@@ -1,7 +1,9 @@
-//! What a tenant sent before her move starts, also if her old home cannot reach her new one for 9 s.
+//! What a tenant sent before her move starts, also if her old home cannot reach her new one for a while.
+//!
+//! She has handed their object to Bob, who must not pass them.
 
 use grano::Fallible;
-use grano::testing::Network;
+use grano::testing::{Network, give};
 
 use crate::forwards::{Doc, lines};
 use crate::pages::pair;
@@ -12,14 +14,16 @@ pub async fn run() -> Fallible<()> {
     let (nodes, alice) = (pair(&network).await?, network.peer().await);
     let carol = nodes[0].peer("carol").await?;
     let doc = offer(&alice, Doc, &carol).await?;
-    doc.oneway().append(1, 60_000)?;
+    doc.oneway().append(1, 12_000)?;
     doc.oneway().append(2, 0)?;
+    let bob = network.peer().await;
+    let _bobs = give(&carol, &doc, &bob).await?;
     nodes[0].move_peer(&carol, nodes[1].key()).await?;
 
     network.cut(&nodes[0], &nodes[1]);
-    pause(if is_control() { 3_000 } else { 9_000 }).await;
+    pause(if is_control() { 15_000 } else { 30_000 }).await;
     network.heal();
-    pause(70_000).await;
+    pause(10_000).await;
     check!(lines() == [1, 2], "her old home dropped a message that she had sent");
     Ok(())
 }

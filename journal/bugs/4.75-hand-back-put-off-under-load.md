@@ -1,0 +1,25 @@
+# 4.75: a hand-back was put off for as long as the load lasted
+
+**Found by** the audit, in which a restarted node never became ready. It had been listed under 10.2, as if a shortage of CPU were the cause.
+
+**How it showed.** The keeper gave up after 45 s, again and again, naming tenants with a few unfinished messages.
+
+**Cause.** A trace of the drain, once a second, showed that those were never the same messages. A cut needs the tenants to have caught up, the senders to have stopped and a lull, all at once, and the wait for each undid another.
+
+- Beside dying holders a shutting takes a lease. If there was no lull in the very poll after it, the senders were opened, since they had been shut for over 4 s. A lull that was missing for 1 s meanwhile did the same.
+- A forced lull ended after 9 s, which is just less than that lease.
+- Neighbours' one-way methods are never refused, and under load their sends on promises left few lulls or none.
+
+**Fix.** No missing lull ends a shutting that is under way. After one, the move waits for a lull for as long again, up to 4 s. While a lull is forced the senders stay shut, and it lasts a lease longer.
+If there is still none, one-way messages to the neighbours who send on promises wait at their host, for 4 s in every 8. See `drain/quiet.rs`.
+
+| Option for those neighbours | Why not |
+|---|---|
+| Refuse their methods' sends | It loses what the methods stand for. |
+| Refuse their senders | It refuses bystanders on references that work. |
+| Pause their objects | The promises often wait for calls to those objects. For the same reason, a session with sends on an answer is let through. |
+
+**Costs.** In a try that fails, the leaving tenants' senders can be refused for the rest of the grace. A neighbour's calls wait too, if they are behind such a message.
+Hand-backs in the audit's storm still take up to 40 s on three busy cores, half of it for dead holders.
+
+**Tests.** The last two in `durable/bystanders.rs`.
