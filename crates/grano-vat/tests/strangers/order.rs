@@ -118,7 +118,8 @@ fn what_a_move_has_held_is_not_passed_as_it_ends() {
 
     // The peer has yet to be removed.
     tenure.end(Error::not_delivered("the ledger has moved"));
-    given.send(Payload::of_bytes(note(2))).unwrap();
+    assert!(given.send(Payload::of_bytes(note(3))).is_err());
+    let _reply = given.call(Payload::of_bytes(note(2)));
     node.run();
     node.wait(grano_vat::TICK);
     assert_eq!(node.kept().notes.clone(), [1, 2]);

@@ -359,8 +359,7 @@ async fn a_move_ends_and_refuses_nobody_though_a_neighbours_one_way_methods_keep
         timeout(60 * GAP, finish_work()).await.expect("the move ends");
     };
     tokio::join!(sending, moving).0?;
-    sleep(10 * GAP).await;
-    assert_eq!(jobs.done(), 1000);
+    crate::objects::eventually("all are done", async || jobs.done() == 1000).await;
     Ok(())
 }
 
