@@ -78,6 +78,7 @@ impl Node {
     /// all closed until they are [reopened](Peer::reopen_all).
     ///
     /// It fails if a node of the fleet says that it has the peer. If the peer has moved there, the copy here is dropped.
+    /// So it is if the peer has since been removed, unless a restore came between, which may have left this copy the newer.
     pub async fn force_arrival(&self, name: &str) -> Result<bool> {
         self.durable().force_arrival(name).await
     }

@@ -57,7 +57,10 @@ pub(in crate::durable) enum Request {
     },
     Retired(PublicKey),
     Trace(PublicKey),
-    Revive(PublicKey),
+    Revive {
+        tenant: PublicKey,
+        home: PublicKey,
+    },
     Arriving(PublicKey),
     Bequeath(Vec<Removal>),
     /// Only its refusal says anything.
@@ -120,7 +123,7 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             }
             Request::Roll { asker, others } => to_bytes(&moves::answer_roll(groups, asker, others).await?),
             Request::Trace(tenant) => to_bytes(&moves::traces(groups, tenant)?),
-            Request::Revive(tenant) => to_bytes(&moves::revive(groups, tenant).await?),
+            Request::Revive { tenant, home } => to_bytes(&moves::revive(groups, tenant, home).await?),
             Request::Arriving(source) => to_bytes(&retirement::arriving(groups, source)?),
             Request::Bequeath(removals) => to_bytes(&bequests::inherit(own, removals).await?),
             Request::IsListed => to_bytes(&()),

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select_ok};
 use grano_ledger::Batch;
-use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
+use grano_vat::{Error, PublicKey, Result, SecretKey};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::rows::{self, Arrival, Gone, Ready, Tail};
-use super::{Attempt, Moves, Offer, Page, Step, lines, traces};
+use super::{Attempt, Moves, Offer, Page, Step};
 use crate::Peer;
 use crate::durable::disk::check_room;
 use crate::durable::fleet::requests::Request;
@@ -17,7 +17,7 @@ use crate::durable::group::{Group, Groups, Tenant};
 use crate::durable::records::{self, Space, to_bytes};
 use crate::durable::sweep::{delete, tenants, tidy};
 use crate::durable::term::LeaderTerm;
-use crate::durable::{Durable, peers, posts, saved_refs};
+use crate::durable::{peers, posts, saved_refs};
 use crate::tickets::address::Address;
 use crate::wait::until;
 
@@ -151,7 +151,7 @@ pub(in crate::durable) async fn take_tail(
     tail.offer.check_name(own, &term)?;
     tail.arrival.ledgers_generation = term.generation;
     let mut batch = Batch::new();
-    Ready { attempt, tail }.put(&mut batch);
+    Ready { attempt, tail, aside: None }.put(&mut batch);
     term.moves.while_coming(attempt, || term.write_regardless(batch))?.await?;
     term.moves.give_up(attempt);
     attempt.reach(Step::ReadySaved).await;
@@ -269,50 +269,4 @@ pub(in crate::durable) async fn forget_old_loans(group: &Group, term: &LeaderTer
         }
     }
     Ok(())
-}
-
-impl Durable {
-    pub async fn force_arrival(&self, name: &str) -> Result<bool> {
-        let (own, term, key) = (self.own.clone(), self.own.serving().await?, rows::ready_key(name));
-        let groups = self.groups.clone();
-        let forcing = async move {
-            let _forcing = term.moves.forcing.write().await;
-            let Some(Ready { attempt, tail: Tail { mut offer, .. } }) = term.read(&key)? else {
-                return Ok(false);
-            };
-            // The program may have changed while the copy waited.
-            let tried = offer.take_outdated(&own, &term).await?.try_on(&own, &term, &attempt.tenant).await?;
-            let traces =
-                traces::gather(&groups, &offer, Some(offer.source.nodes[0].key)).await?.into_findings();
-            if let Some((rival, _)) = traces.iter().find(|(home, it)| it.is_forced && **home != own.home) {
-                let why =
-                    format!("node {rival} may be forcing its own copy of {:?}: force only one", offer.name);
-                return Err(Error::new(ErrorKind::Invalid, why));
-            }
-            let known = traces.values().map(|it| it.moves).max().unwrap_or(0);
-            let claim =
-                traces.iter().filter(|(_, it)| it.is_home || it.is_removed).max_by_key(|(_, it)| it.moves);
-            if claim.is_none() {
-                traces::undo_bequests(&groups, &offer, &traces).await?;
-            }
-            attempt.reach(Step::ForceAllowed).await;
-            let _deciding = term.moves.deciding.lock().await;
-            let Some(mut copy) = term.read::<Ready>(&key)?.filter(|it| it.attempt == attempt) else {
-                return Ok(false);
-            };
-            if let Some((&home, trace)) = claim {
-                let fate = if home == offer.source.nodes[0].key && trace.moves + 1 == offer.moves {
-                    "and will say how the move has ended"
-                } else {
-                    term.write_regardless(copy.dropping())?.await?;
-                    "so the copy here has been dropped"
-                };
-                let (has, name) = (if trace.is_home { "has" } else { "has removed" }, &copy.tail.offer.name);
-                return Err(Error::new(ErrorKind::Invalid, format!("node {home} {has} {name:?}, {fate}")));
-            }
-            copy.tail.arrival.moves = lines::moves_after_restore(known.max(copy.tail.arrival.moves));
-            tried.settle_in(&own, &term, attempt, copy.tail).await.map(|_| true)
-        };
-        self.services.finish(forcing).await
-    }
 }

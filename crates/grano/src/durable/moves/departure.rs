@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use super::arriving::take_up;
 use super::copying::Watch;
-use super::lines::descends;
+use super::lines::{covers_copy, descends};
 use super::neighbours::Mentions;
 use super::rows::{Away, Gone, Tail};
 use super::{Attempt, Offer, Step};
@@ -241,14 +241,15 @@ pub(in crate::durable) fn outcome(
     let (term, tenant) = (group.leased().ok_or_else(moved)?, &attempt.tenant);
     // In this order, since its watch outlasts the write.
     let is_under_way = term.moves.watch_on(*tenant).is_some();
-    let is_here = term.of(Space::of(tenant)).is_some() || term.has_removed(tenant)?;
+    let is_here = term.of(Space::of(tenant)).is_some();
+    let is_ended = !is_under_way && term.removals(tenant)?.into_iter().any(|it| covers_copy(it, moves));
     let is_called_off = match term.away(tenant)? {
         Some(Away { word: Some((its, gone)), .. }) if its == attempt => return Ok(Some(gone)),
         // With the same count and no word, it may be this very move, whose word a restore has taken back.
         Some(away) => descends(away.notice()?.moves, moves.saturating_add(away.word.is_none().into())),
         // A ledger that was restored may have lost it, or have less of it than the copy.
-        None => is_here && !is_under_way && descends(term.arrival(tenant)?.moves, moves.saturating_sub(1)),
+        None => is_here && !is_under_way && covers_copy(term.arrival(tenant)?.moves, moves),
     };
     let undecided = || Error::failed("its source has not said how the move has ended");
-    (is_called_off && group.is_leased(&term)).then_some(None).ok_or_else(undecided)
+    ((is_called_off || is_ended) && group.is_leased(&term)).then_some(None).ok_or_else(undecided)
 }

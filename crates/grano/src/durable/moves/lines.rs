@@ -21,3 +21,8 @@ pub(super) fn moves_after_restore(known: u64) -> u64 {
 pub(super) fn descends(later: u64, earlier: u64) -> bool {
     later >= earlier && later >> MOVE_BITS == earlier >> MOVE_BITS
 }
+
+/// The same for a copy that is offered with the count `offered`, which includes its own move.
+pub(super) fn covers_copy(later: u64, offered: u64) -> bool {
+    descends(later, offered.saturating_sub(1))
+}

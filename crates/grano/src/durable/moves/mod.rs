@@ -14,6 +14,7 @@ mod arriving;
 mod copying;
 mod departure;
 mod fitness;
+mod forcing;
 mod lines;
 mod neighbours;
 mod outdated;

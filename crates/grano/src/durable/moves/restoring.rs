@@ -1,16 +1,15 @@
 //! Restoring one tenant from its backup. It arrives as in a move, and the fleet's word that it has no home stands in
 //! for a source's.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use grano_vat::{Error, ErrorKind, PublicKey, Result};
+use grano_vat::{Error, ErrorKind, Result};
 
 use super::archive::{Piece, Reader, damaged};
 use super::arriving::make_room;
 use super::lines::moves_after_restore;
 use super::rehearsal::Rehearsal;
-use super::traces::{self, Trace};
+use super::traces::{self, Trace, Traces};
 use super::{Attempt, Offer, Tail, take_page};
 use crate::Peer;
 use crate::durable::Durable;
@@ -103,7 +102,7 @@ impl PeerRestore {
                 );
                 return Err(though_sound(Error::new(ErrorKind::Invalid, why)));
             };
-            traces::undo_bequests(&groups, &tail.offer, &traces).await?;
+            traces::undo_removals(&groups, &tail.offer, &traces).await?;
             let moves = traces.values().map(|trace| trace.moves).max().unwrap_or(0);
             (tail.arrival.moves, tail.arrival.ledgers_generation) =
                 (moves_after_restore(moves.max(tail.offer.moves)), term.generation);
@@ -121,12 +120,12 @@ fn though_sound(refusal: Error) -> Error {
 
 enum Home {
     Here,
-    Nowhere(BTreeMap<PublicKey, Trace>),
+    Nowhere(Traces),
 }
 
 /// Fails unless every other ledger of the fleet says that the tenant has no home there.
 async fn ask_fleet(groups: &Arc<Groups>, offer: &Offer) -> Result<Home> {
-    let (traces, name) = (traces::gather(groups, offer, None).await?.into_findings(), &offer.name);
+    let (traces, name) = (traces::gather(groups, offer, None).await?, &offer.name);
     for (home, trace) in &traces {
         let why = match trace {
             _ if *home == groups.own.home => continue,

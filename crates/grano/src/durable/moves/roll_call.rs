@@ -120,7 +120,7 @@ pub(in crate::durable) async fn call_the_roll(
     }
     for key in &removed {
         if sightings.successor(key, term.arrival(key)?.moves, group.home).is_some() {
-            term.write(forgetting_removal(term, key)?)?.await?;
+            term.forget_removal(key).await?;
         }
     }
     for removal in inherited {
@@ -154,16 +154,6 @@ pub(in crate::durable) async fn call_the_roll(
         batch.put(records::RECORDS_REMOVALS, &[]);
     }
     term.write(batch)?.await.map(|()| group.roll_call.excuse_nobody())
-}
-
-/// Its key went with it, so only the seeds can say where it is.
-fn forgetting_removal(term: &LeaderTerm, tenant: &PublicKey) -> Result<Batch> {
-    let mut batch = Batch::new();
-    batch.delete(&records::tombstone_key(tenant));
-    batch.delete(&arrival_key(tenant));
-    // Its neighbours' grants still stand under its own.
-    term.withdrawn(tenant)?.inspect(|away| away.put_without_word(tenant, &mut batch));
-    Ok(batch)
 }
 
 /// Repeats the census until no tenant of `own` can have moved past it.
@@ -239,7 +229,7 @@ async fn make_way(term: &LeaderTerm, asker: &Report) -> Result<()> {
     });
     for (tenant, moves) in claims {
         if term.has_removed(&tenant)? && term.arrival(&tenant)?.moves < moves {
-            term.write(forgetting_removal(term, &tenant)?)?.await?;
+            term.forget_removal(&tenant).await?;
         }
         if term.inherited_removal(&tenant)? <= Some(moves) {
             term.forget_inherited_removal(&tenant).await?;

@@ -153,6 +153,9 @@ impl Tail {
 pub(super) struct Ready {
     pub attempt: Attempt,
     pub tail: Tail,
+    /// Present if no move has brought it, so that its source is only the ledger that knew most of the tenant.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub aside: Option<()>,
 }
 
 impl Ready {
@@ -165,7 +168,7 @@ impl Ready {
         } else {
             (moves + 1, CONTESTED)
         };
-        Self { attempt: Attempt { tenant: tail.offer.tenant, id: rand::random() }, tail }
+        Self { attempt: Attempt { tenant: tail.offer.tenant, id: rand::random() }, tail, aside: Some(()) }
     }
 
     pub fn sighting(&self) -> Sighting {
@@ -281,6 +284,18 @@ impl LeaderTerm {
     /// Those that are [withdrawn](Self::withdrawn) too.
     pub fn removed_tenants(&self) -> Result<Vec<PublicKey>> {
         self.scan(records::TOMBSTONES.to_vec()).map(|record| from_bytes(&record?.0).map(PublicKey)).collect()
+    }
+
+    /// Its key went with it, so only the seeds can then say where it is.
+    pub(super) async fn forget_removal(&self, tenant: &PublicKey) -> Result<()> {
+        let mut batch = Batch::new();
+        batch.delete(&records::tombstone_key(tenant));
+        batch.delete(&arrival_key(tenant));
+        // Or its absence would still show a removal.
+        batch.put(records::RECORDS_REMOVALS, &[]);
+        // Its neighbours' grants still stand under its own.
+        self.withdrawn(tenant)?.inspect(|away| away.put_without_word(tenant, &mut batch));
+        self.write(batch)?.await
     }
 
     /// Present if that tenant has been removed only to be restored.

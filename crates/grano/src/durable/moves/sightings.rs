@@ -90,7 +90,7 @@ impl<'a> Sightings<'a> {
         let rivals = self.claims(tenant).filter(|(report, it)| (it.moves, report.home()) > (moves, own));
         let traces = self.of(tenant).filter(|(_, it)| matches!(it.seen, Seen::Removed | Seen::Away(..)));
         // If it has come back since, these records are all that is left of it.
-        let last = traces.max_by_key(|(_, it)| it.moves).map(notice);
+        let last = traces.max_by_key(|(_, it)| (it.moves, it.seen == Seen::Removed)).map(notice);
         let last = last.filter(|it| it.moves > moves && it.address.nodes[0].key != own);
         self.home(tenant).or_else(|| rivals.map(notice).chain(last).max_by_key(|it| it.moves))
     }

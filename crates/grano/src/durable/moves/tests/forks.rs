@@ -3,7 +3,7 @@
 use super::*;
 
 impl Scene {
-    async fn wipe(&self, index: usize) {
+    pub(super) async fn wipe(&self, index: usize) {
         self.crash(index);
         std::fs::remove_dir_all(self.sites[index].1.path().join("data")).unwrap();
         self.start(index).await;
@@ -153,5 +153,50 @@ async fn a_restore_outranks_what_a_lost_home_has_told_the_seeds() -> Result<()> 
     it.wipe(SOURCE).await;
     it.restore_carol(DESTINATION, &backup).await?;
     await_seed(DESTINATION).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_force_serves_a_newer_copy_once_the_older_has_been_removed() -> Result<()> {
+    for is_for_good in [false, true] {
+        let it = Scene::new().await?;
+        let older = it.back_up_carol().await?;
+        it.write(7).await?;
+        it.back_up(SOURCE).await?;
+        it.wipe(SOURCE).await;
+        it.restore_carol(DESTINATION, &older).await?;
+        it.restore(SOURCE).await?;
+        it.node(SOURCE).peers().await?;
+        it.node(DESTINATION).withdraw_peer("carol").await?;
+        if is_for_good {
+            it.node(DESTINATION).remove_peer("carol").await?;
+        }
+        assert!(it.node(SOURCE).force_arrival("carol").await?);
+        it.node(SOURCE).reopen_grants().await?;
+        // Only a ledger that has forgotten its removal takes her.
+        it.send(SOURCE, DESTINATION).await?;
+        assert_eq!(it.lines().await?, [7]);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_force_serves_no_copy_while_the_tenant_is_between_two_other_homes() -> Result<()> {
+    let it = Scene::new().await?;
+    let older = it.back_up_carol().await?;
+    it.send(SOURCE, 2).await?;
+    it.back_up(2).await?;
+    it.wipe(2).await;
+    it.restore_carol(SOURCE, &older).await?;
+    it.restore(2).await?;
+    it.node(2).peers().await?;
+    let (halt, _moving) = it.move_until(ReadyHeard).await?;
+    it.network.cut(&it.node(SOURCE), &it.node(DESTINATION));
+    drop(halt);
+    eventually("she has gone", async || it.node(SOURCE).moved_to("carol").await.unwrap().is_some()).await;
+    assert_eq!(it.node(2).force_arrival("carol").await.unwrap_err().kind(), ErrorKind::Invalid);
+    it.network.heal();
+    eventually("she arrives", async || it.homes().contains(&DESTINATION)).await;
+    assert_eq!(it.homes(), [DESTINATION]);
     Ok(())
 }

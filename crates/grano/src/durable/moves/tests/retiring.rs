@@ -52,3 +52,40 @@ async fn a_removal_outlasts_its_home_until_the_tenant_is_restored() -> Result<()
     assert_eq!(it.lines().await?, [7]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bequeathed_removal_drops_a_restored_copy() -> Result<()> {
+    let it = Scene::new().await?;
+    it.settled_home().await;
+    it.back_up(SOURCE).await?;
+    it.send(SOURCE, DESTINATION).await?;
+    it.node(DESTINATION).remove_peer("carol").await?;
+    it.retire(DESTINATION).await?;
+    it.restore(SOURCE).await?;
+    assert!(it.node(SOURCE).peers().await?.is_empty());
+    eventually("it is dropped", async || it.node(SOURCE).ledger_status()[0].arriving.is_empty()).await;
+    assert_eq!(it.lines().await.unwrap_err().kind(), ErrorKind::Refused);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_force_waits_for_the_heir_of_another_lines_removal_and_undoes_that() -> Result<()> {
+    let it = Scene::new().await?;
+    let older = it.back_up_carol().await?;
+    it.back_up(SOURCE).await?;
+    it.wipe(SOURCE).await;
+    it.restore_carol(DESTINATION, &older).await?;
+    it.node(DESTINATION).remove_peer("carol").await?;
+    it.retire(DESTINATION).await?;
+    it.restore(SOURCE).await?;
+    assert!(it.node(SOURCE).peers().await?.is_empty());
+    it.crash(2);
+    let refusal = it.node(SOURCE).force_arrival("carol").await.unwrap_err();
+    assert!(refusal.message().contains(&it.sites[2].0.public().to_string()), "{refusal}");
+    it.start(2).await;
+    let heir = it.node(2).durable().own.serving().await?;
+    eventually("it is served", async || it.node(SOURCE).force_arrival("carol").await.is_ok_and(|it| it))
+        .await;
+    assert!(heir.inherited_removals()?.is_empty());
+    Ok(())
+}
