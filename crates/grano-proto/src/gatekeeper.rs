@@ -42,9 +42,12 @@ pub trait Gatekeeper {
     fn open_gate(&mut self, gate: &Self::Held, until: Time, voucher: &[u8], lineage: Lineage);
     /// Arranges to call [`Endpoint::unhold`](crate::Endpoint) once nothing more can start through the gate.
     fn close_gate(&mut self, gate: &Self::Held, hold: HoldId, why: Error);
+    /// Shuts it and answers with that number, or opens it. See `steps::shutting_gates`.
+    fn shut_gate(&mut self, gate: &Self::Held, hold: HoldId, number: Option<u64>);
 
     /// Starts to call [`Endpoint::open_loan`](crate::Endpoint), and `close_loan` when the gate closes.
     fn lend(&mut self, gate: Self::Gate, hold: HoldId) -> Self::Loan;
+    fn lent(loan: &Self::Loan) -> &Self::Gate;
     /// False while a loan that has not been closed is of a leadership that may have been replaced.
     fn may_renew_loans(&mut self, now: Time) -> bool;
 }

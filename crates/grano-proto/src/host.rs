@@ -161,6 +161,8 @@ pub trait Host: Gatekeeper + Sized {
     fn ask_senders_to_facets(session: &Self::Session) -> ShutFeeds;
     /// Counts a one-way message that is parked here. With no `target` it is on an answer, and may be for anybody.
     fn owe(session: &Self::Session, target: Option<&Self::Cap>) -> Self::Owed;
+    /// Whether a local object is behind a gate whose maker is about to stop or to move.
+    fn is_behind_shut_gate(object: &Self::Cap) -> bool;
     /// Why a local object's gates let nothing through, if so. It is pending while a turn may yet begin through them.
     fn gate_failure(object: &Self::Cap, now: Time) -> Poll<Option<Error>>;
     /// A sender who has a ration, for one object or for all the others, says how many such messages it has yet to send.

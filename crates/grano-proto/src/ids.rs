@@ -46,7 +46,7 @@ impl SessionSlot {
 }
 
 /// One node's hold on another's gate, on either side: the link, and the holder's number for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HoldId(pub(crate) LinkId, pub(crate) u64);
 
 impl HoldId {

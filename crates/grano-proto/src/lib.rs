@@ -67,5 +67,6 @@ pub use steps::flush::LONGEST_FLUSH;
 pub use steps::inspect::{Holding, LinkStatus};
 pub use steps::relayed::OTHERS_PATIENCE;
 pub use steps::shutting::{AwaitedSender, FOR_SENDERS_TO_FACETS, Opening};
+pub use steps::shutting_gates::AwaitedHolder;
 pub use steps::shutting_lanes::MOST_HOPS;
 pub use tab::{Charge, Tab};

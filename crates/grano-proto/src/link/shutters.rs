@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use grano_wire::ObjectId;
+use grano_wire::{ExportId, ObjectId, Time};
 
 use crate::effort::Sorted;
 use crate::host::ShutFeeds;
@@ -93,6 +93,21 @@ pub struct ShutLane {
     pub feeds: ShutFeeds,
 }
 
+/// A maker's side of a loan that it has shut.
+pub struct AskingHolder {
+    pub number: u64,
+    pub is_done: bool,
+}
+
+/// The lane of an export that is behind a shut gate.
+pub struct GatedLane {
+    pub lane: FacetLane,
+    /// It was open once, and its sender may have more.
+    pub is_awaited: bool,
+    /// Until then, so are the messages on its session's answers.
+    pub answers_until: Time,
+}
+
 #[derive(Default)]
 pub struct Shutters {
     /// Each entry of these two is a row of its session.
@@ -102,6 +117,8 @@ pub struct Shutters {
     pub passed_on: Sorted<SessionId, (u64, ShutFeeds)>,
     /// The slot from which exports have yet to be looked at, and the senders in whose hands none has worked so far.
     pub census: Option<(u32, BTreeSet<SessionSlot>)>,
+    pub asking_holders: Sorted<u64, AskingHolder>,
+    pub gated_lanes: Sorted<ExportId, GatedLane>,
     pub asking_lanes: Sorted<FacetLane, AskingLane>,
     pub shut_lanes: Sorted<FacetLane, ShutLane>,
     /// The slot from which exports have yet to be looked at for the untold, and whether a chore is at it.

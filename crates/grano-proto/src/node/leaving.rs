@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use grano_wire::PublicKey;
+use grano_wire::{Frame, ObjectId, PublicKey};
 
 use crate::host::Host;
-use crate::ids::{Lane, LinkId, PeerId, SessionId};
+use crate::ids::{HoldId, Lane, LinkId, PeerId, SessionId};
 use crate::link::shutters::{FacetLane, Standing, Wish};
 use crate::link::state::Link;
 use crate::node::endpoint::Endpoint;
@@ -13,6 +13,7 @@ use crate::receipt::{Receipt, Verdict};
 use crate::shared::closing::Spared;
 use crate::slice::Slice;
 use crate::steps::shutting::{AwaitedSender, Opening};
+use crate::steps::shutting_gates::{AwaitedHolder, GATE_HOPS};
 
 /// Sessions whose one-way messages may have yet to start, each with whether its last Flush covered them all.
 #[derive(Default)]
@@ -192,6 +193,52 @@ impl<H: Host> Endpoint<H> {
         let count =
             |link: &mut Link<H>| link.sessions.live(call.session).map(|s| link.sessions[s].piped_sends);
         self.on(call.session.link, count).flatten() > Some(0)
+    }
+}
+
+/// Stopping those who send through lent gates. See `steps::shutting_gates`.
+impl<H: Host> Endpoint<H> {
+    /// Shuts the loans whose gates are `to_shut`, and opens the others. Returns those of `is_meant` that are awaited.
+    ///
+    /// One that is shut later than by a drain's first call is awaited only if its holder asks for that.
+    pub fn shut_loans(
+        &mut self,
+        to_shut: impl Fn(&H::Gate) -> bool,
+        is_meant: impl Fn(&H::Gate) -> bool,
+        is_first: bool,
+    ) -> BTreeSet<AwaitedHolder> {
+        self.on_each(|link| link.shut_loans(&to_shut, &is_meant, is_first)).into_iter().flatten().collect()
+    }
+
+    /// Each call of the result shuts some more of the lanes that are behind shut gates, until it gives `false`.
+    pub fn shut_gated_lanes(&self) -> impl FnMut(&mut Self) -> bool + use<H> {
+        let (mut links, mut from) = (self.node.directory.lock().links(|_| true), 0);
+        move |this| {
+            let next = links.last().and_then(|&key| this.on(key, |link| link.shut_gated_lanes(from))?);
+            links.pop_if(|_| next.is_none());
+            from = next.unwrap_or(0);
+            !links.is_empty()
+        }
+    }
+
+    /// Opens those that need be shut no longer, and shows the object of each that is awaited. Returns whether any is left.
+    pub fn review_gated_lanes(&mut self, mut awaits: impl FnMut(&H::Cap)) -> bool {
+        let now = self.host.now();
+        self.on_each(|link| link.review_gated_lanes(now, &mut awaits)).contains(&true)
+    }
+
+    pub fn say_gate_sent(&mut self, HoldId(id, hold): HoldId, number: u64, is_done: bool) {
+        self.on(id.key, |link| {
+            if link.is_open() && link.gates.holds.rows.contains_key(&hold) {
+                link.tell(&Frame::GateSent { hold, number, is_done });
+            }
+        });
+    }
+
+    /// Present if the lane's host has shut it for a gate, and then says whether its own facets are awaited.
+    pub fn shut_for_gate(&mut self, session: SessionId, object: ObjectId) -> Option<bool> {
+        let lane = FacetLane { session, object, hops: GATE_HOPS };
+        self.on(session.link, |link| Some(link.shutters.shut_lanes.get(&lane)?.feeds.are_awaited()))?
     }
 }
 

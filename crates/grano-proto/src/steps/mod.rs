@@ -51,6 +51,7 @@ pub mod severance;
 mod shut;
 pub mod shutting;
 mod shutting_census;
+pub mod shutting_gates;
 mod shutting_gifts;
 pub mod shutting_lanes;
 mod stuck;

@@ -395,6 +395,8 @@ impl<H: Host> Link<H> {
                 self.on_gave(parties(session)?, expiry, count, age)
             }
             Frame::Suspend { session, is_suspended } => self.on_suspend(parties(session)?, is_suspended),
+            Frame::ShutGate { hold, number, is_shut } => self.on_shut_gate(hold, is_shut.then_some(number)),
+            Frame::GateSent { hold, number, is_done } => self.on_gate_sent(hold, number, is_done),
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),

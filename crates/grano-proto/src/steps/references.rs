@@ -177,9 +177,13 @@ impl<H: Host> Link<H> {
                 if !self.shutters.asking.is_empty() {
                     self.forget_census_of(holder);
                 }
+                let is_gated = H::is_behind_shut_gate(&cap);
                 let (export, _) = self.add_export(holder, path, cap);
+                if is_gated {
+                    self.shut_gated_lane(export, Lane { session: holder, object }, false);
+                }
                 let (session, follows_break) = self.pair(holder);
-                out.is_ordered |= follows_break || shuts;
+                out.is_ordered |= follows_break || shuts || is_gated;
                 match shuts {
                     false => Descriptor::SenderHosted { session, export, object, note }.put(&mut out.bytes),
                     true => put(&Descriptor::ShutHosted { session, export, object, note }, &mut out.bytes),

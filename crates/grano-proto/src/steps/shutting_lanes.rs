@@ -80,7 +80,7 @@ impl<H: Host> Link<H> {
         if !is_shut {
             self.shutters.shut_lanes.remove(&lane);
             self.host.has_room(shared);
-        } else if self.shutters.shut_lanes.len() < MOST_SHUT {
+        } else if self.shutters.shut_lanes.len() < MOST_SHUT + self.imports.len() {
             let feeds =
                 hops.min(MOST_HOPS).checked_sub(1).map(|hops| H::shut_feeds(shared, Some(object), hops));
             self.shutters

@@ -78,6 +78,8 @@ pub(crate) struct Pending {
     pub is_resolving: bool,
     /// Its answer can only be an object of the peer that owes it.
     pub is_redemption: bool,
+    /// See [`Cap::shut_promise`].
+    pub is_standby: bool,
     /// What resolves a copy. It stops when nobody holds that.
     pub follower: Option<Task<()>>,
     /// The copy itself, once messages wait on it.

@@ -209,6 +209,9 @@ impl Cap {
                     )
                     .await;
                 }
+                (_, Some((_, host))) if cap.gates().are_shut() && cap.failure().is_none() => {
+                    host.vat.timers.until(host.vat.now() + TICK).await;
+                }
                 (_, Some((object, host))) => {
                     let has_room = || {
                         let mut state = host.vat.lock_at(object.id());

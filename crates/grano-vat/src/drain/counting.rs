@@ -71,8 +71,11 @@ impl Cap {
     pub(crate) fn account(&self, sender: Option<&Arc<Peer>>) -> Option<(Arc<Account>, Reach)> {
         Some(match &self.end().0 {
             Kind::Remote(remote) => (remote.session.local.owed.clone(), Reach::Nobody),
-            Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::PromisedSend),
-            Kind::Promise(promise) => (promise.pending.lock().account.upgrade()?, Reach::PromisedSend),
+            Kind::Promise(promise) => {
+                let (_section, pending) = (Section::locked(), promise.pending.lock());
+                let account = sender.map(|it| it.owed.clone()).or_else(|| pending.account.upgrade())?;
+                (account, if pending.is_standby { Reach::Standby } else { Reach::PromisedSend })
+            }
             _ => (self.end().hosted()?.1.owed.clone(), Reach::of(self.end())),
         })
     }
@@ -117,6 +120,7 @@ impl Pending {
     pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {
         let account = message.is_owed().then(|| self.account_for(message))??;
         let reach = match message.duty.stake.is_one_way() {
+            _ if self.is_standby => Reach::Standby,
             true if self.leads_elsewhere(&account) => Reach::SendElsewhere,
             true => Reach::PromisedSend,
             false => Reach::Promise,
@@ -128,7 +132,7 @@ impl Pending {
     pub(crate) fn count(&mut self, message: &Message, token: Option<(Token, Arc<Account>)>) {
         if let Some((token, account)) = token {
             self.promised.get_or_insert_with(|| Box::new(account.tokens.promised())).tokens.push(token);
-            if message.duty.stake.is_one_way() {
+            if message.duty.stake.is_one_way() && !self.is_standby {
                 self.await_host(&account.tokens.rounds);
             }
         }

@@ -20,7 +20,8 @@ impl Drain {
     /// The next look at the senders shuts them.
     pub(super) fn begin_shutting(&mut self, state: &mut Whole<'_>) {
         let now = state.host.awake;
-        if self.scope(state).shut_since.is_none() {
+        let is_first = self.scope(state).shut_since.is_none();
+        if is_first {
             let tenants =
                 state.host.peers().filter(|it| !self.extent.is_stop() && self.extent.has(Some(it.id)));
             let feeds = tenants.map(|tenant| Fed::Tenant(tenant, self.extent.clone()).shut(MOST_HOPS));
@@ -28,6 +29,7 @@ impl Drain {
             let scope = self.scope(state);
             (scope.shut_since, scope.feeds) = (Some(now), feeds);
         }
+        self.holders = state.shut_loans_of(&self.extent, is_first);
     }
 
     /// Shuts any that are still open, and returns whether all have stopped that this step waits for.
@@ -47,8 +49,9 @@ impl Drain {
         have_stopped && !self.awaits_feeds(state)
     }
 
+    /// Whether it waits for those who send through its neighbours' facets, or through gates that it has lent.
     pub(super) fn awaits_feeds(&self, state: &mut Whole<'_>) -> bool {
-        self.scope(state).feeds.iter().any(ShutFeeds::are_awaited)
+        !self.holders.is_empty() || self.scope(state).feeds.iter().any(ShutFeeds::are_awaited)
     }
 
     pub(super) fn awaits_silent_holder(&self) -> bool {
@@ -67,11 +70,18 @@ impl Drain {
     pub(super) fn open_senders(&mut self, state: &mut Whole<'_>) {
         if self.scope(state).shut_since.take().is_some() {
             self.scope(state).feeds.clear();
+            state.shut_loans_of(&self.extent, false);
+            self.holders.clear();
             state.open_senders_of(&self.extent, Opening::Done);
         }
     }
 
     pub(super) fn review_senders(&mut self, state: &mut Whole<'_>) {
+        if !self.holders.is_empty()
+            && state.host.drains.iter().any(|it| it.id == self.id && it.step != Step::Cut)
+        {
+            self.holders = state.shut_loans_of(&self.extent, false);
+        }
         let before = self.senders.len();
         state.review_senders(&mut self.senders);
         let is_open = |scope: &Scope| scope.id == self.id && scope.shut_since.is_none();
@@ -82,7 +92,7 @@ impl Drain {
 
     /// The nodes that have yet to answer it, or to send what they have accepted.
     pub fn awaited_nodes(&self) -> BTreeSet<PublicKey> {
-        self.senders.iter().map(|it| it.node).collect()
+        self.senders.iter().map(|it| it.node).chain(self.holders.iter().map(|it| it.node)).collect()
     }
 }
 
@@ -115,6 +125,7 @@ impl Whole<'_> {
             self.peers_of(&scope.extent).into_iter().for_each(|peer| self.tell_senders_of_cut(peer));
         }
         self.open_senders_of(&scope.extent, Opening::All);
+        self.shut_loans_of(&scope.extent, false);
     }
 
     /// Except those that another drain has shut too.

@@ -8,8 +8,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+use grano_proto::{PeerId, Stake, TICK};
 use grano_wire::Result;
 
+use super::shares::ThroughGates;
 use crate::call::held::{self, Place};
 use crate::call::{Pending, Resolver};
 use crate::cap::{Cap, Kind, Session};
@@ -32,18 +34,13 @@ impl Cap {
     /// Present if this reference's host is leaving, and would not wait for a message that the running code sent on it.
     /// It fails when the reference has broken. If the host stays, its next try waits until the result is dropped.
     pub fn if_leaving(&self) -> Option<impl Future<Output = Result<impl Send + use<>>> + Send + use<>> {
-        let session = self.bound_for();
+        let (session, sender) = (self.bound_for(), turn::with_peer(|peer| peer.map(|peer| peer.id)));
         let place = match (&session, self.end().hosted()) {
             (Some(session), _) => session
                 .count_while(|| !session.is_shut.load(SeqCst) || session.vat.lock().awaits_facets(session.id))
-                .map(|unsent| Place { unsent: Some(unsent), _token: None }),
-            (None, Some((_, host))) => {
-                // First, so that a move either counts it or is seen to have cut.
-                let _token = Some(host.owed.tokens.token(Reach::of(self.end()), None));
-                let _between_steps = (host.vat.rounds.drains.load(SeqCst) > 0).then(|| host.vat.lock());
-                let has_cut = self.end().leaderships().any(|it| it.has_stopped_work());
-                (!has_cut).then_some(Place { unsent: None, _token })
-            }
+                .filter(|_| self.shut_for_gate() != Some(false))
+                .map(|unsent| Place { unsent: Some(unsent), ..Place::default() }),
+            (None, Some(_)) => self.place_here(sender),
             (None, None) => return None,
         };
         if let Some(place) = place {
@@ -53,23 +50,58 @@ impl Cap {
         let reference = self.clone();
         Some(async move {
             let stayed = async {
-                let Some(session) = session else { return std::future::pending().await };
-                let mut counted = None;
-                until(&session.room, || {
-                    counted = session.count_while(|| !session.is_shut.load(SeqCst));
-                    counted.is_some()
-                })
-                .await;
-                reference.failure().map_or(Ok(counted), Err)
+                let place = match session {
+                    Some(session) => reference.until_open(&session).await,
+                    None => reference.until_open_here(sender).await,
+                };
+                reference.failure().map_or(Ok(place), Err)
             };
             either(async { Err(reference.when_broken().await) }, stayed).await
         })
+    }
+
+    async fn until_open(&self, session: &Arc<Session>) -> Place {
+        let mut unsent = None;
+        until(&session.room, || {
+            unsent = session.count_while(|| !session.is_shut.load(SeqCst) && self.shut_for_gate().is_none());
+            unsent.is_some()
+        })
+        .await;
+        Place { unsent, ..Place::default() }
+    }
+
+    async fn until_open_here(&self, sender: Option<PeerId>) -> Place {
+        let vat = &self.end().hosted().expect("it is local").1.vat;
+        loop {
+            match self.place_here(sender) {
+                Some(place) => return place,
+                None => vat.sleep_until(vat.now() + TICK / 4).await,
+            }
+        }
+    }
+
+    /// For a local object, unless a message of that sender's might be refused or come too late.
+    fn place_here(&self, sender: Option<PeerId>) -> Option<Place> {
+        let (end, (_, host)) = (self.end(), self.end().hosted()?);
+        // First, so that a move either counts it or is seen to have cut.
+        let place = Place {
+            unsent: None,
+            token: Some(host.owed.tokens.token(Reach::of(end), None)),
+            _through_gates: ThroughGates::of(end, Stake::Send),
+        };
+        let between_steps = (host.vat.rounds.drains.load(SeqCst) > 0).then(|| host.vat.lock());
+        let is_shut = between_steps.as_ref().is_some_and(|it| it.host.shuts_out(sender, end))
+            || end.leaderships().any(|it| it.has_stopped_work())
+            || end.gates().are_shut();
+        drop(between_steps);
+        (!is_shut).then_some(place)
     }
 
     /// A promise that stands in for such a reference. Like that, it refuses the one-way messages that can be refused.
     pub fn shut_promise() -> (Cap, Resolver) {
         let (promise, resolver) = Cap::promise();
         resolver.promise().is_shut.store(true, Relaxed);
+        resolver.promise().pending.lock().is_standby = true;
         (promise, resolver)
     }
 
@@ -84,6 +116,14 @@ impl Cap {
         };
         peer.vat.spawn(waiting).detach();
         true
+    }
+
+    /// Present if it is an import behind a gate whose maker is leaving, and then says whether this node's facets are awaited.
+    fn shut_for_gate(&self) -> Option<bool> {
+        match &self.end().0 {
+            Kind::Remote(remote) => remote.session.vat.lock().shut_for_gate(remote.session.id, remote.object),
+            _ => None,
+        }
     }
 
     fn bound_for(&self) -> Option<Arc<Session>> {

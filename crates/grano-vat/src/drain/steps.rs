@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::{AwaitedSender, GatedSends, PeerId, SessionId};
+use grano_proto::{AwaitedHolder, AwaitedSender, GatedSends, PeerId, SessionId};
 
 use super::blame::Blame;
 use super::busy_facets::BusyFacets;
@@ -39,6 +39,7 @@ pub struct Drain {
     slow_sessions: BTreeSet<SessionId>,
     /// Those on other nodes that it is waiting to hear from.
     pub(super) senders: Vec<AwaitedSender>,
+    pub(super) holders: BTreeSet<AwaitedHolder>,
     blame: Blame,
     /// When it last waited for one of those to answer.
     senders_missed: Duration,
@@ -144,6 +145,7 @@ impl Drain {
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
             senders_missed: now,
+            holders: BTreeSet::new(),
             lull: Lull::new(now, id),
             quiet_since: None,
             _forced_lull: None,
@@ -241,6 +243,14 @@ impl Drain {
             match behind.iter_mut().find(|it| it.id() == Some(peer.id)) {
                 Some(known) => known.messages += messages,
                 None => behind.push(Behind { peer: Some(peer), messages }),
+            }
+        }
+        // A move that has given up hears no more from them.
+        for holder in self.holders.iter().filter(|_| self.extent.is_stop()) {
+            let peer = holder.sharer.and_then(|key| state.host.live_peer(state.peer(&key)?));
+            match behind.iter_mut().find(|it| it.id() == peer.as_ref().map(|peer| peer.id)) {
+                Some(known) => known.messages += 1,
+                None => behind.push(Behind { peer, messages: 1 }),
             }
         }
         if self.extent.is_stop() && self.outcome.is_some() {

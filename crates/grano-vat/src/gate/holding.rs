@@ -29,7 +29,7 @@ impl Gatekeeper for Tables {
     type Gate = Arc<Gate>;
     type Held = Weak<Gate>;
     type Term = Arc<Term>;
-    type Loan = Task<()>;
+    type Loan = (Arc<Gate>, Task<()>);
 
     fn find_gate(&self, name: GateName) -> Option<Arc<Gate>> {
         self.vat().gate_named(name).filter(|gate| !gate.is_held() || !gate.has_failed(self.env.now()))
@@ -63,6 +63,8 @@ impl Gatekeeper for Tables {
             release: OnceLock::new(),
             voucher: OnceLock::new(),
             lineage: OnceLock::new(),
+            is_shut: false.into(),
+            unstarted: 0.into(),
         };
         let gate = Gate::with_terms(
             GateSpec { is_membrane: !name.id.is_first_contact(), ..GateSpec::default() },
@@ -119,9 +121,17 @@ impl Gatekeeper for Tables {
         self.vat().spawn(closing).detach();
     }
 
-    fn lend(&mut self, gate: Arc<Gate>, hold: HoldId) -> Task<()> {
+    fn shut_gate(&mut self, gate: &Weak<Gate>, hold: HoldId, number: Option<u64>) {
+        self.vat().shut_gate(gate, hold, number);
+    }
+
+    fn lend(&mut self, gate: Arc<Gate>, hold: HoldId) -> Self::Loan {
         let vat = self.vat();
-        vat.spawn(vat.clone().lend(gate, hold))
+        (gate.clone(), vat.spawn(vat.clone().lend(gate, hold)))
+    }
+
+    fn lent((gate, _): &Self::Loan) -> &Arc<Gate> {
+        gate
     }
 
     fn may_renew_loans(&mut self, now: Time) -> bool {

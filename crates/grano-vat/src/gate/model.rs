@@ -73,6 +73,9 @@ pub(crate) struct Held {
     /// It comes with the maker's answer.
     pub voucher: OnceLock<Box<[u8]>>,
     pub lineage: OnceLock<Box<Lineage>>,
+    /// Its maker is about to stop or to move, and waits for this many one-way messages. See `drain::shares`.
+    pub is_shut: AtomicBool,
+    pub unstarted: AtomicU32,
 }
 
 pub(crate) fn expired() -> Error {

@@ -44,6 +44,12 @@ impl Gates {
         self.0.is_none()
     }
 
+    /// Whether another node made any of them.
+    #[inline]
+    pub(crate) fn has_held(&self) -> bool {
+        self.row().is_some_and(|row| row.held > 0)
+    }
+
     /// How many gates it has.
     pub fn len(&self) -> usize {
         self.row().map_or(0, |row| row.len)

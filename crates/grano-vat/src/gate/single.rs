@@ -9,6 +9,7 @@ use grano_wire::{Error, GateName, PublicKey, Result, Time};
 
 use super::model::{Gate, GateSpec, Gates, Held, Row, next_serial};
 use crate::gate::expiry::Expiry;
+use crate::gate::tenure::Tenure;
 use crate::gate::term::Term;
 use crate::wait::{notify_all, until};
 
@@ -101,6 +102,11 @@ impl Gate {
     /// The peer of this node whose gate it is known to be.
     pub(crate) fn sharer(&self) -> Option<&PublicKey> {
         self.spec.host.as_ref().or(self.maker.get())
+    }
+
+    /// Its own, and its ancestors'.
+    pub(crate) fn tenures(&self) -> impl Iterator<Item = &Arc<Tenure>> {
+        self.spec.tenure.iter().chain(self.spec.parents.tenures())
     }
 
     pub(super) fn terms(&self) -> impl Iterator<Item = &Arc<Term>> {

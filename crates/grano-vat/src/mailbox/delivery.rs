@@ -8,7 +8,7 @@ use grano_wire::{ObjectId, TraceContext};
 
 use crate::call::{Payload, Responder};
 use crate::cap::{Cap, Session};
-use crate::drain::Unforwarded;
+use crate::drain::{ThroughGates, Unforwarded};
 use crate::gate::OnItsWay;
 use crate::owed::Token;
 use crate::peer::Peer;
@@ -24,6 +24,7 @@ pub(crate) struct Delivery {
     /// Present if it is owed work. See `drain`.
     pub token: Option<Token>,
     pub unforwarded: Option<Unforwarded>,
+    pub through_gates: Option<ThroughGates>,
     /// A message that a stop or a move lets start is behind it, so it starts too. See `drain::order`.
     pub is_followed: bool,
     /// [`Tables::posted`](crate::vat::Tables::posted) when it was queued.

@@ -117,7 +117,7 @@ impl Vat {
         name: GateName,
         gate: &Arc<Gate>,
     ) -> (GateName, Box<dyn Send + Sync>) {
-        gate.spec().tenure.iter().chain(gate.spec().parents.tenures()).for_each(|it| it.note_named_gate());
+        gate.tenures().for_each(|it| it.note_named_gate());
         self.gate_names.lock().insert(name, Arc::downgrade(gate));
         let listing = scopeguard::guard(Arc::downgrade(self), move |vat: Weak<Vat>| {
             let Some(vat) = vat.upgrade() else { return };

@@ -71,8 +71,8 @@ impl Extent {
     /// Whether a stranger's work of this reach does.
     pub fn is_within(&self, reach: Reach) -> bool {
         self.tenure().is_some_and(|tenure| match reach {
-            // The last two keep nobody behind. See `drain::lull`.
-            Reach::Nobody | Reach::PromisedSend | Reach::SendElsewhere => false,
+            // Those on promises keep nobody behind. See `drain::lull`.
+            Reach::Nobody | Reach::PromisedSend | Reach::SendElsewhere | Reach::Standby => false,
             Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
             Reach::Tenures => true,
             // One tenant's move must not wait for all its neighbours' calls.

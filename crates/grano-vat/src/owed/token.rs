@@ -74,6 +74,8 @@ pub(crate) enum Reach {
     PromisedSend,
     /// The same, for a promise that can only settle on another node. See `drain::known_hosts`.
     SendElsewhere,
+    /// The same, for one that waits out a move and then follows it. See `drain::standby`.
+    Standby,
     /// It is a call on such a promise, or has one as an argument. So a method would hear of its break.
     Promise,
 }
@@ -119,7 +121,7 @@ impl Token {
 
 impl Reach {
     pub fn is_promised(self) -> bool {
-        matches!(self, Reach::PromisedSend | Reach::SendElsewhere | Reach::Promise)
+        matches!(self, Reach::PromisedSend | Reach::SendElsewhere | Reach::Standby | Reach::Promise)
     }
 
     /// This, and one more gate on the way to an object of `host`.

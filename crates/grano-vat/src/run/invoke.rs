@@ -110,8 +110,17 @@ pub(crate) fn open<'a>(
     delivery: Delivery,
     run: impl FnOnce(&mut Links<'a>, &mut Option<Context>, Call, Underway),
 ) {
-    let Delivery { target, payload, source, mut token, unforwarded: _until_run, handed, number, .. } =
-        delivery;
+    let Delivery {
+        target,
+        payload,
+        source,
+        mut token,
+        unforwarded: _until_run,
+        through_gates: _until_started,
+        handed,
+        number,
+        ..
+    } = delivery;
     let (cost, mut from, mut provenance) = (payload.cost(), ObjectId::default(), None);
     let (stake, is_for_share, responder, origin, options, underway);
     match source {

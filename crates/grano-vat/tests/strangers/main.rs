@@ -126,8 +126,11 @@ fn any_frames_leave_a_node_whole() {
     let missed = |kind: &&&str| {
         !reach.taken.contains(*kind)
             || !reach.heard.contains(*kind)
-                && !["Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull", "ShutLane", "Gave", "Suspend"]
-                    .contains(kind)
+                && ![
+                    "Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull", "ShutLane", "Gave", "Suspend",
+                    "ShutGate",
+                ]
+                .contains(kind)
     };
     // Start is a violation in any batch but the first.
     assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&"Start"]);

@@ -223,6 +223,8 @@ pub enum Step<'a> {
     Open(Recent, Option<u16>),
     Close(Recent, bool),
     Unhold(u8),
+    ShutGate(Recent, bool),
+    GateSent(u8, bool),
     /// Sets what the next batches say about held gates.
     Renew(Option<Recent>),
     /// Passes one of the stranger's objects through a new membrane, and back with this note.
@@ -729,6 +731,8 @@ impl Play<'_> {
                 let kind = if is_revoked { ErrorKind::Revoked } else { FAULT.kind };
                 Frame::Close { hold: hold(recent), fault: Fault { kind, ..FAULT } }
             }
+            Step::ShutGate(recent, is_shut) => Frame::ShutGate { hold: hold(recent), number: 0, is_shut },
+            Step::GateSent(hold, is_done) => Frame::GateSent { hold: hold.into(), number: 0, is_done },
             Step::Unhold(hold) => {
                 let lent: Vec<_> = side.stranger.heard.loans.keys().copied().collect();
                 Frame::Unhold { hold: Recent(hold).of(&lent).unwrap_or_default() }

@@ -346,9 +346,15 @@ impl Latch {
         self.0.wait().await;
         self.0.wait().await;
     }
+
+    /// On a slow machine the hold may be over already.
+    fn open(&self) {
+        let barrier = self.0.clone();
+        tokio::spawn(async move { barrier.wait().await });
+    }
 }
 
-/// Carol's page has a saved reference to Dave's, which is on another node.
+/// Carol's page has a saved reference to Dave's, which is on the first node.
 struct Pages {
     it: Estate,
     carol: grano::Peer,
@@ -358,9 +364,9 @@ struct Pages {
     latch: Latch,
 }
 
-async fn linked_pages() -> Result<Pages> {
+async fn linked_pages(her_node: usize) -> Result<Pages> {
     let it = Estate::with(3, |_, builder| builder.saved::<Page>().allow_saved_refs::<Page>()).await?;
-    let (dave, carol) = (it.nodes[0].peer("dave").await?, it.nodes[2].peer("carol").await?);
+    let (dave, carol) = (it.nodes[0].peer("dave").await?, it.nodes[her_node].peer("carol").await?);
     let make = async |host: &grano::Peer| {
         host.create("page", Page::default()).await?;
         host.mint::<Page>("page").outright().await
@@ -377,7 +383,7 @@ async fn linked_pages() -> Result<Pages> {
 
 #[tokio::test(start_paused = true)]
 async fn an_object_whose_dropped_replies_pile_up_during_a_move_waits_and_loses_none() -> Result<()> {
-    let Pages { it, dave, his, hers, latch, .. } = linked_pages().await?;
+    let Pages { it, dave, his, hers, latch, .. } = linked_pages(2).await?;
     let (moved, replies) = tokio::join!(it.send(&dave, 1), async {
         latch.0.wait().await;
         let mut replies = Vec::new();
@@ -386,7 +392,7 @@ async fn an_object_whose_dropped_replies_pile_up_during_a_move_waits_and_loses_n
             let mut reply = hers.tell_at_length(33 << 20);
             replies.extend(timeout(Duration::from_millis(300), &mut reply).await.is_err().then_some(reply));
         }
-        latch.0.wait().await;
+        latch.open();
         replies
     });
     moved?;
@@ -399,7 +405,7 @@ async fn an_object_whose_dropped_replies_pile_up_during_a_move_waits_and_loses_n
 
 #[tokio::test]
 async fn a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_reference() -> Result<()> {
-    let Pages { it, carol, dave, his, hers, latch } = linked_pages().await?;
+    let Pages { it, carol, dave, his, hers, latch } = linked_pages(2).await?;
     let (moved, told) = tokio::join!(it.send(&dave, 1), async {
         latch.0.wait().await;
         it.network.mute(&carol, &dave);
@@ -638,5 +644,74 @@ async fn a_sender_accepts_nothing_for_a_guest_between_its_hand_back_and_its_remo
     node.raw().remove_moved_peer(guest.raw());
     timeout(Duration::from_secs(1), worker.ready()).await.unwrap();
     assert!(Ref::failure(&worker).is_some());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sharers_move_or_stop_waits_for_what_her_guests_have_sent_to_another_nodes_object() -> Result<()> {
+    for (is_stop, is_beside) in [(false, false), (false, true), (true, false)] {
+        let (it, worker) = (Estate::new(3).await?, Worker::default());
+        let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[2].transient_peer());
+        let alice = if is_beside { it.nodes[2].transient_peer() } else { it.alice.clone() };
+        let folder = carol.host(Facet(give(&dave, &dave.host(worker.clone()), &carol).await?));
+        let grant = carol.mint_for(&folder, "folder").outright().await?;
+        let shared = alice.open::<Facet>(grant.ticket()).target().await?;
+        let other = give(&dave, &dave.host(Worker::default()), &alice).await?;
+        shared.work(0, Bytes::new()).await?;
+        (0..200).try_for_each(|_| shared.oneway().work(20, Bytes::new()))?;
+        let mut accepted = 201;
+        let sending = async {
+            while Ref::failure(&shared).is_none() {
+                accepted += u32::from(shared.oneway().work(0, Bytes::new()).is_ok());
+                other.oneway().work(0, Bytes::new())?;
+                sleep(Duration::from_millis(50)).await;
+            }
+            Result::<()>::Ok(())
+        };
+        let leaving = async {
+            match is_stop {
+                true => Ok(it.nodes[0].shutdown().await.len()),
+                false => it.send(&carol, 1).await.map(|_| 0),
+            }
+        };
+        assert_eq!(tokio::try_join!(sending, leaving)?.1, 0);
+        assert_eq!(worker.done(), accepted, "{is_stop} {is_beside}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sharers_move_gives_up_and_her_stop_says_so_if_a_guests_send_outlasts_the_grace() -> Result<()> {
+    let (it, worker) = (Estate::new(3).await?, Worker::default());
+    let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[2].transient_peer());
+    let folder = carol.host(Facet(give(&dave, &dave.host(worker.clone()), &carol).await?));
+    let grant = carol.mint_for(&folder, "folder").outright().await?;
+    let shared = it.alice.open::<Facet>(grant.ticket()).target().await?;
+    shared.work(0, Bytes::new()).await?;
+    (0..2).try_for_each(|_| shared.oneway().work(200_000, Bytes::new()))?;
+    let (moved, ()) = tokio::join!(it.send(&carol, 1), async {
+        sleep(Duration::from_secs(20)).await;
+        // As a saved reference does.
+        assert!(shared.as_cap().if_leaving().expect("it is shut").await.is_ok());
+    });
+    assert!(moved.map(drop).unwrap_err().message().contains(&it.nodes[2].key().to_string()));
+    shared.oneway().work(0, Bytes::new())?;
+    assert_eq!(it.nodes[0].shutdown().await.iter().map(|it| it.messages).sum::<usize>(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_neighbours_dropped_replies_wait_out_a_long_hold_and_do_not_keep_it_from_ending() -> Result<()> {
+    let Pages { it, dave, his, hers, latch, .. } = linked_pages(0).await?;
+    let (moved, told) = tokio::join!(it.send(&dave, 1), async {
+        latch.0.wait().await;
+        sleep(Duration::from_millis(1500)).await;
+        let told = hers.tell().await;
+        latch.open();
+        told
+    });
+    moved.and(told)?;
+    let his = it.alice.open::<Page>(his.ticket()).await?;
+    eventually("it has arrived", async || his.lines().await == Ok(3)).await;
     Ok(())
 }

@@ -175,8 +175,8 @@ impl Handle {
         let (handle, reference, (promise, resolver)) = (self.clone(), reference.clone(), Cap::shut_promise());
         resolver.belong_to(peer.raw());
         peer.spawn_own(async move {
-            let has_stayed = stayed.await.is_ok();
-            resolver.resolve(if has_stayed { reference } else { handle.open_in_place() });
+            let stayed = stayed.await;
+            resolver.resolve(if stayed.is_ok() { reference } else { handle.open_in_place() });
         });
         Some(promise.hosted_by(host))
     }

@@ -1,0 +1,148 @@
+//! One-way messages to other nodes' objects that pass a leaving tenant's gates. Its cut closes those wherever they are held.
+//!
+//! So the gates' maker has each holder shut their senders, and waits until all that those had accepted has started.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use grano_proto::{AwaitedHolder, HoldId, Stake};
+
+use crate::cap::Cap;
+use crate::gate::{Gate, Gates};
+use crate::owed::Extent;
+use crate::vat::Vat;
+use crate::workers::Whole;
+
+const REVIEW: Duration = Duration::from_millis(10);
+
+/// A one-way message that has yet to start through held gates, until this is dropped.
+pub(crate) struct ThroughGates(Gates);
+
+/// The held gates that are shut. It is present while a task attends to them.
+pub(crate) type ShutGates = Option<BTreeMap<HoldId, ShutGate>>;
+
+pub(crate) struct ShutGate {
+    gate: Weak<Gate>,
+    number: u64,
+    /// The lanes behind it have been looked for.
+    is_known: bool,
+    /// What its maker was last told.
+    is_done: Option<bool>,
+}
+
+/// The maker.
+impl Whole<'_> {
+    /// Has the loans of every drain that is shutting shut, and no others. Returns those that `extent` waits for.
+    pub(super) fn shut_loans_of(&mut self, extent: &Extent, is_first: bool) -> BTreeSet<AwaitedHolder> {
+        if !extent.is_stop() && !extent.reaches_elsewhere() {
+            return BTreeSet::new();
+        }
+        let shutting = self.host.drains.iter().filter(|it| it.shut_since.is_some());
+        let (extents, now) = (Vec::from_iter(shutting.map(|it| it.extent.clone())), self.host.last_seen);
+        // One whose cut has been made stays shut until it is closed.
+        let to_shut = |gate: &Arc<Gate>| {
+            extents.iter().any(|it| it.closes(gate)) || gate.tenures().any(|it| it.is_ended())
+        };
+        self.shut_loans(
+            to_shut,
+            |gate| extent.closes(gate) && !gate.is_closed() && !gate.has_failed(now),
+            is_first,
+        )
+    }
+}
+
+impl Extent {
+    fn closes(&self, gate: &Gate) -> bool {
+        self.tenure()
+            .is_none_or(|own| gate.tenures().any(|it| Arc::ptr_eq(it, own) || Arc::ptr_eq(it.whole(), own)))
+    }
+}
+
+/// The holder.
+impl Vat {
+    pub(crate) fn shut_gate(self: &Arc<Self>, gate: &Weak<Gate>, hold: HoldId, number: Option<u64>) {
+        let Some(strong) = gate.upgrade() else { return };
+        strong.held.iter().for_each(|held| held.is_shut.store(number.is_some(), SeqCst));
+        let mut shut = self.shut_gates.lock();
+        let shut = shut.get_or_insert_with(|| {
+            self.spawn(self.clone().keep_gates_shut()).detach();
+            BTreeMap::new()
+        });
+        match number {
+            Some(number) => {
+                shut.insert(hold, ShutGate { gate: gate.clone(), number, is_known: false, is_done: None })
+            }
+            None => shut.remove(&hold),
+        };
+    }
+
+    async fn keep_gates_shut(self: Arc<Self>) {
+        loop {
+            if self.take_new_shut_gates() {
+                let mut go_on = self.lock().shut_gated_lanes();
+                while go_on(&mut self.lock()) {
+                    futures_lite::future::yield_now().await;
+                }
+            }
+            if !self.review_shut_gates() {
+                return;
+            }
+            self.sleep_until(self.now() + REVIEW).await;
+        }
+    }
+
+    fn take_new_shut_gates(&self) -> bool {
+        let mut shut = self.shut_gates.lock();
+        let all = shut.iter_mut().flat_map(BTreeMap::values_mut);
+        all.fold(false, |has_new, it| !std::mem::replace(&mut it.is_known, true) | has_new)
+    }
+
+    /// Tells the makers what has changed. Returns whether there is more to attend to.
+    fn review_shut_gates(&self) -> bool {
+        // In this order, since a message that has left its lane is counted at its gates.
+        let (mut awaited, mut news) = (BTreeSet::new(), Vec::new());
+        let has_lanes =
+            self.lock().review_gated_lanes(|it| awaited.extend(it.gates().iter().map(Arc::as_ptr)));
+        let (now, mut kept, mut shut) = (self.now(), Vec::new(), self.shut_gates.lock());
+        shut.as_mut().expect("its task runs").retain(|&hold, it| {
+            let Some(gate) = it.gate.upgrade().map(|gate| &*kept.push_mut(gate)) else { return false };
+            let is_owed = gate.held.as_ref().is_some_and(|held| held.unstarted.load(SeqCst) > 0);
+            let is_done = !is_owed && !awaited.contains(&Arc::as_ptr(gate));
+            if it.is_known && it.is_done.replace(is_done) != Some(is_done) {
+                news.push((hold, it.number, is_done));
+            }
+            !gate.has_failed(now)
+        });
+        let goes_on = shut.take_if(|it| it.is_empty() && !has_lanes).is_none();
+        drop(shut);
+        news.into_iter().for_each(|(hold, number, is_done)| self.lock().say_gate_sent(hold, number, is_done));
+        goes_on
+    }
+}
+
+impl Gates {
+    /// Whether the maker of one of them is about to stop or to move.
+    #[inline]
+    pub(crate) fn are_shut(&self) -> bool {
+        self.has_held()
+            && self.iter().any(|gate| gate.held.as_ref().is_some_and(|it| it.is_shut.load(SeqCst)))
+    }
+}
+
+impl ThroughGates {
+    /// For a message to a local object.
+    #[inline]
+    pub fn of(target: &Cap, stake: Stake) -> Option<ThroughGates> {
+        let gates = Some(target.gates()).filter(|it| it.has_held() && stake.is_for_one_way())?;
+        gates.iter().flat_map(|gate| &gate.held).for_each(|held| _ = held.unstarted.fetch_add(1, SeqCst));
+        Some(ThroughGates(gates.clone()))
+    }
+}
+
+impl Drop for ThroughGates {
+    fn drop(&mut self) {
+        self.0.iter().flat_map(|gate| &gate.held).for_each(|held| _ = held.unstarted.fetch_sub(1, SeqCst));
+    }
+}
