@@ -350,7 +350,9 @@ impl Drain {
         let (now, &mut Scope { since, began, grace, .. }) = (state.host.awake, self.scope(state));
         let (behind, is_slow) = (self.owed(state, self.round), now - since >= PATIENCE);
         if state.have_started(&mut self.sends) && behind.is_empty() {
-            let is_clear = self.owed(state, u32::MAX).is_empty();
+            // Its neighbours may have sent more through its gates, which is best awaited before anybody is shut.
+            let is_stale = is_slow && self.round == self.first_round && self.extent.reaches_elsewhere();
+            let is_clear = self.owed(state, u32::MAX).is_empty() && !is_stale;
             // In a later round the senders have been refused, so only a hold could shorten the next.
             let fits_hold = !is_slow || self.round != self.first_round && now - since < LONGEST_HOLD;
             let is_ready = is_clear || fits_hold && now >= self.next_hold;
