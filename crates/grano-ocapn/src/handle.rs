@@ -69,6 +69,8 @@ pub(crate) struct Reply {
     /// Their resolver. We hold one mention of it until it has been told.
     pub resolver: Option<Position>,
     pub asked: Asked,
+    /// The call's target, if that may be a stream which it reads.
+    pub stream: Option<grano_vat::Cap>,
     /// Our messages to their own objects in the outcome have been sent.
     pub is_flushed: bool,
     pub charge: Charge,

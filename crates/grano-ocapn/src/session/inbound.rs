@@ -6,13 +6,13 @@ use grano_vat::{Cap, Error, Payload, Responder, Result};
 
 use super::references::Exported;
 use super::refusals::refusal;
-use super::{Command, Session, Violation};
+use super::{Command, Session, Violation, streams};
 use crate::handle::{Asked, Reply};
 use crate::op::{self, BOOTSTRAP, IMPORT_OBJECT, Op, Position, Selector, Target};
 use crate::proxy::after_earlier_messages;
 use crate::syrup::Syrup;
 use crate::value::{self, invalid};
-use crate::{Value, payload, portable};
+use crate::{Value, payload};
 
 /// A reply of this size takes little more than its call did.
 const SMALL_REPLY: usize = 1024;
@@ -87,6 +87,7 @@ impl Session {
             answer,
             resolver,
             asked: Asked::Other,
+            stream: None,
             is_flushed: false,
             charge: budget.charge(size),
             unsent: None,
@@ -159,6 +160,7 @@ impl Session {
             }
             Ok(call) => {
                 reply.asked = Asked::Call(number);
+                reply.stream = streams::is_read(&call).then(|| target.clone());
                 let responder = self.responder(reply);
                 (self.calls.deliver(&target, call, responder), None)
             }
@@ -263,16 +265,13 @@ impl Session {
                 }));
                 return Ok(());
             }
-            let sendable = |result| {
-                let value = payload::to_value(result).and_then(|it| portable::check(&it).map(|()| it));
-                value.map_err(|why| match reply.asked {
-                    Asked::Call(_) => {
-                        Error::failed(format!("the method ran, but its result cannot be sent: {why}"))
-                    }
-                    _ => why,
-                })
+            let explain = |why| match reply.asked {
+                Asked::Call(_) => {
+                    Error::failed(format!("the method ran, but its result cannot be sent: {why}"))
+                }
+                _ => why,
             };
-            let args = match outcome.and_then(sendable) {
+            let args = match self.cut_streams.sendable(outcome, reply.stream.as_ref(), budget, explain) {
                 Ok(value) => [Value::symbol("fulfill"), value],
                 Err(error) => [Value::symbol("break"), value::reason(&error)],
             };

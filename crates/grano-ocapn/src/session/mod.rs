@@ -18,6 +18,7 @@ mod references;
 mod refusals;
 mod releases;
 mod serving;
+mod streams;
 mod watches;
 mod writer;
 
@@ -43,6 +44,7 @@ use self::references::Exported;
 use self::refusals::Refusals;
 use self::releases::Releases;
 use self::serving::{Calls, Waits};
+use self::streams::CutStreams;
 use self::watches::Watches;
 use self::writer::Writer;
 use crate::Locator;
@@ -92,6 +94,7 @@ struct Session {
     refusals: Refusals,
     watches: Watches,
     piped_sends: PipedSends,
+    cut_streams: CutStreams,
     waits: Waits,
     releases: Releases,
     has_pings: bool,
@@ -148,6 +151,7 @@ impl Session {
             refusals: Refusals::default(),
             watches: Watches::default(),
             piped_sends: PipedSends::default(),
+            cut_streams: CutStreams::default(),
             waits: Waits::new(),
             releases: Releases::default(),
             has_pings,

@@ -159,3 +159,27 @@ async fn an_unreadable_result_and_a_functions_own_error_do_not_deny_that_it_ran(
     let refusing = host.ocapn.function(|_| Err(grano::Error::refused("no")));
     assert_eq!(crate::call(&refusing, vec![]).await.unwrap_err().kind(), ErrorKind::Failed);
 }
+
+#[tokio::test]
+async fn an_unreadable_item_ends_its_stream_for_good_after_the_items_before_it() {
+    struct Gauge;
+
+    #[grano::object]
+    impl Gauge {
+        pub fn readings(&self) -> grano::Stream<f64> {
+            grano::Stream::iter([1.5, -0.0, 2.5])
+        }
+    }
+
+    let host = Host::start().await;
+    host.ocapn.publish_as("gauge", &host.peer.host(Gauge));
+    let mut wire = Site::new("a").await.session(&host).await;
+    let gauge = wire.fetch("gauge").await;
+    let stream = wire.call(gauge, vec![Syrup::symbol("readings")]).await.unwrap();
+    let stream = op::position(&stream, IMPORT_OBJECT).unwrap();
+    let mut next = async || wire.call(stream, vec![Syrup::symbol("next")]).await;
+    assert!(matches!(next().await, Ok(Syrup::List(items)) if items.len() == 1));
+    for _ in 0..3 {
+        assert_broken(next().await, "a negative zero");
+    }
+}
