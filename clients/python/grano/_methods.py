@@ -69,9 +69,12 @@ def methods_of(hosted: object) -> dict[str, Method]:
 
 def _is_field(hosted: object, name: str, member: object) -> bool:
     """Whether the class's function is only a default. An instance may also wrap a method, as in a cache."""
-    is_declared = any(name in inspect.get_annotations(it) for it in type(hosted).__mro__)
-    is_default = is_declared or getattr(member, "__name__", name) != name
-    return is_default and inspect.getattr_static(hosted, name) is not member
+    declarers = [it for it in type(hosted).__mro__ if name in inspect.get_annotations(it)]
+    if any(vars(it).get(name) is member for it in declarers):
+        return True
+    is_default = bool(declarers) or getattr(member, "__name__", name) != name
+    is_instance = not inspect.isclass(hosted) and not inspect.ismodule(hosted)
+    return is_default and is_instance and name in getattr(hosted, "__dict__", ())
 
 
 def _is_method(member: object) -> bool:

@@ -220,8 +220,12 @@ async def test_a_field_is_no_method_though_its_default_is_a_function(me: grano.C
     class Listener:
         run_query: Callable[[str], object] = lambda _: None
 
-    with pytest.raises(grano.Invalid, match="no method"):
-        await me.host(Listener(str.upper)).run_query("drop")
+    class Plain:
+        run_query: Callable[[str], object] = staticmethod(lambda _: None)
+
+    for hosted in [Listener(str.upper), Listener(), Plain()]:
+        with pytest.raises(grano.Invalid, match="no method"):
+            await me.host(hosted).run_query("drop")
 
 
 async def test_a_wrapped_method_stays_and_gets_its_none(me: grano.Client) -> None:
