@@ -188,3 +188,26 @@ fn small_uploads_leave_room_for_the_copies_that_the_store_will_make() {
         test $(free) -gt $((10240 + 28 * name))"#;
     beside_a_small_disk(script);
 }
+
+#[test]
+fn uploads_leave_each_member_room_for_the_whole_copy_that_follows_an_absence() {
+    let script = r#"
+        ip link set lo up
+        "$0" init site -a 127.0.0.1:7100 -a 127.0.0.1:7101 -a 127.0.0.1:7102
+        mount -t tmpfs -o size=100m none small && cp -a site/node1/. small
+        "$0" -c small node >log1 2>&1 & keeper=$!
+        "$0" -c site/node2 node >log2 2>&1 &
+        "$0" -c site/node0 node >log0 2>&1 &
+        for node in site/node0 small site/node2; do
+            until "$0" -c $node status; do kill -0 $! $keeper; sleep 0.2; done
+        done
+        "$0" -c small tenant add carol
+        "$0" -c small object create carol share files
+        "$0" -c small ticket mint carol share files --out ticket
+        truncate -s 4M film && name=0
+        while "$0" upload ticket $name film 2>error; do name=$((name + 1)); done
+        grep 'of disk left' error
+        test $name -gt 2
+        test $(df --output=avail -m small | tail -1) -gt $((4 * name))"#;
+    beside_a_small_disk(script);
+}

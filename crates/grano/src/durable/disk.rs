@@ -1,9 +1,11 @@
 //! The room that arriving tenants and uploads must leave on the disk.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use grano_vat::{Error, PublicKey, Result};
 use parking_lot::Mutex;
+use walkdir::WalkDir;
 
 use super::Services;
 
@@ -21,7 +23,15 @@ fn measure(services: &Services) -> Result<(u64, u64)> {
 
 /// How many more bytes they may take.
 pub(super) fn room(services: &Services) -> Result<u64> {
-    measure(services).map(|(free, spare)| free.saturating_sub(spare))
+    measure(services).map(|(free, spare)| free.saturating_sub(spare + second_copy(services)))
+}
+
+/// A member that has been away may be sent its ledgers whole, and keeps its old copies until those have arrived.
+fn second_copy(services: &Services) -> u64 {
+    let is_member = services.ledger.status().iter().any(|it| it.members.len() > 1);
+    let files = services.data_dir.iter().filter(|_| is_member).flat_map(WalkDir::new);
+    // The store deletes files all the time.
+    files.flat_map(|file| file?.metadata()).map(|it| it.blocks() * 512).sum()
 }
 
 /// For a message of a ledger's. No room was reserved here for the files that came while this node was away, so it
@@ -45,6 +55,7 @@ pub(super) fn check_room(services: &Services) -> Result<()> {
 
 pub(super) fn no_room(node: PublicKey) -> Error {
     Error::failed(format_args!(
-        "node {node} would have less than 1 GiB of disk left, or less than a tenth of a small one"
+        "node {node} would have less than 1 GiB of disk left, or less than a tenth of a small one, \
+         besides the room for a second copy of any ledgers that have keepers"
     ))
 }
