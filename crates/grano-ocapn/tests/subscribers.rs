@@ -326,3 +326,31 @@ async fn a_message_to_the_object_that_has_moved_drops_no_later_one_to_another() 
     drop(busy);
     eventually("Alice is told", || Ref::failure(&desk).is_some()).await;
 }
+
+#[tokio::test]
+async fn a_holder_s_messages_on_a_long_poll_do_not_keep_the_session_open() {
+    struct Queue;
+
+    #[grano::object]
+    impl Queue {
+        pub async fn poll(&self) -> Ref<Doc> {
+            std::future::pending().await
+        }
+
+        pub fn ping(&self) {}
+    }
+
+    let (alice, carol, dave) = tokio::join!(client(), Party::start(), Party::start());
+    let (own, gate) = (carol.peer.host(Bot::default()), Gate::new(GateSpec::default()));
+    let (_line, [_mover, bot]) = beside_a_mover(&alice, &carol, &gate, own.clone()).await;
+    bot.keep(alice.peer.host(Queue).cast::<Doc>()).await.unwrap();
+    let hers =
+        give(&carol.peer, &own.take().await.unwrap().unwrap(), &dave.peer).await.unwrap().cast::<Queue>();
+    hers.ping().await.unwrap();
+    let next = hers.poll();
+    (0..10).for_each(|_| next.oneway().append("x".repeat(10_000)).unwrap());
+    hers.ping().await.unwrap();
+
+    gate.close(Error::not_delivered("the ledger has moved"));
+    eventually("Alice is told", || Ref::failure(&bot).is_some()).await;
+}

@@ -26,7 +26,8 @@ impl Session {
         if !self.endpoint.flushing.is_cancelled() && self.handle.parting.set(reason.clone()).is_ok() {
             let (handle, party) = (self.handle.clone(), self.calls.party.clone());
             let lease = self.endpoint.peer.vat().config().lease;
-            let mut senders = ShutSenders::new(self.endpoint.peer.clone());
+            let shut = ShutSenders::new(self.endpoint.peer.clone());
+            let mut senders = Senders { shut, patience: 2 * lease, has_given_up: false };
             self.endpoint.spawn(async move {
                 _ = timeout(LONGEST_BACKLOG, await_lull(&handle, &party)).await;
                 finish_our_sends(&handle, &mut senders).await;
@@ -61,14 +62,49 @@ async fn await_lull(session: &Handle, party: &Arc<Party>) {
     }
 }
 
+/// The other nodes that hold the peer's objects.
+struct Senders {
+    shut: ShutSenders,
+    /// It outlasts a dead one's session.
+    patience: Duration,
+    has_given_up: bool,
+}
+
+impl Senders {
+    /// One that has room and sends nothing may be waiting for an answer, which only the session's end will bring.
+    async fn await_their_word(&mut self, session: &Handle) {
+        loop {
+            let before = session.bytes_called.load(Relaxed);
+            let word = async {
+                while !self.shut.have_sent_all() && !session.is_ending() {
+                    sleep(REVIEW).await;
+                }
+            };
+            let stall = async {
+                sleep(self.patience / 2).await;
+                after_all_earlier_messages(session.proxies().await).await;
+                sleep(self.patience / 2).await;
+            };
+            tokio::select! {
+                () = word => return,
+                () = stall => {}
+            }
+            if session.bytes_called.load(Relaxed).wrapping_sub(before) < CALL_WINDOW / 16 {
+                self.has_given_up = true;
+                return tracing::warn!(peer = %session.locator, "an OCapN session ends, though another node has yet to send it all");
+            }
+        }
+    }
+}
+
 /// It takes as long as the peer needs to read what every node has accepted.
-async fn finish_our_sends(session: &Handle, senders: &mut ShutSenders) {
+async fn finish_our_sends(session: &Handle, senders: &mut Senders) {
     for _ in 0..MOST_SHUTTINGS {
         let proxies = session.proxies().await;
         proxies.iter().for_each(refuse_sends);
-        let has_new = senders.shut(&proxies);
-        while !senders.have_sent_all() && !session.is_ending() {
-            sleep(REVIEW).await;
+        let has_new = senders.shut.shut(&proxies);
+        if has_new || !senders.has_given_up {
+            senders.await_their_word(session).await;
         }
         if !has_new {
             session.flushing.cancel();
