@@ -6,6 +6,8 @@ const TURN_MS = 1000;
 const FIRST_TURN_MS = 4000;
 const MOST_MISSES = 3;
 const MEMORY_MS = 60_000;
+/** Chromium puts each dial off by up to 5 s, once this many have lately been made for each that opened. */
+const THROTTLED = { dials: 13, withinMs: 240_000, handshakeMs: 6000 };
 
 interface Handshake {
   readonly socket: WebSocket;
@@ -21,17 +23,27 @@ let line: Handshake[] = [];
 let turnMs = FIRST_TURN_MS;
 let movedAt = 0;
 const misses = new Map<string, { count: number; at: number }>();
+let dials: { at: number; hasOpened: boolean }[] = [];
 
 export function joinLine(socket: WebSocket, isUrgent: boolean): void {
   line.push({ socket, url: new URL(socket.url), isUrgent, waitsSince: performance.now() });
   const dialledAt = performance.now();
+  const dial = { at: dialledAt, hasOpened: false };
+  dials = [...dials.filter(({ at }) => dialledAt - at < THROTTLED.withinMs), dial];
   socket.addEventListener('open', () => {
+    dial.hasOpened = true;
     const now = performance.now();
     misses.delete(socket.url);
     turnMs = Math.min(Math.max(2 * (now - Math.max(dialledAt, movedAt)), TURN_MS, turnMs / 4), FIRST_TURN_MS);
     movedAt = now;
     for (const behind of line) behind.waitsSince = now;
   });
+}
+
+/** How long a sound handshake may take now. */
+export function longestHandshakeMs(): number {
+  const opened = dials.filter((it) => it.hasOpened).length;
+  return dials.length > THROTTLED.dials * (opened + 1) ? THROTTLED.handshakeMs : turnMs;
 }
 
 /** Closes a socket that has taken too long. */

@@ -1,6 +1,6 @@
 // Datagrams in a browser, one in each message. A socket opens when there is something to send.
 import type { Network, Receive } from './engine.js';
-import { giveUp, joinLine, makeWay } from './handshakes.js';
+import { giveUp, joinLine, longestHandshakeMs, makeWay } from './handshakes.js';
 import type { Found, Place } from './seam.js';
 
 /** Datagrams beyond these are dropped, as by a router. The second is for a socket that has yet to open. */
@@ -71,7 +71,7 @@ export class WebSockets implements Network {
         now - path.heardAt < STALLED_MS &&
         now > path.doubtedUntil;
       if (paths.some(works)) return;
-      if (opening && now - opening.heardAt > REDIAL_MS) {
+      if (opening && now - opening.heardAt > Math.max(REDIAL_MS, longestHandshakeMs())) {
         opening.socket.close();
         opening = undefined;
       }

@@ -81,3 +81,28 @@ test('nor does a cluster that hangs', () => {
   const hung = [1, 2, 3].map((node) => `wss://f.test/hangs${node}`);
   assert(msToOpen('wss://f.test/', hung, []) < 4000);
 });
+
+/** Whether a socket that falls silent gets a successor within a lease, though its handshake takes 3 s. */
+function outlivesStall(url: string, firstHandshakeMs: number): boolean {
+  const network = new WebSockets(() => {});
+  sockets = [];
+  network.send([url, 0], new Uint8Array());
+  now += firstHandshakeMs;
+  sockets[0]?.advance(3000);
+  for (const end = now + 9000; now < end; now += 100) {
+    network.send([url, 0], new Uint8Array());
+    sockets.find((it) => it.readyState === Socket.CONNECTING)?.advance(100);
+  }
+  const isOpen = sockets.slice(1).some((it) => it.readyState === Socket.OPEN);
+  network.close();
+  return isOpen;
+}
+
+test("a stalled socket's successor gets the time that handshakes take", () => {
+  assert(outlivesStall('wss://h.test/slow', 3000));
+});
+
+test('also once a dead node has made the browser put dials off', () => {
+  for (const end = now + 100_000; now < end; ) msToOpen('wss://i.test/fails', [], []);
+  assert(outlivesStall('wss://j.test/slow', 0));
+});
