@@ -41,7 +41,11 @@ pub(super) async fn show_each(mut items: Stream<Value>, output: Output) -> Outco
         && let Some(item) = items.next().await.map_err(cut)?
     {
         let json = output.json || !matches!(item, Value::Text(_) | Value::Bytes(_));
-        show(item, Output { json })?;
+        match item {
+            // An empty result prints nothing, but an empty item is a line.
+            Value::Text(text) if !json && text.is_empty() => output::write(b"\n")?,
+            item => show(item, Output { json })?,
+        }
     }
     Ok(())
 }

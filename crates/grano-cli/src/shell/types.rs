@@ -178,6 +178,10 @@ fn parameters(method: &MethodDescription, own_name: &str) -> impl Iterator<Item 
 pub(super) fn render(description: &Description, language: Language) -> String {
     let name = if is_free(&description.name) { &description.name } else { "Remote" };
     match language {
+        // It would hide the type that its own methods use.
+        Language::Typescript if is_among(name, "Array Map Record Uint8Array") => {
+            typescript(description, &format!("Remote{name}"))
+        }
         Language::Typescript => typescript(description, name),
         Language::Python => python(description, name),
     }
@@ -269,6 +273,12 @@ mod tests {
             assert_eq!(ty.typescript("Doc", Place::Parameter), typescript);
             assert_eq!(ty.python(Place::Parameter).replace("_b.", ""), python);
         }
+    }
+
+    #[test]
+    fn an_interface_hides_no_type_that_it_may_use() {
+        let description = Description { name: "Record".into(), doc: String::new(), methods: Vec::new() };
+        assert!(render(&description, Language::Typescript).contains("interface RemoteRecord {"));
     }
 
     #[test]

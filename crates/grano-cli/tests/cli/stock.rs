@@ -239,3 +239,23 @@ async fn a_reader_breaks_with_the_first_contact_ticket_that_it_came_from() -> Re
     assert_eq!(reader.broken().await.kind(), ErrorKind::Revoked);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_prints_a_streams_empty_line() -> Result<()> {
+    struct Letter;
+
+    #[grano::object]
+    impl Letter {
+        pub fn lines(&self) -> grano::Stream<String> {
+            grano::Stream::iter(["one", "", "two"].map(String::from))
+        }
+    }
+
+    let (site, node) = (Site::running(1), Node::builder().temporary().start().await?);
+    let carol = node.peer("carol").await?;
+    let letter = carol.host(Letter);
+    let grant = carol.mint_for(&letter, "letter").outright().await?;
+    std::fs::write(site.path("letter.ticket"), grant.ticket().to_string()).unwrap();
+    assert_eq!(site.run("call letter.ticket lines").text().trim(), "one\n\ntwo");
+    Ok(())
+}
