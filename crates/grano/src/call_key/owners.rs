@@ -100,16 +100,27 @@ impl CallKey {
 
     /// What it may have been filed under before version 0.5.0, when an owner was only the last of a tenant's own grants.
     pub(crate) fn former_receipt_names(&self) -> BTreeSet<String> {
-        let ((owners, rest), front) = (self.parts(), |grant| Owner::of(grant).front());
-        let name = |latest: Option<GrantId>| {
-            let earlier = owners.iter().skip(1).map(|it| it.grant).filter(|&it| it != NO_GRANT);
-            let mut grants = Vec::from_iter(latest.map(GrantId::gate_tag).into_iter().chain(earlier));
-            grants.dedup();
-            String::from_iter(grants.into_iter().map(front)) + rest
-        };
         // Its own text may look like an owner.
-        let as_written = self.0.strip_prefix(&front(NO_GRANT)).unwrap_or(&self.0);
-        [name(crate::grant().or(self.grant())), as_written.into()].into()
+        let as_written = self.0.strip_prefix(&Owner::of(NO_GRANT).front()).unwrap_or(&self.0);
+        [self.former_name(crate::grant().or(self.grant())), as_written.into()].into()
+    }
+
+    /// The same, had a guest's folders been on other nodes then. Such a receipt may as well be another holder's.
+    pub(crate) fn doubtful_receipt_names(&self) -> BTreeSet<String> {
+        if Owner::take(&mut self.as_str()).is_none_or(|it| it.list.is_empty()) {
+            return BTreeSet::new();
+        }
+        let (gates, host) = (turn::gates(), turn::peer().map(|it| it.key()));
+        let own = gates.iter().map(|gate| gate.spec()).filter(|it| it.tag != NO_GRANT && it.host == host);
+        own.map(|it| self.former_name(GrantId::of_gate_tag(it.tag))).collect()
+    }
+
+    fn former_name(&self, latest: Option<GrantId>) -> String {
+        let (owners, rest) = self.parts();
+        let earlier = owners.iter().skip(1).map(|it| it.grant).filter(|&it| it != NO_GRANT);
+        let mut grants = Vec::from_iter(latest.map(GrantId::gate_tag).into_iter().chain(earlier));
+        grants.dedup();
+        String::from_iter(grants.into_iter().map(|it| Owner::of(it).front())) + rest
     }
 
     /// For an argument of the running method. An empty key stays empty, to be refused.

@@ -168,6 +168,9 @@ impl FirstCall {
             let former = names.iter().map(|name| Topic::FormerCall(&outbox.name, name).hash());
             let note = [call].into_iter().chain(former).find_map(|topic| desk.note(&topic).transpose());
             Err(match note.transpose().map_err(Err)? {
+                None if may_have_run(desk, key, &prints).map_err(Err)? => Err(Error::failed(
+                    "this call may have run before the upgrade to 0.5.0: check that, and then use another key",
+                )),
                 None => return desk.admit(key, call, message, wants_reply).map_err(Err),
                 Some(Note::Receipt { message: first, result }) if prints.contains(&first) => {
                     result.map(|it| Payload::of_bytes(it.into())).map_err(Error::failed)
@@ -273,4 +276,15 @@ impl Loss<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether an earlier release has a receipt for the same call, which may be this caller's or another's.
+fn may_have_run(desk: &mut Desk, key: &CallKey, prints: &[Hash]) -> Result<bool> {
+    for name in key.doubtful_receipt_names() {
+        let note = desk.note(&Topic::FormerCall(&desk.outbox.name, &name).hash())?;
+        if matches!(note, Some(Note::Receipt { message, .. }) if prints.contains(&message)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

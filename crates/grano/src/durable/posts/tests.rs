@@ -287,7 +287,14 @@ async fn a_receipt_that_version_0_4_filed_still_answers_its_repeat() -> Result<(
     node.close().await;
 
     let (_node, carol) = start(&network, &folder).await?;
-    carol.open::<Till>(grant.ticket()).take_once(CallKey::new("rent"), 1).await?;
+    let till = carol.open::<Till>(grant.ticket()).await?;
+    till.take_once(CallKey::new("rent"), 1).await?;
+    // As if a folder on the way had since come to this node, so that its grant is now the last.
+    let folder = carol.open::<Till>(carol.mint::<Till>("till").outright().await?.ticket()).await?;
+    let [till, folder] = [&till, &folder].map(grano_vat::untyped::AsCap::as_cap);
+    let guests = crate::Ref::<Till>::from_cap(till.through_all(folder.gates())?);
+    let doubt = guests.take_once(CallKey::new("rent"), 1).await.unwrap_err();
+    assert!(doubt.message().contains("may have run"), "{doubt}");
     assert_eq!(carol.load::<Till>("till").await?.taken().await?, [1]);
     Ok(())
 }
