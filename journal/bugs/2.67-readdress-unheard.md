@@ -10,4 +10,11 @@
 
 **Test.** `a_node_that_is_no_seed_hears_of_anothers_new_address`, in the command's `retiring.rs`.
 
-**The rest is open.** A node that is down misses a retirement. A fix for that gave a tenant two homes ([2.90](2.90-retired-key-rejoins.md)), and was undone. Its expected failure is `grano-known-issues/scripts/retirement_unheard.py`.
+**A node that was down also missed a retirement.** The first fix let any node act on any record of one, which gave a tenant two homes ([2.90](2.90-retired-key-rejoins.md)).
+
+Now a retirement names the nodes that were silent, and each node that hears of it passes it on to those alone, until they have taken it. One takes it once every other node has answered, unless the key is back: it answers as unretired, or a node that was told lists it again.
+No census excuses a key, and a node that was told never drops one again. So a key that has come back at any such node is in every census.
+
+**Cost.** One call every 5 s from each node to one that has yet to hear.
+
+**Test.** `a_node_that_was_down_hears_of_a_retirement`, in the same file.

@@ -6,7 +6,6 @@
 
 **Cause.** The first fix of 2.67 brought it. A census excused any key that some node called retired, and a node that started dropped such keys from its fleet. But a key can come back.
 
-**Fix.** Both are undone, so that half of 2.67 is open again. No release had this bug.
-A sound fix must tie a retirement to one life of a ledger, or clear every record of it before that key serves again.
+**Fix.** Both are undone, and [2.67](2.67-readdress-unheard.md) has another fix. No release had this bug.
 
-**Test.** None in the suites, since the code is gone. The finder's two scripts hold.
+**Test.** `a_retired_node_that_has_come_back_must_answer_before_its_tenant_is_restored`, in the command's `retiring.rs`.

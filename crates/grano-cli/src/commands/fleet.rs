@@ -26,7 +26,7 @@ pub(super) async fn run(command: FleetCommand, admin: &Ref<Admin>, output: Outpu
             let (key, untold) =
                 progress("Moving its keeping and its tenants", admin.retire_node(node, to)).await??;
             let cure = format!(
-                "It has retired, so stop it. Those that are down hear of it when they start. On the others, take {key} out of `keeps_for` and the fleet file"
+                "It has retired, so stop it. Those that are down hear of it once the whole fleet runs. On the others, take {key} out of `keeps_for` and the fleet file"
             );
             check_all_told(&untold, &cure)?;
             output.show(&json!({ "retired": key }), |_| {

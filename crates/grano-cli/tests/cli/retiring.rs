@@ -56,3 +56,36 @@ fn a_spare_that_is_rebuilt_from_an_old_folder_agrees_again() {
     site.start(3);
     eventually("the spare agrees again", || site.read("node3/grano.toml") != safe_copy);
 }
+
+#[test]
+fn a_node_that_was_down_hears_of_a_retirement() {
+    let mut site = fleet(3, false);
+    let leaving = key(&site, 0);
+    site.stop(1, Signal::INT);
+    site.run(&format!("fleet retire {leaving}")).fails(1, "has retired");
+    site.stop(0, Signal::KILL);
+    site.start(1);
+    eventually("it has heard", || !site.read("node1/fleet.toml").contains(&leaving));
+}
+
+#[test]
+fn a_retired_node_that_has_come_back_must_answer_before_its_tenant_is_restored() {
+    let mut site = fleet(3, false);
+    let (listing, retired) = (site.read("node0/fleet.toml"), key(&site, 0));
+    site.run("-c node2 tenant backup carol carol.backup").text();
+    site.run(&format!("fleet retire {retired}")).text();
+    // Carol's new home is lost, so the operator brings her old one back.
+    (0..3).for_each(|node| site.stop(node, Signal::INT));
+    site.sh("rm -r node0/data node0/admin.* node2/data node2/admin.*");
+    site.run("restore node0.backup").text();
+    for node in 0..3 {
+        std::fs::write(site.path(&format!("node{node}/fleet.toml")), &listing).unwrap();
+        site.start(node);
+    }
+    eventually("it serves", || site.run("tenant list").code == 0);
+    assert!(site.run("tenant list").text().contains("carol"));
+
+    site.stop(0, Signal::INT);
+    site.run("-c node1 tenant restore carol.backup").fails(69, &retired);
+    assert!(site.read("node1/fleet.toml").contains(&retired));
+}

@@ -25,10 +25,10 @@
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
 //! | `k` | nothing: a keeper may still host the peers |
 //! | `K` | nothing: so may one that is no longer a member |
-//! | `W` any tenant's public key | at a seed: that tenant's signed address |
+//! | `W` any tenant's public key | at a seed, or where it was removed: that tenant's signed address |
 //! | `A` or `M` and a peer's public key, `G` or `R` and a name, `E` | what [moves](super::moves) leave |
 //! | `T` any tenant's public key | its count of moves when a node that has [retired](super::fleet) removed it |
-//! | `N` a node's key | nothing: that node has retired |
+//! | `N` a node's key | that node has retired, and who has yet to hear of it |
 //! | `U` | nothing: the ledger was restored, and has yet to ask the fleet which of its peers have moved since |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
 //! | `c` | [`LedgerClosing`](super::closings::LedgerClosing) |
@@ -77,6 +77,10 @@ pub(super) fn peer_key(name: &str) -> Vec<u8> {
 
 pub(super) fn tombstone_key(peer: &PublicKey) -> Vec<u8> {
     [TOMBSTONES, &peer.0[..]].concat()
+}
+
+pub(super) fn notice_key(tenant: &PublicKey) -> Vec<u8> {
+    [NOTICES, &tenant.0[..]].concat()
 }
 
 pub(super) fn versions_key(type_name: &str) -> Vec<u8> {

@@ -133,14 +133,18 @@ pub(super) async fn remove(
         batch.delete(&key);
         batch.put(&records::tombstone_key(&public), &[]);
         batch.put(&records::trash_key(space.all()), &[]);
+        let (here, moves) = (group.services.address(&term)?, term.arrival(&public)?.moves);
+        let last = Away::at(here, &SecretKey::from_seed(seed), moves);
+        // Nobody can sign for it later, and its older tickets must still find the ledger that refuses them.
+        batch.put(&records::notice_key(&public), &last.notice);
         if choice == Removal::ForRestore {
-            let (here, moves) = (group.services.address(&term)?, term.arrival(&public)?.moves);
-            Away::at(here, &SecretKey::from_seed(seed), moves).withdrawing(&name, &public, &mut batch);
+            last.withdrawing(&name, &public, &mut batch);
         }
         let peer = group.peer(&name);
         let commit = term.write_removal(space, batch)?;
         drop(no_writes);
         commit.await?;
+        term.moves.newly_removed.lock().push(public);
         if waiting > 0 {
             tracing::warn!(peer = name, posts = waiting, "a forced removal has dropped posts");
         }

@@ -19,8 +19,6 @@ const QUIET_STEPS: usize = 16;
 
 /// On the paused clock. In this time seeds hear of a move, and a copy hears from its source.
 const BETWEEN_STEPS: Duration = Duration::from_secs(7);
-/// A seed that has lost its disk is told again only this often.
-const FOR_LOST_SEEDS: Duration = Duration::from_secs(3610);
 
 /// How a grant is used.
 pub enum Way {
@@ -239,8 +237,6 @@ impl Run {
 
     async fn remove(&mut self, tenant: TenantId) -> Taken {
         println!("remove tenant {tenant}");
-        // Nobody announces a removed tenant, so the seeds must know by then where to ask.
-        sleep(FOR_LOST_SEEDS).await;
         self.model.remove(tenant);
         self.estate.nodes[self.estate.find(tenant).await?.0].remove_peer(&tenant.to_string()).await
     }

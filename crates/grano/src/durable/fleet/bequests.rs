@@ -14,6 +14,13 @@ pub(in crate::durable) struct Removal {
     pub moves: u64,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::durable) struct Retired {
+    pub node: PublicKey,
+    /// The nodes that were silent then, until all [have been told](super::absentees).
+    pub absent: Vec<PublicKey>,
+}
+
 fn removal_key(tenant: &PublicKey) -> Vec<u8> {
     [BEQUEATHED, &tenant.0].concat()
 }
@@ -33,16 +40,20 @@ pub(super) async fn inherit(own: &Group, removals: Vec<Removal>) -> Result<()> {
 }
 
 /// It tells that node, if it repeats the command, so it is enough that some have it.
-pub(super) async fn note_retirement(own: &Group, node: PublicKey) -> Result<()> {
+pub(super) async fn note_retirement(own: &Group, retired: &Retired) -> Result<()> {
     let Some(term) = own.leased() else { return Ok(()) };
     let mut batch = Batch::new();
-    batch.put(&retirement_key(&node), &[]);
+    batch.put(&retirement_key(&retired.node), &records::to_bytes(retired));
     own.services.patiently(term.write(batch)?).await
 }
 
 impl LeaderTerm {
     pub fn knows_retired(&self, node: &PublicKey) -> bool {
         matches!(self.read(&retirement_key(node)), Ok(Some(())))
+    }
+
+    pub(super) fn retirements(&self) -> Result<Vec<Retired>> {
+        self.scan(RETIREMENTS.to_vec()).map(|record| records::from_bytes(&record?.1)).collect()
     }
 
     pub fn inherited_removals(&self) -> Result<Vec<Removal>> {

@@ -31,6 +31,10 @@ pub(super) type Entries = BTreeMap<PublicKey, Entry>;
 pub(in crate::durable) struct Directory {
     own: PublicKey,
     pub fleet: watch::Sender<Fleet>,
+    /// Held while this node [hears of retirements](super::absentees) that it has missed.
+    pub(super) catching_up: tokio::sync::Mutex<()>,
+    /// How often each seed has greeted this node, as it does whenever it starts.
+    pub(super) greetings: Mutex<BTreeMap<PublicKey, u64>>,
     expects_fleet: bool,
     entries: RwLock<Entries>,
     /// Locked while it is written.
@@ -78,6 +82,8 @@ impl Directory {
         Self {
             own,
             fleet,
+            catching_up: Default::default(),
+            greetings: Mutex::default(),
             expects_fleet: settings.expects_fleet,
             entries: entries.into(),
             file: file.map(Mutex::new),

@@ -108,6 +108,7 @@ pub(in crate::durable) async fn answer(
     concerned.extend([services.key, from]);
     let mut wanted = concerned.clone();
     if services.directory.fleet.borrow().is_seed(from) {
+        *services.directory.greetings.lock().entry(from).or_default() += 1;
         wanted.extend(services.directory.fleet.borrow().everyone().map(|other| other.key));
     }
     learn(services, told, &wanted).await?;

@@ -11,8 +11,9 @@ use grano_ledger::MemberId;
 use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result};
 use tokio::time::sleep;
 
+use super::bequests::{self, Retired};
 use super::requests::Request;
-use super::{Fleet, bequests};
+use super::{Fleet, absentees};
 use crate::durable::group::Groups;
 use crate::durable::{Durable, Services, contact, ledger_error, member, stays};
 
@@ -123,6 +124,7 @@ impl Groups {
 }
 
 /// At a start: asks the keepers and spares that are in the fleet to keep this node's ledger, until they do.
+/// It also passes retirements on to the nodes that have missed them.
 pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<Contact>) {
     let services = &groups.own.services;
     let enlist = async |keeper: Contact| {
@@ -137,7 +139,7 @@ pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<
         }
     };
     let enlisting = services.ledger.keepers().into_iter().map(contact).chain(spares.clone()).map(&enlist);
-    join_all(enlisting).await;
+    tokio::join!(join_all(enlisting), absentees::keep_telling(&groups));
 }
 
 pub(super) async fn hear_of_joining(services: &Services, node: Contact) -> Result<()> {
@@ -171,9 +173,9 @@ pub(super) async fn relieve(groups: &Arc<Groups>, leaving: PublicKey, heirs: Vec
     Err(failure)
 }
 
-pub(super) async fn hear_of_retirement(groups: &Groups, retired: PublicKey) -> Result<()> {
-    let services = &groups.own.services;
-    bequests::note_retirement(&groups.own, retired).await?;
+pub(super) async fn hear_of_retirement(groups: &Groups, news: Retired) -> Result<()> {
+    let (services, retired) = (&groups.own.services, news.node);
+    bequests::note_retirement(&groups.own, &news).await?;
     if retired == services.key || services.keepers().iter().any(|keeper| keeper.key == retired) {
         return Err(Error::failed("its ledger still has that node as a member"));
     }

@@ -1,5 +1,6 @@
 //! One operator's nodes: where they are now, and where their tenants are.
 
+mod absentees;
 mod bequests;
 pub(super) mod census;
 mod directory;

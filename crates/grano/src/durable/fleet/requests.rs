@@ -9,8 +9,8 @@ use grano_vat::{Contact, Error, ErrorKind, Payload, PublicKey, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::bequests::{self, Removal};
-use super::{membership, retirement};
+use super::bequests::{self, Removal, Retired};
+use super::{absentees, membership, retirement};
 use crate::data;
 use crate::durable::group::Groups;
 use crate::durable::moves::{self, Attempt, Gone, Offer, Page, Report, Tail};
@@ -55,7 +55,9 @@ pub(in crate::durable) enum Request {
         leaving: PublicKey,
         heirs: Vec<PublicKey>,
     },
-    Retired(PublicKey),
+    Retired(Retired),
+    Missed(Vec<Retired>),
+    Roster,
     Trace(PublicKey),
     Revive {
         tenant: PublicKey,
@@ -132,7 +134,9 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Relieve { leaving, heirs } => {
                 to_bytes(&membership::relieve(groups, leaving, heirs).await?)
             }
-            Request::Retired(node) => to_bytes(&membership::hear_of_retirement(groups, node).await?),
+            Request::Retired(news) => to_bytes(&membership::hear_of_retirement(groups, news).await?),
+            Request::Missed(news) => to_bytes(&absentees::catch_up(groups, news).await?),
+            Request::Roster => to_bytes(&absentees::roster(groups)?),
         })
     }
     .boxed()

@@ -8,7 +8,7 @@ use futures_util::{TryStreamExt, stream};
 use grano_vat::{Contact, Error, PublicKey, Result};
 use tokio::time::{Instant, sleep};
 
-use super::bequests::Removal;
+use super::bequests::{Removal, Retired};
 use super::census::{Answer, Canvass, Need};
 use super::membership::{Untold, invalid};
 use super::requests::{Request, is_unlisted, says_retired};
@@ -182,11 +182,15 @@ impl Retirement {
     }
 
     async fn tell_all(&self, mut untold: Untold) -> Untold {
+        // Those that hear of it must know whom to pass it on to.
+        let refusals = self.groups.tell(self.others_but(&untold), |_| Request::IsListed).await;
+        untold.extend(refusals.into_iter().filter(|(_, error)| error.is_broken()));
+        let news = Retired { node: self.group.home, absent: untold.iter().map(|(node, _)| *node).collect() };
         // A keeper could not repeat it once the members know.
         let others = self.others_but(&untold).into_iter();
         let (keepers, rest) = others.partition(|node| stays::is_member(&self.group, node.key));
         for nodes in [rest, keepers] {
-            untold.extend(self.groups.tell(nodes, |_| Request::Retired(self.group.home)).await);
+            untold.extend(self.groups.tell(nodes, |_| Request::Retired(news.clone())).await);
         }
         untold.retain(|(_, error)| !(self.group.is_own() && is_unlisted(error)));
         untold

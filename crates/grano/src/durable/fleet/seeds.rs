@@ -22,7 +22,7 @@ pub(in crate::durable) const ANNOUNCE: &str = "announce";
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const TRY_AGAIN: Duration = Duration::from_secs(5);
-/// A seed may have lost its disk.
+/// A seed may have lost its disk, and its greeting too.
 const REPEAT: Duration = Duration::from_secs(3600);
 /// Checking this many takes a few milliseconds of the seed's worker.
 const AT_ONCE: usize = 64;
@@ -65,27 +65,52 @@ pub(in crate::durable) async fn announce(group: &Group, term: &LeaderTerm) {
     }
 }
 
-/// Tells one seed of each tenant once. It never returns.
+/// Tells one seed of each tenant once, and again if it may have started with an empty disk. It never returns.
 async fn tell(group: &Group, term: &LeaderTerm, seed: &Contact, address: &Address) {
-    let (mut told, mut failures) = (HashSet::new(), 0u64);
+    let greetings = || group.services.directory.greetings.lock().get(&seed.key).copied();
     loop {
-        let untold = Vec::from_iter(tenants(group).filter(|it| !told.contains(&(it.key, it.moves))));
-        for some in untold.chunks(AT_ONCE).take_while(|_| group.is_leased(term)) {
-            let notices: Vec<_> = some.iter().map(|it| it.sign(address.clone())).collect();
-            let call = request(ANNOUNCE, &[&records::to_bytes(&notices)]);
-            if let Err(error) = group.services.call_node(seed, call).await {
-                failures += 1;
-                // Nodes start in any order, so one failure is usual.
-                if failures == if error.kind() == ErrorKind::Refused { 1 } else { 3 } {
-                    tracing::warn!(seed = %seed.key, error = ?error.message(), "cannot tell a seed where tenants are yet");
-                }
-                sleep(TRY_AGAIN).await;
-                break;
+        let (greeted, mut told) = (greetings(), HashSet::new());
+        let mut seen = term.moves.newly_removed.lock().len();
+        let mut removed = term.removed_tenants().unwrap_or_default();
+        while greetings() == greeted {
+            let untold = Vec::from_iter(
+                tenants(group)
+                    .filter(|it| !told.contains(&(it.key, it.moves)))
+                    .map(|it| (it.secret.clone(), it.moves)),
+            );
+            for some in untold.chunks(AT_ONCE) {
+                let notices =
+                    some.iter().map(|(secret, moves)| Notice::sign(secret, *moves, address.clone()));
+                send(group, term, seed, notices.collect()).await;
+                told.extend(some.iter().map(|(secret, moves)| (secret.public(), *moves)));
             }
-            failures = 0;
-            told.extend(some.iter().map(|it| (it.key, it.moves)));
+            let newly = term.moves.newly_removed.lock()[seen..].to_vec();
+            seen += newly.len();
+            for some in [std::mem::take(&mut removed), newly].concat().chunks(AT_ONCE) {
+                let notices = some.iter().filter_map(|it| term.read_bytes(&records::notice_key(it)).ok()?);
+                send(group, term, seed, notices.collect()).await;
+            }
+            sleep(LOOK_EVERY).await;
         }
-        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Returns once the seed has them.
+async fn send(group: &Group, term: &LeaderTerm, seed: &Contact, notices: Vec<Vec<u8>>) {
+    let mut failures = 0u64;
+    while !notices.is_empty() {
+        if !group.is_leased(term) {
+            sleep(LOOK_EVERY).await;
+            continue;
+        }
+        let call = request(ANNOUNCE, &[&records::to_bytes(&notices)]);
+        let Err(error) = group.services.call_node(seed, call).await else { return };
+        failures += 1;
+        // Nodes start in any order, so one failure is usual.
+        if failures == if error.kind() == ErrorKind::Refused { 1 } else { 3 } {
+            tracing::warn!(seed = %seed.key, error = ?error.message(), "cannot tell a seed where tenants are yet");
+        }
+        sleep(TRY_AGAIN).await;
     }
 }
 
@@ -111,7 +136,7 @@ pub(in crate::durable) async fn keep(
         if kept.is_none_or(|kept| {
             kept != signed && Notice::check(&kept).is_none_or(|it| it.moves <= notice.moves)
         }) {
-            batch.put(&record_key(notice.host), &signed);
+            batch.put(&records::notice_key(&PublicKey(notice.host)), &signed);
         }
     }
     if !batch.is_empty() {
@@ -120,17 +145,13 @@ pub(in crate::durable) async fn keep(
     data::encode(&())
 }
 
-fn record_key(host: [u8; 32]) -> Vec<u8> {
-    [records::NOTICES, &host].concat()
-}
-
 fn kept(services: &Services, host: [u8; 32]) -> Result<Option<Vec<u8>>> {
-    services.ledger.peek(&record_key(host)).map_err(ledger_error)
+    services.ledger.peek(&records::notice_key(&PublicKey(host))).map_err(ledger_error)
 }
 
 /// The count of moves in the notice that this ledger keeps as a seed's.
 pub(in crate::durable) fn announced_moves(term: &LeaderTerm, host: &PublicKey) -> Result<Option<u64>> {
-    let signed = term.read_bytes(&record_key(host.0))?;
+    let signed = term.read_bytes(&records::notice_key(host))?;
     signed.map(|signed| Ok(records::from_bytes::<Notice>(&signed)?.moves)).transpose()
 }
 
@@ -143,8 +164,11 @@ pub(in crate::durable) fn where_is(groups: &Groups, home: PublicKey, host: Publi
     };
     let latest = || {
         let notices = groups.values().filter_map(|group| group.forwarding_notice(&host));
+        let of_removed = groups
+            .values()
+            .filter_map(|group| group.leased()?.read_bytes(&records::notice_key(&host)).ok()?);
         let moves = |signed: &Vec<u8>| records::from_bytes::<Notice>(signed).map_or(0, |it| it.moves);
-        notices.chain(kept(services, host.0).ok().flatten()).max_by_key(moves)
+        notices.chain(of_removed).chain(kept(services, host.0).ok().flatten()).max_by_key(moves)
     };
     let signed = served_here().or_else(latest);
     // A home whose records are from before its keepers knows those only from its configuration.

@@ -68,6 +68,8 @@ pub(super) struct Moves {
     askers: Mutex<HashMap<PublicKey, Report>>,
     /// Held while a copy is forced, from before the fleet is asked.
     forcing: AsyncRwLock<()>,
+    /// The tenants that this term has removed, for the seeds to hear of.
+    pub newly_removed: Mutex<Vec<PublicKey>>,
     /// Held while the ledger's node retires.
     pub retiring: AsyncRwLock<()>,
 }

@@ -291,6 +291,7 @@ impl LeaderTerm {
         let mut batch = Batch::new();
         batch.delete(&records::tombstone_key(tenant));
         batch.delete(&arrival_key(tenant));
+        batch.delete(&records::notice_key(tenant));
         // Or its absence would still show a removal.
         batch.put(records::RECORDS_REMOVALS, &[]);
         // Its neighbours' grants still stand under its own.

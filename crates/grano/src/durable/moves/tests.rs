@@ -2,6 +2,7 @@
 
 mod forks;
 mod retiring;
+mod seeds;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
