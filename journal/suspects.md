@@ -27,7 +27,7 @@ Six suspects about load and the network have no verdict yet.
 | A forced, retired node serves its old tenant | Real: 2.80. |
 | A dead spare blocks a start | Real: 2.77. |
 | A salvage gives up sound objects if a table's list of keys is lost too | True. The lost keys are then unknowable, so keeping that range could show older values. |
-| A host that is away for 30 days never hears that a saved reference was dropped | True, against "once nothing holds it". It leaks a hidden grant. Not reproduced. |
+| A host that is away for 30 days never hears that a saved reference was dropped | Real: 3.41. |
 | What a revoked holder's listener returns outlasts her revocation | Breaks no promise. It does not come from the revoked grant. |
 | A removal can wait 81 s | True, and the manual says so. |
 

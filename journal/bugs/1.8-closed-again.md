@@ -15,6 +15,9 @@
 | Trust the home if only its keepers are doubted | That is [1.2](1.2-lagging-voucher.md): the keepers may have served without it, and then been restored. |
 | Ask the store whether the keeper has voted since its doubt was written | It shows that the keeper has run, but not that the closing was committed. A forced keeper that stopped in between looks the same, and its grants must close. |
 
-Both were judged on paper. A mistake here revives a ticket, where the bug only closes one. The expected failure, `upgrade_closes_grants.py`, opens three folders that c7a24b3 wrote.
+No other idea can work either. Take the three folders as that release left them, and back the keepers up. Let them serve without the home, revoke a ticket, and be restored from those backups by the same release.
+A restore writes the very doubt that they already had, so the three hold the same records as before. The upgrade must close the grants in this run, and so does in both.
+
+This was judged on paper. A mistake here revives a ticket, where the bug only closes one. The expected failure, `upgrade_closes_grants.py`, opens three folders that c7a24b3 wrote.
 
 **Test.** `grano-ledger/src/sim/histories.rs`, `a_restore_closes_the_grants_once_though_a_keeper_restarts_meanwhile`.

@@ -15,7 +15,8 @@ It is left with one member because every later start must use it up. With both, 
 | Have B note that A is dead, and the home promise to count only B | If A was only cut off and B then dies, two sound members are stuck. |
 | Go on, and close every grant | It could drop acknowledged writes that A still holds, with nobody asked. |
 
-The argument holds only if A dies before the others can record that. For a keeper that has long been dead, as in the expected failure, the second row would work. It trades one double failure for another, so that case is a choice and no limit.
+It does not help that A has long been silent, as in the expected failure. Say A comes back just as B is cut off. Two sound members then run, so they must serve, and they acknowledge a revocation. A dies, and the home is put back to a snapshot from before A's return.
+B has seen A silent throughout, and the home silent for a while, as in a power cut. So a fix must revive that ticket, or stop two sound members from serving.
 
 **Cost.** A stop takes one more round trip, and at most 0.5 s. Protocol 5.
 

@@ -19,9 +19,14 @@ A saved reference that such a tenant does not know has lost all its posts, if on
 
 **Cost.** One question to each receiving tenant in a round. Rounds are 30 s apart, and 10 ms more for each saved reference with posts, so a ledger asks at most 100 a second.
 
-Both sides keep a dropped reference's counts for 30 days, a few hundred bytes. At first they forgot them at once, which hid the loss of a payment to a payee who was used only once.
+At first both sides forgot a dropped reference's counts at once, which hid the loss of a payment to a payee who was used only once.
 
-**Still open.** Posts that are over 29 days old when the backup is restored are not listed, if their saved reference is newer than that backup or has been dropped for 30. Listing them would take a record of every reference for ever.
-Nor are posts to a tenant that is itself newer than its node's backup, since nobody answers for it. And a post that came back after three panics, or with its alarm's access, counts as lost.
+**Old backups.** The 30 days were a guess at why a receiver did not know a reference, so older posts were never listed. A receiver now records the time of the latest letter whose receipt it has deleted, and any later one that it does not know was lost. That time is the sender's own, so no clock can list a post wrongly.
+A sender keeps dropped references' counts past the 30 days, as many as its quota of saved references, and asks about those each hour. Each takes a few hundred bytes.
 
-**Tests.** `a_gap_is_listed_once_with_no_further_post_and_though_its_sender_is_restored_too`, `so_is_that_of_a_saved_reference_which_is_newer_than_the_backup`, `so_is_that_of_one_which_has_been_dropped_and_no_more`.
+**Refunds.** A stream records the letters that were withdrawn, as after three panics, and leaves the latest 1,024 runs of them out of the number.
+
+**Still open.** Nobody answers for a tenant that is newer than its node's backup. Its sender cannot tell it from one that has moved, or will be restored by itself. The expected failure shows that.
+Past the quota the oldest dropped references are forgotten. One total for each pair of tenants would need no limit, and was not tried.
+
+**Tests.** `a_gap_is_listed_once_with_no_further_post_and_though_its_sender_is_restored_too`, `so_is_that_of_a_saved_reference_which_is_newer_than_the_backup`, `so_is_that_of_one_which_has_been_dropped_and_no_more`, `however_old_that_is_and_without_a_post_that_came_back`, `receipts_that_a_receiver_had_forgotten_before_its_backup_are_no_gap`.

@@ -6,4 +6,9 @@
 
 **Cause.** A removal deletes the tenant's saved references without releasing them.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/removed_tenant_still_holds.rs`. Releasing them would be wrong, since a backup of the tenant may be restored.
+**Fix.** `holders` leaves a saved reference out if its tenant's ledger refuses the question, and the host's own ledger or another of its fleet has removed that tenant. The record stays, since a backup of the tenant may be restored, and is then listed again. So it still counts against its quota.
+
+**Still open, outside the fleet.** A stranger's node says the same whether it has removed the tenant or wants to hide her. Leaving her out would hide a holder whose reference works. Ending the reference would lose it to a restore of her backup.
+The expected failure is `grano-known-issues/examples/case/cases/removed_tenant_still_holds.rs`.
+
+**Test.** `a_removed_tenant_is_no_holder_until_she_is_restored`, in `durable/rehoming.rs`.

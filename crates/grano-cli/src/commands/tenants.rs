@@ -157,7 +157,7 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
             let heading = ["DEPTH", "GRANT", "TENANT", "KIND", "NAME", "LABEL"];
             output.show_pages(heading, row, async || Ok(rows.next().await?)).await?;
             note(
-                "These are the grants in this ledger. Re-shares in other nodes' ledgers are not listed, but end with them too.",
+                "These are the grants in this fleet. Re-shares on other nodes are not listed, but end with them too.",
             );
             Ok(())
         }

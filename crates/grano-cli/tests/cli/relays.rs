@@ -85,3 +85,24 @@ fn a_guest_is_ready_only_while_a_relay_has_it_attached() {
     await_unready();
     assert!(String::from_utf8_lossy(&home.run("status").stdout).contains("cannot attach to a relay"));
 }
+
+#[test]
+fn a_guest_is_not_ready_while_its_relay_is_where_its_tickets_do_not_lead() {
+    let (servers, mut home) = (crate::census::fleet(3, false), Site::running(1));
+    servers.run("tenant add ops").text();
+    let ticket = servers.run("ticket mint ops relay default").text();
+    std::fs::write(home.path("node0/relay.ticket"), ticket).unwrap();
+    home.stop(0, Signal::TERM);
+    home.set(0, "advertise", "[]");
+    home.set(0, "relays", r#"["relay.ticket"]"#);
+    home.start(0);
+    home.await_ready(0);
+
+    servers.run(&format!("tenant move ops {}", servers.address(1))).text();
+    eventually("it says so", || {
+        get(&home.metrics_address(0), "/readyz")
+            .is_some_and(|(code, text)| code == 503 && text.contains("a new ticket"))
+    });
+    servers.run(&format!("-c node1 tenant move ops {}", servers.address(0))).text();
+    home.await_ready(0);
+}

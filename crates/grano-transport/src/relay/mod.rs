@@ -90,7 +90,8 @@ impl Switchboard {
             *count += 1;
         }
         let guest = self.guests.entry(label).or_insert_with(|| Guest::new(link));
-        guest.link = link;
+        // It attaches again now and then, to learn whether its datagrams still come.
+        (guest.link, guest.located_on) = (link, None);
         guest.passes.retain(|other| !is_same(other));
         guest.passes.push((pass, now + LINGER));
         Ok(())

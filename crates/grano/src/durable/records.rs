@@ -9,13 +9,14 @@
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
 //! | `d` peer `C` | its latest [`Closing`](super::closings::Closing) |
 //! | `d` peer `h` id | a [saved reference](super::saved_refs) that the peer holds |
+//! | `d` peer `z` id | the ticket of one that is dropped, and whose host has yet to hear of that |
 //! | `d` peer `F` id | the size of a [file](super::files), or 0 while it is being written |
 //! | `d` peer `P` that id, a number | one of its chunks |
 //! | `d` peer `u` either id, type `\0` key | nothing: that object's state has it, unless the object was deleted |
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
 //! | `d` peer `s` type `\0` key `\xff` type `\0` key | nothing: the second object was restored on the first, and is not named after it |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
-//! | `d` peer, and one of `a b e f j k m n t v w y` | its [posts](super::posts), and its calls with keys |
+//! | `d` peer, and one of `a b e f j k l m n t v w y` | its [posts](super::posts), and its calls with keys |
 //! | `v` type | its [`Versions`](super::versions::Versions) |
 //! | `t` peer's public key | that peer was removed: nothing, or its [`Away`](super::moves::Away) if it is to be restored |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |

@@ -117,6 +117,9 @@ async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()>
                 if posts::outlasts_its_end(term, (key, &record), unused, &mut batch)? {
                     continue;
                 }
+                if record.hidden.is_some() {
+                    posts::horizon::pass(term, key, &mut batch)?;
+                }
                 record.delete(key, &mut batch);
                 // With its record gone, no revocation could close these.
                 term.gates.all(key.id).into_iter().for_each(|gate| gate.close(ended()));

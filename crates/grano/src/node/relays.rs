@@ -47,10 +47,11 @@ impl Node {
     ///
     /// If each has refused or cannot be reached. The node goes on trying, unless the ticket has been revoked.
     pub async fn relayed(&self) -> Result<()> {
-        self.0.relays.clone().any().await
+        self.0.relays.clone().any().await?;
+        self.relay_trouble().map_or(Ok(()), Err)
     }
 
-    /// Why none of the node's relays has it attached now. It is `None` if one has, or if the node has no relays.
+    /// Why none of the node's relays leads to it now. It is `None` if one does, or if the node has no relays.
     pub fn relay_trouble(&self) -> Option<crate::Error> {
         self.0.relays.trouble()
     }

@@ -4,21 +4,32 @@ use std::future::pending;
 use std::time::Duration;
 
 use grano_transport::VIA;
-use grano_vat::{Cap, Error, ErrorKind, Payload, PublicKey};
+use grano_vat::{Cap, Contact, Error, ErrorKind, Payload, PublicKey};
 use tokio::sync::watch;
 
+use crate::tickets::Routes;
 use crate::{Any, Connection, Peer, Ref, Result, Ticket, data};
 
 /// Other nodes keep no more of a node's hints.
 const MAX_HINTS: usize = 8;
 const RETRY: Duration = Duration::from_secs(2);
+/// Its link can lose its datagrams without a break.
+const CONFIRM_EVERY: Duration = Duration::from_secs(10);
 
 /// A node's relays.
 #[derive(Clone)]
 pub struct Relays(watch::Receiver<Vec<State>>);
 
-/// The relay and its node's key, or why it has not attached. It is `None` until either is known.
-type State = Option<Result<(Cap, PublicKey)>>;
+/// It is `None` until the relay has attached the node, or failed to.
+type State = Option<Result<Attached>>;
+
+#[derive(Clone)]
+struct Attached {
+    #[cfg_attr(not(feature = "internals"), expect(dead_code))]
+    relay: (Cap, PublicKey),
+    /// Whether this node's hints lead to where the relay is now. If not, it can only dial out through it.
+    is_advertised: bool,
+}
 
 impl Relays {
     /// Adds the hints that lead through these relays. A relay's keepers may take its place, so they get any room
@@ -74,16 +85,22 @@ impl Relays {
             .unwrap_or_else(|| Err(Error::not_delivered("the node has stopped")))
     }
 
-    /// Why the node is attached to none, if it has any.
+    /// Why nobody can reach the node through them, if it has any.
     pub fn trouble(&self) -> Option<Error> {
         let states = Some(self.0.borrow()).filter(|states| !states.is_empty())?;
-        verdict(&states).map_or_else(|| Some(Error::not_delivered("attaching to a relay")), Result::err)
+        let moved = "its relay has moved to an address that it does not advertise: give it a new ticket for the relay";
+        match verdict(&states) {
+            Some(Ok(())) if states.iter().flatten().flatten().any(|it| it.is_advertised) => None,
+            Some(Ok(())) => Some(Error::not_delivered(moved)),
+            Some(Err(error)) => Some(error),
+            None => Some(Error::not_delivered("attaching to a relay")),
+        }
     }
 
     /// Those that it is attached to now, each with its node's key.
     #[cfg(feature = "internals")]
     pub fn attached(&self) -> Vec<(Cap, PublicKey)> {
-        self.0.borrow().iter().flatten().flatten().cloned().collect()
+        self.0.borrow().iter().flatten().flatten().map(|it| it.relay.clone()).collect()
     }
 }
 
@@ -106,12 +123,12 @@ async fn stay(peer: Peer, ticket: Ticket, publish: impl Fn(State)) {
     loop {
         let attaching = async {
             match &relay {
-                Some(relay) => {
-                    while let Err(error) = attach(relay).await.map(|state| publish(Some(Ok(state)))) {
-                        publish(Some(Err(error)));
-                        peer.sleep(RETRY).await;
-                    }
-                }
+                Some(relay) => loop {
+                    let state = attach(&peer, &ticket, relay).await;
+                    let rest = if state.is_ok() { CONFIRM_EVERY } else { RETRY };
+                    publish(Some(state));
+                    peer.sleep(rest).await;
+                },
                 // The kept ticket does not say why it is slow to open.
                 None => {
                     peer.sleep(RETRY / 2).await;
@@ -136,9 +153,17 @@ async fn stay(peer: Peer, ticket: Ticket, publish: impl Fn(State)) {
     }
 }
 
-async fn attach(relay: &Ref<Any>) -> Result<(Cap, PublicKey)> {
+async fn attach(peer: &Peer, ticket: &Ticket, relay: &Ref<Any>) -> Result<Attached> {
     let mut call = Payload::call("attach_guest");
     data::encode_into::<[()]>(&[], &mut call)?;
-    let node = relay.as_cap().call(call).await.and_then(data::decode)?;
-    Ok((relay.as_cap().clone(), PublicKey(node)))
+    let node = PublicKey(relay.as_cap().call(call).await.and_then(data::decode)?);
+    let latest = Routes::of(peer.raw().vat()).latest(ticket);
+    let now = latest.nodes().iter().chain(ticket.nodes()).find(|it| it.key == node);
+    let leads_there = |named: &Contact| {
+        now.is_some_and(|it| it == named || it.hints.iter().any(|hint| named.hints.contains(hint)))
+    };
+    Ok(Attached {
+        relay: (relay.as_cap().clone(), node),
+        is_advertised: ticket.nodes().iter().any(leads_there),
+    })
 }

@@ -72,7 +72,7 @@ impl Routes {
     }
 
     /// The ticket, with the address at which it was last opened.
-    pub(super) fn latest(&self, ticket: &Ticket) -> Ticket {
+    pub(crate) fn latest(&self, ticket: &Ticket) -> Ticket {
         let key = (ticket.host(), ticket.address().clone());
         let address = self.moved.read().get(&key).cloned();
         Ticket::at(address.unwrap_or(key.1), ticket.host(), ticket.secret().clone())

@@ -589,3 +589,46 @@ async fn a_tenants_backup_is_of_one_instant_and_a_later_program_restores_it() ->
     assert_eq!(carol.key(), it.nodes[0].peer("carol").await?.key());
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tree_has_the_reshares_in_every_ledger_or_ends_with_an_error() -> Result<()> {
+    let it = Estate::new(3).await?;
+    let (carol, mut dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].peer("dave").await?);
+    let carols = dave.mint::<Sheet>("sheet").outright().await?;
+    let root = carol.mint::<Clip>(&carols.ticket().to_string()).outright().await?;
+    let mut expected = vec![(0, root.id())];
+    // The first is minted beside its parent and the second apart from it. In the end both are beside it.
+    for to in [1, 2, 0] {
+        let child = grano::retry(|| it.alice.open::<Clip>(root.ticket()).sheet()).await?.share().await?;
+        let grandchild = it.alice.open::<Sheet>(&child).share().await?;
+        expected.extend([(1, child.grant_id()), (2, grandchild.grant_id())]);
+        dave = it.send(&dave, to).await?;
+
+        let mut tree = carol.grant_tree(Some(root.id())).await?;
+        let shown = [tree.next_page(2).await?, tree.next_page(9).await?, tree.next_page(9).await?].concat();
+        let shown = Vec::from_iter(shown.iter().map(|it| (it.depth, it.grant.id)));
+        assert_eq!((shown[0], shown.len()), (expected[0], expected.len()));
+        assert!(expected[1..].chunks(2).all(|pair| shown[1..].chunks(2).any(|it| it == pair)), "{shown:?}");
+    }
+    it.nodes[2].close().await;
+    let mut tree = carol.grant_tree(Some(root.id())).await?;
+    assert_eq!(tree.next_page(9).await?.len(), expected.len());
+    assert!(tree.next_page(9).await.unwrap_err().message().contains(&it.nodes[2].key().to_string()));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_tenant_is_no_holder_until_she_is_restored() -> Result<()> {
+    for home in [0, 1] {
+        let it = Estate::new(2).await?;
+        let (carol, dave) = (it.nodes[home].peer("carol").await?, it.nodes[0].peer("dave").await?);
+        let his = dave.create("bureau", Bureau::default()).await?;
+        carol.create("bureau", Bureau::default()).await?.link(give(&dave, &his, &carol).await?).await?;
+        let backup = carol.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
+        it.nodes[home].remove_peer("carol").await?;
+        assert_eq!(dave.holders::<Bureau>("bureau").await?, []);
+        it.nodes[home].restore_peer().append(&backup).await?.finish().await?;
+        assert_eq!(dave.holders::<Bureau>("bureau").await?[0].saved_by, Some(carol.key()));
+    }
+    Ok(())
+}

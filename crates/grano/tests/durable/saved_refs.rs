@@ -623,3 +623,19 @@ async fn a_host_that_never_answers_a_release_keeps_half_of_the_quota_for_a_month
     assert_eq!(room().await, 4);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_was_away_for_over_a_month_still_hears_of_a_release() -> Result<()> {
+    let network = Network::new();
+    let (carol, dave) = (Home::new(&network).await?, Home::new(&network).await?);
+    let saved = Ref::save(&carol.peer.open::<Paper>(&dave.paper("plan").await?)).await?;
+    network.isolate(&dave.node);
+    drop(saved);
+    sleep(10 * A_ROUND).await;
+    network.set_date(&carol.node, network.date(&carol.node) + Duration::from_secs(31 * 86_400));
+    sleep(10 * A_ROUND).await;
+    network.heal();
+    sleep(Duration::from_secs(3600)).await;
+    assert!(dave.peer.holders::<Paper>("plan").await?.iter().all(|it| it.saved_by.is_none()));
+    Ok(())
+}

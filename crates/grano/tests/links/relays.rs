@@ -276,6 +276,20 @@ fn a_guest_whose_udp_is_blocked_is_told_so_until_it_can_be_reached() {
 }
 
 #[test]
+fn so_is_one_whose_udp_is_blocked_after_it_has_attached() {
+    on_own_machine(async {
+        build_internet();
+        let relay = Server::at("203.0.113.1:7000", "default").await?;
+        let carol = attached(start_at_home(1, relay.guest()).await?).await?;
+        firewall("ip saddr 192.0.2.1 meta l4proto udp drop");
+        until(|| carol.node.relay_trouble().is_some_and(|error| error.message().contains("UDP"))).await;
+        run("nft flush ruleset");
+        until(|| carol.node.relay_trouble().is_none()).await;
+        start_at_home(2, host()).await?.dial(&carol.node.contact()).await
+    });
+}
+
+#[test]
 fn the_error_for_an_absent_guest_names_its_relays_beside_its_own_address() {
     on_own_machine(async {
         let _relay = Server::at("127.0.0.1:7000", "default").await?;

@@ -1,9 +1,9 @@
-//! A post that a restored receiver has lost is listed, however old the backup is.
+//! A post that a restored receiver has lost is listed, also if the backup is older than that tenant.
 
 use grano::testing::Network;
 use grano::{Fallible, Node, Ref, Result, SavedRef};
 
-use crate::stage::{check, is_control, pause, secs, shell};
+use crate::stage::{check, is_control, pause, shell};
 
 #[derive(grano::Data)]
 struct Account(Option<SavedRef<Account>>);
@@ -21,6 +21,8 @@ pub async fn run() -> Fallible<()> {
         network.node(Node::builder().data_dir(folder).saved::<Account>().allow_saved_refs::<Account>())
     };
     let (payers, payees) = (start("payer").await?, start("payee").await?);
+    payees.peers().await?;
+    payees.backup("older").await?;
     let (carol, dave) = (payers.peer("carol").await?, payees.peer("dave").await?);
     dave.create("it", Account(None)).await?;
     let grant = dave.mint::<Account>("it").outright().await?;
@@ -30,9 +32,8 @@ pub async fn run() -> Fallible<()> {
     pause(20_000).await;
 
     payees.shutdown().await;
-    network.set_date(&payers, network.date(&payers) + secs(86_400) * if is_control() { 1 } else { 40 });
     shell("rm -r payee");
-    grano::restore_backup("backup", "payee")?;
+    grano::restore_backup(if is_control() { "backup" } else { "older" }, "payee")?;
     let _payees = start("payee").await?;
     pause(300_000).await;
     check!(!carol.failed_posts(None, 1).await?.is_empty(), "the lost post is listed nowhere");

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::requests::{Request, is_unlisted};
+use crate::durable::Services;
 use crate::durable::group::Groups;
 
 const AT_ONCE: usize = 64;
@@ -75,6 +76,18 @@ impl<T: DeserializeOwned> Canvass<T> {
     pub fn new(groups: &Arc<Groups>) -> Self {
         let (findings, hearsay, refusers) = Default::default();
         Self { groups: groups.clone(), findings, hearsay, refusers }
+    }
+
+    /// `None` if the node has no fleet to ask.
+    pub fn of(services: &Services) -> Option<Self> {
+        let directory = &services.directory;
+        let has_fleet = directory.lacks_fleet() || directory.fleet.borrow().everyone().next().is_some();
+        services.groups.get()?.upgrade().filter(|_| has_fleet).map(|groups| Self::new(&groups))
+    }
+
+    /// For a list that says what it may lack. No decision may rest on it.
+    pub fn into_incomplete(self) -> BTreeMap<PublicKey, T> {
+        self.findings
     }
 
     /// Asks every node once, since any may have taken a silent one's ledger over. What earlier rounds found still counts.

@@ -1,5 +1,6 @@
 //! What only the nodes of one fleet may ask of each other.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use crate::data;
 use crate::durable::group::Groups;
 use crate::durable::moves::{self, Attempt, Gone, Offer, Page, Report, Tail};
 use crate::durable::records::{from_bytes, to_bytes};
-use crate::durable::{Services, task_error};
+use crate::durable::{Services, grants, task_error};
 use crate::tickets::requests::request;
 
 /// To a node's root, with a [`Request`].
@@ -58,6 +59,7 @@ pub(in crate::durable) enum Request {
     Retired(Retired),
     Missed(Vec<Retired>),
     Roster,
+    Reshares(HashSet<PublicKey>),
     Trace(PublicKey),
     Revive {
         tenant: PublicKey,
@@ -128,6 +130,7 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Revive { tenant, home } => to_bytes(&moves::revive(groups, tenant, home).await?),
             Request::Arriving(source) => to_bytes(&retirement::arriving(groups, source)?),
             Request::Bequeath(removals) => to_bytes(&bequests::inherit(own, removals).await?),
+            Request::Reshares(hosts) => to_bytes(&grants::reshares(groups, hosts).await?),
             Request::IsListed => to_bytes(&()),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
             Request::Joined(node) => to_bytes(&membership::hear_of_joining(&own.services, node).await?),

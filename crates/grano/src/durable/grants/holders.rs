@@ -1,6 +1,6 @@
 //! Everyone with lasting access to an object, also through other tenants' saved references.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use super::listing::{Listing, Standing};
 use super::open::unknown;
 use super::{Stored, has_ended};
 use crate::durable::group::Tenant;
+use crate::durable::moves::is_removed_in_fleet;
 use crate::durable::records::ObjectName;
 use crate::durable::state::SavedId;
 use crate::durable::term::{LeaderTerm, PAGE};
@@ -55,6 +56,7 @@ impl Peer {
         let (core, mut list) = (&tenant.services().core, List::default());
         own.into_iter().for_each(|it| list.add(it.entry, None, it.lead.map(Route::to)));
         let (end, tenant) = (core.now() + SEARCH_FOR, &tenant);
+        let (mut is_removed, mut void) = (HashMap::new(), HashSet::new());
         while !list.unasked.is_empty() {
             let ask = |(index, route): (usize, Route)| async move {
                 (index, tenant.inquire(Question::Holders, route.clone()).await, route)
@@ -65,10 +67,31 @@ impl Peer {
                 && list.holders.len() < ENOUGH
                 && let Some((index, answer, route)) = answers.next().await
             {
+                // A stranger's word is not enough, or she could hide and keep her access.
+                if let Some(saver) =
+                    list.holders[index].saved_by.filter(|_| answer.as_ref().is_err_and(has_ended))
+                {
+                    let is_void = match is_removed.get(&saver) {
+                        Some(&known) => known,
+                        None => {
+                            term.has_removed_for_good(&saver)?
+                                || is_removed_in_fleet(tenant.services(), saver).await
+                        }
+                    };
+                    is_removed.insert(saver, is_void);
+                    void.extend(is_void.then_some(index));
+                }
                 list.take_answer(index, answer, &route);
             }
         }
-        Ok(list.holders)
+        // Their records stay, since a backup may bring such a tenant back.
+        Ok(list
+            .holders
+            .into_iter()
+            .enumerate()
+            .filter(|(index, _)| !void.contains(index))
+            .map(|(_, it)| it)
+            .collect())
     }
 }
 

@@ -78,6 +78,8 @@ impl Tenant {
             // It has no gate to close, so deleting it would end no reference.
             if record.hidden.is_some() && !takes_hidden {
                 continue;
+            } else if record.hidden.is_some() {
+                crate::durable::posts::horizon::pass(term, key, &mut batch)?;
             }
             record.delete(key, &mut batch);
             found.push((key, record.object));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use grano_vat::{Error, PublicKey, Result};
 
 use super::listing::{self, GrantInfo, Listing, Standing, Stored, Unchecked};
+use super::reshares::Grafter;
 use crate::durable::grant_record::GrantKey;
 use crate::durable::group::Tenant;
 use crate::durable::records;
@@ -26,12 +27,13 @@ pub struct GrantTreeEntry {
 }
 
 /// A walk through grants and their descendants, from [`Peer::grant_tree`].
-pub struct GrantTree(Listing<GrantTreeEntry>);
+pub struct GrantTree(Listing<GrantTreeEntry>, Option<Grafter>);
 
 impl Peer {
     /// A grant and all that were minted under it, each followed by its own. With no `root`, every grant of this peer.
     ///
     /// A grant with several parents is shown under one of them. A root that does not stand gives an empty tree.
+    /// Every node of the [fleet](crate::NodeBuilder::fleet) reads its grants for it.
     pub async fn grant_tree(&self, root: Option<GrantId>) -> Result<GrantTree> {
         let tenant = Tenant::of(self)?;
         let term = tenant.serving().await?;
@@ -41,26 +43,54 @@ impl Peer {
             Some(id) => Box::new(listing::read(&term, tenant.grant_key(id))?.into_iter().map(Ok)),
             None => Box::new(tenant.all_grants(&term, None, PAGE).filter(is_root)),
         };
-        let mut walk = Walk { term: term.clone(), levels: vec![roots], shown: HashSet::new() };
-        Ok(GrantTree(Listing::new(tenant, term, move |standing| walk.next(standing))))
+        let mut walk =
+            Walk { term: term.clone(), levels: vec![roots], shown: HashSet::new(), repeats: false };
+        let grafter = Grafter::new(tenant.clone());
+        Ok(GrantTree(Listing::new(tenant, term, move |standing| walk.next(standing)), grafter))
     }
 }
 
 impl GrantTree {
     /// Up to `limit` more entries, or none at the end. Mints and revocations go on between pages.
+    ///
+    /// If a ledger of the fleet has not answered, it ends with an error in place of the empty page.
     pub async fn next_page(&mut self, limit: usize) -> Result<Vec<GrantTreeEntry>> {
-        self.0.page(limit).await
+        let Self(own, Some(grafter)) = self else { return self.0.page(limit).await };
+        let mut page = Vec::new();
+        while page.len() < limit {
+            if let Some(entry) = grafter.next().await? {
+                page.push(entry);
+                continue;
+            }
+            grafter.waiting.extend(own.page(limit - page.len()).await?);
+            if grafter.waiting.is_empty() {
+                return grafter.gap.clone().filter(|_| page.is_empty()).map_or(Ok(page), Err);
+            }
+        }
+        Ok(page)
     }
 }
 
+/// This ledger's part of the tree of each of these grants, whatever an earlier one has shown.
+pub(super) fn whole_trees(
+    tenant: Arc<Tenant>,
+    term: Arc<LeaderTerm>,
+    roots: Level,
+) -> Listing<GrantTreeEntry> {
+    let mut walk = Walk { term: term.clone(), levels: vec![roots], shown: HashSet::new(), repeats: true };
+    Listing::new(tenant, term, move |standing| walk.next(standing))
+}
+
 /// The grants at one depth that are yet to be shown.
-type Level = Box<dyn Iterator<Item = Result<Stored>> + Send>;
+pub(super) type Level = Box<dyn Iterator<Item = Result<Stored>> + Send>;
 
 struct Walk {
     term: Arc<LeaderTerm>,
     levels: Vec<Level>,
     /// Only those that the walk could reach again.
     shown: HashSet<GrantId>,
+    /// It forgets those at each root.
+    repeats: bool,
 }
 
 impl Walk {
@@ -70,6 +100,9 @@ impl Walk {
                 self.levels.pop();
                 continue;
             };
+            if self.repeats && self.levels.len() == 1 {
+                self.shown.clear();
+            }
             let has_one_way_in = record.own_parents.len() <= 1 && record.foreign_parents.is_empty();
             if (has_one_way_in || self.shown.insert(key.id))
                 && let Some((grant, remote)) = standing.describe((key, record))?

@@ -23,10 +23,10 @@ use crate::durable::closings::Closing;
 use crate::durable::grant_record::absent_in_old_records;
 use crate::durable::grants::Signet;
 use crate::durable::group::Group;
-use crate::durable::ledger_error;
 use crate::durable::loans::longest_loan;
-use crate::durable::records::{self, from_bytes, to_bytes};
+use crate::durable::records::{self, Space, from_bytes, to_bytes};
 use crate::durable::term::LeaderTerm;
+use crate::durable::{ledger_error, posts};
 use crate::tickets::address::{Address, Notice};
 
 const READY: &[u8] = b"R";
@@ -235,6 +235,7 @@ impl LeaderTerm {
 
     /// For the write that makes a tenant. No earlier restore has closed it.
     pub fn note_newcomer(&self, tenant: &PublicKey, batch: &mut Batch) {
+        posts::horizon::put(Space::of(tenant), 0, batch);
         if self.generation > 0 {
             let arrival = Arrival { ledgers_generation: self.generation, ..Arrival::default() };
             batch.put(&arrival_key(tenant), &to_bytes(&arrival));
@@ -322,6 +323,11 @@ impl LeaderTerm {
 
     pub fn ready_names(&self) -> Result<Vec<String>> {
         Ok(self.ready_copies()?.into_iter().map(|copy| copy.tail.offer.name).collect())
+    }
+
+    /// The name of some tenant whose move here has yet to end.
+    pub fn moving_here(&self) -> Result<Option<String>> {
+        Ok(self.ready_copies()?.into_iter().find(|it| it.aside.is_none()).map(|it| it.tail.offer.name))
     }
 
     pub fn is_ready(&self, tenant: &PublicKey) -> Result<bool> {

@@ -10,13 +10,13 @@ use grano_vat::{Error, PublicKey, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{Attempt, Offer};
-use crate::durable::PATIENCE;
 use crate::durable::fleet::census::{Answer, Canvass, Census, Need};
 use crate::durable::fleet::requests::Request;
 use crate::durable::fleet::seeds;
 use crate::durable::group::Groups;
 use crate::durable::records::Space;
 use crate::durable::term::LeaderTerm;
+use crate::durable::{PATIENCE, Services};
 
 /// What one ledger knows of a tenant.
 #[derive(Serialize, Deserialize)]
@@ -127,4 +127,15 @@ pub(super) async fn gather(groups: &Arc<Groups>, offer: &Offer, lost: Option<Pub
         }
         earlier_words = words;
     }
+}
+
+/// Whether a ledger of the fleet has removed the tenant, and none that answers has it now.
+pub(in crate::durable) async fn is_removed_in_fleet(services: &Services, tenant: PublicKey) -> bool {
+    let Some(mut canvass) = Canvass::<Trace>::of(services) else { return false };
+    let asking = async move {
+        let census = canvass.round(|| Request::Trace(tenant), PATIENCE / 10, |_| Need::Nothing).await;
+        Ok(census.map(Census::into_findings).unwrap_or_default())
+    };
+    let traces = services.spawn(asking).await.unwrap_or_default();
+    traces.values().any(|it| !it.removals.is_empty()) && traces.values().all(|it| !it.is_home)
 }

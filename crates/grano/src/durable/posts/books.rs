@@ -167,7 +167,7 @@ impl Desk {
                     let id = AlarmId { time, serial: counts.set.into() };
                     (counts.set, has_counted) = (counts.set + 1, true);
                     let under = match &first_shared {
-                        Some((first, access)) if under != *access && *first <= time => {
+                        Some((first, access)) if under.parents.is_empty() && *first <= time => {
                             Under::Behind(access.digest())
                         }
                         _ => Under::Known(under),

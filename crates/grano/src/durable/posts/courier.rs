@@ -182,6 +182,10 @@ impl<'a> Courier<'a> {
                 Fate::Invalid(why) => Err(Error::new(ErrorKind::Invalid, why)),
                 // Later ones may arrive, unless the saved reference has ended.
                 Fate::Withdrawn if !is_final(if_withdrawn) || !letters[0].1.under.parents.is_empty() => {
+                    let (Worker { tenant, term, keys, .. }, letter) =
+                        (self.worker, &letters[outcomes.len()].1);
+                    gaps::note_withdrawn(tenant, term, &keys.gap(&self.to, &letter.stream), letter.number)
+                        .await?;
                     Err(if_withdrawn.clone())
                 }
                 Fate::Withdrawn | Fate::Unreceived => {

@@ -13,10 +13,20 @@ use crate::durable::group::Tenant;
 use crate::durable::records::{self, ObjectName};
 use crate::durable::term::LeaderTerm;
 
+/// How many runs of withdrawn letters a stream remembers.
+const MOST_WITHDRAWN: usize = 1024;
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
+    one.start.max(other.start)..one.end.min(other.end)
+}
+
 impl Gap {
     pub fn count_unlisted(&self, lost: &Range<u64>) -> u64 {
-        let both = lost.end.min(self.listed.end).saturating_sub(lost.start.max(self.listed.start));
-        lost.end.saturating_sub(lost.start) - both
+        let size = |range: &Range<u64>| range.end.saturating_sub(range.start);
+        let run =
+            |range| size(range) - self.withdrawn.iter().map(|it| size(&overlap(range, it))).sum::<u64>();
+        let both = overlap(lost, &self.listed);
+        run(lost) - run(&both)
     }
 }
 
@@ -42,7 +52,11 @@ pub(super) async fn list(
         }
         let (Range { start, end }, given_up) = (gap.listed, gap.given_up.filter(|_| passed.is_none()));
         let touches = lost.start <= end && start <= lost.end;
-        Some(Gap { listed: if touches { start.min(lost.start)..end.max(lost.end) } else { lost }, given_up })
+        Some(Gap {
+            listed: if touches { start.min(lost.start)..end.max(lost.end) } else { lost },
+            given_up,
+            withdrawn: gap.withdrawn,
+        })
     };
     change(tenant, term, key, list).await
 }
@@ -56,6 +70,24 @@ pub(super) async fn give_up_after(
 ) -> Result<()> {
     let note =
         |gap: Gap, _: &mut Batch| gap.given_up.is_none().then_some(Gap { given_up: Some(delivered), ..gap });
+    change(tenant, term, key, note).await
+}
+
+pub(super) async fn note_withdrawn(
+    tenant: &Tenant,
+    term: &LeaderTerm,
+    key: &[u8],
+    number: u64,
+) -> Result<()> {
+    let note = |mut gap: Gap, _: &mut Batch| {
+        match gap.withdrawn.last_mut() {
+            Some(last) if last.end > number => return None,
+            Some(last) if last.end == number => last.end += 1,
+            _ => gap.withdrawn.push(number..number + 1),
+        }
+        gap.withdrawn.drain(..gap.withdrawn.len().saturating_sub(MOST_WITHDRAWN));
+        Some(gap)
+    };
     change(tenant, term, key, note).await
 }
 

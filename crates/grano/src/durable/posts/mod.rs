@@ -12,6 +12,7 @@ mod courier;
 mod drafts;
 mod failures;
 mod gaps;
+pub(super) mod horizon;
 mod keyed;
 #[doc(hidden)]
 mod keyed_answers;

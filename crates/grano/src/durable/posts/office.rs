@@ -206,7 +206,7 @@ pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) 
                     take_up(&tenant, &term).await;
                     tidy(delete(&term, failures::outdated(&term, tenant.space))).await;
                     tidy(delete(&term, keyed::outdated(&term, tenant.space))).await;
-                    tidy(forget_released(&term, tenant.space)).await;
+                    tidy(forget_released(&term, &tenant)).await;
                 }
             }
             sleep(SEARCH_EVERY).await;

@@ -21,7 +21,7 @@ use super::books::Pages;
 use super::failures::brief;
 use super::opening::{LETTER, sealed, unsealed};
 use super::rows::{self, Run, Stamp, StreamId};
-use super::{DAY, Millis, invalid, millis};
+use super::{DAY, Millis, horizon, invalid, millis};
 use crate::data;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::grants::OneMethod;
@@ -149,6 +149,10 @@ impl Progress {
 impl Receipts {
     pub fn taken(&self) -> u64 {
         self.0.values().map(|run| run.next).max().unwrap_or(0)
+    }
+
+    pub fn latest(&self) -> Option<Stamp> {
+        self.0.values().map(|run| run.latest).max()
     }
 
     fn answer_to(&self, envelope: &Envelope) -> Option<Answer> {
@@ -303,7 +307,9 @@ fn released(space: Space) -> Vec<u8> {
 }
 
 /// Has those swept away that have been kept for long enough.
-pub(super) async fn forget_released(term: &LeaderTerm, space: Space) -> Result<()> {
+pub(super) async fn forget_released(term: &LeaderTerm, tenant: &Tenant) -> Result<()> {
+    let space = tenant.space;
+    horizon::tidy(term, space).await?;
     let (oldest, mut all) =
         (millis(term.core.date()).saturating_sub(KEPT), term.scan_after(released(space), None, 1));
     loop {
@@ -313,10 +319,9 @@ pub(super) async fn forget_released(term: &LeaderTerm, space: Space) -> Result<(
             if rows::leading_number(&key)? >= oldest {
                 break;
             }
-            batch.put(
-                &records::trash_key(&space.receipts(records::grant_id(&key[size_of::<Millis>()..])?)),
-                &[],
-            );
+            let id = records::grant_id(&key[size_of::<Millis>()..])?;
+            horizon::pass(term, tenant.grant_key(id), &mut batch)?;
+            batch.put(&records::trash_key(&space.receipts(id)), &[]);
             batch.delete(&[released(space), key].concat());
         }
         if batch.is_empty() {

@@ -141,6 +141,8 @@ pub(super) struct Gap {
     pub listed: Range<u64>,
     /// The letters before the first that was given up because its saved reference or its receiver had ended.
     pub given_up: Option<Reach>,
+    /// The latest of the other letters that were withdrawn, and so had no effect to lose. They are in order.
+    pub withdrawn: Vec<Range<u64>>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

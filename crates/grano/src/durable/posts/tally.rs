@@ -3,6 +3,7 @@
 //! Each receiving tenant gets one question in a round. Only if it has ever been restored are all its streams compared,
 //! once in each of its terms.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use tokio::time::sleep;
 use super::opening::{sealed, unsealed};
 use super::receipts::{KEPT, Receipts, WINDOW};
 use super::rows::{self, Keys, Letter, Reach, Released, Stream, StreamId};
-use super::{DAY, gaps, invalid, millis};
+use super::{Millis, gaps, horizon, invalid, millis};
 use crate::data;
 use crate::durable::grants::{OneMethod, has_ended};
 use crate::durable::group::{Group, Tenant};
@@ -32,6 +33,9 @@ use crate::tickets::{Secret, Ticket};
 /// The rest between two rounds, and how much longer it is for each saved reference that has had letters.
 const REST: Duration = Duration::from_secs(30);
 const REST_FOR_EACH: Duration = Duration::from_millis(10);
+
+/// The rest between rounds for the references that are [old](Age::Old).
+const REST_FOR_OLD: Duration = Duration::from_secs(3600);
 
 /// How many receivers are asked at once.
 const AT_ONCE: usize = 64;
@@ -50,8 +54,8 @@ struct Tally {
 enum Taken {
     /// So many of each stream's letters.
     Counts(Vec<u64>),
-    /// It has no such saved reference.
-    Unknown,
+    /// It has no such saved reference, and has this [horizon].
+    Unknown(Option<Millis>),
     /// The object is deleted, or was never saved.
     Moot,
 }
@@ -80,7 +84,9 @@ impl Tenant {
                 return Ok(Taken::Moot);
             }
             Err(error) if !has_ended(&error) => return Err(error),
-            Err(_) if term.read::<()>(&all)?.is_none() => return Ok(Taken::Unknown),
+            Err(_) if term.read::<()>(&all)?.is_none() => {
+                return Ok(Taken::Unknown(horizon::read(term, self.space)?));
+            }
             _ => {}
         }
         let count = |stream: &StreamId| {
@@ -94,16 +100,30 @@ fn is_saved(term: &LeaderTerm, space: Space, name: &ObjectName) -> Result<bool> 
     Ok(matches!(term.read(&space.object(name))?, Some(ObjectRecord::Saved { .. })))
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Age {
+    Recent,
+    /// It was released over [`KEPT`] ago, so only an old backup lacks its letters.
+    Old,
+}
+
 /// Never returns.
 pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
+    tokio::join!(
+        ask_in_rounds(group, term, Age::Recent, REST),
+        ask_in_rounds(group, term, Age::Old, REST_FOR_OLD)
+    );
+}
+
+async fn ask_in_rounds(group: &Arc<Group>, term: &Arc<LeaderTerm>, age: Age, least_rest: Duration) {
     let (mut compared, mut rest) = (HashMap::new(), REST);
     loop {
-        sleep(std::mem::replace(&mut rest, REST)).await;
+        sleep(std::mem::replace(&mut rest, least_rest)).await;
         let mut questions = Vec::new();
         for tenant in tenants(group) {
             let Ok(term) = tenant.term_in(term) else { continue };
             let sender = Sender { tenant, term };
-            for (host, references) in sender.reading(Sender::receivers).await.unwrap_or_default() {
+            for (host, references) in sender.reading(move |it| it.receivers(age)).await.unwrap_or_default() {
                 rest += REST_FOR_EACH * references.len() as u32;
                 let (sender, pair) = (sender.clone(), (sender.term.mark, host));
                 let known = compared.get(&pair).copied().flatten();
@@ -165,9 +185,9 @@ impl Sender {
         for page in self.reading(move |it| it.streams(&to)).await?.chunks(WINDOW) {
             let (counts, since) = match self.ask(to, page.iter().map(|it| it.id).collect()).await?.taken {
                 Taken::Counts(counts) => (counts, 0),
-                // It is newer than the backup, unless it ended long ago. The day allows for the two clocks.
-                Taken::Unknown => {
-                    (vec![0; page.len()], millis(self.term.core.date()).saturating_sub(KEPT - DAY))
+                // It is newer than the backup, unless it has ended and been forgotten.
+                Taken::Unknown(horizon) => {
+                    (vec![0; page.len()], horizon::by_age(&self.term).min(horizon.unwrap_or(u64::MAX)))
                 }
                 Taken::Moot => break,
             };
@@ -198,26 +218,39 @@ impl Sender {
         match saved_refs::ticket(&self.term, self.tenant.space, to)? {
             None => {
                 let released = self.term.read::<Released>(&rows::streams_on(self.tenant.space, to))?;
-                let released = released.filter(|it| millis(self.term.core.date()) < it.time + KEPT);
                 released.map(|it| it.ticket.parse()).transpose()
             }
             ticket => Ok(ticket),
         }
     }
 
-    /// The saved references that have had letters, by their hosts. It forgets those that were released long ago.
-    fn receivers(&self) -> Result<HashMap<PublicKey, Vec<SavedId>>> {
-        let (space, mut hosts, mut after) = (self.tenant.space, HashMap::<_, Vec<_>>::new(), None::<Vec<u8>>);
-        let mut outdated = Batch::new();
+    /// The saved references of this age that have had letters, by their hosts. It forgets the oldest past a quota.
+    fn receivers(&self, age: Age) -> Result<HashMap<PublicKey, Vec<SavedId>>> {
+        let (space, mut found, mut after) = (self.tenant.space, Vec::new(), None::<Vec<u8>>);
+        let (now, mut forgotten) = (millis(self.term.core.date()), Vec::new());
         while let Some(row) = self.term.scan_after(rows::streams(space), after.as_deref(), 1).next() {
-            let to: SavedId = *row?.0.first_chunk().ok_or_else(|| records::unreadable("a stream's key"))?;
-            if let Some(ticket) = self.ticket(&to)? {
-                hosts.entry(ticket.host()).or_default().push(to);
-            } else if outdated.size() < MOST_FORGOTTEN {
-                outdated.put(&records::trash_key(&rows::streams_on(space, &to)), &[]);
+            let (key, value) = row?;
+            let to: SavedId = *key.first_chunk().ok_or_else(|| records::unreadable("a stream's key"))?;
+            let released = (key == to).then(|| records::from_bytes::<Released>(&value)).transpose()?;
+            let old = released.map(|it| it.time).filter(|time| time + KEPT <= now);
+            if old.is_some() == (age == Age::Old) {
+                match self.ticket(&to)? {
+                    Some(ticket) => found.push((Reverse(old), to, ticket.host())),
+                    None => forgotten.push(to),
+                }
             }
             after = Some([to, [0xff; 16]].concat());
         }
+        if age == Age::Old {
+            found.sort_unstable();
+            let most = found.len().min(self.term.core.config().quotas.saved_refs);
+            forgotten.extend(found.drain(most..).map(|(_, to, _)| to));
+        }
+        let (mut outdated, mut hosts) = (Batch::new(), HashMap::<_, Vec<_>>::new());
+        while let Some(to) = forgotten.pop().filter(|_| outdated.size() < MOST_FORGOTTEN) {
+            outdated.put(&records::trash_key(&rows::streams_on(space, &to)), &[]);
+        }
+        found.into_iter().for_each(|(_, to, host)| hosts.entry(host).or_default().push(to));
         if !outdated.is_empty() {
             drop(self.term.write(outdated)?);
         }

@@ -6,6 +6,7 @@
 
 mod handle;
 mod release;
+mod untold;
 mod uses;
 
 use std::collections::HashMap;

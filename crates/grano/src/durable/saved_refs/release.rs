@@ -1,7 +1,7 @@
 //! Telling hosts to forget the saved references that nothing uses. A row goes once its host has answered.
 //!
 //! A host may never do so, and anybody who may put a reference into a folder can be one. So after a long time, or if
-//! such rows take half of the quota, they are dropped untold. The host's own quota bounds what that leaves there.
+//! such rows take half of the quota, they are [set aside](untold).
 
 use std::collections::{HashMap, HashSet};
 use std::mem::take;
@@ -16,12 +16,13 @@ use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::Row;
+use super::{Row, untold};
 use crate::durable::group::{Group, Tenant};
 use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
 use crate::durable::state::SavedId;
 use crate::durable::term::{LeaderTerm, PAGE};
 use crate::durable::{files, posts};
+use crate::tickets::Ticket;
 use crate::tickets::requests::RELEASE;
 
 const EVERY: Duration = Duration::from_secs(5);
@@ -29,13 +30,18 @@ const EVERY: Duration = Duration::from_secs(5);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30 * 86_400);
 
 /// For how long one round asks hosts. Each that is silent can take a good part of that.
-const ASKING: Duration = Duration::from_secs(60);
+pub(super) const ASKING: Duration = Duration::from_secs(60);
 
 /// How many of a tenant's rows are released at once.
 const AT_ONCE: usize = 64;
 
-/// Never returns. Each tenant has a task of its own, so a host that is silent holds up no neighbour.
+/// Never returns.
 pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
+    tokio::join!(release_dropped(group, term), untold::run(group, term));
+}
+
+/// Each tenant has a task of its own, so a host that is silent holds up no neighbour.
+async fn release_dropped(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
     let (mut tasks, mut busy) = (JoinSet::new(), HashSet::new());
     // A crash may have come between any row's last use and its release.
     let (peers, reader) = (group.peers(), term.clone());
@@ -113,12 +119,12 @@ async fn look_at_rows(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>, is_all: bool
         let Unused { rows: unused, others } =
             tenant.services().blocking(move || unused(&reader, space, page)).await?;
         files::delete(tenant, term, &others).await?;
-        let release = |(id, row)| {
+        let release = |(id, row): (_, Row)| {
             let silent = &silent;
-            async move { (id, release(tenant, &row, silent, end).await, row) }
+            async move { (id, release(tenant, &row.ticket, silent, end).await, row) }
         };
         let outcomes: Vec<_> = stream::iter(unused).map(release).buffer_unordered(AT_ONCE).collect().await;
-        let mut batch = Batch::new();
+        let (mut batch, mut untold) = (Batch::new(), Vec::new());
         let (now, most_kept) = (term.core.date(), term.core.config().quotas.saved_refs / 2);
         for (id, is_released, row) in outcomes {
             let has_hope = row.unanswered_since.is_none_or(|since| now < since + GIVE_UP_AFTER);
@@ -133,12 +139,14 @@ async fn look_at_rows(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>, is_all: bool
                 continue;
             }
             batch.delete(&space.saved_ref(&id));
+            untold.extend((!is_released).then(|| (id, row.ticket.clone())));
             posts::note_release(term, space, &id, row.ticket, &mut batch)?;
             for entry in term.scan(space.uses_of(&id)) {
                 batch.delete(&[space.uses_of(&id), entry?.0].concat());
             }
             let _live = memory.saved_refs.live.lock().remove(&id);
         }
+        untold::keep(tenant, term, untold, &mut batch).await?;
         if !batch.is_empty() {
             tenant.services().patiently(term.write(batch)?).await?;
         }
@@ -184,8 +192,13 @@ fn unused(term: &LeaderTerm, space: Space, ids: Vec<SavedId>) -> Result<Unused> 
 }
 
 /// Returns whether its host has forgotten it. One that does not answer is not asked about others in this round.
-async fn release(tenant: &Tenant, row: &Row, silent: &Mutex<HashSet<PublicKey>>, end: Instant) -> bool {
-    let (Ok(ticket), Ok(peer)) = (row.ticket(), tenant.peer()) else { return false };
+pub(super) async fn release(
+    tenant: &Tenant,
+    ticket: &str,
+    silent: &Mutex<HashSet<PublicKey>>,
+    end: Instant,
+) -> bool {
+    let (Ok(ticket), Ok(peer)) = (ticket.parse::<Ticket>(), tenant.peer()) else { return false };
     if Instant::now() > end || silent.lock().contains(&ticket.host()) {
         return false;
     }

@@ -355,6 +355,50 @@ async fn so_is_that_of_a_saved_reference_which_is_newer_than_the_backup() -> Res
 }
 
 #[tokio::test(start_paused = true)]
+async fn however_old_that_is_and_without_a_post_that_came_back() -> Result<()> {
+    for is_dropped in [false, true] {
+        let (_network, mut carol, mut dave, ticket) = linked().await?;
+        dave.restart(Site::copy_aside).await?;
+        let bureau = carol.bureau().await;
+        bureau.link(grano::retry(|| carol.peer.open::<Bureau>(&ticket)).await?).await?;
+        try_join_all(["one", "panic", "two"].map(|text| bureau.tell(text))).await?;
+        dave.assert_notes(&["one", "two"]).await;
+        carol.assert_notes(&["returned panic"]).await;
+        if is_dropped {
+            bureau.unlink().await?;
+            let holders = async || dave.peer.holders::<Bureau>("bureau").await.unwrap().len();
+            crate::objects::eventually("it is released", async || holders().await == 1).await;
+            tokio::time::sleep(A_WHILE).await;
+        }
+        drop(bureau);
+
+        carol.restart(|_| {}).await?;
+        carol.skip(40 * DAY);
+        dave.restart(Site::put_copy_back).await?;
+        assert_eq!(listed_as_lost(&carol).await?, [2]);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_that_a_receiver_had_forgotten_before_its_backup_are_no_gap() -> Result<()> {
+    let (_network, carol, mut dave, ticket) = linked().await?;
+    carol.bureau().await.tell("kept").await?;
+    dave.assert_notes(&["kept"]).await;
+    dave.peer.revoke(ticket.grant_id()).await?;
+    // One sweep finds that the saved reference has ended, and the next deletes it.
+    for days in [0, 40] {
+        dave.restart(|_| {}).await?;
+        [&carol, &dave].iter().for_each(|it| it.skip(days * DAY));
+        tokio::time::sleep(DAY / 20).await;
+    }
+    dave.restart(Site::copy_aside).await?;
+    dave.restart(Site::put_copy_back).await?;
+    assert!(listed_as_lost(&carol).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn so_is_that_of_one_which_has_been_dropped_and_no_more() -> Result<()> {
     // The backup comes before the reference is made, between its two posts, or after its release.
     for (backup, lost) in [(0, &[2][..]), (1, &[1]), (2, &[])] {
