@@ -267,7 +267,7 @@ impl<H: Host> Link<H> {
             session.piped_sends += 1;
             self.warnings.lulled.extend(self.host.is_forcing_lull().then_some(id));
             // Its call may be held.
-            if session.piped_sends == 1 && self.shutters.wish(s).is_some() {
+            if session.piped_sends == 1 && (self.shutters.wish(s).is_some() || self.host.is_forcing_lull()) {
                 self.host.resume(session.peer);
             }
         }
@@ -305,8 +305,9 @@ impl<H: Host> Link<H> {
         let lane = Lane { session: s, object: receipt.object };
         if self.refusals.precede(self.sessions[s].parties, receipt.number) {
             mark("a message waited for its sender to hear of a refusal");
-            self.replies.choke(receipt.peer);
-            return if self.replies.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait };
+            return self.keep_waiting(lane, receipt);
+        } else if self.is_suspended(s) {
+            return self.hold_suspended(lane, receipt);
         } else if !self.relayed.is_empty()
             && let Some(verdict) = self.clear_with_parties(lane, receipt)
         {
@@ -349,11 +350,20 @@ impl<H: Host> Link<H> {
         Verdict::Drop
     }
 
+    /// Whoever has been let in behind the message waits with it.
+    pub(crate) fn keep_waiting(&mut self, lane: Lane, receipt: &Receipt) -> Verdict {
+        self.replies.choke(receipt.peer);
+        if self.replies.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait }
+    }
+
     #[inline]
     pub(crate) fn still_delivers(&mut self, session: SessionId, now: Time) -> bool {
         let Some(s) = self.sessions.find(session) else { return false };
         if Rule::LeaseAtDelivery.holds() {
             self.check_lease(now);
+        }
+        if self.is_suspended(s) {
+            self.break_if_long_suspended(s, now);
         }
         (self.sessions[s].is_live() && self.is_open()) || !Rule::PurgeQueues.holds()
     }

@@ -182,6 +182,7 @@ pub enum Step<'a> {
     LaneSent(Session, Own),
     Gave(Session, u32),
     Lull(Session),
+    Suspend(Session, bool),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
     Chunk {
@@ -599,9 +600,12 @@ impl Play<'_> {
                 object: own.map(Own::object),
                 ration: ration.map(|(messages, shares, is_firm)| Ration { messages, shares, is_firm }),
             },
-            Step::Shut(session, number, is_shut) => {
-                Frame::Shut { session: session.pair(), number: number.into(), is_shut }
-            }
+            Step::Shut(session, number, is_shut) => Frame::Shut {
+                session: session.pair(),
+                number: number.into(),
+                is_shut,
+                asks_facets: number % 2 == 1,
+            },
             Step::Sent(session, number, unsent) => Frame::Sent {
                 session: session.pair(),
                 number: number.into(),
@@ -609,6 +613,7 @@ impl Play<'_> {
                 awaits_facets: unsent == Some(1),
             },
             Step::Lull(session) => Frame::Lull { session: session.pair() },
+            Step::Suspend(session, is_suspended) => Frame::Suspend { session: session.pair(), is_suspended },
             Step::ShutLane(session, own, is_shut) => {
                 Frame::ShutLane { session: session.pair(), object: own.object(), hops: 1, number: 0, is_shut }
             }
