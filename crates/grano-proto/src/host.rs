@@ -14,6 +14,7 @@ use grano_wire::{
 use crate::duty::Duty;
 use crate::gatekeeper::{Arrival, Gatekeeper, Named, Outward};
 use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet, WorkerId};
+use crate::mandate::Unstarted;
 use crate::receipt::Receipt;
 use crate::tab::Tab;
 
@@ -174,6 +175,8 @@ pub trait Host: Gatekeeper + Sized {
     fn cut_off_party(&mut self, party: PartyId) -> bool;
     /// Whether anything on this node could still send a message of that party.
     fn has_party(&self, party: PartyId) -> bool;
+    /// Runs `lend`, if this is a forward that has yet to start, and its caller is on another node.
+    fn with_forward(caller: &Self::Caller, lend: impl FnOnce(&mut Unstarted) -> PartyId) -> Option<PartyId>;
     /// A result. `declined` is present if the other side ran nothing that was piped on it.
     fn complete(
         &mut self,

@@ -60,11 +60,12 @@ pub enum Verdict {
 pub struct Start {
     pub(crate) session: SessionId,
     pub(crate) flush: u32,
+    pub(crate) party: Option<PartyId>,
 }
 
 impl Start {
     #[inline]
     pub(crate) fn of(receipt: &Receipt) -> Start {
-        Start { session: receipt.session, flush: receipt.flush }
+        Start { session: receipt.session, flush: receipt.flush, party: receipt.party() }
     }
 }

@@ -200,6 +200,12 @@ rules! {
     WithheldForwardIsLost,
     /// A forward to a tenant waits for those that went to it on another node.
     ForwardFollowsOldHome,
+    /// A forward does not start once its caller's session has ended.
+    ForwardEndsWithSession,
+    /// She is told of a session's break only when other nodes have stopped starting its forwards.
+    BreakAwaitsForwards,
+    /// A forward waits until its caller has heard that an earlier one was refused.
+    ForwardAwaitsRefusal,
 }
 
 #[cfg(feature = "sabotage")]

@@ -33,6 +33,10 @@ impl Breaks {
         self.unconfirmed.entry(parties).or_default().push_back(s);
     }
 
+    pub fn oldest_unconfirmed(&self, parties: Parties) -> Option<SessionSlot> {
+        self.unconfirmed.get(&parties)?.front().copied()
+    }
+
     pub fn confirm(&mut self, parties: Parties) -> Option<SessionSlot> {
         let sessions = self.unconfirmed.get_mut(&parties)?;
         let s = sessions.pop_front();

@@ -11,7 +11,7 @@ const BRIEF_SILENCE: Duration = Duration::from_secs(1);
 
 /// How long the other side waits for one more of the leaver's calls to start. It waits on for a one-way message,
 /// and for a call that may stand for one.
-const STALL: Duration = Duration::from_secs(5);
+pub const STALL: Duration = Duration::from_secs(5);
 
 /// The longest that a node goes on delivering after it has begun to stop.
 pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);

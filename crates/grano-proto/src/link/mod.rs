@@ -19,6 +19,7 @@ pub mod lease;
 pub mod lineage;
 pub mod lines;
 pub mod log;
+pub mod mandates;
 pub mod names;
 pub mod order;
 pub mod pace;

@@ -1,9 +1,9 @@
-//! The parties on other wires whose messages cross this link. See `steps::relayed`.
+//! The parties on other wires, and the callers of facets, whose messages cross this link. See `steps::relayed`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use grano_wire::PartyId;
+use grano_wire::{PartyId, Time};
 
 use crate::config::{TICK, WINDOW};
 use crate::ids::{Lane, SessionSlot};
@@ -31,8 +31,16 @@ struct Party {
     bytes: usize,
     unheard: BTreeSet<u64>,
     cut: Option<Cut>,
+    /// For a facet's caller. Her messages wait beyond it.
+    term: Option<Time>,
     /// How long it has kept others waiting.
     held_others: Duration,
+}
+
+impl Party {
+    fn is_over(&self, id: PartyId, now: Time) -> bool {
+        id.is_caller() && self.term.is_none_or(|end| now >= end)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -43,7 +51,8 @@ enum Cut {
 
 /// Why a party's message does not start.
 pub enum Obstacle {
-    UnheardRefusal,
+    /// It has yet to hear of a refusal, or its term is over.
+    Doubt,
     Cut,
 }
 
@@ -56,13 +65,35 @@ impl Relayed {
     fn change(&mut self, id: PartyId, change: impl FnOnce(&mut Party)) {
         let party = self.parties.entry(id).or_default();
         change(party);
-        if party.bytes == 0 && party.unheard.is_empty() && party.cut != Some(Cut::MoreMayCome) {
+        let is_kept = party.cut.map_or(party.term.is_some(), |cut| cut == Cut::MoreMayCome);
+        if party.bytes == 0 && party.unheard.is_empty() && !is_kept {
             self.parties.remove(&id);
         }
     }
 
     pub fn count(&mut self, id: PartyId, bytes: isize) {
         self.change(id, |party| party.bytes = party.bytes.strict_add_signed(bytes));
+    }
+
+    pub fn extend_term(&mut self, id: PartyId, until: Time) {
+        self.change(id, |party| party.term = party.term.max(Some(until)));
+    }
+
+    /// Until when a party's messages may start, unless it has been cut off.
+    pub fn term(&self, id: PartyId) -> Option<Time> {
+        match self.parties.get(&id) {
+            Some(Party { cut: Some(_), .. }) => None,
+            _ if !id.is_caller() => Some(Time::NEVER),
+            party => party.map(|party| party.term.unwrap_or_default()),
+        }
+    }
+
+    pub fn has_unstarted(&self, id: PartyId) -> bool {
+        self.parties.get(&id).is_some_and(|party| party.bytes > 0)
+    }
+
+    pub fn is_unheard(&self, id: PartyId, number: u64) -> bool {
+        self.refused.get(&number) == Some(&id)
     }
 
     pub fn refuse(&mut self, id: PartyId, number: u64) {
@@ -97,6 +128,7 @@ impl Relayed {
         id: Option<PartyId>,
         number: u64,
         is_followed: bool,
+        now: Time,
     ) -> Option<Obstacle> {
         if let Some((holder, has_others)) = self.held.get_mut(&lane) {
             *has_others |= id != Some(*holder);
@@ -105,9 +137,10 @@ impl Relayed {
         if party.cut.is_some() {
             return Some(Obstacle::Cut);
         }
-        party.unheard.first().filter(|&&first| first < number)?;
+        let is_over = party.is_over(id, now);
+        (is_over || party.unheard.first().is_some_and(|&first| first < number)).then_some(())?;
         self.held.entry(lane).or_insert((id, false)).1 |= is_followed;
-        Some(Obstacle::UnheardRefusal)
+        Some(Obstacle::Doubt)
     }
 
     #[inline]
@@ -116,10 +149,12 @@ impl Relayed {
     }
 
     /// Counts a tick against each party that keeps others waiting. Returns them, each with a session and its total.
-    pub fn tick(&mut self) -> BTreeMap<PartyId, (SessionSlot, Duration)> {
+    pub fn tick(&mut self, now: Time) -> BTreeMap<PartyId, (SessionSlot, Duration)> {
         let mut totals = BTreeMap::new();
         for (lane, (id, has_others)) in std::mem::take(&mut self.held) {
-            let Some(party) = self.parties.get(&id).filter(|party| !party.unheard.is_empty()) else {
+            let Some(party) =
+                self.parties.get(&id).filter(|party| party.is_over(id, now) || !party.unheard.is_empty())
+            else {
                 continue;
             };
             let is_full = party.bytes >= WINDOW / 2;

@@ -28,6 +28,7 @@ use crate::link::idleness::Idleness;
 use crate::link::lease::{Lease, Terms};
 use crate::link::lines::{Line, Lines};
 use crate::link::log::Log;
+use crate::link::mandates::{FarForwards, Loans, Mandates};
 use crate::link::names::Names;
 use crate::link::order::Order;
 use crate::link::refusals::Refusals;
@@ -154,6 +155,11 @@ pub(crate) struct Link<H: Host> {
     pub refusals: Refusals,
     pub relayed: Relayed,
 
+    // Forwards: of their messages, to their objects, and by their facets.
+    pub mandates: Mandates,
+    pub loans: Loans,
+    pub far_forwards: FarForwards,
+
     // What they hold of ours.
     pub exports: Exports<H::Packed, SessionSlot>,
     /// What tells them of our exported promises.
@@ -242,6 +248,9 @@ impl<H: Host> Link<H> {
             replies: Replies::new(hasher),
             refusals: Refusals::default(),
             relayed: Relayed::default(),
+            mandates: Mandates::default(),
+            loans: Loans::default(),
+            far_forwards: FarForwards::default(),
             exports: Exports::new(hasher.clone()),
             followers: Sorted::default(),
             watched: Watched::new(),
@@ -272,7 +281,11 @@ impl<H: Host> Link<H> {
 
     /// What the other side's Names and Breaks have made it keep. Neither can be refused.
     pub fn imposed_bytes(&self) -> usize {
-        self.names.bytes() + self.breaks.bytes() + self.relayed.bytes()
+        self.names.bytes()
+            + self.breaks.bytes()
+            + self.relayed.bytes()
+            + self.mandates.bytes()
+            + self.far_forwards.bytes()
     }
 
     /// Whether no session or gate needs it, nor a shutdown, which may be keeping it for a relay's sake.
@@ -296,6 +309,7 @@ impl<H: Host> Link<H> {
             |it: &Ending| it.reported.is_some_and(|at| now - at >= FAREWELL) && it.unreported.is_none();
         self.ending.as_ref().is_some_and(is_told)
             && self.winding_down == 0
+            && self.mandates.rows.is_empty()
             && self.exports.is_empty()
             && self.gates.kept.is_empty()
             && self.gates.loans.rows.is_empty()

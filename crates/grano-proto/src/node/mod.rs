@@ -5,6 +5,7 @@ mod calling;
 pub mod checks;
 pub mod endpoint;
 mod errands;
+mod forwarding;
 mod holders;
 mod holding;
 pub mod leaving;

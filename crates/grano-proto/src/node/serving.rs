@@ -1,6 +1,6 @@
 //! Starting and answering the messages that have arrived.
 
-use grano_wire::{CallOptions, Error, ObjectId, Payload, Ration, Result, Time};
+use grano_wire::{CallOptions, Error, ObjectId, PartyId, Payload, Ration, Result, Time};
 
 use crate::accounts::Resource;
 use crate::host::Host;
@@ -24,8 +24,8 @@ impl<H: Host> Endpoint<H> {
 
     /// Whether a session still delivers, for a message that has been cleared and has yet to reach its method.
     #[inline]
-    pub fn still_delivers(&mut self, session: SessionId, now: Time) -> bool {
-        self.on(session.link, |link| link.still_delivers(session, now)).unwrap_or_default()
+    pub fn still_delivers(&mut self, session: SessionId, party: Option<PartyId>, now: Time) -> bool {
+        self.on(session.link, |link| link.still_delivers(session, party, now)).unwrap_or_default()
     }
 
     /// Says that a queued message waits at its object, and no longer for its peer.

@@ -12,7 +12,7 @@ use crate::rules::{Rule, mark};
 use crate::session::answers::{Answer, Progress};
 use crate::session::questions::Question;
 
-pub(crate) fn caller_cut_off() -> Error {
+pub fn caller_cut_off() -> Error {
     Error::not_delivered("the caller's session has broken")
 }
 

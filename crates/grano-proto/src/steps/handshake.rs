@@ -89,7 +89,7 @@ impl<H: Host> Link<H> {
         if hello.process.zip(self.terms.and_then(|it| it.process)).is_some_and(|(new, old)| new.succeeds(old))
         {
             mark("a hello said goodbye for an earlier process");
-            self.on_goodbye("it has restarted");
+            self.on_restart();
         }
     }
 

@@ -64,7 +64,7 @@ impl<H: Host> Link<H> {
             is_stranger: !self.is_wanted && self.exports.is_empty() && self.gates.len() == 0,
             sponsor: self.sponsor,
             is_closed: !self.is_open(),
-            is_fenced: self.is_fenced(),
+            is_fenced: self.is_fenced() && self.mandates.rows.is_empty(),
             urgency: self.cadence.urgency(),
             silence,
             until_overdue: self.patience(self.node.config.lease).saturating_sub(silence),
@@ -102,6 +102,8 @@ impl<H: Host> Link<H> {
                 + self.backlogs.len()
                 + self.watching.len()
                 + self.followers.len()
+                + self.mandates.rows.len()
+                + self.loans.rows.len()
                 + self.watched.len(),
             names: self.names.len(),
             unacknowledged_bytes: self.log.backlog,

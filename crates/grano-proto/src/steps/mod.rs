@@ -4,6 +4,7 @@
 //! |---|---|
 //! | A plain call | `send` on the caller's side, and `serve` on the host's |
 //! | Other calls | `piping`, `cancelling`, `lines`, `refusing`, `relayed` |
+//! | Forwards | `mandates` towards their caller, and `loans` towards their target |
 //! | References | `references`, `promises`, `watch`, `cut_export` |
 //! | Hand-offs | `giving` and `certified`, then `redeeming`, then `honouring` |
 //! | Other nodes' gates | `crossing`, `gates` |
@@ -32,7 +33,9 @@ pub mod honouring;
 pub mod inspect;
 mod leave;
 mod lines;
+mod loans;
 mod look_ahead;
+mod mandates;
 mod parting;
 pub mod piping;
 mod promises;

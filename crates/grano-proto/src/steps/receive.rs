@@ -133,6 +133,9 @@ impl<H: Host> Link<H> {
         if !had_chunk && self.has_chunk() {
             self.want_flush(Urgency::Plenty);
         }
+        if !self.mandates.listening.is_empty() {
+            self.wake_listeners();
+        }
         if self.refusals.acknowledge(self.log.acknowledged) {
             self.go_on_after_refusals();
         }
@@ -366,7 +369,9 @@ impl<H: Host> Link<H> {
                 }
             }
             Frame::Forget { name } => self.names.unlearn(name, self.last_tick),
-            Frame::Break { session, seen, reason } => self.on_break(parties(session)?, seen, clip(reason)),
+            Frame::Break { session, seen, has_moved, reason } => {
+                self.on_break(parties(session)?, seen, has_moved, clip(reason))
+            }
             Frame::Broken { session } => self.on_broken(parties(session)?)?,
             Frame::Leaving => self.note_drained(),
             Frame::Drained => self.on_drained(),
@@ -396,6 +401,12 @@ impl<H: Host> Link<H> {
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),
             Frame::Deaf { party } => self.on_deaf(party),
+            Frame::Term { party, until } => self.on_term(party, until),
+            Frame::Await { party } => _ = self.mandates.asked.insert((party, false)),
+            Frame::Done { party, is_cut } => self.on_done(party, is_cut),
+            Frame::Forwarding { peer } => _ = self.far_forwards.peers.insert(peer),
+            Frame::Unsettled { session, number } => self.on_unsettled(parties(session)?, number),
+            Frame::Settled { number } => self.on_settled(number),
             Frame::Beacon { beacon } => self.on_beacon(context.batch, beacon),
             Frame::Stay => {}
             Frame::Start if context.batch == self.arrivals.start => {}

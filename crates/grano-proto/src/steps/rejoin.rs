@@ -4,7 +4,7 @@
 //! messages are behind may need the peer. The session does not break then, so what a break would have ended is ended
 //! row by row. The other node's references into the earlier self end at once, and its own once its messages have started.
 
-use grano_wire::{ExportId, Frame};
+use grano_wire::{Error, ExportId, Frame};
 
 use crate::accounts::Resource;
 use crate::errors::{absent, moved};
@@ -54,12 +54,15 @@ impl<H: Host> Link<H> {
 
     fn fail_answers(&mut self, s: SessionSlot) {
         let parties = self.sessions[s].parties;
+        // The session goes on, so nothing keeps their forwards from starting.
+        let has_forwards = self.mandates.of(self.sessions.id(s)).next().is_some();
+        let error = if has_forwards { Error::lost_forward(moved()) } else { moved().for_started() };
         for question in self.answers.numbers(s, &mut self.sessions) {
             // Those have been answered.
             let progress = self.answers.get(question).map(|answer| &answer.progress);
             if !matches!(progress, Some(Progress::Adopted(..) | Progress::GivenUp)) {
                 self.close_answer(question, Some(&moved()));
-                self.write_failure(parties, question, &moved().for_started(), Urgency::Normal);
+                self.write_failure(parties, question, &error, Urgency::Normal);
             }
         }
     }

@@ -3,10 +3,12 @@
 //! Its relay's acknowledgement does not show that, and all of a relay's parties share its sessions. So each message
 //! names its party, and the host holds that party's later ones until the relay says Heard, or Cut. A lane stays in
 //! order, since a party may have handed its object to another. So others can be kept waiting, but not for long.
+//!
+//! A facet's caller is a party too, whose messages also wait while her term is over. See `mandates`.
 
 use std::time::Duration;
 
-use grano_wire::{Behalf, Error, Frame, PartyId};
+use grano_wire::{Behalf, Error, Frame, PartyId, Time};
 
 use crate::host::Host;
 use crate::ids::Lane;
@@ -23,17 +25,19 @@ pub const OTHERS_PATIENCE: Duration = Duration::from_secs(1);
 impl<H: Host> Link<H> {
     /// A call is being failed.
     pub(crate) fn note_failure(&mut self, behalf: Behalf, question: u64, error: &Error) {
-        if let Some(party) = behalf.party().filter(|_| error.is_refusal()) {
+        if let Some(party) =
+            behalf.party().filter(|_| error.is_refusal() && behalf.unnamed() != Behalf::OneWay)
+        {
             self.relayed.refuse(party, question);
         }
     }
 
     /// What becomes of a message that is about to start, if any party stands in its way.
     #[cold]
-    pub(crate) fn clear_with_parties(&mut self, lane: Lane, receipt: &Receipt) -> Option<Verdict> {
+    pub(crate) fn clear_with_parties(&mut self, lane: Lane, receipt: &Receipt, now: Time) -> Option<Verdict> {
         let is_followed = self.replies.is_exempt(lane, receipt.number);
-        match self.relayed.obstacle(lane, receipt.party(), receipt.number, is_followed)? {
-            Obstacle::UnheardRefusal => {
+        match self.relayed.obstacle(lane, receipt.party(), receipt.number, is_followed, now)? {
+            Obstacle::Doubt => {
                 mark("a message waited for its party to hear of a refusal");
                 self.replies.choke(receipt.peer);
                 Some(if is_followed { Verdict::Hold } else { Verdict::Wait })
@@ -48,13 +52,41 @@ impl<H: Host> Link<H> {
         }
     }
 
+    /// For a party's message that has been cleared, and can wait no longer. If it may not start, nor may any later one.
+    #[cold]
+    pub(crate) fn admits(&mut self, party: PartyId, now: Time) -> bool {
+        let Some(end) = self.relayed.term(party) else { return false };
+        if now >= end {
+            self.give_up_on(party, true);
+        }
+        now < end
+    }
+
+    /// Has the other node end a party. If there `is_gap` in its messages, none starts meanwhile.
+    pub(crate) fn give_up_on(&mut self, party: PartyId, is_gap: bool) {
+        if is_gap && self.relayed.term(party).is_some() {
+            self.relayed.cut_off(party, false);
+        }
+        self.write(&Frame::Deaf { party }, false, Some(Urgency::Urgent));
+    }
+
+    pub(crate) fn on_term(&mut self, party: PartyId, until: Time) {
+        self.relayed.extend_term(party, until);
+        self.resume_choked();
+    }
+
     pub(crate) fn on_heard(&mut self, question: u64) {
         self.relayed.hear(question);
+        self.wake_listeners();
         self.resume_choked();
     }
 
     pub(crate) fn on_cut(&mut self, party: PartyId, is_last: bool) {
         self.relayed.cut_off(party, is_last);
+        if !is_last {
+            self.withdraw_mandates_for(party);
+            self.mandates.asked.extend(party.is_caller().then_some((party, true)));
+        }
         self.resume_choked();
     }
 }
@@ -74,7 +106,9 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn on_deaf(&mut self, party: PartyId) {
-        if self.host.cut_off_party(party) {
+        if let Some(loan) = self.loans.rows.get(&party) {
+            loan.mandate.state.lock().is_deaf = true;
+        } else if self.host.cut_off_party(party) {
             self.cut_party(party);
         }
     }
@@ -83,12 +117,14 @@ impl<H: Host> Link<H> {
 impl<H: Host> Link<H> {
     /// Both sides' work of each tick.
     pub(crate) fn review_parties(&mut self) {
-        for (party, (s, held_others)) in self.relayed.tick() {
+        for (party, (s, held_others)) in self.relayed.tick(self.last_tick) {
+            // An outage that her link outlasts must not end a facet's caller.
+            let patience = if party.is_caller() { self.node.config.lease } else { OTHERS_PATIENCE };
             let is_live = self.sessions.get(s).is_some_and(|it| it.is_live());
-            if held_others > OTHERS_PATIENCE + self.node.config.lease && is_live {
+            if held_others > patience + self.node.config.lease && is_live {
                 self.break_one(s, "a relay kept others waiting for a party that reads no refusal");
-            } else if held_others > OTHERS_PATIENCE {
-                self.write(&Frame::Deaf { party }, false, Some(Urgency::Urgent));
+            } else if held_others > patience {
+                self.give_up_on(party, false);
             }
         }
         if self.lanes.waiters() == 0 && self.uncertified == 0 && self.uploads.is_empty() && self.is_open() {

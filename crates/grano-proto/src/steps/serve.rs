@@ -5,8 +5,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    After, Asked, Body, CallOptions, Content, Error, ExportId, Frame, Malformed, ObjectId, Payload, Result,
-    Target, Time,
+    After, Asked, Body, CallOptions, Content, Error, ExportId, Frame, Malformed, ObjectId, PartyId, Payload,
+    Result, Target, Time,
 };
 
 use crate::accounts::Resource;
@@ -308,7 +308,7 @@ impl<H: Host> Link<H> {
             self.replies.choke(receipt.peer);
             return if self.replies.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait };
         } else if !self.relayed.is_empty()
-            && let Some(verdict) = self.clear_with_parties(lane, receipt)
+            && let Some(verdict) = self.clear_with_parties(lane, receipt, now)
         {
             return verdict;
         } else if !receipt.is_call {
@@ -350,12 +350,13 @@ impl<H: Host> Link<H> {
     }
 
     #[inline]
-    pub(crate) fn still_delivers(&mut self, session: SessionId, now: Time) -> bool {
+    pub(crate) fn still_delivers(&mut self, session: SessionId, party: Option<PartyId>, now: Time) -> bool {
         let Some(s) = self.sessions.find(session) else { return false };
         if Rule::LeaseAtDelivery.holds() {
             self.check_lease(now);
         }
-        (self.sessions[s].is_live() && self.is_open()) || !Rule::PurgeQueues.holds()
+        (self.sessions[s].is_live() && self.is_open() && party.is_none_or(|it| self.admits(it, now)))
+            || !Rule::PurgeQueues.holds()
     }
 
     /// Gives back a message's memory and credit. A flush or a leaver waits for it until [`Self::end_start`].
@@ -372,7 +373,8 @@ impl<H: Host> Link<H> {
             (false, _) => {}
         }
         if let Some(party) = receipt.party() {
-            self.relayed.count(party, -(cost as isize));
+            // The last byte stands for the turn, which may forward the message.
+            self.relayed.count(party, 1 - cost as isize);
         }
         self.draining.add(Stake::Call);
         if self.draining.remove(stake) {
@@ -381,8 +383,11 @@ impl<H: Host> Link<H> {
     }
 
     #[inline(always)]
-    pub(crate) fn end_start(&mut self, Start { session, flush }: Start) {
+    pub(crate) fn end_start(&mut self, Start { session, flush, party }: Start) {
         let Some(s) = self.sessions.find(session) else { return };
+        if let Some(party) = party {
+            self.relayed.count(party, -1);
+        }
         self.count_started(s, flush);
         self.sessions.let_go(s);
         if self.draining.remove(Stake::Call) {

@@ -12,6 +12,7 @@ use crate::link::chores::Chore;
 use crate::link::lanes::Waiter;
 use crate::link::log::Urgency;
 use crate::link::state::{Ending, Farewell, Link};
+use crate::mandate::Phase;
 use crate::rules::{Rule, mark};
 use crate::session::{Parties, State};
 use crate::slice::{Slice, Unfinished};
@@ -62,12 +63,14 @@ impl<H: Host> Link<H> {
     pub(crate) fn break_one(&mut self, s: SessionSlot, why: &str) {
         mark("a session was broken");
         let parties = self.sessions[s].parties;
+        let has_moved = self.sessions[s].is_flushing || self.node.peers.has_moved(self.sessions[s].peer);
         self.say_gave(s);
+        self.end_mandates_of(s, has_moved);
         self.end_session(s, Error::not_delivered(why));
         self.totals.sessions_broken += 1;
         self.breaks.await_confirmation(parties, s);
         let seen = self.arrivals.highest;
-        self.write_break(parties, |session| Frame::Break { session, seen, reason: clip(why) });
+        self.write_break(parties, |session| Frame::Break { session, seen, has_moved, reason: clip(why) });
         if !Rule::ConfirmSessionBreak.holds() {
             self.report(s);
         }
@@ -109,8 +112,9 @@ impl<H: Host> Link<H> {
         }
     }
 
-    pub(crate) fn on_break(&mut self, parties: Parties, seen: u64, reason: &str) {
+    pub(crate) fn on_break(&mut self, parties: Parties, seen: u64, has_moved: bool, reason: &str) {
         if let Some(s) = self.sessions.between(parties) {
+            self.end_mandates_of(s, has_moved);
             // Another process may have taken a first flight.
             if self.meeting.flight.is_none() {
                 self.sessions[s].last_seen = seen;
@@ -132,11 +136,14 @@ impl<H: Host> Link<H> {
     pub(crate) fn report(&mut self, s: SessionSlot) {
         let Some(session) = self.sessions.get(s) else { return };
         let State::Breaking(error) = &session.state else { return };
-        if self.awaits_flight() {
+        let error = error.clone();
+        if self.awaits_forwards(s) {
+            return;
+        } else if self.awaits_flight() {
             return self.meeting.flight.as_mut().expect("just seen").unreported.push(self.sessions.id(s));
         }
         let linger_until = if Rule::Linger.holds() { self.latest_expiry() } else { Time(0) };
-        let (error, session) = (error.clone(), &mut self.sessions[s]);
+        let session = &mut self.sessions[s];
         let earlier = session.earlier.take().map(|earlier| earlier.shared).unwrap_or_default();
         earlier.iter().chain([&session.shared]).for_each(|shared| self.host.session_broke(shared, &error));
         session.state = State::Broken { error, linger_until };
@@ -276,6 +283,8 @@ impl<H: Host> Link<H> {
         self.node.directory.lock().close(&self.remote);
         self.totals.links_broken += 1;
         self.sever_gates();
+        self.end_mandates(Phase::Withdrawn);
+        self.loans = Default::default();
         self.tidy();
         self.cadence.raise(Urgency::Urgent);
         self.announce();
@@ -294,6 +303,17 @@ impl<H: Host> Link<H> {
         self.sever(&format!("the other node ended the link: {reason}"));
         self.gates.loans.all_end = Time(0);
         self.report_link();
+        self.tidy();
+    }
+
+    /// The other node's process has ended. What it has forwarded to further nodes can start until the fence.
+    pub(crate) fn on_restart(&mut self) {
+        if self.far_forwards.peers.is_empty() || self.idleness.is_parting() {
+            return self.on_goodbye("it has restarted");
+        }
+        self.sever("the other node ended the link: it has restarted");
+        self.gates.loans.all_end = Time(0);
+        self.ending.iter_mut().for_each(|ending| ending.unreported = Some(SessionSlot::FIRST));
         self.tidy();
     }
 

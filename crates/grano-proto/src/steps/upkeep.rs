@@ -27,6 +27,7 @@ impl<H: Host> Link<H> {
         self.check_lease(now);
         self.expire(now);
         self.tick_flight();
+        self.review_mandates(now);
         match &self.ending {
             None => {
                 self.review_link(now, is_new_second);
@@ -70,6 +71,7 @@ impl<H: Host> Link<H> {
         self.renew_lulls();
         self.end_old_rations(now);
         self.review_parties();
+        self.review_loans();
         self.resume_choked();
     }
 

@@ -1,6 +1,6 @@
 //! Cancelling a call, and giving up on one.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
 use grano_proto::rules::Rule;
@@ -8,7 +8,7 @@ use grano_proto::{cancelled, timed_out, too_late};
 use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
-use crate::call::{Payload, Promise, Responder};
+use crate::call::{Commission, Payload, Promise, Refuser, Responder};
 use crate::cap::Session;
 use crate::env::Instant;
 use crate::relay::party::{Hearing, Party};
@@ -20,6 +20,8 @@ pub struct Control {
     pub(crate) deadline: Option<crate::env::Instant>,
     pub(crate) is_binding: bool,
     pub(crate) promise: Option<Arc<Promise>>,
+    /// Present for a facet's forward, if its caller is on another node.
+    pub(crate) commission: OnceLock<Arc<Commission>>,
     pub(crate) state: Mutex<Controlled>,
     pub(crate) changed: Event,
 }
@@ -61,7 +63,14 @@ impl Control {
             party: None,
         });
         let Options { deadline, is_binding, .. } = *options;
-        Arc::new(Control { deadline, is_binding, promise, state, changed: Event::new() })
+        Arc::new(Control {
+            deadline,
+            is_binding,
+            promise,
+            commission: OnceLock::new(),
+            state,
+            changed: Event::new(),
+        })
     }
 
     /// Asks that the call not run. It fails with [`ErrorKind::Cancelled`] if that was in time.
@@ -126,6 +135,15 @@ impl Control {
 
     /// A host is early rather than late with a deadline, but nobody is told that it has passed before it has.
     pub(crate) fn answer(self: Arc<Self>, result: Result<Payload>) {
+        if let Some(commission) = self.commission.get() {
+            if result.as_ref().is_err_and(Error::is_refusal) {
+                let far = self.state.lock().stage.question();
+                commission.note_refusal(
+                    far.map_or(Refuser::ThisNode, |(host, number)| Refuser::Host(host, number)),
+                );
+            }
+            commission.unstarted.lock().take();
+        }
         let is_late = |error: &Error| error.kind() == ErrorKind::Cancelled && *error == too_late();
         let mut state = self.state.lock();
         if let (Err(error), Some(deadline), Stage::Sent(session, _)) = (&result, self.deadline, &state.stage)

@@ -1,5 +1,6 @@
 //! A message on its way, and the result on its way back.
 
+mod commission;
 pub(crate) mod control;
 pub(crate) mod duty;
 pub(crate) mod follow;
@@ -19,3 +20,4 @@ pub use self::promise::Resolver;
 pub(crate) use self::promise::{Awaits, Charge, Pending, Promise, Route};
 pub(crate) use self::reply::Recipient;
 pub use self::reply::Responder;
+pub(crate) use commission::{Commission, Refuser};

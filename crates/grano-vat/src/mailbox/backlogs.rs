@@ -89,7 +89,7 @@ impl Delivery {
             Source::Remote(_, receipt) => receipt
                 .options
                 .as_ref()
-                .is_some_and(|it| matches!(it.behalf, Behalf::Forwarded | Behalf::OneWay)),
+                .is_some_and(|it| matches!(it.behalf.unnamed(), Behalf::Forwarded | Behalf::OneWay)),
             Source::Local { duty, .. } => duty.stake.is_forward(),
         }
     }

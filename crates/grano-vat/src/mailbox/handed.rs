@@ -10,7 +10,7 @@ use grano_proto::rules::mark;
 use grano_proto::{Hand, PeerId};
 use grano_wire::ObjectId;
 
-use crate::mailbox::{Mailbox, Sender};
+use crate::mailbox::{Delivery, Mailbox, Sender};
 use crate::run::Tenant;
 use crate::vat::Tables;
 
@@ -135,6 +135,14 @@ impl Mailbox {
         let followers = self.handed.followers(giver, object, since);
         self.aside_lanes.extend(followers.iter().map(|&follower| (follower, object)));
         !followers.is_empty()
+    }
+
+    /// The same for a message from this node, whose senders pass references on unseen.
+    pub fn hold_this_node(&mut self, delivery: &Delivery) {
+        let lane = (Sender::Here, delivery.object().id());
+        if self.aside_lanes.insert(lane) {
+            self.hold_followers(lane, delivery.handed);
+        }
     }
 
     /// Whether such a message would have any.

@@ -35,8 +35,10 @@ impl Delivery {
         let gates = self.target.gates();
         let has_plain_sender = match &self.source {
             Source::Remote(..) => true,
-            Source::Local { slip, .. } => {
-                slip.is_none() && self.target.as_held().and_then(|via| via.gap()).is_none()
+            Source::Local { slip, responder, .. } => {
+                slip.is_none()
+                    && responder.commission().is_none_or(|it| it.mandate.verdict(now) == Verdict::Run)
+                    && self.target.as_held().and_then(|via| via.gap()).is_none()
             }
         };
         has_plain_sender

@@ -169,6 +169,7 @@ impl Provenance {
             responder.served_through(),
             Upstream::of_local(responder, slip.as_deref()),
             responder.passing().and_then(|it| it.upstream.clone()),
+            responder.commission().and_then(|it| it.unstarted.lock().take()),
         )
     }
 }

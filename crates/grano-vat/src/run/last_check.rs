@@ -6,9 +6,9 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use grano_proto::absent;
 use grano_proto::rules::Rule;
-use grano_wire::{Error, Result, Time};
+use grano_proto::{absent, caller_cut_off};
+use grano_wire::{Result, Time};
 
 use crate::turn::{self, Origin, Turn};
 
@@ -26,21 +26,27 @@ impl Turn {
     #[inline]
     fn last_check(&self) -> Poll<Result<()>> {
         let (gates, (_, host)) = (self.target.gates(), self.target.hosted().expect("it is hosted"));
-        if gates.is_empty() && host.kept_for.get().is_none() && matches!(self.origin, Origin::Local(..)) {
+        if gates.is_empty()
+            && host.kept_for.get().is_none()
+            && matches!(self.origin, Origin::Local(_, None, _))
+        {
             return Poll::Ready(Ok(()));
         }
         let (now, has_broken) = match &self.origin {
             Origin::Remote(session, ..) => {
                 let mut state = session.vat.lock();
                 let now = session.vat.now();
-                (now, !state.still_delivers(session.id, now))
+                (now, !state.still_delivers(session.id, self.party(), now))
             }
-            Origin::Local(..) => (host.vat.now(), false),
+            Origin::Local(_, control, _) => {
+                let (now, commission) = (host.vat.now(), control.as_ref().and_then(|it| it.commission.get()));
+                (now, commission.is_some_and(|it| !it.mandate.admits(now)))
+            }
         };
         let lately = Time(now.0.saturating_sub(SLACK.as_nanos() as u64));
         let has_outstayed = host.has_outstayed(lately);
         if has_broken {
-            Poll::Ready(Err(Error::not_delivered("the caller's session has broken")))
+            Poll::Ready(Err(caller_cut_off()))
         } else if let Some(error) = gates.failure(now).filter(|_| Rule::GateAtDelivery.holds()) {
             Poll::Ready(Err(error))
         } else if has_outstayed && host.kept_for.get().is_some_and(|tenure| tenure.is_ended()) {

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
 use grano_proto::Stake;
-use grano_wire::{CallOptions, Error, ObjectId, TraceContext};
+use grano_wire::{CallOptions, Error, ObjectId, PartyId, TraceContext};
 
 use super::tally::Tally;
 use crate::call::{Control, Upstream};
@@ -51,6 +51,12 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
+    /// Whom its message's node has sent that for.
+    #[inline]
+    pub fn party(&self) -> Option<PartyId> {
+        self.options.as_ref()?.behalf.party()
+    }
+
     /// The reference that its message came on, unless that is its own peer's.
     pub fn came_by(&self) -> Option<Upstream> {
         match &self.origin {
@@ -89,7 +95,10 @@ impl Context {
 
     /// The method has come to a wait.
     pub fn end_start(&self) {
-        self.tally().into_iter().for_each(|tally| tally.is_late.store(true, Relaxed));
+        if let Some(tally) = self.tally() {
+            tally.is_late.store(true, Relaxed);
+            tally.provenance.iter().for_each(|it| *it.unstarted.lock() = None);
+        }
     }
 
     pub fn is_late(&self) -> bool {

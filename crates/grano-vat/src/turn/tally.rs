@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
-use grano_proto::Stake;
+use grano_proto::{Stake, Unstarted};
 use grano_wire::{Error, ObjectId, Result};
 use parking_lot::Mutex;
 
@@ -61,6 +61,8 @@ pub(crate) struct Provenance {
     pub came_by: Option<Upstream>,
     /// Where the one-way message came from that a method passes on with it.
     pub upstream: Option<Upstream>,
+    /// A forward counts until its method can no longer forward it in turn.
+    pub unstarted: Mutex<Option<Unstarted>>,
 }
 
 impl Provenance {
@@ -68,9 +70,10 @@ impl Provenance {
         inherited: Option<Result<Gates>>,
         came_by: Option<Upstream>,
         upstream: Option<Upstream>,
+        unstarted: Option<Unstarted>,
     ) -> Option<Box<Provenance>> {
-        (inherited.is_some() || came_by.is_some() || upstream.is_some())
-            .then(|| Box::new(Provenance { inherited, came_by, upstream }))
+        (inherited.is_some() || came_by.is_some() || upstream.is_some() || unstarted.is_some())
+            .then(|| Box::new(Provenance { inherited, came_by, upstream, unstarted: unstarted.into() }))
     }
 }
 
@@ -158,7 +161,7 @@ impl Tally {
         self.rare.get().into_iter().for_each(|shared| _ = rare.set(shared));
         Tally {
             came: self.came,
-            provenance: Provenance::new(self.inherited().cloned(), None, upstream),
+            provenance: Provenance::new(self.inherited().cloned(), None, upstream, None),
             places: self.places.load(Relaxed).into(),
             rare,
             number: self.number.load(Relaxed).into(),

@@ -87,7 +87,10 @@ fn break_beside(calls: usize) -> usize {
     }
     assert!(stranger.send(&node));
     for from in names {
-        stranger.write(&Frame::Break { session: Pair { from, ..FIRST }, seen: u64::MAX, reason: "" }, true);
+        stranger.write(
+            &Frame::Break { session: Pair { from, ..FIRST }, seen: u64::MAX, has_moved: false, reason: "" },
+            true,
+        );
     }
     let longest = longest_step(|| assert!(stranger.send(&node)));
     assert_eq!(node.vat.stats().sessions_broken, 5000);
@@ -111,8 +114,15 @@ fn breaks_that_are_never_acknowledged_are_charged() {
     let kept = allocation_counter::measure(|| {
         for from in names.clone() {
             for to in names.clone() {
-                stranger
-                    .write(&Frame::Break { session: Pair { from, to }, seen: u64::MAX, reason: "" }, true);
+                stranger.write(
+                    &Frame::Break {
+                        session: Pair { from, to },
+                        seen: u64::MAX,
+                        has_moved: false,
+                        reason: "",
+                    },
+                    true,
+                );
             }
             let packet = stranger.seal();
             stranger.deliver(&node, &packet);

@@ -641,7 +641,9 @@ impl Play<'_> {
             },
             Step::Name(name) => side.stranger.name(u32::from(name % 16), u32::from(name % 4)),
             Step::Forget(name) => Frame::Forget { name: u32::from(name % 16) },
-            Step::Break(session) => Frame::Break { session: session.pair(), seen: u64::MAX, reason: "over" },
+            Step::Break(session) => {
+                Frame::Break { session: session.pair(), seen: u64::MAX, has_moved: false, reason: "over" }
+            }
             Step::Broken => match side.stranger.heard.breaks.pop() {
                 Some(session) => Frame::Broken { session },
                 None => return,

@@ -7,6 +7,7 @@ mod errors;
 mod facet_chains;
 mod facets;
 mod forwarded;
+mod forwards_at_breaks;
 mod hand_offs;
 mod identity;
 mod inspection;

@@ -1,0 +1,202 @@
+//! A forward is its caller's message: it starts neither after her break, nor past a refusal that she has not heard of.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{ErrorKind, Forward, Node, Peer, Ref, Reply, Trace};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The nodes of the document and of the facets in front of it. Alice is on node 3.
+const PLACINGS: [&[usize]; 7] = [&[0, 0], &[0, 1], &[3, 1], &[0, 0, 0], &[0, 0, 1], &[0, 1, 1], &[0, 1, 2]];
+
+#[derive(Clone, Default)]
+struct Doc(Arc<Mutex<Vec<u32>>>);
+
+#[grano::object]
+impl Doc {
+    pub fn append(&mut self, line: u32) {
+        self.0.lock().push(line);
+    }
+
+    pub fn watch(&self, line: u32) -> Reply<()> {
+        self.0.lock().push(line);
+        Reply::later(std::future::pending())
+    }
+
+    pub async fn stay_busy(&mut self, millis: u64) {
+        sleep(Duration::from_millis(millis)).await;
+    }
+}
+
+#[derive(Trace)]
+struct Facet(Ref<Facet>);
+
+#[grano::object]
+impl Facet {
+    pub fn append(&self, line: u32) -> Forward<()> {
+        self.0.forward().append(line)
+    }
+
+    pub fn watch(&self, line: u32) -> Forward<()> {
+        self.0.forward().watch(line)
+    }
+
+    /// The document has no such method.
+    pub fn print(&self) -> Forward<()> {
+        self.0.forward().print()
+    }
+}
+
+struct Stage {
+    network: Network,
+    nodes: Vec<Node>,
+    hosts: Vec<Peer>,
+    lines: Doc,
+    doc: Ref<Doc>,
+    alice: Peer,
+    /// Alice's reference to the first facet, and that of Bob, who is on another node.
+    hers: Ref<Facet>,
+    his: Ref<Facet>,
+}
+
+impl Stage {
+    async fn new(placing: &[usize]) -> Stage {
+        let (network, mut nodes, lines) = (Network::new(), Vec::new(), Doc::default());
+        for _ in 0..5 {
+            nodes.push(network.node(Node::builder()).await.unwrap());
+        }
+        let hosts = Vec::from_iter(placing.iter().map(|&node| nodes[node].transient_peer()));
+        let doc = hosts[0].host(lines.clone());
+        let mut front = doc.clone().cast::<Facet>();
+        for pair in hosts.windows(2) {
+            front = pair[1].host(Facet(give(&pair[0], &front, &pair[1]).await.unwrap()));
+        }
+        let (host, alice, bob) =
+            (hosts.last().unwrap(), nodes[3].transient_peer(), nodes[4].transient_peer());
+        let (hers, his) =
+            (give(host, &front, &alice).await.unwrap(), give(host, &front, &bob).await.unwrap());
+        hers.append(0u32).await.unwrap();
+        lines.0.lock().clear();
+        Stage { network, nodes, hosts, lines, doc, alice, hers, his }
+    }
+
+    fn lines(&self) -> Vec<u32> {
+        self.lines.0.lock().clone()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forward_starts_after_its_caller_s_link_has_broken_and_others_go_on() {
+    for placing in PLACINGS.into_iter().filter(|it| it[0] != 3) {
+        let stage = Stage::new(placing).await;
+        let (_busy, call) = (stage.doc.stay_busy(30_000u64), stage.hers.append(1u32));
+        stage.hers.oneway().append(2u32).unwrap();
+        sleep(SECOND).await;
+        stage.his.oneway().append(10u32).unwrap();
+        stage.network.isolate(&stage.alice);
+        assert_eq!(call.await.unwrap_err().kind(), ErrorKind::OutcomeUnknown);
+        stage.his.flush().await.unwrap();
+        stage.his.append(11u32).await.unwrap();
+        assert_eq!(stage.lines(), [10, 11], "{placing:?}");
+    }
+}
+
+/// The document's link outlasts hers, but no word of her break can cross it.
+#[tokio::test(start_paused = true)]
+async fn a_forward_s_term_ends_at_a_target_that_hears_nothing() {
+    for placing in [&[0, 1][..], &[0, 1, 2]] {
+        let stage = Stage::new(placing).await;
+        let (_busy, call) = (stage.doc.stay_busy(12_000u64), stage.hers.append(1u32));
+        sleep(SECOND).await;
+        stage.network.isolate(&stage.alice);
+        sleep(6 * SECOND).await;
+        stage.network.mute(&stage.hosts[1], &stage.hosts[0]);
+        assert_eq!(call.await.unwrap_err().kind(), ErrorKind::OutcomeUnknown);
+        sleep(30 * SECOND).await;
+        assert!(stage.lines().is_empty(), "{placing:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_s_break_is_told_only_once_the_target_has_heard_of_it() {
+    for placing in [&[0, 1][..], &[0, 1, 2]] {
+        let stage = Stage::new(placing).await;
+        let (_busy, call) = (stage.doc.stay_busy(2_000u64), stage.hers.append(1u32));
+        sleep(SECOND).await;
+        stage.network.mute(&stage.hosts[1], &stage.hosts[0]);
+        let at_break = async { (call.await.unwrap_err().kind(), stage.lines()) };
+        let ((kind, at_break), _) = tokio::join!(at_break, stage.alice.remove());
+        sleep(30 * SECOND).await;
+        assert_eq!((kind, at_break), (ErrorKind::OutcomeUnknown, stage.lines()), "{placing:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_waits_for_the_start_of_one_way_forwards_and_not_for_their_end() {
+    for placing in PLACINGS.into_iter().filter(|it| it[0] != 3) {
+        for leaver in [3, *placing.last().unwrap()].into_iter().filter(|&it| it != 0) {
+            let (stage, began) = (Stage::new(placing).await, Instant::now());
+            let _busy = stage.doc.stay_busy(20_000u64);
+            stage.hers.oneway().append(1u32).unwrap();
+            stage.hers.oneway().watch(2u32).unwrap();
+            sleep(SECOND).await;
+            stage.nodes[leaver].shutdown().await;
+            assert_eq!(stage.lines(), [1, 2], "{placing:?} {leaver}");
+            assert!(leaver != 3 || began.elapsed() < 25 * SECOND, "{placing:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forwarded_call_starts_after_a_stop_has_failed_it() {
+    for placing in [&[0, 1][..], &[0, 1, 2]] {
+        for leaver in [3, *placing.last().unwrap()] {
+            let stage = Stage::new(placing).await;
+            let (_busy, call) = (stage.doc.stay_busy(200_000u64), stage.hers.append(1u32));
+            sleep(SECOND).await;
+            stage.nodes[leaver].shutdown().await;
+            call.await.unwrap_err();
+            sleep(200 * SECOND).await;
+            assert!(stage.lines().is_empty(), "{placing:?} {leaver}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forward_passes_a_refusal_that_its_caller_never_hears_of() {
+    for placing in PLACINGS.into_iter().filter(|it| it[0] != 3) {
+        let stage = Stage::new(placing).await;
+        stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
+        let (first, second) = (stage.hers.print(), stage.hers.append(1u32));
+        stage.hers.oneway().append(2u32).unwrap();
+        sleep(SECOND).await;
+        stage.his.append(10u32).await.unwrap();
+        assert!(first.await.unwrap_err().is_broken() && second.await.unwrap_err().is_broken());
+        sleep(30 * SECOND).await;
+        assert_eq!(stage.lines(), [10], "{placing:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwards_behind_a_refusal_go_on_in_order_once_it_is_heard() {
+    for placing in PLACINGS {
+        let stage = Stage::new(placing).await;
+        let recipient = stage.nodes[4].transient_peer();
+        stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
+        let (first, second) = (stage.hers.print(), stage.hers.append(1u32));
+        stage.hers.oneway().append(2u32).unwrap();
+        let last = async { give(&stage.alice, &stage.hers, &recipient).await?.append(3u32).await };
+        let outage = async {
+            sleep(3 * SECOND).await;
+            assert!(stage.lines().is_empty(), "{placing:?}");
+            stage.network.heal();
+        };
+        tokio::join!(last, outage).0.unwrap();
+        assert_eq!((first.await.unwrap_err().kind(), second.await), (ErrorKind::Invalid, Ok(())));
+        assert_eq!(stage.lines(), [1, 2, 3], "{placing:?}");
+    }
+}
