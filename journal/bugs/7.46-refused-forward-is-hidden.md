@@ -1,17 +1,15 @@
-# 7.46: a call runs after a refused forward, unknown to its caller
+# 7.46: a call ran after a refused forward, unknown to its caller
 
 **Found by** a model testing the core under load.
 
 **How it showed.** Packets to a caller were dropped. She made two calls through a facet, whose target refused the first. The second ran, and both gave `OutcomeUnknown`.
 
-**Cause.** Nothing holds a caller's later forwards until she has heard of the refusal.
+**Cause.** Nothing held a caller's later forwards until she had heard of the refusal.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/refused_forward_is_hidden.rs`.
+**Fix.** The target's node knows her as a party, by her [mandate](../mandates.md), and holds them until the facet says that she has heard. If she never does, they are dropped with her session.
 
-Three fixes were worked out, and none was built:
+**Rejected.** Refusing the forwards behind a refused one would let a bad call fail good ones with no fault. Forwarding each call only when the last has started would take a round trip for each.
 
-| Option | Why not |
-|---|---|
-| Refuse her forwards that are behind a refused one | With no fault, a bad call would fail the good ones behind it, and break her reference if one was one-way. |
-| Forward each call only when the last is known to have started | Pipelined calls would take a round trip each. |
-| Have the target's node hold them as a [party's](../../docs/protocol.md#parties) | This is the likeliest. It needs a party in every forward's frame, and one silent caller would stall the facet's others at that target for up to a lease. Her held one-way messages must still start after a goodbye or her own move, which a facet cannot yet tell from a break. |
+**Cost.** A silent caller with a refused forward can hold up the facet's tenant at that target for a lease.
+
+**Tests.** `no_forward_passes_a_refusal_that_its_caller_never_hears_of`, `forwards_behind_a_refusal_go_on_in_order_once_it_is_heard`, and the simulator's rule `ForwardAwaitsRefusal`.

@@ -1,10 +1,11 @@
-# 7.55: a forward starts after its caller has got `OutcomeUnknown`
+# 7.55: a forward started after its caller had got `OutcomeUnknown`
 
 **Found by** a model comparing the manual's pages.
 
 **How it showed.** Alice's call through a facet waited at a busy document. Her link broke, and she got `OutcomeUnknown`, which says that the call will not start from then on. It started 50 s later. Sent directly, it never did.
 
-**Cause.** A forward outlasts its caller's session on purpose. Its target's node does not know of that session, so it could not drop all her forwards in one step, and [dropping some left gaps](../forwards.md).
+**Cause.** A forward outlasted its caller's session on purpose. Its target's node did not know of that session, so it could not drop all her forwards in one step, and [dropping some left gaps](../forwards.md).
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/forward_starts_after_break.rs`. No fix was built.
-Her session could be lent to the target's node as a gate. But a held gate outlasts its maker's silence by a lease, so she would have to wait a lease more for each facet before she is told, and she does not know how many there are.
+**Fix.** Each forward starts under its caller's [mandate](../mandates.md), which ends with her link's lease and is lent to the target's node. A break that is quicker than the lease is told only once that node has confirmed it.
+
+**Tests.** `forwards_at_breaks::` over seven placings of one or two facets, and the simulator's rules `ForwardEndsWithSession`, `BreakAwaitsForwards` and `RestartSparesForwards`.

@@ -1,7 +1,7 @@
-//! A search for a hidden gap behind facets, or a flush that succeeds falsely.
+//! A search for a hidden gap behind facets, a flush that succeeds falsely, or a call that starts after its break.
 //!
 //! Alice sends numbered lines through a chain of facets to a document. Meanwhile shares are revoked, the facets' targets
-//! are replaced by promises that may fail, nodes are cut off, and a keeper takes the document over.
+//! are replaced by promises that may fail, nodes are cut off or restarted, Alice is removed, and a keeper takes the document over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use grano_vat::{
-    Call, Cap, Config, Error, ErrorKind, Gate, GateSpec, Method, Payload, Peer, Quotas, Resolver, Servant,
-    probe,
+    Call, Cap, Config, Error, ErrorKind, Gate, GateSpec, Method, Payload, Peer, Quotas, Resolver, Responder,
+    Servant, probe,
 };
 use parking_lot::Mutex;
 
@@ -22,6 +22,8 @@ const NODES: usize = 3;
 const QUIET: Duration = Duration::from_millis(100);
 /// A method that gets this after a line's number panics, once it has started.
 const PANIC: u8 = 1;
+/// A call that has this there is refused.
+const BAD: u8 = 12;
 
 #[derive(Default)]
 struct Books {
@@ -30,10 +32,36 @@ struct Books {
     started: BTreeSet<u8>,
     /// The references on which each line was forwarded. Calls on different ones have no order.
     routes: BTreeMap<u8, Vec<usize>>,
+    /// The calls that failed with a break, and those that the document refused, with any line that then passed them.
+    broken: BTreeSet<u8>,
+    refused: BTreeMap<u8, Option<u8>>,
     violations: Vec<String>,
 }
 
 impl Books {
+    fn note_start(&mut self, number: u8) {
+        self.expect_all_before(number, "line");
+        let route = &self.routes[&number];
+        if self.started.range(number..).any(|later| self.routes[later] == *route) {
+            self.violations.push(format!("P2: line {number} started twice or late, behind a facet"));
+        } else if self.broken.contains(&number) {
+            self.violations
+                .push(format!("P2: line {number} started after its call had broken, behind a facet"));
+        }
+        let passed = self.refused.range_mut(..number).filter(|(it, _)| self.routes[it] == *route);
+        passed.for_each(|(_, by)| *by = Some(number));
+        self.started.insert(number);
+    }
+
+    fn finish(&mut self) -> Vec<String> {
+        for (refused, by) in self.refused.iter().filter(|(it, _)| self.broken.contains(it)) {
+            self.violations.extend(
+                by.map(|by| format!("P2: line {by} passed the hidden refusal of {refused}, behind a facet")),
+            );
+        }
+        std::mem::take(&mut self.violations)
+    }
+
     fn expect_all_before(&mut self, number: u8, what: &str) {
         if let Some(missing) = self.sent.range(..number).find(|it| !self.started.contains(it)) {
             self.violations
@@ -66,13 +94,11 @@ impl<F: Fn(Call) + Send + Sync + 'static> Servant for Plain<F> {
 fn document(books: Arc<Mutex<Books>>) -> Box<dyn Servant> {
     let append = move |Call { payload, responder, .. }| {
         let Some((_, &[number, mood, ..])) = payload.split_call() else { return };
-        let mut books = books.lock();
-        books.expect_all_before(number, "line");
-        if books.started.range(number..).any(|&later| books.routes[&later] == books.routes[&number]) {
-            books.violations.push(format!("P2: line {number} started twice or late, behind a facet"));
+        if mood == BAD {
+            books.lock().refused.insert(number, None);
+            return responder.reply(Err(Error::new(ErrorKind::Invalid, "a bad line")));
         }
-        books.started.insert(number);
-        drop(books);
+        books.lock().note_start(number);
         if mood == PANIC {
             std::panic::resume_unwind(Box::new(()));
         }
@@ -92,6 +118,8 @@ struct Stop {
 struct Chain {
     world: World,
     rng: Rng,
+    /// For refusals, removals and restarts.
+    mishaps: Rng,
     books: Arc<Mutex<Books>>,
     /// The document comes first.
     stops: Vec<Stop>,
@@ -120,6 +148,11 @@ pub fn play(seed: u64, trace: bool) -> (Vec<String>, Summary) {
             9..15 => chain.flush(&alice, &facet, step),
             _ => chain.send(&alice, &facet, step),
         }
+        match chain.mishaps.u16(..500) {
+            0 => chain.remove(&alice),
+            1 => chain.restart_facet(node),
+            _ => {}
+        }
         if chain.rng.bool() {
             chain.world.advance(Duration::from_millis(chain.rng.u64(..10)));
         }
@@ -127,7 +160,7 @@ pub fn play(seed: u64, trace: bool) -> (Vec<String>, Summary) {
     chain.flush(&alice, &facet, u8::MAX);
     (0..chain.promises.len()).for_each(|_| chain.settle());
     chain.world.advance(Duration::from_secs(6));
-    let violations = std::mem::take(&mut chain.books.lock().violations);
+    let violations = chain.books.lock().finish();
     (violations, chain.world.summary())
 }
 
@@ -146,7 +179,7 @@ impl Chain {
         let (configs, delay) = ((0..=NODES).map(config).collect(), Duration::from_millis(1));
         let world = World::new(Setup { seed, configs, peers: 0, delay, trace, ..Setup::default() });
         let (books, stops, targets, promises) = Default::default();
-        let mut chain = Chain { world, rng, books, stops, targets, promises };
+        let mut chain = Chain { world, rng, mishaps: Rng::with_seed(!seed), books, stops, targets, promises };
         let mut servant = document(chain.books.clone());
         for stop in 0..chain.rng.usize(2..5) {
             let node = chain.rng.usize(..NODES);
@@ -232,6 +265,19 @@ impl Chain {
         self.world.cut(from, to, Duration::from_millis(self.rng.u64(..4000)));
     }
 
+    fn remove(&self, alice: &Arc<Peer>) {
+        self.log(format_args!("Alice is removed"));
+        alice.vat().remove_peer(alice);
+    }
+
+    /// Its next process says goodbye for it, though its forwards live on.
+    fn restart_facet(&mut self, alices_node: usize) {
+        let node = self.stops.last().expect("there is a facet").node;
+        if node != alices_node {
+            self.world.restart_in_place(node);
+        }
+    }
+
     /// The facet reaches the keeper before its reference to the dead home has broken.
     fn take_over(&mut self) {
         let home = self.stops[0].node;
@@ -247,12 +293,20 @@ impl Chain {
 
     fn send(&mut self, alice: &Arc<Peer>, facet: &Cap, number: u8) {
         let mut payload = Payload::call("append");
+        let mood = payload.bytes.len() + 1;
         payload.bytes.extend([number, self.rng.u8(..12)]);
         payload.bytes.extend(std::iter::repeat_n(0, if self.rng.u8(..40) == 0 { 600_000 } else { 0 }));
         let is_call = self.rng.u8(..4) == 0;
         self.log(format_args!("line {number} is sent, as a call: {is_call}"));
         if is_call {
-            drop(probe::as_peer(alice, || facet.call(payload)));
+            if self.mishaps.u8(..4) == 0 {
+                payload.bytes[mood] = BAD;
+            }
+            let books = self.books.clone();
+            let note = move |result: Result<_, Error>| {
+                books.lock().broken.extend(result.is_err_and(|it| it.is_broken()).then_some(number))
+            };
+            probe::as_peer(alice, || facet.deliver(payload, Responder::callback(note)));
         } else if probe::as_peer(alice, || facet.send(payload)).is_ok() {
             self.books.lock().sent.insert(number);
         }

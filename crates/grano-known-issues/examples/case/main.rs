@@ -14,7 +14,6 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
-    pub mod forward_starts_after_break;
     pub mod holders_lists_namesakes_facet;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -27,7 +26,6 @@ mod cases {
     pub mod outages_break_quiet_link;
     pub mod readers_panic_keeps_unsaved;
     pub mod ready_ignores_facets_target;
-    pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
@@ -66,9 +64,7 @@ fn main() -> Fallible<()> {
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "readers_panic_keeps_unsaved" => finish(virtual_time()?, readers_panic_keeps_unsaved::run()),
         "call_back_waits_behind_forwards" => finish(virtual_time()?, call_back_waits_behind_forwards::run()),
-        "forward_starts_after_break" => finish(virtual_time()?, forward_starts_after_break::run()),
         "ready_ignores_facets_target" => finish(virtual_time()?, ready_ignores_facets_target::run()),
-        "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),

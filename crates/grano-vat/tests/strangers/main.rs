@@ -115,7 +115,7 @@ fn any_frames_leave_a_node_whole() {
                 *draw < 16
             }
             Step::Idle | Step::Start | Step::MovePeer(_) => *draw < 16,
-            Step::Leave | Step::Starve(_) => *draw < 4,
+            Step::Leave | Step::Starve(_) | Step::Desert(..) => *draw < 4,
             _ => *draw < 64,
         });
         play(&limits, steps.map(|(_, step)| step), &mut reach);

@@ -212,6 +212,10 @@ pub enum Step<'a> {
     Beacon(u8),
     /// Leaves a facet's forwards to one of the stranger's objects without room.
     Starve(Own),
+    /// Has a facet forward a call to one of those, and then leaves and breaks the session, perhaps for a move.
+    Desert(Own, bool),
+    /// A frame about forwards, of any kind.
+    Mandate(u8, u8, Session),
     /// Makes the later calls a party's, or nobody's.
     Relay(Option<u8>),
     /// Has a party's call refused, and keeps another waiting behind its next.
@@ -377,7 +381,7 @@ impl Party for Deaf {
 }
 
 fn party(id: u8) -> PartyId {
-    PartyId::from(u32::from(id % 4))
+    if id & 4 == 0 { PartyId::from(u32::from(id % 4)) } else { PartyId::of_caller(u32::from(id % 4)) }
 }
 
 fn method(name: &str) -> u8 {
@@ -710,6 +714,32 @@ impl Play<'_> {
                 (0..4).for_each(|_| _ = facet.send(Payload::call("pass")));
                 return [Step::Wait(15), Step::Send].into_iter().for_each(|step| self.take(step));
             }
+            Step::Desert(own, has_moved) => {
+                let call = |name, with| Step::Use { export: Recent(0), method: method(name), with };
+                let session = side.export(Recent(0)).session;
+                self.take(call("keep", Some(Reference::Own(own, None, Noted::None))));
+                self.take(Step::Send);
+                let Some(target) = node.kept().references.pop() else { return };
+                node.kept().references.push(node.peers[0].host(Box::new(Enlarger(target))));
+                let pause = || [Step::Send, Step::Wait(15), Step::Send];
+                [call("give", None), Step::Send, call("echo", None)]
+                    .into_iter()
+                    .for_each(|step| self.take(step));
+                for frame in [Frame::Leaving, Frame::Break { session, seen: u64::MAX, has_moved, reason: "" }]
+                {
+                    pause().into_iter().for_each(|step| self.take(step));
+                    self.write(&frame, true);
+                }
+                return pause().into_iter().for_each(|step| self.take(step));
+            }
+            Step::Mandate(kind, id, session) => match kind % 6 {
+                0 => Frame::Term { party: party(id), until: side.stranger.echo + Duration::from_secs(1) },
+                1 => Frame::Await { party: party(id) },
+                2 => Frame::Done { party: party(id), is_cut: kind > 127 },
+                3 => Frame::Forwarding { peer: node.peers[0].key() },
+                4 => Frame::Unsettled { session: session.pair(), number: (id % 4).into() },
+                _ => Frame::Settled { number: (id % 4).into() },
+            },
             Step::Stay => Frame::Stay,
             Step::Start => Frame::Start,
             Step::Hold(hold, gate) => Frame::Hold { hold: hold.into(), gate: self.gate(gate).id },

@@ -1,4 +1,4 @@
-//! Facets that forward to facets, and forwards that outlive their caller's session.
+//! Facets that forward to facets, and forwards whose caller's session breaks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,11 +82,11 @@ async fn a_break_leaves_no_gap_behind_two_facets_and_ends_the_polls_there() {
     network.isolate(&alice);
     assert!(call.await.unwrap_err().is_broken());
     sleep(60 * SECOND).await;
-    assert_eq!((hop.arrived.lock().clone(), polls()), (vec![0, 1], 0));
+    assert_eq!((hop.arrived.lock().clone(), polls()), (vec![], 0));
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_she_sends_after_a_break_does_not_pass_a_forward_that_waited_for_room() {
+async fn a_forward_that_waited_for_room_does_not_start_in_her_next_session() {
     for is_one_way in [false, true] {
         let (network, hop) = (Network::new(), Hop::default());
         let (carol, alice) = (network.peer().await, network.peer().await);
@@ -109,7 +109,7 @@ async fn what_she_sends_after_a_break_does_not_pass_a_forward_that_waited_for_ro
         let front = give(&carol, &hops[1], &alice).await.unwrap();
         front.pass(2usize, 1usize, Bytes::default()).await.unwrap();
         sleep(5 * SECOND).await;
-        assert_eq!(*hop.arrived.lock(), [0, 1, 2]);
+        assert_eq!(*hop.arrived.lock(), [2]);
     }
 }
 

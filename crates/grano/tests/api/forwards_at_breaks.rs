@@ -13,8 +13,8 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The nodes of the document and of the facets in front of it. Alice is on node 3.
 const PLACINGS: [&[usize]; 7] = [&[0, 0], &[0, 1], &[3, 1], &[0, 0, 0], &[0, 0, 1], &[0, 1, 1], &[0, 1, 2]];
 
-#[derive(Clone, Default)]
-struct Doc(Arc<Mutex<Vec<u32>>>);
+#[derive(Clone, Default, Trace)]
+struct Doc(#[trace(skip)] Arc<Mutex<Vec<u32>>>);
 
 #[grano::object]
 impl Doc {
@@ -99,7 +99,7 @@ async fn no_forward_starts_after_its_caller_s_link_has_broken_and_others_go_on()
         stage.his.oneway().append(10u32).unwrap();
         stage.network.isolate(&stage.alice);
         assert_eq!(call.await.unwrap_err().kind(), ErrorKind::OutcomeUnknown);
-        stage.his.flush().await.unwrap();
+        Ref::flush(&stage.his).await.unwrap();
         stage.his.append(11u32).await.unwrap();
         assert_eq!(stage.lines(), [10, 11], "{placing:?}");
     }
@@ -129,7 +129,8 @@ async fn a_session_s_break_is_told_only_once_the_target_has_heard_of_it() {
         sleep(SECOND).await;
         stage.network.mute(&stage.hosts[1], &stage.hosts[0]);
         let at_break = async { (call.await.unwrap_err().kind(), stage.lines()) };
-        let ((kind, at_break), _) = tokio::join!(at_break, stage.alice.remove());
+        let ((kind, at_break), _) =
+            tokio::join!(at_break, stage.nodes[3].remove_transient_peer(&stage.alice));
         sleep(30 * SECOND).await;
         assert_eq!((kind, at_break), (ErrorKind::OutcomeUnknown, stage.lines()), "{placing:?}");
     }
