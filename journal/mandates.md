@@ -26,6 +26,8 @@ A dead process can say nothing, so she must know beforehand. Guessing at her nod
 
 A stop or a move must drop no one-way message. Making Flushed wait for forwards would have changed what every drain waits for. Waiting for the forwards' answers would wait for a long poll's end. So the break itself waits, until the targets' nodes say that her messages have started.
 
+At first a forward that left a promise after the withdrawal was still given a term. The simulator showed that in 5 of 6,000 seeds.
+
 Dropping her one-way forward at a second facet must not count as a loss there, or the first facet's reference would break for all its callers.
 
 ## Costs

@@ -54,8 +54,16 @@ impl Mandates {
 pub struct Loans {
     pub rows: BTreeMap<PartyId, Loan>,
     last: u32,
-    /// By the session with the target, and the mandate's key.
-    pub parties: BTreeMap<(SessionId, (Principal, u64)), PartyId>,
+    pub parties: BTreeMap<LoanKey, PartyId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LoanKey {
+    /// The one with the target.
+    pub session: SessionId,
+    pub mandate: (Principal, u64),
+    /// Its forwards left after that was withdrawn, as from a promise. It gets no term.
+    pub is_late: bool,
 }
 
 impl Loans {
@@ -73,7 +81,7 @@ impl Loans {
 /// One caller's forwards in one session.
 pub struct Loan {
     pub mandate: Arc<Mandate>,
-    pub session: SessionId,
+    pub key: LoanKey,
     /// Their numbers are below this.
     pub below: u64,
     /// The end of the last Term, on this node's clock.

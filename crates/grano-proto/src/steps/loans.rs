@@ -6,7 +6,7 @@ use crate::config::drift;
 use crate::duty::Stake;
 use crate::host::Host;
 use crate::ids::{SessionId, SessionSlot};
-use crate::link::mandates::{Loan, Stage};
+use crate::link::mandates::{Loan, LoanKey, Stage};
 use crate::link::state::Link;
 use crate::mandate::{Phase, Unstarted};
 
@@ -21,17 +21,25 @@ impl<H: Host> Link<H> {
             .map(|it| stake.behalf_of(it))
     }
 
-    fn lend(&mut self, session: SessionId, forward: &mut Unstarted) -> PartyId {
-        let key = (session, forward.mandate.key);
+    fn move_to_loan(&mut self, session: SessionId, forward: &mut Unstarted, is_late: bool) -> PartyId {
+        let key = LoanKey { session, mandate: forward.mandate.key, is_late };
         let party = self.loans.parties.get(&key).copied().unwrap_or_else(|| {
             let (party, mandate) = (self.loans.free_party(), forward.mandate.clone());
-            let loan = Loan { mandate, session, below: 0, told: Time(0), stage: Stage::Open };
             self.loans.parties.insert(key, party);
-            self.loans.rows.insert(party, loan);
+            self.loans.rows.insert(party, Loan { mandate, key, below: 0, told: Time(0), stage: Stage::Open });
             self.renew_term(party);
             party
         });
         forward.move_to(Some((self.id.key, party)));
+        party
+    }
+
+    fn lend(&mut self, session: SessionId, forward: &mut Unstarted) -> PartyId {
+        let mut party = self.move_to_loan(session, forward, false);
+        // After it has been counted, since her break may have been told just before.
+        if forward.mandate.is_withdrawn() {
+            party = self.move_to_loan(session, forward, true);
+        }
         let loan = self.loans.rows.get_mut(&party).expect("it is listed");
         loan.below = self.next_number;
         loan.stage = match loan.stage {
@@ -48,7 +56,7 @@ impl<H: Host> Link<H> {
             return;
         }
         let (now, loan) = (self.host.now(), self.loans.rows.get_mut(&party).expect("it is listed"));
-        let end = loan.mandate.state.lock().until;
+        let end = if loan.key.is_late { now } else { loan.mandate.state.lock().until };
         if end > now
             && (loan.told == Time(0) || end - loan.told >= self.node.config.lease / RENEWALS_PER_LEASE)
         {
@@ -67,7 +75,7 @@ impl<H: Host> Link<H> {
             let phase = state.phase;
             drop(state);
             if !is_used {
-                self.loans.parties.remove(&(loan.session, loan.mandate.key));
+                self.loans.parties.remove(&loan.key);
                 self.loans.rows.remove(&party);
                 self.write(&Frame::Cut { party, is_last: true }, false, None);
             } else if phase != Phase::Withdrawn {
@@ -85,7 +93,7 @@ impl<H: Host> Link<H> {
     /// Sends Await, once the party's forwards have been written and cannot be declined.
     fn await_starts(&mut self, party: PartyId) {
         let loan = self.loans.rows.get_mut(&party).expect("it is listed");
-        let Some(s) = self.sessions.live(loan.session) else { return };
+        let Some(s) = self.sessions.live(loan.key.session) else { return };
         let below = loan.below;
         let numbers = self.questions.numbers(s, &mut self.sessions).into_iter().filter(|&it| it < below);
         let is_unanswered = |number| self.questions.get(number).is_some();
