@@ -8,4 +8,4 @@
 
 **Fix.** Each forward starts under its caller's [mandate](../mandates.md), which ends with her link's lease and is lent to the target's node. A break that is quicker than the lease is told only once that node has confirmed it.
 
-**Tests.** `forwards_at_breaks::` over seven placings of one or two facets, and the simulator's rules `ForwardEndsWithSession`, `BreakAwaitsForwards` and `RestartSparesForwards`.
+**Tests.** `forwards_at_breaks::` over seven placings of one or two facets, and the simulator's rules `ForwardEndsWithSession` and `BreakAwaitsForwards`.

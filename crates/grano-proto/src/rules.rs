@@ -204,8 +204,6 @@ rules! {
     ForwardEndsWithSession,
     /// She is told of a session's break only when other nodes have stopped starting its forwards.
     BreakAwaitsForwards,
-    /// A restart does not say goodbye for the forwards that have left its node.
-    RestartSparesForwards,
     /// A forward waits until its caller has heard that an earlier one was refused.
     ForwardAwaitsRefusal,
 }

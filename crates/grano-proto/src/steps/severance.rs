@@ -308,10 +308,7 @@ impl<H: Host> Link<H> {
 
     /// The other node's process has ended. What it has forwarded to further nodes can start until the fence.
     pub(crate) fn on_restart(&mut self) {
-        if self.far_forwards.peers.is_empty()
-            || self.idleness.is_parting()
-            || !Rule::RestartSparesForwards.holds()
-        {
+        if self.far_forwards.peers.is_empty() || self.idleness.is_parting() {
             return self.on_goodbye("it has restarted");
         }
         self.sever("the other node ended the link: it has restarted");
