@@ -17,6 +17,9 @@ struct Arguments {
     /// Seconds of outages that must break nothing.
     #[arg(long, default_value_t = 45)]
     calm: u64,
+    /// Seconds in which tenants move, and nothing fails.
+    #[arg(long, default_value_t = 25)]
+    moves: u64,
     /// Seconds of faults of every kind.
     #[arg(long, default_value_t = 150)]
     storm: u64,
@@ -65,8 +68,10 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
         strangers: arguments.strangers,
         calm: Duration::from_secs(arguments.calm),
         short_outage: Duration::from_secs(4),
+        moves: Duration::from_secs(arguments.moves),
         storm: Duration::from_secs(arguments.storm),
         long_outage: Duration::from_secs(26),
+        restores: true,
         cert_ttl: grano_vat::Config::default().cert_ttl,
         weather: arguments.weather.clone(),
         faults: arguments.faults.clone(),
@@ -84,11 +89,11 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
 
 /// A process keeps one record, so each seed gets its own.
 fn run_all(
-    Arguments { seeds, calm, storm, nodes, rate, strangers, weather, faults, .. }: &Arguments,
+    Arguments { seeds, calm, moves, storm, nodes, rate, strangers, weather, faults, .. }: &Arguments,
 ) -> Result<bool> {
     let start = |seed| {
         let line = format!(
-            "--seeds {seed} --calm {calm} --storm {storm} --nodes {nodes} --rate {rate} --strangers {strangers}"
+            "--seeds {seed} --calm {calm} --moves {moves} --storm {storm} --nodes {nodes} --rate {rate} --strangers {strangers}"
         );
         let weather = weather.iter().flat_map(|name| ["--weather", name]);
         let faults = faults.iter().flat_map(|name| ["--faults", name]);

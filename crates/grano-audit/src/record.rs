@@ -88,6 +88,11 @@ impl Authority {
         self.closers_at_host().chain(self.guards.iter().flat_map(|gate| [gate.id, gate.maker]))
     }
 
+    /// The tenants that made its gates and guards.
+    pub fn makers(&self) -> impl Iterator<Item = Id> {
+        self.gates.iter().chain(&self.guards).map(|gate| gate.maker)
+    }
+
     /// For a ticket.
     pub fn grant(&self) -> Id {
         self.gates.last().expect("a ticket has a grant").id
@@ -178,6 +183,8 @@ pub enum Fault {
     Stop,
     OldDisk,
     EmptyDisk,
+    /// It starts on what a backup has.
+    Restore,
     Pause,
     Isolate,
     Mute,
@@ -196,7 +203,7 @@ impl Fault {
     }
 
     pub fn ends_process(self) -> bool {
-        matches!(self, Self::Kill | Self::Stop | Self::OldDisk | Self::EmptyDisk)
+        matches!(self, Self::Kill | Self::Stop | Self::OldDisk | Self::EmptyDisk | Self::Restore)
     }
 }
 
@@ -317,7 +324,36 @@ pub enum PostEvent {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ArchiveEvent {
+    /// A call whose key is its entry has been told the entry's number in the log.
+    Added {
+        entry: Id,
+        number: u64,
+        is_repeat: bool,
+    },
+    Heard {
+        entry: Id,
+        number: u64,
+    },
+    /// A retry or a resuming reader has failed.
+    GaveUp(Failure),
+    Uploaded {
+        version: u64,
+    },
+    Downloaded {
+        asked: Time,
+        version: u64,
+        is_whole: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
+    Archive(Id, ArchiveEvent),
+    /// A tray's method starts in this process. Its change may yet be undone.
+    Receiving {
+        letter: Id,
+    },
     Post(Id, PostEvent),
     Till(Id, TillEvent),
     /// `is_settled` here and below: the peer is never removed, and is on its home node.
@@ -454,6 +490,12 @@ pub enum Event {
     /// A visiting node's `shutdown()` has returned. The node is a gate, whose `Closing` came before the call.
     Left {
         gate: Id,
+        #[serde(default)]
+        unfinished: usize,
+    },
+    /// So has that of this process's main node.
+    Stopped {
+        unfinished: usize,
     },
     /// The grant ends at some moment between these.
     Expires {

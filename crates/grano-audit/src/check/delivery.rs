@@ -238,7 +238,14 @@ fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) 
     }
     let needs_a_cause =
         matches!(failure.kind, ErrorKind::Revoked | ErrorKind::Cancelled | ErrorKind::TimedOut);
-    is_calm(history, at) || needs_a_cause || is_undisturbed(history, handle, at)
+    let is_refused_send = |it: &Message| {
+        failure.kind == ErrorKind::Overloaded
+            && !it.wants_reply
+            && it.failure().is_some_and(|(seen, _)| seen == at)
+    };
+    let is_shut =
+        || handle.messages.iter().any(is_refused_send) && history.may_be_shut(&handle.authority, at);
+    is_calm(history, at) || needs_a_cause || is_undisturbed(history, handle, at) && !is_shut()
 }
 
 /// Whether its holder had seen a break by `at` that is itself a violation. What follows from that is no further one.

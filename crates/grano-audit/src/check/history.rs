@@ -6,8 +6,8 @@ use grano::{ErrorKind, Identity};
 
 use super::whereabouts::Move;
 use crate::record::{
-    Authority, Entry, Event, Failure, Fault, Id, Origin, PostEvent, Process, Seen, Stamp, TillEvent, Time,
-    Traffic,
+    ArchiveEvent, Authority, Entry, Event, Failure, Fault, Id, Origin, PostEvent, Process, Seen, Stamp,
+    TillEvent, Time, Traffic,
 };
 
 pub struct Delivery {
@@ -46,6 +46,10 @@ impl Message {
             ErrorKind::TimedOut => is_past(self.deadline),
             _ => false,
         }
+    }
+
+    pub fn is_accepted_send(&self) -> bool {
+        !self.wants_reply && self.answer.is_none()
     }
 
     pub fn failure(&self) -> Option<(Time, &Failure)> {
@@ -115,6 +119,8 @@ pub struct Fate {
     pub expiring: Option<Time>,
     pub expired: Option<Time>,
     pub left: Option<Time>,
+    /// What its stop has counted, if it is a visiting node.
+    pub unfinished: usize,
     /// Who made it, if it is a grant.
     pub minter: Option<Process>,
     /// Whose grant it is.
@@ -165,6 +171,8 @@ pub struct History {
     pub cert_ttl: Time,
     pub storm: Option<Time>,
     pub ended: Option<Time>,
+    /// The end of the records, also if the audit was cut short.
+    pub last: Time,
     pub handles: HashMap<Id, Handle>,
     pub objects: HashMap<Id, Object>,
     pub gates: HashMap<Id, Fate>,
@@ -179,6 +187,11 @@ pub struct History {
     pub outages: Vec<Outage>,
     pub tills: HashMap<Id, Vec<(Time, Process, TillEvent)>>,
     pub posts: HashMap<Id, Vec<(Time, PostEvent)>>,
+    /// Where a letter's method started at that time.
+    pub receivers: HashMap<(Id, Time), Process>,
+    pub archives: HashMap<Id, Vec<(Time, ArchiveEvent)>>,
+    /// What each stop of a process has counted.
+    pub unfinished: HashMap<Process, usize>,
     pub minted: usize,
     pub audited: Vec<Audited>,
     pub troubles: Vec<(Time, String)>,
@@ -218,9 +231,12 @@ impl History {
 
     fn add(&mut self, Entry { at, by, event }: Entry, frozen: &mut Frozen) {
         let holder = |is_settled| Holder { process: by, is_settled, since: at };
+        self.last = at;
         match event {
             Event::Till(till, event) => self.tills.entry(till).or_default().push((at, by, event)),
             Event::Post(trays, event) => self.posts.entry(trays).or_default().push((at, event)),
+            Event::Receiving { letter } => _ = self.receivers.insert((letter, at), by),
+            Event::Archive(id, event) => self.archives.entry(id).or_default().push((at, event)),
             Event::Made { object, is_settled } => {
                 self.objects.insert(object, Object { host: holder(is_settled), freed: None });
             }
@@ -303,7 +319,11 @@ impl History {
                 keep_earliest(&mut gate.closed, at);
                 gate.closer.get_or_insert(by);
             }
-            Event::Left { gate } => self.gates.entry(gate).or_default().left = Some(at),
+            Event::Left { gate, unfinished } => {
+                let gate = self.gates.entry(gate).or_default();
+                (gate.left, gate.unfinished) = (Some(at), unfinished);
+            }
+            Event::Stopped { unfinished } => _ = self.unfinished.insert(by, unfinished),
             Event::Expires { gate, earliest, latest } => {
                 self.gates.insert(
                     gate,
@@ -408,7 +428,7 @@ impl History {
         self.disturbances(from, until).any(|outage| nodes.contains(&outage.process.node))
     }
 
-    fn disturbances(&self, from: Time, until: Time) -> impl Iterator<Item = &Outage> {
+    pub fn disturbances(&self, from: Time, until: Time) -> impl Iterator<Item = &Outage> {
         self.outages.iter().filter(move |outage| {
             self.storm.is_some_and(|storm| outage.from >= storm)
                 && outage.from <= until

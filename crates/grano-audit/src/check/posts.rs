@@ -1,13 +1,10 @@
 //! The promises of posts and saved references, judged by what their two ends have saved.
 
 use super::history::History;
-use super::{Rule, Verdict};
-use crate::record::{Fault, Letter, Manner, PostEvent, Tie};
+use super::{Rule, SLACK, Verdict};
+use crate::record::{Fault, Letter, Mail, Manner, PostEvent, Tie, Time};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
-    let is_paused_at = |time| {
-        history.outages.iter().any(|it| it.fault == Fault::Pause && (it.from..=it.until).contains(&time))
-    };
     for (id, record) in &history.posts {
         let time_of =
             |is_it: fn(&PostEvent) -> bool| record.iter().find(|(_, it)| is_it(it)).map(|(at, _)| *at);
@@ -54,8 +51,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             } else if letter.manner == Manner::Post && !in_order.any(|it| it == letter) {
                 breach(Rule::Order, letter, "was overtaken");
             }
-            // A guard is checked at the sending, and a paused thread may have passed its gate already.
-            let is_late = |end| *at > end && *tie != Tie::Guard && !is_paused_at(end);
+            // A guard is checked at the sending.
+            let is_late = |end| *tie != Tie::Guard && cleared(history, receiver, letter, *at) > end;
             if revoked.is_some_and(|end| letter.written > end || is_late(end)) {
                 breach(Rule::Revocation, letter, "arrived after the revocation");
             }
@@ -65,4 +62,15 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         }
         verdict.count(&format!("posts that a revocation sent back: {tie:?}"), sender.returned.len());
     }
+}
+
+/// The earliest that a letter can have passed its gates. A pause of its own process can fall between that and its
+/// method's first line, but only for the tray's first letter after that pause.
+fn cleared(history: &History, receiver: &Mail, letter: &Letter, at: Time) -> Time {
+    let process = history.receivers.get(&(letter.id, at));
+    let mut pauses =
+        history.outages.iter().filter(|it| it.fault == Fault::Pause && Some(&it.process) == process);
+    let pause = pauses.rfind(|pause| (pause.until..pause.until + SLACK).contains(&at));
+    let is_first_since = |time| receiver.received.iter().all(|(_, other)| !(time..at).contains(other));
+    pause.filter(|pause| is_first_since(pause.until)).map_or(at, |pause| pause.from)
 }

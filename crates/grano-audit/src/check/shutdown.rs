@@ -1,4 +1,4 @@
-//! The promise that `shutdown()` first delivers what its node has accepted.
+//! The promise that `shutdown()` first delivers what its node has accepted, and counts what it drops.
 
 use super::history::{Handle, History, Holder, Message};
 use super::{Rule, Verdict};
@@ -11,6 +11,16 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         verdict.count("one-way messages before a shutdown", sends.len());
         if let Some(seq) = sends.iter().find(|&&seq| handle.messages[seq].deliveries.is_empty()) {
             verdict.breach(Rule::Shutdown, format!("handle {id}: one-way message {seq} was lost"));
+        }
+        if let Some((unfinished, dropped)) = count_and_loss(history, handle, holder) {
+            verdict.count("one-way messages that a stop dropped", dropped);
+            // A sender that has not answered counts as one, however many she has sent.
+            if dropped > 0 && unfinished == 0 {
+                verdict.breach(
+                    Rule::Lost,
+                    format!("handle {id}: a stop dropped {dropped}, and counted nothing"),
+                );
+            }
         }
         let replies = owed_replies(history, handle, holder).unwrap_or_default();
         verdict.count("replies before a shutdown", replies.len());
@@ -33,8 +43,7 @@ fn owed_sends(history: &History, handle: &Handle, holder: &Holder) -> Option<Vec
     let host = &history.objects.get(&handle.authority.object).filter(|it| it.host.is_settled)?.host;
     let nodes = [holder.process.node, host.process.node];
     let began = orderly_leave(history, handle.authority.gates.first()?.id, handle, nodes)?;
-    let is_owed =
-        |message: &Message| !message.wants_reply && message.answer.is_none() && message.sent < began;
+    let is_owed = |message: &Message| message.is_accepted_send() && message.sent < began;
     Some((0..handle.messages.len()).filter(|&seq| is_owed(&handle.messages[seq])).collect())
 }
 
@@ -44,4 +53,12 @@ fn owed_replies(history: &History, handle: &Handle, holder: &Holder) -> Option<V
     let began = orderly_leave(history, handle.authority.tenant, handle, [holder.process.node, host.node])?;
     let last = handle.deliveries().filter(|(_, delivery)| delivery.at < began).last()?.0;
     Some((0..last).filter(|&seq| !handle.messages[seq].deliveries.is_empty()).collect())
+}
+
+/// What its visiting host's stop counted, and how many one-way messages on this working reference never started.
+fn count_and_loss(history: &History, handle: &Handle, holder: &Holder) -> Option<(usize, usize)> {
+    let (tenant, proven) = (handle.authority.tenant, handle.proven().filter(|_| holder.is_settled)?);
+    orderly_leave(history, tenant, handle, [holder.process.node, handle.deliveries().next()?.1.host.node])?;
+    let is_dropped = |it: &&Message| it.is_accepted_send() && it.sent > proven && it.deliveries.is_empty();
+    Some((history.gates[&tenant].unfinished, handle.messages.iter().filter(is_dropped).count()))
 }

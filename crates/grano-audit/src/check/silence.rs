@@ -1,6 +1,5 @@
-//! What must happen though nobody waits for a reply: one-way messages arrive, and holders hear of a break.
+//! The promise that a holder hears of its host's death without calling.
 
-use super::delivery::is_undisturbed;
 use super::history::{Handle, History, Message};
 use super::{Rule, Verdict};
 use crate::record::{Fault, Time};
@@ -8,18 +7,6 @@ use crate::record::{Fault, Time};
 pub fn check(history: &History, verdict: &mut Verdict) {
     let Some(ended) = history.ended else { return };
     for (id, handle) in &history.handles {
-        let is_owed = |message: &Message| {
-            let due = message.sent + history.lease;
-            !message.wants_reply
-                && message.answer.is_none()
-                && due < ended
-                && !history.may_be_closed(&handle.authority, due)
-                && [message.sent, due].iter().all(|&at| is_undisturbed(history, handle, at))
-        };
-        let is_lost = |message: &Message| message.deliveries.is_empty() && is_owed(message);
-        if let Some(seq) = handle.messages.iter().position(is_lost) {
-            verdict.breach(Rule::Progress, format!("handle {id}: one-way message {seq} never came"));
-        }
         let ends_silence =
             |pair: &&[Message]| pair[1].sent - pair[0].sent > history.lease && !pair[1].deliveries.is_empty();
         let after_silence = handle.messages.windows(2).filter(ends_silence).count();

@@ -1,5 +1,7 @@
 //! Where tenants and ledgers were at each time, and which gates their moves can have ended.
 
+use grano::ErrorKind;
+
 use super::SLACK;
 use super::history::History;
 use crate::record::{Authority, Failure, Id, Process, SECOND, Time};
@@ -29,18 +31,52 @@ impl History {
 
     /// Whether a fault or a move can have ended one of its gates or guards at `at`.
     pub fn may_have_lost_a_gate(&self, authority: &Authority, at: Time) -> bool {
-        let mut makers = authority.gates.iter().chain(&authority.guards).map(|gate| gate.maker);
-        makers.any(|maker| self.moves_of(maker, at).any(|(_, end)| at < end + self.time_to_break()))
-            || self.gatekeepers(authority, at).into_iter().any(|keeper| match keeper {
-                Gatekeeper::Node(node) => self.was_disturbed(&[node], at),
-                Gatekeeper::Ledger(home) => {
-                    self.was_disturbed(&self.members(home), at) || self.was_handed_back(home, at)
-                }
-            })
+        let since = at.saturating_sub(self.time_to_break());
+        let was_handed_back =
+            |keeper| matches!(keeper, Gatekeeper::Ledger(home) if self.was_handed_back(home, at));
+        authority.makers().any(|maker| self.may_have_been_cut(maker, since, at))
+            || self.was_disturbed(&self.gatekeeping_nodes(authority, at), at)
+            || self.gatekeepers(authority, at).into_iter().any(was_handed_back)
+    }
+
+    /// The nodes that keep its gates and guards open.
+    pub fn gatekeeping_nodes(&self, authority: &Authority, at: Time) -> Vec<usize> {
+        let nodes = |keeper| match keeper {
+            Gatekeeper::Node(node) => vec![node],
+            Gatekeeper::Ledger(home) => self.members(home).into(),
+        };
+        self.gatekeepers(authority, at).into_iter().flat_map(nodes).collect()
+    }
+
+    /// Whether a move can have cut the tenant off between these times. One that has given up can only if it met a fault.
+    pub fn may_have_been_cut(&self, tenant: Id, from: Time, until: Time) -> bool {
+        self.tries(tenant, from, until).any(|it| match &it.ended {
+            Some((end, Err(failure))) if failure.kind != ErrorKind::OutcomeUnknown => {
+                let mut homes = self.homes_of(tenant, it.began, *end).into_iter();
+                homes.any(|home| self.was_disturbed_between(&self.members(home), it.began, *end))
+            }
+            _ => true,
+        })
+    }
+
+    /// Whether a try at moving the maker of one of its gates can have had a one-way message refused at `at`.
+    /// Its sender may take a lease to hear that the try is over.
+    pub fn may_be_shut(&self, authority: &Authority, at: Time) -> bool {
+        authority.makers().any(|maker| self.tries(maker, at.saturating_sub(self.lease), at).next().is_some())
+    }
+
+    /// The tries at moving a tenant that were under way between these times.
+    fn tries(&self, tenant: Id, from: Time, until: Time) -> impl Iterator<Item = &Move> {
+        let all = self.moves.get(&tenant).into_iter().flatten();
+        all.filter(move |it| it.began <= until && self.end_of(it).is_none_or(|end| from < end))
+    }
+
+    fn end_of(&self, attempt: &Move) -> Option<Time> {
+        attempt.ended.as_ref().map(|(end, _)| *end).or_else(|| self.death(attempt.by))
     }
 
     /// Whether a keeper's hand-back of that ledger can have ended its gates at `at`.
-    fn was_handed_back(&self, home: usize, at: Time) -> bool {
+    pub fn was_handed_back(&self, home: usize, at: Time) -> bool {
         let servers = self.servings.iter().filter(|&&(.., ledger)| ledger == home);
         servers.clone().zip(servers.skip(1)).any(|(&(_, keeper, _), &(back, next, _))| {
             (keeper.node != home && next.node == home)
@@ -50,9 +86,8 @@ impl History {
 
     /// Where each try at moving a tenant led, and until when, up to `at`. One that fails may have cut it off, or moved it.
     pub fn moves_of(&self, tenant: Id, at: Time) -> impl Iterator<Item = (usize, Time)> {
-        let end = |it: &Move| it.ended.as_ref().map(|(end, _)| *end).or_else(|| self.death(it.by));
         let begun = self.moves.get(&tenant).into_iter().flatten().filter(move |it| it.began <= at);
-        begun.map(move |it| (it.to, end(it).unwrap_or(at).min(at)))
+        begun.map(move |it| (it.to, self.end_of(it).unwrap_or(at).min(at)))
     }
 
     /// The homes that a tenant may have had between these times.

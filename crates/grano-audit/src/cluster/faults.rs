@@ -118,11 +118,14 @@ impl Member {
         ensure!(fault != Fault::Stop || exit.success(), "{:?} stopped badly: {exit}", self.spec.process);
         self.network.forget_address(self.spec.process.node);
         let data = self.spec.folder.data(self.spec.process.node);
-        if matches!(fault, Fault::OldDisk | Fault::EmptyDisk) {
+        if matches!(fault, Fault::OldDisk | Fault::EmptyDisk | Fault::Restore) {
             fs::remove_dir_all(&data)?;
         }
         if fault == Fault::OldDisk {
             copy(&data.with_extension("old"), &data).await?;
+        } else if fault == Fault::Restore {
+            let backup = self.spec.folder.backup();
+            tokio::task::spawn_blocking(|| grano::restore_backup(backup, data)).await??;
         }
         Ok(())
     }

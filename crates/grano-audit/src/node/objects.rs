@@ -12,7 +12,7 @@ use super::client::{self, Pass, noted};
 use super::closing::Closing;
 use super::handle::{Gift, Handle};
 use super::identity::Shelf;
-use super::{polls, posts, sharing, swamp, tills};
+use super::{archives, polls, posts, sharing, swamp, tills, visitor};
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Time, log, log_at, new_id, now, span};
 
 #[derive(Data)]
@@ -318,6 +318,10 @@ impl Desk {
         tills::install(&me(), till).await
     }
 
+    pub async fn install_archive(&self) -> Result<Ticket> {
+        archives::install(&me()).await
+    }
+
     pub async fn install_tray(&self) -> Result<Ticket> {
         posts::install(&me()).await
     }
@@ -373,6 +377,11 @@ impl Desk {
     pub fn drain(&self, gift: Gift) {
         let mut handle = gift.accept();
         (0..12).for_each(|_| handle.trade(0, Ballast::any_size() / 4));
+    }
+
+    /// Answers once it has begun to send one-way messages, which it does until the reference breaks.
+    pub fn pester(&self, gift: Gift, slow_calls: usize) -> Reply<()> {
+        Reply::later(visitor::pester(gift.accept(), slow_calls))
     }
 
     pub fn flood(&self, gifts: Vec<Gift>) {

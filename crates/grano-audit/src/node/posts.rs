@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use super::client::{self, millis_below, roll};
 use super::objects::me;
 use super::{NOMAD, Phase, Spec};
-use crate::record::{Event, Letter, Mail, Manner, PostEvent, Tie, log, new_id, now};
+use crate::record::{Event, Letter, Mail, Manner, PostEvent, Tie, log, log_at, new_id, now};
 
 #[derive(Default, Data)]
 pub struct Tray {
@@ -52,7 +52,9 @@ impl Tray {
     }
 
     pub fn receive(&mut self, letter: Letter) {
-        self.mail.received.push((letter, now()));
+        let at = now();
+        log_at(at, Event::Receiving { letter: letter.id });
+        self.mail.received.push((letter, at));
     }
 
     #[post]

@@ -1,5 +1,7 @@
 //! Each rule is shown a small honest history, and the same history with one violation planted.
 
+mod archives;
+mod one_way;
 mod posts;
 mod references;
 mod sharing;
@@ -60,6 +62,12 @@ impl Story {
         );
         self.now += 1000;
         self.entries.push(Entry { at: self.now, by: if at_host { HOST } else { CLIENT }, event });
+        self
+    }
+
+    /// Has that process write the last event.
+    fn by(&mut self, process: Process) -> &mut Self {
+        self.entries.last_mut().expect("a story has begun").by = process;
         self
     }
 
@@ -167,7 +175,7 @@ impl Story {
     }
 
     fn leave(&mut self, gate: Id) -> &mut Self {
-        self.add(Event::Closing { gate }).add(Event::Left { gate })
+        self.add(Event::Closing { gate }).add(Event::Left { gate, unfinished: 0 })
     }
 
     fn breaches(&mut self) -> Vec<Rule> {

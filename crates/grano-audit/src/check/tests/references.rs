@@ -189,8 +189,8 @@ fn a_call_that_never_ends() {
 
 #[test]
 fn a_one_way_message_that_a_sound_link_loses() {
-    live(Rule::Progress, |s| s.send(FIRST).deliver(FIRST, 1).wait(11), |s| s.send(FIRST).wait(11));
-    live(Rule::Progress, |s| s.send(FIRST).storm(HOST, Fault::Mute), |s| s.send(FIRST).wait(11));
+    live(Rule::Lost, |s| s.send(FIRST).deliver(FIRST, 1).wait(11), |s| s.send(FIRST).wait(11));
+    live(Rule::Lost, |s| s.send(FIRST).storm(HOST, Fault::Mute), |s| s.send(FIRST).wait(11));
 }
 
 #[test]

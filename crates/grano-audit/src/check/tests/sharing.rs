@@ -298,6 +298,24 @@ fn a_move_explains_only_a_break_of_that_tenants_gate_that_comes_soon() {
 }
 
 #[test]
+fn a_move_that_gives_up_explains_no_break_and_only_the_refusal_of_a_one_way_message() {
+    let tried = || {
+        let mut story = Story::new(false);
+        story.add(Event::Storm).add(Event::Moving { tenant: TENANT, to: 4 });
+        story.add(Event::Moved { tenant: TENANT, outcome: Err(failure(ErrorKind::Overloaded)) });
+        story
+    };
+    let broke = Event::Broke { handle: FIRST, failure: failure(ErrorKind::NotDelivered) };
+    assert_eq!(tried().add(broke).breaches(), [Rule::NeedlessFailure]);
+    assert_eq!(tried().send(FIRST).fail(1, ErrorKind::Overloaded).breaches(), []);
+    assert_eq!(tried().ask().fail(1, ErrorKind::Overloaded).breaches(), [Rule::NeedlessFailure]);
+    assert_eq!(
+        tried().wait(11).send(FIRST).fail(1, ErrorKind::Overloaded).breaches(),
+        [Rule::NeedlessFailure]
+    );
+}
+
+#[test]
 fn a_tenant_that_has_moved_depends_only_on_its_new_ledger() {
     let after_a_fault_of = |node, outcome| {
         let mut story = Story::new(false);

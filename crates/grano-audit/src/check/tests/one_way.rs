@@ -1,0 +1,82 @@
+//! One-way messages that never came.
+
+use grano::ErrorKind;
+
+use super::{CLIENT, FIRST, HOST, OTHER, Rule, Story, TENANT, Telling, failure, live, saved};
+use crate::record::{Event, Fault, Origin, Process};
+
+impl Story {
+    fn broken(&mut self, handle: u64) -> &mut Self {
+        self.add(Event::Broke { handle, failure: failure(ErrorKind::NotDelivered) })
+    }
+
+    fn move_away(&mut self) -> &mut Self {
+        self.add(Event::Moving { tenant: TENANT, to: 4 })
+            .add(Event::Moved { tenant: TENANT, outcome: Ok(()) });
+        self.broken(FIRST).wait(11)
+    }
+
+    fn stop_host(&mut self, unfinished: usize) -> &mut Self {
+        let from = self.add(Event::Storm).now;
+        self.add(Event::Stopped { unfinished }).by(HOST);
+        self.add(Event::Fault { process: HOST, fault: Fault::Stop, from }).broken(FIRST).wait(11)
+    }
+}
+
+#[test]
+fn one_that_waited_until_a_fault_was_late_and_not_lost() {
+    fn fault(story: &mut Story) -> &mut Story {
+        story.storm(HOST, Fault::Mute).broken(FIRST)
+    }
+    let breaches = |telling: Telling| telling(Story::new(false).send(FIRST).send(FIRST)).breaches();
+    assert_eq!(breaches(|s| fault(s.wait(11).deliver(FIRST, 1))), [Rule::Progress]);
+    assert_eq!(breaches(|s| fault(s.deliver(FIRST, 1).wait(11))), [Rule::Lost]);
+    assert_eq!(breaches(|s| s.wait(11).deliver(FIRST, 1).wait(11)), [Rule::Lost]);
+}
+
+#[test]
+fn one_whose_object_was_freed_first_was_lost_and_not_late() {
+    let breaches = |telling: Telling| telling(Story::new(false).send(FIRST).release().wait(11)).breaches();
+    assert_eq!(breaches(|s| s.storm(HOST, Fault::Mute).free()), [Rule::Progress]);
+    assert_eq!(breaches(|s| s.free().storm(HOST, Fault::Mute)), [Rule::Lost]);
+}
+
+#[test]
+fn one_that_went_with_a_needless_break_is_reported_as_that() {
+    let mut story = Story::new(false);
+    story.hold(OTHER, Origin::Made).call(OTHER, 1).send(FIRST).release();
+    assert_eq!(story.clone().broken(OTHER).wait(11).breaches(), [Rule::NeedlessFailure]);
+    assert_eq!(story.wait(26).broken(OTHER).breaches(), [Rule::Lost, Rule::NeedlessFailure]);
+}
+
+#[test]
+fn a_move_drops_none() {
+    let dropped: Telling = |s| s.add(Event::Storm).send(FIRST).move_away();
+    saved(Rule::Lost, |s| s.add(Event::Storm).send(FIRST).deliver(FIRST, 1).move_away(), dropped);
+    saved(
+        Rule::Lost,
+        |s| s.storm(Process { node: 2, life: 0 }, Fault::Mute).send(FIRST).move_away(),
+        dropped,
+    );
+}
+
+#[test]
+fn a_hand_back_drops_none() {
+    fn hand_back(story: &mut Story) -> &mut Story {
+        for server in [CLIENT, HOST] {
+            story.add(Event::Serving { home: HOST.node }).by(server);
+        }
+        story.add(Event::Storm).broken(FIRST).wait(11)
+    }
+    saved(Rule::Lost, |s| hand_back(s.send(FIRST).deliver(FIRST, 1)), |s| hand_back(s.send(FIRST)));
+}
+
+#[test]
+fn a_stop_counts_what_it_drops() {
+    live(Rule::Lost, |s| s.send(FIRST).stop_host(1), |s| s.send(FIRST).stop_host(0));
+
+    fn leave(story: &mut Story, unfinished: usize) -> &mut Story {
+        story.add(Event::Closing { gate: TENANT }).send(FIRST).add(Event::Left { gate: TENANT, unfinished })
+    }
+    live(Rule::Lost, |s| leave(s, 1), |s| leave(s, 0));
+}
