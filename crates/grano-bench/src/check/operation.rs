@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytemuck::{Pod, Zeroable};
 
 use super::{Count, FaultCount, Kind, Latency, Records, Sample};
-use crate::clock::{Nanos, SECOND, to_seconds};
+use crate::clock::{NEVER, Nanos, SECOND, to_seconds};
 use crate::plan::Plan;
 use crate::workload::WARM_UP_S;
 
@@ -26,7 +26,9 @@ pub struct Operation {
     /// Whether it uses a reference older than the end of a fault on its holder or host.
     stale: u16,
     /// Whether it was counted as begun, so that it is an error if it never ends.
-    awaited: u16,
+    awaited: u8,
+    /// Whether it is awaited, and a later fault ends it without a word if it is still waiting then.
+    precedes_fault: u8,
 }
 
 pub enum Outcome<'a> {
@@ -53,7 +55,17 @@ impl Operation {
         if awaited {
             records.seconds[plan.second_of(scheduled)].begun[kind as usize].fetch_add(1, Relaxed);
         }
-        Self { scheduled, peers, stale: stale.into(), awaited: awaited.into() }
+        let precedes_fault = awaited && !schedule.is_calm() && schedule.excuses(&peers, scheduled, NEVER);
+        if precedes_fault {
+            records.count(Count::BegunBeforeFault);
+        }
+        Self {
+            scheduled,
+            peers,
+            stale: stale.into(),
+            awaited: awaited.into(),
+            precedes_fault: precedes_fault.into(),
+        }
     }
 
     pub fn is_stale(&self) -> bool {
@@ -76,6 +88,9 @@ impl Operation {
         let second = plan.second_of(self.scheduled);
         if self.awaited != 0 {
             records.seconds[second].ended[kind as usize].fetch_add(1, Relaxed);
+        }
+        if self.precedes_fault != 0 {
+            records.count(Count::EndedBeforeFault);
         }
         let error = match outcome {
             Outcome::Excused => return,

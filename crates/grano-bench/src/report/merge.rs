@@ -161,6 +161,7 @@ impl Merged<'_> {
     }
 
     fn add_unanswered(&self, report: &mut Report) {
+        let answered = report.bystander_errors;
         for kind in Kind::ALL {
             let counts: Vec<_> =
                 (0..self.plan.seconds()).map(|second| self.unanswered(second, kind)).collect();
@@ -168,6 +169,15 @@ impl Merged<'_> {
             let total: u64 = counts.iter().sum();
             let note = format!("{total} {kind:?} operations never ended, the first from second {first}");
             report.bystander_errors += total;
+            report.first_bystander_errors.push(note);
+        }
+        let unanswered = report.bystander_errors - answered;
+        if unanswered > 0 {
+            let struck =
+                self.count(Count::BegunBeforeFault).saturating_sub(self.count(Count::EndedBeforeFault));
+            let others = unanswered.saturating_sub(struck);
+            let note =
+                format!("of those, {struck} had a peer that a later fault struck, and {others} had none");
             report.first_bystander_errors.push(note);
         }
     }
