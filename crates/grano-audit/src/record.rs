@@ -490,7 +490,6 @@ pub enum Event {
     /// A visiting node's `shutdown()` has returned. The node is a gate, whose `Closing` came before the call.
     Left {
         gate: Id,
-        #[serde(default)]
         unfinished: usize,
     },
     /// So has that of this process's main node.

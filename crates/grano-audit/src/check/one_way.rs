@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use super::delivery::{had_broken_needlessly, is_undisturbed};
 use super::history::{Handle, History, Message, Outage};
 use super::{Rule, SLACK, Verdict};
-use crate::record::{Fault, Id, Origin, Process, Stamp, Time};
+use crate::record::{Authority, Fault, Gate, Id, Origin, Process, Stamp, Time};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let (mut between, mut calls) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
@@ -67,10 +67,20 @@ fn planned_cut(history: &History, handle: &Handle, sent: Time, due: Time) -> Opt
     let holder = handle.holders.first().filter(|holder| holder.is_settled)?.process;
     handle.proven().filter(|&proven| proven < sent && history.homes.contains_key(&authority.tenant))?;
 
+    // A move finishes the messages for its own tenant. Those that only pass its gates break with them.
+    let others =
+        |gates: &[Gate]| gates.iter().copied().filter(|gate| gate.maker != authority.tenant).collect();
+    let of_others = Authority {
+        gates: others(&authority.gates),
+        guards: others(&authority.guards),
+        ..Authority::default()
+    };
+    if [sent, due].into_iter().any(|at| history.may_have_lost_a_gate(&of_others, at)) {
+        return None;
+    }
     let homes = history.homes_of(authority.tenant, sent.saturating_sub(history.time_to_break()), due);
     let mut nodes = vec![holder.node, host.node];
     nodes.extend(homes.iter().flat_map(|&home| history.members(home)));
-    nodes.extend([sent, due].into_iter().flat_map(|at| history.gatekeeping_nodes(authority, at)));
     let is_clean_stop = |it: &Outage| {
         it.fault == Fault::Stop && it.process == host && history.unfinished.get(&host) == Some(&0)
     };
@@ -80,8 +90,7 @@ fn planned_cut(history: &History, handle: &Handle, sent: Time, due: Time) -> Opt
         return faults.into_iter().all(is_clean_stop).then_some(Cut::Stop);
     }
     let has_moved = history.may_have_been_cut(authority.tenant, sent, due)
-        || homes.iter().any(|&home| history.was_handed_back(home, due))
-        || history.may_have_lost_a_gate(authority, due);
+        || homes.iter().any(|&home| history.was_handed_back(home, due));
     Some(if has_moved { Cut::Move } else { Cut::None })
 }
 

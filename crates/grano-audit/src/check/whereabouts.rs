@@ -40,7 +40,7 @@ impl History {
     }
 
     /// The nodes that keep its gates and guards open.
-    pub fn gatekeeping_nodes(&self, authority: &Authority, at: Time) -> Vec<usize> {
+    fn gatekeeping_nodes(&self, authority: &Authority, at: Time) -> Vec<usize> {
         let nodes = |keeper| match keeper {
             Gatekeeper::Node(node) => vec![node],
             Gatekeeper::Ledger(home) => self.members(home).into(),
