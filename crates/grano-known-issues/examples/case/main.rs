@@ -18,7 +18,6 @@ mod cases {
     pub mod holders_lists_namesakes_facet;
     pub mod late_answers_pass_budget;
     pub mod late_free;
-    pub mod light_tenant_refused;
     pub mod listener_hears_late;
     pub mod move_loses_late_forward;
     pub mod move_refuses_bystander;
@@ -57,7 +56,6 @@ fn main() -> Fallible<()> {
         "holders_lists_namesakes_facet" => finish(virtual_time()?, holders_lists_namesakes_facet::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
-        "light_tenant_refused" => finish(real_time()?, light_tenant_refused::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "move_loses_late_forward" => finish(virtual_time()?, move_loses_late_forward::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),

@@ -11,6 +11,7 @@ pub(crate) mod spawn;
 pub(crate) mod tasks;
 pub(crate) mod throttle;
 pub(crate) mod timers;
+pub(crate) mod visits;
 
 pub(crate) use self::commands::Command;
 pub(crate) use self::cores::Cores;

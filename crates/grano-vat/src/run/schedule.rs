@@ -50,11 +50,6 @@ pub(crate) struct Tenant {
 pub(crate) const URGENT: usize = 0;
 pub(super) const ALL: usize = 1;
 const FREEING: usize = 2;
-/// How long one peer keeps the front of the line.
-const VISIT: Duration = Duration::from_micros(100);
-/// It has a visit for each sender who waits, up to this many. Otherwise one who floods every peer would get most of
-/// the node, and the callers of a popular peer would be refused.
-const MOST_VISITS: usize = 8;
 /// The node's own peer waits behind no more peers than this. It carries the ledger's heartbeats, and a round of
 /// hundreds of busy tenants can outlast those. Strangers can call it too, so it does not go first.
 const AHEAD_OF_OWN_PEER: usize = 4;
@@ -175,14 +170,13 @@ fn next_in_line<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> 
     loop {
         let tables = &mut state.host;
         let peer = *tables.runnable[LINE].front()?;
-        let visit_end = tables.visit_ends[LINE].unwrap_or_else(|| {
+        if !tables.visits[LINE].has_begun() {
             let senders = if LINE == ALL { tables.tenant(peer).mailbox.backlogs.rotation.len() } else { 1 };
-            now + VISIT * senders.clamp(1, MOST_VISITS) as u32
-        });
-        if now >= *tables.visit_ends[LINE].insert(visit_end) {
+            tables.visits[LINE].begin(senders, now);
+        } else if tables.visits[LINE].is_over(now) {
             tables.runnable[LINE].pop_front();
             tables.line_up(LINE, peer);
-            tables.visit_ends[LINE] = None;
+            tables.visits[LINE].finish();
             continue;
         }
         if let Some(kind) = tables.tenant(peer).choose_work::<LINE>(now)
@@ -199,7 +193,7 @@ fn next_in_line<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> 
         tenant.is_listed[LINE] = false;
         let throttled = tenant.throttled_until(now).filter(|_| tenant.has_mail());
         tables.runnable[LINE].pop_front();
-        tables.visit_ends[LINE] = None;
+        tables.visits[LINE].finish();
         throttled.into_iter().for_each(|due| tables.sleep(peer, due));
         forget_if_done(state, peer);
     }

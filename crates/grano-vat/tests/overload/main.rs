@@ -103,6 +103,19 @@ fn a_tenant_that_outgrows_its_core_refuses_only_its_heavy_senders_and_slows_no_n
     assert_served(&shares, 50);
 }
 
+/// An equal share would be a 21st of the node, and the light tenant's one caller asks for half of that.
+#[test]
+fn a_crowd_that_floods_other_tenants_gets_no_call_to_a_light_one_refused() {
+    let mut stage = Stage::new(21);
+    let [mut crowd, mut light] =
+        [(GATEWAY, 30), (THIRD, 1)].map(|(node, peers)| stage.callers(node, peers, 1, Manner::Call));
+    crowd.objects.remove(0);
+    light.objects.truncate(1);
+    stage.run(10., &mut [(&mut crowd, 4.), (&mut light, 0.5 / 21.)]);
+    assert!(crowd.refused() > crowd.served());
+    assert_served(&light, 200);
+}
+
 #[test]
 fn a_flood_of_one_object_gets_none_of_its_other_callers_refused() {
     let mut stage = Stage::new(1);
