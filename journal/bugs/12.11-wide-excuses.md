@@ -1,9 +1,18 @@
-# 12.11: the audit's excuses are wider than the manual
+# 12.11: the audit's excuses were wider than the manual
 
 **Found by** a model reading the audit's checker.
 
-**How it showed.** By reading. It excuses refusals while anybody moves, late posts while any process is paused, and every break after any try at a move.
+**How it showed.** By reading. It excused refusals while anybody moved, late posts while any process was paused, and every break after any try at a move.
 
-**Cause.** `is_refused_for_a_move`, `is_late` and `may_have_lost_a_gate` do not ask whether that event could have had this effect.
+**Cause.** None of the three asked whether that event could have had this effect.
 
-**It is open,** but for the first excuse, which is gone. Its expected failure is `grano-known-issues/scripts/audit_excuses_late_post.py`. That plants a late post in a record.
+**Fix.**
+
+| Excuse | Now | Test |
+|---|---|---|
+| A post after its revocation | Only its own process's pause, for the tray's first letter, within a second of waking. Each tray records where its method ran. | `a_pause_excuses_only_its_own_processes_first_letter_as_it_wakes` |
+| A break behind a tenant's gate | Only a move that succeeded, has an unknown outcome, or met a fault of either ledger. | `a_move_that_gives_up_explains_no_break_and_only_the_refusal_of_a_one_way_message` |
+| A refusal in a try that gave up | Only of a one-way message behind that tenant's gate, until a lease after the try. | The same |
+
+[The audit's page](../../crates/grano-audit/README.md) lists the excuses that remain. Two are still wider than the manual, because the record cannot tell more.
+After the first step, any fault excuses its nodes' breaks for 25 s, however short it was. And a reference may then fail if it has yet to work, or if its holder or its object can move. The first step has neither excuse.
