@@ -82,7 +82,7 @@ async fn add(ticket: &Ticket, note: impl Fn(ArchiveEvent)) -> Result<()> {
         entries.push(entry);
         let attempt = || client::me().open::<Archive>(ticket).add(CallKey::new(entry.to_string()), entry);
         note(ArchiveEvent::Added { entry, number: grano::retry(attempt).await?, is_repeat });
-        sleep(millis_below(200)).await;
+        rest(6).await;
     }
 }
 
@@ -102,7 +102,7 @@ async fn swap_files(ticket: &Ticket, note: impl Fn(ArchiveEvent)) -> Result<()> 
         if open().put(version, Stream::iter(parts(version))).await.is_ok() {
             note(ArchiveEvent::Uploaded { version });
         }
-        sleep(millis_below(3000)).await;
+        rest(120).await;
         let (asked, mut bytes) = (now(), Vec::new());
         if let Ok((version, stream)) = open().get().await
             && stream.write_to(&mut bytes).await.is_ok()
@@ -111,6 +111,11 @@ async fn swap_files(ticket: &Ticket, note: impl Fn(ArchiveEvent)) -> Result<()> 
         }
     }
     Ok(())
+}
+
+/// Waits while its node starts on up to this many new references.
+async fn rest(references: u64) {
+    sleep(millis_below(1 + 1000 * references / u64::from(client::spec().rate))).await;
 }
 
 /// Version 0 is empty, and every seventh takes more than one of a stream's batches.
