@@ -381,7 +381,9 @@ impl Desk {
 
     /// Answers once it has begun to send one-way messages, which it does until the reference breaks.
     pub fn pester(&self, gift: Gift, slow_calls: usize) -> Reply<()> {
-        Reply::later(visitor::pester(gift.accept(), slow_calls))
+        // A late answer is dropped if its caller dies, and the first call's end must still be recorded.
+        let begun = tokio::spawn(visitor::pester(gift.accept(), slow_calls));
+        Reply::later(async { begun.await.map_err(Error::failed) })
     }
 
     pub fn flood(&self, gifts: Vec<Gift>) {

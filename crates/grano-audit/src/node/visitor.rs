@@ -45,7 +45,7 @@ pub async fn stop_while_sent_to(spec: &Spec) -> Result<()> {
     Ok(())
 }
 
-pub async fn pester(mut handle: Handle, slow_calls: usize) -> grano::Result<()> {
+pub async fn pester(mut handle: Handle, slow_calls: usize) {
     let stamp = handle.stamp(true);
     log_answer(stamp, handle.cell.peek(stamp).await);
     // Calls that began after the rest would be cut off by the audit's end.
@@ -56,7 +56,6 @@ pub async fn pester(mut handle: Handle, slow_calls: usize) -> grano::Result<()> 
             sleep(millis_below(if slow_calls > 0 { 200 } else { 10 })).await;
         }
     });
-    Ok(())
 }
 
 async fn leave(node: &Node, gate: Id) {
