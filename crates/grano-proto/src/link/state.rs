@@ -36,6 +36,7 @@ use crate::link::replies::Replies;
 use crate::link::ring::Ring;
 use crate::link::rows::Rows;
 use crate::link::shutters::Shutters;
+use crate::link::suspensions::Suspensions;
 use crate::link::sweeps::Sweeps;
 use crate::link::turns::{Lanes, Lap};
 use crate::link::uploads::Uploads;
@@ -152,6 +153,7 @@ pub(crate) struct Link<H: Host> {
     pub backlogs: Backlogs,
     pub replies: Replies,
     pub refusals: Refusals,
+    pub suspensions: Suspensions,
     pub relayed: Relayed,
 
     // What they hold of ours.
@@ -241,6 +243,7 @@ impl<H: Host> Link<H> {
             backlogs: Backlogs::default(),
             replies: Replies::new(hasher),
             refusals: Refusals::default(),
+            suspensions: Suspensions::default(),
             relayed: Relayed::default(),
             exports: Exports::new(hasher.clone()),
             followers: Sorted::default(),

@@ -378,7 +378,9 @@ impl<H: Host> Link<H> {
             Frame::Waiting { session, object, unsent } => self.on_waiting(parties(session)?, object, unsent),
             Frame::Flush { session } => self.on_flush(parties(session)?),
             Frame::Flushed { session } => self.on_flushed(parties(session)?),
-            Frame::Shut { session, number, is_shut } => self.on_shut(parties(session)?, number, is_shut),
+            Frame::Shut { session, number, is_shut, asks_facets } => {
+                self.on_shut(parties(session)?, number, is_shut, asks_facets)
+            }
             Frame::Sent { session, number, unsent, awaits_facets } => {
                 self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }
@@ -392,6 +394,7 @@ impl<H: Host> Link<H> {
             Frame::Gave { session, expiry, count, age } => {
                 self.on_gave(parties(session)?, expiry, count, age)
             }
+            Frame::Suspend { session, is_suspended } => self.on_suspend(parties(session)?, is_suspended),
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),
