@@ -25,7 +25,9 @@ impl Drain {
             let tenants =
                 state.host.peers().filter(|it| !self.extent.is_stop() && self.extent.has(Some(it.id)));
             let feeds = tenants.map(|tenant| Fed::Tenant(tenant, self.extent.clone()).shut(MOST_HOPS));
-            let feeds = feeds.filter(|it| it.are_awaited.is_some()).collect();
+            let lanes =
+                self.extent.tenure().map(|it| state.host.vat().shut_neighbours_lanes(it, &self.extent));
+            let feeds = feeds.chain(lanes).filter(|it| it.are_awaited.is_some()).collect();
             let scope = self.scope(state);
             (scope.shut_since, scope.feeds) = (Some(now), feeds);
         }

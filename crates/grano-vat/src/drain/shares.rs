@@ -1,15 +1,18 @@
 //! One-way messages to other nodes' objects that pass a leaving tenant's gates. Its cut closes those wherever they are held.
 //!
 //! So the gates' maker has each holder shut their senders, and waits until all that those had accepted has started.
+//! It does the same itself for its other tenants' objects.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_proto::{AwaitedHolder, HoldId, Stake};
+use grano_proto::{AwaitedHolder, HoldId, ShutFeeds, Stake};
 
 use crate::cap::Cap;
+use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, Gates};
 use crate::owed::Extent;
 use crate::vat::Vat;
@@ -60,6 +63,61 @@ impl Extent {
     }
 }
 
+impl Vat {
+    /// Shuts the lanes of the neighbours' objects that are behind the gates of `tenure`, while the result is kept.
+    pub(super) fn shut_neighbours_lanes(
+        self: &Arc<Self>,
+        tenure: &Arc<Tenure>,
+        extent: &Arc<Extent>,
+    ) -> ShutFeeds {
+        // First, so that an export is either seen below or born shut.
+        tenure.shutters.fetch_add(1, SeqCst);
+        let are_awaited = Arc::new(AtomicBool::new(tenure.guards_neighbours.load(SeqCst)));
+        let (vat, tenure, extent, kept) =
+            (self.clone(), tenure.clone(), extent.clone(), Arc::downgrade(&are_awaited));
+        let shutting = async move {
+            if tenure.guards_neighbours.load(SeqCst) {
+                vat.shut_gated_lanes().await;
+            }
+            while let Some(are_awaited) = kept.upgrade() {
+                let mut awaits_any = false;
+                vat.lock().review_gated_lanes(|it| awaits_any |= extent.ends(it));
+                are_awaited.store(awaits_any, SeqCst);
+                drop(are_awaited);
+                vat.sleep_until(vat.now() + REVIEW).await;
+            }
+            tenure.shutters.fetch_sub(1, SeqCst);
+            while vat.lock().review_gated_lanes(|_| {}) {
+                vat.sleep_until(vat.now() + REVIEW).await;
+            }
+        };
+        self.spawn(shutting).detach();
+        ShutFeeds { are_awaited: Some(are_awaited) }
+    }
+
+    async fn shut_gated_lanes(&self) {
+        let mut go_on = self.lock().shut_gated_lanes();
+        while go_on(&mut self.lock()) {
+            futures_lite::future::yield_now().await;
+        }
+    }
+}
+
+impl Cap {
+    /// For a local object that is exported.
+    #[inline]
+    pub(crate) fn is_behind_shut_gate(&self) -> bool {
+        let Some((_, host)) = self.hosted().filter(|_| !self.gates().is_empty()) else { return false };
+        let mut is_shut = self.gates().are_shut();
+        let others = self.gates().tenures().filter(|it| it.tenant().is_some_and(|it| it != host.id));
+        for tenure in others.flat_map(|it| [it, it.whole()]) {
+            tenure.guards_neighbours.store(true, SeqCst);
+            is_shut |= tenure.shutters.load(SeqCst) > 0;
+        }
+        is_shut
+    }
+}
+
 /// The holder.
 impl Vat {
     pub(crate) fn shut_gate(self: &Arc<Self>, gate: &Weak<Gate>, hold: HoldId, number: Option<u64>) {
@@ -81,10 +139,7 @@ impl Vat {
     async fn keep_gates_shut(self: Arc<Self>) {
         loop {
             if self.take_new_shut_gates() {
-                let mut go_on = self.lock().shut_gated_lanes();
-                while go_on(&mut self.lock()) {
-                    futures_lite::future::yield_now().await;
-                }
+                self.shut_gated_lanes().await;
             }
             if !self.review_shut_gates() {
                 return;

@@ -115,3 +115,23 @@ impl Cap {
         }
     }
 }
+
+/// See [`Cap::count_open`].
+pub struct CountedOpen(Arc<Session>);
+
+impl Cap {
+    /// For a call to this root, whose result messages are waiting for elsewhere. From its answer on, a host that is
+    /// leaving waits until the result of this is dropped.
+    pub fn count_open(&self) -> Option<CountedOpen> {
+        let Kind::Remote(remote) = &self.end().0 else { return None };
+        remote.session.opens.fetch_add(1, SeqCst);
+        Some(CountedOpen(remote.session.clone()))
+    }
+}
+
+impl Drop for CountedOpen {
+    fn drop(&mut self) {
+        let _tells_host = UnsentSend::new(&self.0);
+        self.0.opens.fetch_sub(1, SeqCst);
+    }
+}

@@ -715,3 +715,44 @@ async fn a_neighbours_dropped_replies_wait_out_a_long_hold_and_do_not_keep_it_fr
     eventually("it has arrived", async || his.lines().await == Ok(3)).await;
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sharers_move_shuts_her_guests_out_of_a_neighbours_object_before_it_cuts() -> Result<()> {
+    let (it, worker) = (Estate::new(2).await?, Worker::default());
+    let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].transient_peer());
+    let folder = carol.host(Facet(give(&dave, &dave.host(worker.clone()), &carol).await?));
+    let grant = carol.mint_for(&folder, "folder").outright().await?;
+    let shared = it.alice.open::<Facet>(grant.ticket()).target().await?;
+    // By then she holds nothing of Carol's.
+    sleep(Duration::from_secs(5)).await;
+    it.network.cut(&it.alice, &dave);
+    shared.oneway().work(0, Bytes::new())?;
+    let healing = async {
+        sleep(Duration::from_secs(3)).await;
+        it.network.heal();
+    };
+    tokio::join!(it.send(&carol, 1), healing).0?;
+    assert_eq!(worker.done(), 1);
+    assert!(shared.oneway().work(0, Bytes::new()).is_err());
+    timeout(Duration::from_secs(5), shared.ready()).await.unwrap();
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_drain_waits_for_a_send_on_an_open_whose_answer_comes_with_the_shut() -> Result<()> {
+    let bank = Bank::new().await?;
+    let (alice, carol) = (bank.network.peer().await, bank.nodes[0].peer("carol").await?);
+    // As a ticket with keepers is opened: messages wait elsewhere, until a task has seen the answer.
+    let counted = alice.raw().root_of(&bank.nodes[0].raw().contact(), carol.key()).count_open();
+    let (promise, resolver) = grano::Promise::<Account>::pending();
+    promise.oneway().count()?;
+    let account = alice.open::<Account>(&bank.ticket).await?;
+    let following = async {
+        sleep(Duration::from_secs(2)).await;
+        resolver.resolve(Ok(account));
+        drop(counted);
+    };
+    tokio::join!(bank.nodes[0].drain(), following).0?;
+    assert_eq!(bank.paid().await?, 1);
+    Ok(())
+}

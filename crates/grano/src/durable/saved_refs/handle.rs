@@ -202,7 +202,9 @@ impl Handle {
         // Later calls share it, so it must be no part of the one that is running.
         peer.spawn_own(async move {
             let reference = reopen(tenant, row).await.unwrap_or_else(Cap::broken);
-            resolver.resolve(reference.clone());
+            // One with a guard may have been open for a while by now.
+            let standby = (!reference.is_pending()).then(|| handle.standby(&reference)).flatten();
+            resolver.resolve(standby.unwrap_or_else(|| reference.clone()));
             let _ = reference.settled().await;
             // Only now, or the row's release could reach the host first.
             drop(handle);
