@@ -163,8 +163,11 @@ impl<H: Host> Link<H> {
 
     /// For a call to the root that is being answered. A forward may be waiting for that, in nobody's count.
     pub(crate) fn ask_opener_again(&mut self, s: SessionSlot) {
-        if self.shutters.asking.get(&s).is_some_and(|it| it.wish == Wish::Shut && it.unsent == Some(0)) {
-            self.plan_shut(s, Wish::Shut, Standing::Newcomer);
+        match self.shutters.asking.get_mut(&s).filter(|it| it.wish == Wish::Shut) {
+            Some(Asking { unsent: Some(0), .. }) => self.plan_shut(s, Wish::Shut, Standing::Newcomer),
+            // Its answer may be on its way already.
+            Some(asking) => asking.is_outdated = asking.number.is_some(),
+            None => {}
         }
     }
 

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::objects::{Note, Shelf, Tally, eventually};
 use crate::parents::{Clip, Sheet};
 use crate::posts::Bureau;
+use crate::senders::send_and_in_the_hold;
 use crate::sites::Site;
 use crate::tickets::assert_refused;
 
@@ -166,10 +167,12 @@ async fn a_revocation_at_the_new_home_outlasts_a_gate_that_a_silent_node_holds_a
         let alices = carol.mint::<Clip>(&carols.ticket().to_string()).outright().await?;
         let sheet = it.alice.open::<Clip>(alices.ticket()).sheet().await?;
         sheet.write().await?;
-        if is_silent {
-            it.network.cut(&carol, &dave);
-        }
-        let (carol, moved) = (it.send(&carol, 1).await?, Instant::now());
+        let silence = || {
+            if is_silent {
+                it.network.cut(&carol, &dave);
+            }
+        };
+        let (carol, moved) = (send_and_in_the_hold(&it, &carol, silence).await?, Instant::now());
         assert!(carol.revoke(alices.id()).await?);
         assert_eq!(moved.elapsed() > Duration::from_secs(10), is_silent);
         sheet.write().await.unwrap_err();
@@ -185,9 +188,8 @@ async fn a_removal_at_the_new_home_outlasts_a_gate_that_a_silent_node_holds() ->
     let alices = carol.mint::<Clip>(&carols.ticket().to_string()).outright().await?;
     let sheet = it.alice.open::<Clip>(alices.ticket()).sheet().await?;
     sheet.write().await?;
-    it.network.cut(&carol, &dave);
-    it.network.cut(&carol, &it.alice);
-    it.send(&carol, 1).await?;
+    let silence = || [&dave, &it.alice].iter().for_each(|other| it.network.cut(&carol, *other));
+    send_and_in_the_hold(&it, &carol, silence).await?;
     assert!(it.nodes[1].remove_peer("carol").await?);
     sheet.write().await.unwrap_err();
     Ok(())

@@ -354,6 +354,23 @@ impl Latch {
     }
 }
 
+/// Moves her to the second node, and runs `then` once her senders and the holders of her gates have answered.
+pub async fn send_and_in_the_hold(
+    it: &Estate,
+    carol: &grano::Peer,
+    then: impl FnOnce(),
+) -> Result<grano::Peer> {
+    let latch = Latch(tokio::sync::Barrier::new(2).into());
+    let _keeps_hold = carol.host(latch.clone()).hold();
+    latch.0.wait().await;
+    let holding = async {
+        latch.0.wait().await;
+        then();
+        latch.open();
+    };
+    tokio::join!(it.send(carol, 1), holding).0
+}
+
 /// Carol's page has a saved reference to Dave's, which is on the first node.
 struct Pages {
     it: Estate,
@@ -754,5 +771,48 @@ async fn a_drain_waits_for_a_send_on_an_open_whose_answer_comes_with_the_shut() 
     };
     tokio::join!(bank.nodes[0].drain(), following).0?;
     assert_eq!(bank.paid().await?, 1);
+    Ok(())
+}
+
+/// A root that answers once it is told to.
+#[derive(Trace)]
+struct Door(Ref<Worker>, #[trace(skip)] std::sync::Arc<tokio::sync::Notify>);
+
+#[grano::object]
+impl Door {
+    pub async fn enter(&self) -> Ref<Worker> {
+        self.1.notified().await;
+        self.0.clone()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_asks_again_if_it_answers_an_open_while_the_openers_count_is_on_its_way() -> Result<()> {
+    let (network, worker, bell) = (Network::new(), Worker::default(), std::sync::Arc::default());
+    let (node, alice, bob) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let (carol, finish_work) = guest_of(&node);
+    let own = carol.host(worker.clone());
+    let _held = (give(&carol, &own, &alice).await?, give(&carol, &own, &bob).await?);
+    carol.raw().set_root(carol.host(Door(own, std::sync::Arc::clone(&bell))).as_cap().clone());
+    let door = Ref::<Door>::from_cap(alice.raw().root_of(&node.raw().contact(), carol.key()));
+    let (counted, entered) = (door.as_cap().count_open(), door.enter());
+    let (promise, resolver) = grano::Promise::<Worker>::pending();
+    promise.oneway().work(0, Bytes::new())?;
+    network.cut(&bob, &carol);
+    let opening = async {
+        sleep(Duration::from_secs(1)).await;
+        network.heal();
+        network.mute(&alice, &carol);
+        sleep(Duration::from_secs(2)).await;
+        bell.notify_one();
+        let entered = entered.await;
+        network.heal();
+        sleep(Duration::from_secs(2)).await;
+        resolver.resolve(entered);
+        drop(counted);
+    };
+    tokio::join!(finish_work(), opening);
+    assert_eq!(worker.done(), 1);
     Ok(())
 }
