@@ -11,6 +11,8 @@ Its caller's backlog then grew on a full node, which is what an overload looks l
 
 **Not taken.** Equal turns for all would refuse the bystanders of a popular tenant, beside one peer who floods every tenant: see [rations](../rations.md).
 
+**What went wrong on the way.** Longer rounds delayed the last 64 of a dead holder's objects, which waited for their tenant's ordinary turn. The line for freeing now finishes those too.
+
 **Cost.** A round of all busy tenants can take up to twice as long, and a popular tenant's share is smaller by as much.
 
 **Test.** `a_crowd_that_floods_other_tenants_gets_no_call_to_a_light_one_refused`, in `grano-vat/tests/overload`.

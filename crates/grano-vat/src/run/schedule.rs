@@ -240,7 +240,7 @@ impl Tenant {
         let has_mail = self.has_mail() && self.throttled_until(now).is_none();
         let is_ready = match LINE {
             URGENT => [has_mail && self.mailbox.has_urgent_work(), false, false],
-            FREEING => [false, false, self.remains.len() > REMAINS_PER_JOB],
+            FREEING => [false, false, !self.remains.is_empty()],
             _ => {
                 let has_tasks = !self.tasks.is_empty();
                 let must_poll = has_tasks && self.polls_due > 0;
