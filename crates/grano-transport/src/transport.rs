@@ -33,6 +33,8 @@ const MAX_CONNECTIONS: usize = 4;
 const CLOSING: Duration = Duration::from_secs(2);
 const SUPERSEDED: Duration = Duration::from_secs(3);
 const SILENT: Duration = Duration::from_secs(60);
+/// A guest that attaches has sent a datagram within this time, unless its call came by TCP.
+const LOCATED_FOR: Duration = Duration::from_secs(5);
 const TIDY_GAP: Duration = Duration::from_secs(1);
 /// After this many datagrams a connection asks to be replaced, and after twice as many nearly, it ends.
 const WORN: u32 = 1 << 31;
@@ -507,7 +509,12 @@ impl Transport {
             }
         }
         self.handshakes.beacons.review(&self.vat, now);
-        self.switch(socket, now, |switchboard, context| switchboard.locate(context.address_of));
+        let is_heard = |link: &LinkId| {
+            let is_fresh = |id| self.entries[id].connection.last_heard + LOCATED_FOR > now;
+            self.links.get(link).is_none_or(|ids| ids.iter().any(is_fresh))
+        };
+        self.switchboard.lock().locate(|link| self.address_of(link).filter(|_| is_heard(&link)));
+        self.switch(socket, now, |_, _| {});
         self.tidy_if_due(socket, now);
     }
 

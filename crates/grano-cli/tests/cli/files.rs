@@ -188,3 +188,25 @@ fn small_uploads_leave_room_for_the_copies_that_the_store_will_make() {
         test $(free) -gt $((10240 + 28 * name))"#;
     beside_a_small_disk(script);
 }
+
+#[test]
+fn a_move_that_the_new_homes_keepers_have_no_room_for_holds_up_nobody() {
+    let script = r#"
+        ip link set lo up
+        "$0" init site -a 127.0.0.1:7100 -a 127.0.0.1:7101 -a 127.0.0.1:7102 -a 127.0.0.1:7103 -a 127.0.0.1:7104 -a 127.0.0.1:7105
+        for node in 1 2; do
+            cp -a site/node$node small/ && mount -t tmpfs -o size=60m none site/node$node
+            cp -a small/node$node/. site/node$node
+        done
+        for node in 0 1 2 3 4 5; do "$0" -c site/node$node node >log$node 2>&1 & nodes="$nodes $!"; done
+        for node in 0 3; do
+            until "$0" -c site/node$node tenant add of$node; do kill -0 $nodes; sleep 0.2; done
+            "$0" -c site/node$node object create of$node share files
+            "$0" -c site/node$node ticket mint of$node share files --out ticket$node
+        done
+        head -c 80M /dev/urandom >film
+        "$0" upload ticket3 film film
+        "$0" -c site/node3 tenant move of3 127.0.0.1:7100 2>&1 | grep 'of disk left'
+        "$0" call ticket0 put note text"#;
+    beside_a_small_disk(script);
+}

@@ -43,8 +43,12 @@ impl Files {
                 return Ok(Some(Piece::More { name: name.clone().into(), contents: contents.into() }));
             }
         }
-        let Some(path) = self.waiting.pop() else { return Ok(None) };
-        let Some(file) = open_unless_gone(&path)? else { return self.next_piece() };
+        let (file, path) = loop {
+            let Some(path) = self.waiting.pop() else { return Ok(None) };
+            if let Some(file) = open_unless_gone(&path)? {
+                break (file, path);
+            }
+        };
         let name = path.file_name().unwrap_or_default().as_bytes().to_vec();
         // A file that keeps growing, such as a log, must not keep the backup from ending.
         let length = file.metadata()?.len();
@@ -85,6 +89,7 @@ mod tests {
         ["draft", "kept"].iter().try_for_each(|name| fs::write(folder.path().join(name), "text"))?;
         let mut files = Files::of(folder.path())?;
         fs::remove_file(folder.path().join("draft"))?;
+        files.waiting.extend(vec![folder.path().join("draft"); 100_000]);
         assert!(matches!(files.next_piece()?, Some(Piece::File { name, .. }) if name[..] == *b"kept"));
         assert!(files.next_piece()?.is_none());
         Ok(())

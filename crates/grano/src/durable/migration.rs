@@ -3,6 +3,7 @@
 //! A trial first migrates them all in memory, one at a time, and only then is the new version recorded. After that,
 //! each is migrated when it is first loaded, or else in the background.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use futures_util::{StreamExt, stream};
 use grano_ledger::Batch;
 use grano_vat::{Error, Result};
 
-use super::group::{Group, Tenant};
+use super::group::Group;
 use super::load_check::FAILURES_PER_TYPE;
 use super::records::{self, ObjectName, ObjectRecord, Space};
 use super::slots::Slots;
@@ -25,6 +26,8 @@ const AT_ONCE: usize = 16;
 
 /// How often a failed trial is looked at, in case its objects have been deleted.
 const RETRY: Duration = Duration::from_secs(1);
+
+const FOR_ARRIVAL: Duration = Duration::from_secs(5);
 
 /// Whether each type may be used in this term.
 #[derive(Default)]
@@ -102,9 +105,7 @@ pub(super) async fn prepare(
             let why = format!("no {} is served, and none has been changed, since {why}", kind.name);
             return Err(Stopped::ByOthers(Error::failed(why)));
         }
-        let mut all =
-            Vec::from_iter(tenants(group).map(|it| outdated(term, it.space, kind))).into_iter().flatten();
-        if group.services.blocking(move || all.next().transpose()).await?.is_none() {
+        if !has_outdated(group, term, kind, HashSet::new()).await? {
             if !std::mem::take(&mut versions).is_empty() {
                 kind.enter(&mut versions);
                 let (commit, kind) = (record(term, kind, &versions)?, kind.clone());
@@ -203,12 +204,12 @@ async fn judge(
     let kinds = alone.map_or_else(|| raised(group, term), |kind| Ok(vec![kind.clone()]))?;
     let (mut objects, mut why) = (Vec::new(), None);
     for kind in &kinds {
-        for (tenant, name, error) in trial(group, term, kind).await? {
-            let (peer, version, error) = (&tenant.name, kind.version, error.message());
+        for (space, peer, name, error) in trial(group, term, kind).await? {
+            let (version, error) = (kind.version, error.message());
             why.get_or_insert_with(|| {
                 format!("{name} of {peer:?} cannot be migrated to version {version}: {error}")
             });
-            objects.push((tenant.space, name));
+            objects.push((space, name));
         }
     }
     *verdict = why.clone().map_or(Verdict::Passed, |why| Verdict::Failed(objects, why));
@@ -241,16 +242,17 @@ async fn trial(
     group: &Group,
     term: &Arc<LeaderTerm>,
     kind: &Arc<SavedType>,
-) -> Result<Vec<(Arc<Tenant>, ObjectName, Error)>> {
-    let (tenants, term, kind) = (tenants(group), term.clone(), kind.clone());
+) -> Result<Vec<(Space, String, ObjectName, Error)>> {
+    let served: HashMap<_, _> = tenants(group).map(|it| (it.space, it)).collect();
+    let (term, kind) = (term.clone(), kind.clone());
     let trying = move || {
         let mut failures = Vec::new();
-        for tenant in tenants {
-            for name in outdated(&term, tenant.space, &kind) {
+        for (space, peer) in term.present_or_coming()? {
+            for name in outdated(&term, space, &kind) {
                 let name = name?;
-                let Err(error) = (kind.try_migrating)(term.clone(), tenant.space, &name) else { continue };
-                term.note_load(&tenant, &name, Some(&error));
-                failures.push((tenant.clone(), name, error));
+                let Err(error) = (kind.try_migrating)(term.clone(), space, &name) else { continue };
+                served.get(&space).inspect(|tenant| term.note_load(tenant, &name, Some(&error)));
+                failures.push((space, peer.clone(), name, error));
                 if failures.len() == FAILURES_PER_TYPE {
                     return Ok(failures);
                 }
@@ -259,6 +261,21 @@ async fn trial(
         Ok(failures)
     };
     group.services.blocking(trying).await
+}
+
+/// Whether an object is at an earlier version, in a tenant that is here or is moving here, and is not among those.
+async fn has_outdated(
+    group: &Group,
+    term: &Arc<LeaderTerm>,
+    kind: &Arc<SavedType>,
+    except: HashSet<Space>,
+) -> Result<bool> {
+    let (term, kind) = (term.clone(), kind.clone());
+    let looking = move || {
+        let spaces = term.present_or_coming()?.into_keys().filter(|space| !except.contains(space));
+        Ok(spaces.flat_map(|space| outdated(&term, space, &kind)).next().transpose()?.is_some())
+    };
+    group.services.blocking(looking).await
 }
 
 /// A peer's objects that are at an earlier version. It blocks.
@@ -302,6 +319,10 @@ fn finish(
     mut versions: Versions,
 ) -> BoxFuture<'static, Result<()>> {
     Box::pin(async move {
+        while has_outdated(&group, &term, &kind, tenants(&group).map(|it| it.space).collect()).await? {
+            tracing::info!(r#type = kind.name, "a migration waits for a peer that is arriving");
+            tokio::time::sleep(FOR_ARRIVAL).await;
+        }
         for tenant in tenants(&group) {
             let mut names = outdated(&term, tenant.space, &kind);
             loop {

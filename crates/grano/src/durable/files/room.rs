@@ -1,4 +1,4 @@
-//! Reserves room for a ledger's uploads on the disk of each of its members.
+//! Reserves room for a ledger's uploads and arriving tenants on the disk of each of its members.
 //!
 //! The term counts the bytes that it lets through. A member's free room allows only for those that it had applied when
 //! it answered, so the rest are taken off that.
@@ -107,7 +107,7 @@ impl Counts {
 
 impl Room {
     /// Keep the result until the write has ended. Run this in a task of its own, since other uploads wait for it.
-    pub(super) async fn reserve(&self, group: &Group, bytes: u64) -> Result<impl Send + use<>> {
+    pub async fn reserve(&self, group: &Group, bytes: u64) -> Result<impl Send + use<>> {
         let mut credit = self.credit.lock().await;
         let wanted = credit.reserved + bytes;
         let small = credit.small + if bytes < SMALL { bytes } else { 0 };

@@ -134,6 +134,8 @@ pub(in crate::durable) async fn take_page(own: &Group, attempt: Attempt, page: P
     }
     let writing = async {
         let place = term.admission(space).admit(&batch).await;
+        // A write that the keepers have no room for would hold up all that come after it.
+        let _room = term.room.reserve(own, batch.size() as u64).await?;
         term.moves.while_coming(attempt, || term.write_in(space, place, batch))?.await
     };
     own.services.patiently(writing).await

@@ -1,4 +1,4 @@
-//! A copy from a backup may have objects of earlier versions than this program's, which a move never has.
+//! A copy from a backup may have objects of earlier versions than this program's. A move's is [migrated](migration) with its ledger.
 
 use std::sync::Arc;
 

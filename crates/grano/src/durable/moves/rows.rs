@@ -8,7 +8,7 @@
 //! | `G` name | the public key of the tenant of that name, which has left or is withdrawn |
 //! | `E` | nothing: the ledger's node has retired |
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use grano_ledger::Batch;
@@ -328,6 +328,16 @@ impl LeaderTerm {
     /// The name of some tenant whose move here has yet to end.
     pub fn moving_here(&self) -> Result<Option<String>> {
         Ok(self.ready_copies()?.into_iter().find(|it| it.aside.is_none()).map(|it| it.tail.offer.name))
+    }
+
+    /// Every tenant that is here, and those that only a source's word keeps from being.
+    pub fn present_or_coming(&self) -> Result<BTreeMap<Space, String>> {
+        // In the order in which one passes from the first to the second.
+        let copies = self.ready_copies()?.into_iter().filter(|it| it.aside.is_none());
+        let mut all =
+            BTreeMap::from_iter(copies.map(|it| (Space::of(&it.attempt.tenant), it.tail.offer.name)));
+        all.extend(self.peer_keys()?.into_iter().map(|(name, key)| (Space::of(&key.public()), name)));
+        Ok(all)
     }
 
     pub fn is_ready(&self, tenant: &PublicKey) -> Result<bool> {

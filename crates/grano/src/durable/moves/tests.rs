@@ -3,6 +3,7 @@
 mod forks;
 mod retiring;
 mod seeds;
+mod upgrading;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
