@@ -122,7 +122,7 @@ impl Drain {
             first_began: now,
             grace: vat.config.grace,
             laggards: BTreeSet::new(),
-            feeders: BTreeSet::new(),
+            feeders: Default::default(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
             shut_since: None,

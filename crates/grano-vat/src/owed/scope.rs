@@ -1,13 +1,13 @@
 //! Whose work a drain waits for, and how far it has got.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32};
 use std::time::Duration;
 
 use grano_proto::{PeerId, ShutFeeds, moving, shutting_down};
-use grano_wire::Error;
+use grano_wire::{Error, ObjectId};
 use parking_lot::Mutex;
 
 use super::token::{Account, Reach};
@@ -108,8 +108,9 @@ pub(crate) struct Scope {
     pub grace: Duration,
     /// The tenants that have stayed behind. They take no new one-way messages.
     pub laggards: BTreeSet<Option<PeerId>>,
-    /// Those whose calls give a laggard more work all the same. They take no calls from other nodes.
-    pub feeders: BTreeSet<PeerId>,
+    /// The objects whose calls give a laggard more work all the same, and since when. They take no calls from other
+    /// nodes. If that does not help, nor do their tenants' other objects.
+    pub feeders: BTreeMap<(PeerId, Option<ObjectId>), Duration>,
     /// Each tenant whose newer one-way messages have given a laggard more work, with that laggard.
     pub suppliers: BTreeSet<(PeerId, PeerId)>,
     /// The laggards whose senders on other nodes are told to hold off.

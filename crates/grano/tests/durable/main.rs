@@ -5,6 +5,7 @@ mod bystanders;
 mod drains;
 mod endings;
 mod facets;
+mod feeders;
 mod files;
 mod forwards;
 mod grants;
