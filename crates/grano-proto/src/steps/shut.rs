@@ -91,14 +91,20 @@ impl<H: Host> Link<H> {
             || !self.shutters.shut_lanes.is_empty() && self.is_lane_shut(lane)
     }
 
+    /// Whether an open has been answered, and the messages that were waiting for it have yet to follow.
+    fn has_just_opened(&self, s: SessionSlot) -> bool {
+        H::opens(&self.sessions[s].shared) > self.sessions[s].root_questions
+    }
+
     /// Tells the host of a shut session how many accepted messages have yet to be written, if that has changed.
     pub(crate) fn say_unsent(&mut self, s: SessionSlot) {
-        let session = &self.sessions[s];
+        let (session, has_opened) = (&self.sessions[s], self.has_just_opened(s));
         let Some(shut) = self.shutters.shut.get_mut(&s).filter(|_| session.is_live()) else { return };
         let (Some(number), parties) = (shut.number, session.parties) else { return };
         // First, since a message that leaves a facet is counted with the others.
         let awaits_facets = shut.feeds.are_awaited();
-        let elsewhere = H::unsent(&session.shared) + u32::from(awaits_facets || !shut.waiting.is_empty());
+        let elsewhere =
+            H::unsent(&session.shared) + u32::from(awaits_facets || has_opened || !shut.waiting.is_empty());
         let unsent = session.unwritten_sends + elsewhere;
         if shut.said.replace((unsent, awaits_facets)) == Some((unsent, awaits_facets)) {
             return;

@@ -33,6 +33,7 @@ pub struct Session {
     pub(crate) is_shut: AtomicBool,
     /// See `drain::unsent`.
     pub(crate) unsent: AtomicU32,
+    pub(crate) opens: AtomicU32,
     pub(crate) feeds: Feeds,
     pub(crate) room: Event,
     /// The bytes of its messages that wait for a save.

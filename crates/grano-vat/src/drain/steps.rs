@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::{AwaitedSender, GatedSends, PeerId, SessionId};
+use grano_proto::{AwaitedHolder, AwaitedSender, GatedSends, PeerId, SessionId};
 
 use super::blame::Blame;
 use super::busy_facets::BusyFacets;
@@ -39,6 +39,7 @@ pub struct Drain {
     slow_sessions: BTreeSet<SessionId>,
     /// Those on other nodes that it is waiting to hear from.
     pub(super) senders: Vec<AwaitedSender>,
+    pub(super) holders: BTreeSet<AwaitedHolder>,
     blame: Blame,
     /// When it last waited for one of those to answer.
     senders_missed: Duration,
@@ -121,7 +122,7 @@ impl Drain {
             first_began: now,
             grace: vat.config.grace,
             laggards: BTreeSet::new(),
-            feeders: BTreeSet::new(),
+            feeders: Default::default(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
             shut_since: None,
@@ -144,6 +145,7 @@ impl Drain {
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
             senders_missed: now,
+            holders: BTreeSet::new(),
             lull: Lull::new(now, id),
             quiet_since: None,
             _forced_lull: None,
@@ -243,6 +245,14 @@ impl Drain {
                 None => behind.push(Behind { peer: Some(peer), messages }),
             }
         }
+        // A move that has given up hears no more from them.
+        for holder in self.holders.iter().filter(|_| self.extent.is_stop()) {
+            let peer = holder.sharer.and_then(|key| state.host.live_peer(state.peer(&key)?));
+            match behind.iter_mut().find(|it| it.id() == peer.as_ref().map(|peer| peer.id)) {
+                Some(known) => known.messages += 1,
+                None => behind.push(Behind { peer, messages: 1 }),
+            }
+        }
         if self.extent.is_stop() && self.outcome.is_some() {
             self.vat.rounds.is_counted.store(true, SeqCst);
         }
@@ -340,7 +350,9 @@ impl Drain {
         let (now, &mut Scope { since, began, grace, .. }) = (state.host.awake, self.scope(state));
         let (behind, is_slow) = (self.owed(state, self.round), now - since >= PATIENCE);
         if state.have_started(&mut self.sends) && behind.is_empty() {
-            let is_clear = self.owed(state, u32::MAX).is_empty();
+            // Its neighbours may have sent more through its gates, which is best awaited before anybody is shut.
+            let is_stale = is_slow && self.round == self.first_round && self.extent.reaches_elsewhere();
+            let is_clear = self.owed(state, u32::MAX).is_empty() && !is_stale;
             // In a later round the senders have been refused, so only a hold could shorten the next.
             let fits_hold = !is_slow || self.round != self.first_round && now - since < LONGEST_HOLD;
             let is_ready = is_clear || fits_hold && now >= self.next_hold;
