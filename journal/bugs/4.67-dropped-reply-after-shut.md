@@ -21,6 +21,8 @@ A method that got the reference just before is counted from that moment, so no m
 **What no fix can do.** On a plain reference the message has nowhere to go once its object has gone. That reference breaks, and its `flush` fails.
 
 **The promise overflowed.** It held 128 MiB. A model sent 20 MB a second through a shutting of 9 s, and the calls beyond that were refused unheard.
-Now, once 4 MiB wait there or on an open, each saved object that adds a call is paused until the reference has room, and the call is not refused. Its callers wait, and a host that stays shut keeps them waiting.
+Now, once 4 MiB wait there or on an open, each saved object that adds a call is paused until the reference has settled, and the call is not refused. Its callers wait, and a host that stays shut keeps them waiting.
+At first the pause lasted until the reference had room. A model then had two objects pause each other for ever, so that part now lasts 1 s at most: see `two_objects_that_are_slowed_for_each_other_go_on`.
+The calls that have waited then run as a burst, which meets the session's usual limit of 128 MiB.
 
 **Tests.** `a_message_that_nobody_could_refuse_follows_a_move_by_its_saved_reference` and `an_object_whose_dropped_replies_pile_up_during_a_move_waits_and_loses_none` in `durable/senders.rs`.

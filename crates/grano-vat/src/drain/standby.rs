@@ -16,7 +16,7 @@ use crate::call::held::{self, Place};
 use crate::call::{Pending, Resolver};
 use crate::cap::{Cap, Kind, Session};
 use crate::flat::Section;
-use crate::owed::Reach;
+use crate::owed::{PATIENCE, Reach};
 use crate::turn;
 use crate::wait::{either, until};
 
@@ -105,13 +105,16 @@ impl Cap {
         (promise, resolver)
     }
 
-    /// Starts no more of the running method's object until this has room. Returns whether there is such an object.
+    /// Starts no more of the running method's object until this has settled. Returns whether there is such an object.
     #[cold]
     pub(crate) fn slow_sender(&self) -> bool {
         let pause = turn::this().and_then(|this| this.pause());
         let (Some(pause), Some(peer), target) = (pause, turn::peer(), self.clone()) else { return false };
+        let vat = peer.vat.clone();
         let waiting = async move {
-            target.ready().await;
+            let _ = target.settled().await;
+            // Only briefly, since the target may be waiting for this object in turn.
+            either(target.ready(), vat.sleep_until(vat.now() + PATIENCE)).await;
             drop(pause);
         };
         peer.vat.spawn(waiting).detach();

@@ -816,3 +816,21 @@ async fn a_move_asks_again_if_it_answers_an_open_while_the_openers_count_is_on_i
     assert_eq!(worker.done(), 1);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_objects_that_are_slowed_for_each_other_go_on() -> Result<()> {
+    let Pages { it, carol, dave, his, hers, .. } = linked_pages(2).await?;
+    let his = it.alice.open::<Page>(his.ticket()).await?;
+    his.link(&hers).await?;
+    // By then her saved reference is idle too.
+    sleep(Duration::from_secs(120)).await;
+    it.network.cut(&carol, &dave);
+    for page in [&hers, &his] {
+        for bytes in [3 << 20, 20 << 20, 20 << 20] {
+            page.tell_at_length(bytes).await?;
+        }
+    }
+    it.network.heal();
+    eventually("all have arrived", async || (hers.lines().await, his.lines().await) == (Ok(7), Ok(8))).await;
+    Ok(())
+}
