@@ -7,6 +7,13 @@ pub fn absent() -> Error {
     Error::not_delivered("the peer is not on that node")
 }
 
+pub(crate) const REMOVED: &str = "the peer was removed";
+
+/// For the references into a peer that was there.
+pub fn peer_removed() -> Error {
+    Error::not_delivered(REMOVED)
+}
+
 /// For the references of a peer that has left a keeper.
 pub(crate) fn moved() -> Error {
     Error::not_delivered("the peer has moved to another node")

@@ -68,6 +68,8 @@ pub trait Host: Gatekeeper + Sized {
     fn describe(&mut self, cap: &Self::Cap, sender: &Self::Session) -> Described<Self>;
     /// An object of another local peer's, or a promise for one, as the session's local peer holds it.
     fn pass_to_neighbour(&mut self, cap: Self::Cap, recipient: &Self::Session) -> Self::Cap;
+    /// An object that another node has passed back to its own peer, as that holds it.
+    fn pass_home(cap: Self::Cap) -> Self::Cap;
     fn pack(cap: Self::Cap) -> Self::Packed;
     /// Hints that these will soon be needed.
     fn prefetch_target(packed: &Self::Packed);

@@ -45,7 +45,9 @@ pub use accounts::{Accounts, Resource};
 pub use allowance::{Allowance, Claim, Room};
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use duty::{Duty, Reason, Stake};
-pub use errors::{absent, cancelled, catching_up, moving, shutting_down, timed_out, too_late, withdrawn};
+pub use errors::{
+    absent, cancelled, catching_up, moving, peer_removed, shutting_down, timed_out, too_late, withdrawn,
+};
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Named, Outward};
 pub use grano_wire::prefetch;
 pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised, ShutFeeds};

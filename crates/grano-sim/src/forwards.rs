@@ -302,14 +302,18 @@ impl Chain {
             if self.mishaps.u8(..4) == 0 {
                 payload.bytes[mood] = BAD;
             }
-            let books = self.books.clone();
-            let note = move |result: Result<_, Error>| {
-                books.lock().broken.extend(result.is_err_and(|it| it.is_broken()).then_some(number))
-            };
-            probe::as_peer(alice, || facet.deliver(payload, Responder::callback(note)));
+            self.call(alice, facet, payload, number);
         } else if probe::as_peer(alice, || facet.send(payload)).is_ok() {
             self.books.lock().sent.insert(number);
         }
+    }
+
+    fn call(&self, alice: &Arc<Peer>, facet: &Cap, payload: Payload, number: u8) {
+        let books = self.books.clone();
+        let note = move |result: Result<_, Error>| {
+            books.lock().broken.extend(result.is_err_and(|it| it.is_broken()).then_some(number))
+        };
+        probe::as_peer(alice, || facet.deliver(payload, Responder::callback(note)));
     }
 
     fn flush(&self, alice: &Arc<Peer>, facet: &Cap, number: u8) {
@@ -321,5 +325,33 @@ impl Chain {
             }
         };
         alice.spawn(judge).detach();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_facet_s_restart_is_no_goodbye_for_the_forwards_that_wait_on_another_node() {
+        let has_far_target = |it: &Chain| it.stops.len() == 2 && it.stops[0].node != it.stops[1].node;
+        for mut chain in (0..).map(|seed| Chain::new(seed, false)).filter(has_far_target).take(5) {
+            let alice = chain.add_peer(NODES, 2);
+            let facet = chain.fetch(&alice, 1);
+            chain.world.advance(QUIET);
+            chain.stops[0].host.throttle(Some(20.0));
+            for number in 0..40 {
+                let mut payload = Payload::call("append");
+                payload.bytes.extend([number, 0]);
+                chain.call(&alice, &facet, payload, number);
+            }
+            chain.world.advance(QUIET);
+            chain.restart_facet(NODES);
+            let _redial = chain.fetch(&alice, 1);
+            chain.world.advance(Duration::from_secs(6));
+            let mut books = chain.books.lock();
+            assert!(!books.broken.is_empty());
+            assert_eq!(books.finish(), [""; 0]);
+        }
     }
 }

@@ -186,7 +186,7 @@ impl Peer {
     #[inline]
     pub(crate) fn failure_through(&self, gates: &Gates) -> Option<Error> {
         if self.is_removed() {
-            return Some(absent());
+            return Some(grano_proto::peer_removed());
         }
         if gates.is_empty() { None } else { gates.visible_failure(self.vat.now()) }
     }

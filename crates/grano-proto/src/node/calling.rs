@@ -6,7 +6,7 @@ use crate::allowance::{Claim, Room};
 use crate::duty::Duty;
 use crate::errors::link_ended;
 use crate::host::{Host, Message};
-use crate::ids::{Import, LinkId, PeerId, SessionId};
+use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
 use crate::node::endpoint::Endpoint;
 
 impl<H: Host> Endpoint<H> {
@@ -103,6 +103,14 @@ impl<H: Host> Endpoint<H> {
     /// Whether the next message on this import is within its ration. If so, it keeps its place there.
     pub fn promise_ration(&mut self, import: Import, claim: &mut Claim) -> Room {
         self.on(import.session.link, |link| link.promise_ration(import, claim)).unwrap_or(Room::Promised)
+    }
+
+    /// Whether an import's host is behind with its session's messages.
+    pub fn has_ration(&mut self, Import { session, object, .. }: Import) -> bool {
+        let key = self.on(session.link, |link| {
+            link.allowance_key(Lane { session: link.sessions.live(session)?, object })
+        });
+        key.flatten().is_some()
     }
 
     /// The party whose call this was has heard that it failed, or will never listen again and wants the rest to run.

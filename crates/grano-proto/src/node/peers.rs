@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use grano_wire::{PublicKey, Time};
 
+use crate::errors::REMOVED;
 use crate::errors::moved;
 use crate::host::Host;
 use crate::ids::{PeerId, SessionId};
 use crate::node::endpoint::{Endpoint, Task};
 use crate::slice::{Slice, Unfinished};
-use crate::steps::severance::REMOVED;
 
 impl<H: Host> Endpoint<H> {
     /// Adds a peer, in place of any other with its key.

@@ -187,7 +187,11 @@ impl<H: Host> Link<H> {
             self.await_barrier(lane, barrier, Passing { cap, arrival, recipient, expiry });
             promise
         };
-        Ok(if is_for_host { cap } else { self.host.pass_to_neighbour(cap, &self.sessions[s].shared) })
+        Ok(if is_for_host {
+            H::pass_home(cap)
+        } else {
+            self.host.pass_to_neighbour(cap, &self.sessions[s].shared)
+        })
     }
 
     #[inline]

@@ -6,6 +6,7 @@
 use grano_wire::{Error, ErrorKind, Frame, Malformed, Time, clip};
 
 use crate::accounts::Resource;
+use crate::errors::REMOVED;
 use crate::host::Host;
 use crate::ids::{PeerId, SessionId, SessionSlot};
 use crate::link::chores::Chore;
@@ -16,8 +17,6 @@ use crate::mandate::Phase;
 use crate::rules::{Rule, mark};
 use crate::session::{Parties, State};
 use crate::slice::{Slice, Unfinished};
-
-pub(crate) const REMOVED: &str = "the peer was removed";
 
 /// Sessions.
 impl<H: Host> Link<H> {

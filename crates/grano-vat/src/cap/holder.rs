@@ -63,6 +63,9 @@ impl Peer {
     /// A local object as this peer holds it. `None` if `object` is that already.
     pub(crate) fn hold(self: &Arc<Self>, object: &Cap) -> Option<Cap> {
         let (_, host) = object.hosted()?;
+        if Arc::ptr_eq(host, self) && object.holder().is_some() && !object.is_renewed() {
+            return Some(object.passed_to(None).renewed());
+        }
         // A relay holds nothing for itself.
         let is_neighbour =
             !Arc::ptr_eq(host, self) && Arc::ptr_eq(&host.vat, &self.vat) && !self.is_relay.load(SeqCst);

@@ -10,7 +10,7 @@ use grano_proto::{Claim, Room, TICK};
 use grano_wire::{Error, Time};
 
 use crate::call::Responder;
-use crate::cap::object::{BACKLOGGED, PAUSED};
+use crate::cap::object::{BACKLOGGED, FORWARDS, PAUSED};
 use crate::cap::{Cap, Kind, Remote};
 use crate::gate::{Gate, Gates};
 use crate::peer::Peer;
@@ -164,7 +164,7 @@ impl Cap {
         if crate::call::held::holds_much() {
             futures_lite::future::yield_now().await;
         }
-        let (mut claim, mut room) = (Claim::default(), Room::Promised);
+        let (mut claim, mut of_facet, mut room) = (Claim::default(), Claim::default(), Room::Promised);
         loop {
             if std::mem::replace(&mut room, Room::Promised) == Room::AfterOthers {
                 futures_lite::future::yield_now().await;
@@ -221,6 +221,17 @@ impl Cap {
                         has_room
                     };
                     until(&host.room, has_room).await;
+                    while object.has(FORWARDS) {
+                        let has_pace = || {
+                            room = host.promise_at_facet(object.id(), &mut of_facet);
+                            room != Room::InLine
+                        };
+                        either(until(&host.vat.ticked, has_pace), host.removed()).await;
+                        if room != Room::AfterOthers {
+                            break;
+                        }
+                        futures_lite::future::yield_now().await;
+                    }
                     let sender = turn::peer().or_else(|| cap.holder().cloned()).map(|peer| peer.id);
                     let has_ration = || {
                         let mut state = host.vat.lock_at(object.id());

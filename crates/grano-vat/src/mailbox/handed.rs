@@ -39,6 +39,8 @@ struct Watched {
 /// How many are remembered of a peer, and how many givers and recipients of an object that is watched. A message that has
 /// waited through more holds up everybody, since its followers are no longer known.
 const REMEMBERED: usize = 1024;
+/// When those run short, a giver with more recipients than this is taken to have given the object to anyone.
+const MANY_RECIPIENTS: usize = 16;
 /// An idle peer keeps room for this many, since every method that returns an object adds one.
 const SPARE: usize = 4;
 
@@ -72,7 +74,14 @@ impl Handed {
             }
         }
         let Some(Watched { since, steps, .. }) = self.watched.get_mut(&object) else { return };
-        steps.insert((giver, recipient), then);
+        let is_to_anyone = steps.contains_key(&(giver, Sender::Anyone));
+        steps.insert((giver, if is_to_anyone { Sender::Anyone } else { recipient }), then);
+        // One giver's many recipients must not make everybody a follower of the other givers.
+        let hers = (giver, Sender::Here)..=(giver, Sender::Anyone);
+        if steps.len() > REMEMBERED / 2 && steps.range(hers.clone()).nth(MANY_RECIPIENTS).is_some() {
+            steps.extract_if(hers, |_, _| true).for_each(drop);
+            steps.insert((giver, Sender::Anyone), then);
+        }
         if steps.len() > REMEMBERED
             && let Some((&oldest, &count)) = steps.iter().max_by_key(|&(_, &count)| now.wrapping_sub(count))
         {
@@ -194,5 +203,20 @@ impl Tables {
             self.wake_tenant(host);
         }
         follows || may_have_forgotten
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_that_fetches_an_object_follows_no_other_giver() {
+        let (mut handed, object, [alice, bob]) = (Handed::default(), ObjectId(1), [0, 1].map(Sender::Party));
+        handed.watch(object);
+        handed.push(object, alice, bob);
+        (2..5000).for_each(|guest| handed.push(object, Sender::Here, Sender::Party(guest)));
+        assert!(handed.followers(alice, object, 0) == [bob]);
+        assert!(handed.followers(Sender::Here, object, 0).contains(&Sender::Anyone));
     }
 }

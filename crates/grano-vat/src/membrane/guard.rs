@@ -8,7 +8,7 @@ use std::future::pending;
 use std::sync::{Arc, OnceLock, Weak};
 
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{TICK, absent};
+use grano_proto::{TICK, peer_removed};
 use grano_wire::{Error, ErrorKind, Result, Time};
 
 use crate::call::{Message, Payload, Recipient, Responder};
@@ -50,7 +50,7 @@ impl Membrane {
     /// Why a reference behind this guard carries no messages. See [`Cap::behind_ended`] for what its holder is told.
     #[inline]
     pub fn refusal(&self, now: Time) -> Option<Error> {
-        self.gates.failure(now).or_else(|| self.peer.is_removed().then(absent))
+        self.gates.failure(now).or_else(|| self.peer.is_removed().then(peer_removed))
     }
 
     /// Sends a message on `target`, which leads through this guard to `end`.

@@ -108,7 +108,7 @@ impl Backlogs {
 
     /// What a sender on this node draws on for a message to this object.
     #[inline]
-    fn allowance(&mut self, sender: Option<PeerId>, object: ObjectId) -> Option<&mut Allowance> {
+    pub fn allowance(&mut self, sender: Option<PeerId>, object: ObjectId) -> Option<&mut Allowance> {
         let Line { meter, at_objects, .. } = self.lines.get_mut(&Sender::Local(sender))?;
         at_objects.get_mut(&object).and_then(|it| it.1.allowance.as_mut()).or(meter.allowance.as_mut())
     }

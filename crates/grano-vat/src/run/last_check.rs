@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use grano_proto::rules::Rule;
-use grano_proto::{absent, caller_cut_off};
+use grano_proto::{caller_cut_off, peer_removed};
 use grano_wire::{Result, Time};
 
 use crate::turn::{self, Origin, Turn};
@@ -50,7 +50,7 @@ impl Turn {
         } else if let Some(error) = gates.failure(now).filter(|_| Rule::GateAtDelivery.holds()) {
             Poll::Ready(Err(error))
         } else if has_outstayed && host.kept_for.get().is_some_and(|tenure| tenure.is_ended()) {
-            Poll::Ready(Err(absent()))
+            Poll::Ready(Err(peer_removed()))
         } else if has_outstayed || gates.awaits_lease(lately) {
             Poll::Pending
         } else {

@@ -4,7 +4,7 @@ use std::future::pending;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use grano_proto::{absent, withdrawn};
+use grano_proto::{peer_removed, withdrawn};
 use grano_wire::{Error, PublicKey};
 
 use super::access::excused;
@@ -106,7 +106,7 @@ async fn neighbour_left([caller, host]: [Option<Arc<Peer>>; 2], control: Option<
     let removed = async {
         let [caller, host] = [&caller, &host].map(|peer| when_some(peer.as_ref().map(|peer| peer.removed())));
         either(caller, host).await;
-        absent()
+        peer_removed()
     };
     let cancelled = async {
         when_some(control.as_ref().map(|it| it.until(|state| state.is_cancelled))).await;

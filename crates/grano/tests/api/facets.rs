@@ -92,6 +92,10 @@ impl Role {
         self.doc().forward().append(number, Bytes::from(vec![0; length]))
     }
 
+    pub fn write_slowly(&self) -> Forward<()> {
+        self.doc().forward().write_slowly(Bytes::default())
+    }
+
     pub fn shares(&self) -> Forward<usize> {
         self.doc().forward().shares()
     }
@@ -570,4 +574,42 @@ async fn a_target_keeps_its_own_reference_that_comes_back_through_another_s_face
         assert_eq!(shelf.inner().await.map(drop), Ok(()), "{place:?}");
     }
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_target_s_call_gets_through_the_forwards_of_its_own_host() {
+    let it = Scene::new(Place::Far).await;
+    let role = give(&it.carol, &it.role, &it.dave).await.unwrap();
+    let calling = it.own.call_back(&role);
+    (0..9000usize).try_for_each(|number| role.oneway().append(number, 0usize)).unwrap();
+    timeout(60 * SECOND, calling).await.expect("each waits for the other").unwrap();
+    assert_eq!(role.len(None::<usize>).await, Ok(9000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ready_on_a_facet_keeps_the_backlog_at_a_slow_target_short() {
+    for (of_doc, of_alice) in each_pair() {
+        let it = Scene::new(of_doc).await;
+        let ((_alice, role), began) = (it.holder(of_alice, &it.role).await, Instant::now());
+        let mut sent = 0;
+        while began.elapsed() < 10 * SECOND {
+            role.ready().await;
+            role.oneway().write_slowly().unwrap();
+            sent += 1;
+            sleep(SECOND / 1000).await;
+        }
+        let drained = timeout(2 * SECOND, Ref::flush(&role)).await;
+        assert!(drained == Ok(Ok(())) && sent > 800, "{of_doc:?}, {of_alice:?}: {sent}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_facet_s_holders_are_told_of_its_host_s_removal_on_any_node() {
+    let it = Scene::new(Place::Carol).await;
+    for place in [Place::Neighbour, Place::Far] {
+        let (host, holder) = (it.node.transient_peer(), peer(&it.network, &it.node, &it.carol, place).await);
+        let role = give(&host, &host.host(Role::default()), &holder).await.unwrap();
+        it.node.remove_transient_peer(&host).await.unwrap();
+        assert_eq!(role.broken().await.message(), "the peer was removed", "{place:?}");
+    }
 }

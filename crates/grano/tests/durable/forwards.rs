@@ -106,6 +106,10 @@ async fn a_move_waits_for_the_forwards_that_are_held_after_a_takeover() -> Resul
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_forward_to_a_keeper_passes_a_flushed_one_that_its_home_never_saved() -> Result<()> {
+    forward_to_keeper(false).await
+}
+
+async fn forward_to_keeper(is_promised: bool) -> Result<()> {
     let cluster = Cluster::in_memory(true).await;
     let (network, carol) = (cluster.network(), cluster.carol().await);
     let (bob, bureau) = (network.peer().await, carol.create("bureau", Bureau::default()).await?);
@@ -120,11 +124,20 @@ async fn no_forward_to_a_keeper_passes_a_flushed_one_that_its_home_never_saved()
     let carol = cluster.await_takeover().await;
     let bureau = carol.load::<Bureau>("bureau").await?;
     let again = give(&carol, &bureau, &bob).await?;
-    *target.lock() = again;
-    assert!(clerk.note("later").await.is_err());
+    let (promise, resolver) = grano::Promise::<Bureau>::pending();
+    *target.lock() = if is_promised { Ref::clone(&promise) } else { again.clone() };
+    let later = clerk.note("later");
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    resolver.resolve(Ok(again));
+    assert!(later.await.is_err());
     assert!(Ref::flush(&clerk).await.is_err_and(|why| why.is_broken()));
     assert_eq!(bureau.notes().await?, [""; 0]);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_one_on_a_promise_of_the_keeper() -> Result<()> {
+    forward_to_keeper(true).await
 }
 
 #[derive(Data)]
