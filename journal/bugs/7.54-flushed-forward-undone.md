@@ -8,8 +8,8 @@
 
 **Fix.** It stays in the trail until it is answered. A break in place of that answer breaks her reference. Her next forward waits for the answer if it goes to the same tenant on another node, or if the old route has broken.
 
-**Not changed.** A forward on a promise, by a facet that has no gates, does not wait for it. Her reference still breaks afterwards.
+At first a forward on a promise did not wait, if its facet had no gates. It now waits for the promise while she has unanswered one-way forwards on another far route.
 
 **Cost.** Her reference also breaks if a target dies during a long one-way method that she has flushed.
 
-**Test.** `no_forward_to_a_keeper_passes_a_flushed_one_that_its_home_never_saved`.
+**Test.** `no_forward_to_a_keeper_passes_a_flushed_one_that_its_home_never_saved`, and `nor_does_one_on_a_promise_of_the_keeper`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Holding every own reference so from the start. Each load would be a reference of its own, and a flush on one would pass the sends on another.
 
-**Not changed.** A copy from before the loss goes on refusing one-way messages, with an error that says what to do.
+**Not changed.** A copy from before the loss goes on refusing one-way messages, with an error that says what to do. That is [7.57](7.57-own-facet-does-not-break.md).
 
 **Test.** `a_tenant_that_fetches_its_own_facet_again_outlasts_each_lost_forward`.

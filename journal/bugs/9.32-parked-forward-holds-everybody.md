@@ -10,6 +10,8 @@
 
 **Rejected.** A map for every object would grow with all that a busy tenant returns, and pruning it needs to know which objects have messages, which every call would pay for.
 
-**Not changed.** A message that has waited while over 1,024 different pairs passed on its own object still holds everybody there. That bounds the memory.
+A crowd of over 1,024 that fetched the facet itself still overflowed that. So once room runs short, one giver's many recipients are kept as one entry, which stands for anyone.
 
-**Test.** `a_parked_forward_holds_no_bystander_however_much_its_tenant_hands_out`.
+**Not changed.** Over 1,024 pairs with at least 64 different givers still hold everybody at that object. That bounds the memory.
+
+**Test.** `a_parked_forward_holds_no_bystander_however_much_its_tenant_hands_out`, and `a_crowd_that_fetches_an_object_follows_no_other_giver`.

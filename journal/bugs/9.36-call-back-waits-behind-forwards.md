@@ -6,5 +6,9 @@
 
 **Cause.** Once 1 MiB of her forwards is unanswered, the facet holds all her later messages, and the document's call is one of them. A third object on the facet's node meets the same.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/call_back_waits_behind_forwards.rs`. No fix was built.
-The facet cannot tell this from a target that is merely stuck, and may not even have received the call. Refusing after a wait would lose a slow target's one-way messages, and letting more go would end the bound on memory.
+**Fix.** The facet cannot tell this from a target that is merely stuck, and may not even have received the call. So if none of her forwards has been answered for 15 s, her next 8 MiB go on, while the target's queue and the room for running methods are under half full.
+If nothing can go for ten minutes, the forward is refused. For a one-way message that breaks her reference, which fails the target's call too.
+
+**Cost.** Such a call waits 15 s for each 8 MiB. A stuck target gathers up to half a quota of one caller's messages, where it had 1 MiB. A caller with more than that loses her reference if it is stuck for ten minutes.
+
+**Test.** `a_target_s_call_gets_through_the_forwards_of_its_own_host`.

@@ -8,7 +8,6 @@ mod cases {
     pub mod alarm_passes_blocked_alarm;
     pub mod async_method_finds_undone_change;
     pub mod busy_facet_blocks_move;
-    pub mod call_back_waits_behind_forwards;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
@@ -21,8 +20,8 @@ mod cases {
     pub mod old_backup_hides_lost_posts;
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
+    pub mod own_facet_does_not_break;
     pub mod readers_panic_keeps_unsaved;
-    pub mod ready_ignores_facets_target;
     pub mod removed_tenant_still_holds;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
@@ -55,9 +54,8 @@ fn main() -> Fallible<()> {
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
+        "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
         "readers_panic_keeps_unsaved" => finish(virtual_time()?, readers_panic_keeps_unsaved::run()),
-        "call_back_waits_behind_forwards" => finish(virtual_time()?, call_back_waits_behind_forwards::run()),
-        "ready_ignores_facets_target" => finish(virtual_time()?, ready_ignores_facets_target::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),

@@ -169,6 +169,9 @@ async fn a_tenant_that_fetches_its_own_facet_again_outlasts_each_lost_forward() 
         let old = fetch().await?;
         network.isolate(&nodes[1]);
         old.oneway().pass("lost")?;
+        if round == 0 {
+            facet.oneway().pass("lost too")?;
+        }
         Ref::flush(&old).await.unwrap_err();
         network.heal();
         tokio::time::sleep(Duration::from_secs(5)).await;
