@@ -169,8 +169,9 @@ impl Servant for Proxy {
                 Err(error) => {
                     tracing::warn!(peer = %session.locator, %error, "a one-way message broke its reference");
                     let why = format!("a one-way message could not be sent: {}", error.message());
-                    if !turn::break_session(&why) {
-                        gate.close(Error::not_delivered(why));
+                    let why = Error::not_delivered(why);
+                    if !turn::break_reference(&why) {
+                        gate.close(why);
                     }
                 }
             }

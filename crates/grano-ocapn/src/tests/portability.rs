@@ -183,3 +183,20 @@ async fn an_unreadable_item_ends_its_stream_for_good_after_the_items_before_it()
         assert_broken(next().await, "a negative zero");
     }
 }
+
+#[tokio::test]
+async fn another_node_s_unreadable_one_way_message_spares_its_other_references() {
+    let (host, far) = tokio::join!(Host::start(), Host::start());
+    let (sender, mut foreign) = (far.node.transient_peer(), Vec::new());
+    for name in ["a", "b"] {
+        let site = Site::new(name).await;
+        let mut wire = site.session(&host).await;
+        let object = host.import_from(&site, &mut wire).await;
+        foreign.push((grano::testing::give(&host.peer, &object, &sender).await.unwrap(), wire, site));
+    }
+    let [(first, ..), (second, wire, _)] = &mut foreign[..] else { unreachable!() };
+    crate::send(first, vec![Value::Float(-0.0)]).unwrap();
+    assert!(Ref::flush(first).await.is_err());
+    crate::send(second, vec!["sound".into()]).unwrap();
+    assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("sound")]));
+}

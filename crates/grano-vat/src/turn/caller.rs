@@ -11,6 +11,7 @@ use super::access::excused;
 use super::context::{Context, Departure, Origin, Turn, call_number, gates, peer, with, with_turn};
 use crate::call::{Control, Responder};
 use crate::cap::{Cap, Session};
+use crate::forward::Trail;
 use crate::peer::Peer;
 use crate::wait::{either, notify_all, until};
 
@@ -51,6 +52,12 @@ pub fn break_session(why: &str) -> bool {
     })
     .map(|session| session.vat.lock().break_session(session.id, why))
     .is_some()
+}
+
+/// The same for its reference alone, since a one-way message that it stood for has been lost.
+pub fn break_reference(why: &Error) -> bool {
+    let trail = with_turn(|turn| matches!(turn.origin, Origin::Remote(..)).then(|| Trail::begin(turn)));
+    trail.map(|trail| trail.lose(why)).is_some()
 }
 
 /// Completes if the caller of the running method cancels it, is removed, is cut off or loses its access or its reference before it has its answer.
