@@ -7,7 +7,8 @@ use grano_ledger::Batch;
 use grano_vat::{Contact, Error, ErrorKind, LONGEST_LAPSE, Progress, PublicKey, Result};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::arriving::take_up;
 use super::copying::Watch;
@@ -28,6 +29,8 @@ use crate::wait::until;
 const SHORT_PASS: Duration = Duration::from_millis(100);
 /// Or after this many passes that were no shorter than the best.
 const FRUITLESS_PASSES: usize = 3;
+/// The rest between passes while the cut waits for the tenant's work.
+const BETWEEN_PASSES: Duration = Duration::from_millis(500);
 
 /// How long a tenant is served nowhere so that other nodes can close the gates that they hold of it.
 const FOR_HOLDERS: Duration = Duration::from_millis(250);
@@ -85,8 +88,7 @@ impl Departure {
             self.copy(attempt).await?;
             // No removal comes between the cut and the decision.
             let name = group.names.lock(name.clone()).await;
-            self.cut().await?;
-            Ok((name, Instant::now(), self.send_tail(attempt).await?))
+            self.finish_copy(attempt).await.map(|(cut_at, away)| (name, cut_at, away))
         };
         let (name_lock, cut_at, away) = match preparing.await {
             Ok(prepared) => prepared,
@@ -132,6 +134,28 @@ impl Departure {
         Ok(())
     }
 
+    /// Cuts the tenant's work, and sends the rest. It is served until the cut, so the passes go on until then.
+    async fn finish_copy(&self, attempt: Attempt) -> Result<(Instant, Away)> {
+        let cut_at = SetOnce::new();
+        let cutting = async {
+            self.cut().await?;
+            let _ = cut_at.set(Instant::now());
+            sleep(PATIENCE / 3).await;
+            Err(Error::failed(format!("its last changes were not saved within {:?}", PATIENCE / 3)))
+        };
+        let sending = async {
+            let mut outcome = Ok(());
+            while outcome.is_ok() && timeout(BETWEEN_PASSES, cut_at.wait()).await.is_err() {
+                outcome = self.send_changes(attempt).await;
+            }
+            // No drain is left half done.
+            let cut_at = *cut_at.wait().await;
+            outcome?;
+            Ok((cut_at, self.send_tail(attempt).await?))
+        };
+        tokio::select! { outcome = cutting => outcome, outcome = sending => outcome }
+    }
+
     async fn cut(&self) -> Result<()> {
         let (group, peer) = (&self.tenant.group, self.tenant.peer()?);
         let mut drain =
@@ -150,26 +174,22 @@ impl Departure {
     /// Returns the tenant's new address once the destination is ready. Nobody is served meanwhile.
     async fn send_tail(&self, attempt: Attempt) -> Result<Away> {
         let Self { tenant, term, own, .. } = self;
-        let sending = async {
-            attempt.reach(Step::Cut).await;
-            self.send_changes(attempt).await?;
-            attempt.reach(Step::TailSent).await;
-            let neighbours = {
-                let _none_comes_or_goes = term.moves.deciding.lock().await;
-                self.mentions.lock().whereabouts(tenant, term)?
-            };
-            let tail = Tail::new(
-                Offer::of(tenant, term).await?,
-                &tenant.secret,
-                own.closing_of(tenant.key)?,
-                neighbours,
-            );
-            let address = self.ask(Request::Tail(attempt, Box::new(tail))).await?;
-            attempt.reach(Step::ReadyHeard).await;
-            Ok(Away::at(address, &tenant.secret, tenant.moves + 1))
+        attempt.reach(Step::Cut).await;
+        self.send_changes(attempt).await?;
+        attempt.reach(Step::TailSent).await;
+        let neighbours = {
+            let _none_comes_or_goes = term.moves.deciding.lock().await;
+            self.mentions.lock().whereabouts(tenant, term)?
         };
-        let late = |_| Error::failed(format!("its last changes were not saved within {:?}", PATIENCE / 3));
-        timeout(PATIENCE / 3, sending).await.map_err(late)?
+        let tail = Tail::new(
+            Offer::of(tenant, term).await?,
+            &tenant.secret,
+            own.closing_of(tenant.key)?,
+            neighbours,
+        );
+        let address = self.ask(Request::Tail(attempt, Box::new(tail))).await?;
+        attempt.reach(Step::ReadyHeard).await;
+        Ok(Away::at(address, &tenant.secret, tenant.moves + 1))
     }
 
     /// After an error the term has ended, and the next one knows whether the tenant has gone.

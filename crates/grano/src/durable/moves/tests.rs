@@ -576,3 +576,30 @@ async fn a_tenant_whose_move_is_called_off_after_its_cut_reads_no_record_that_is
     assert_eq!(carol.serving().await?.read(&key)?, Some(()));
     it.write(7).await
 }
+
+/// Its method lasts until the sender is dropped.
+struct Chore(tokio::sync::watch::Receiver<()>);
+
+#[crate::object]
+impl Chore {
+    pub async fn work(&mut self) {
+        _ = self.0.changed().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_is_saved_while_a_cut_waits_is_copied_before_it() -> Result<()> {
+    let (it, (unfinished, end)) = (Scene::new().await?, tokio::sync::watch::channel(()));
+    let carol = it.node(SOURCE).peer("carol").await?;
+    let chore = crate::testing::give(&carol, &carol.host(Chore(end)), &it.alice).await?;
+    (0..2).for_each(|_| drop(chore.work()));
+    it.write(7).await?;
+    let (halt, moving) = it.move_until(Copied).await?;
+    let late = it.mint().await?;
+    drop(halt);
+    let (copy, tenant) = (it.node(DESTINATION).durable().own.serving().await?, Tenant::of(&carol)?);
+    eventually("it is copied", async || copy.has_any(tenant.space.grant(late.grant_id())).unwrap()).await;
+    assert!(!tenant.leased()?.is_sealed());
+    drop(unfinished);
+    moving.await.unwrap()
+}
