@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use grano_wire::PublicKey;
 
 use crate::host::Host;
-use crate::ids::{LinkId, PeerId, SessionId};
+use crate::ids::{Lane, LinkId, PeerId, SessionId};
 use crate::link::shutters::{FacetLane, Standing, Wish};
 use crate::link::state::Link;
 use crate::node::endpoint::Endpoint;
-use crate::receipt::Receipt;
+use crate::receipt::{Receipt, Verdict};
 use crate::shared::closing::Spared;
 use crate::slice::Slice;
 use crate::steps::shutting::{AwaitedSender, Opening};
@@ -93,9 +93,11 @@ impl<H: Host> Endpoint<H> {
 /// Stopping the senders on other nodes. See `steps::shutting`.
 impl<H: Host> Endpoint<H> {
     /// Asks all who hold anything of this peer's to answer, and perhaps to `shut`. Returns those that are awaited.
-    pub fn ask_senders(&mut self, peer: PeerId, shut: bool) -> Vec<AwaitedSender> {
-        let (links, wish) =
-            (self.node.peers.links(peer, usize::MAX), if shut { Wish::Shut } else { Wish::Open });
+    pub fn ask_senders(&mut self, peer: PeerId, shut: bool, asks_facets: bool) -> Vec<AwaitedSender> {
+        let (links, wish) = (
+            self.node.peers.links(peer, usize::MAX),
+            if shut { Wish::Shut } else { Wish::Open { asks_facets } },
+        );
         let is_again = shut && !self.node.peers.set_shutting(peer, true);
         let (standing, mut senders) =
             (if is_again { Standing::Newcomer } else { Standing::Holder }, Vec::new());
@@ -106,6 +108,20 @@ impl<H: Host> Endpoint<H> {
             senders.extend(self.on(giver.link, |link| link.awaited_sender(giver)).flatten());
         }
         senders
+    }
+
+    /// Only asks them to answer, and one link's each time that the result is called. That gives `None` at the end.
+    pub fn ask_senders_in_steps(
+        &self,
+        peer: PeerId,
+    ) -> impl FnMut(&mut Self) -> Option<Vec<AwaitedSender>> + use<H> {
+        let (mut links, wish) = (self.node.peers.links(peer, usize::MAX), Wish::Open { asks_facets: false });
+        move |this| {
+            Some(
+                this.on(links.pop()?, |link| link.ask_senders(peer, wish, Standing::Holder))
+                    .unwrap_or_default(),
+            )
+        }
     }
 
     /// Keeps those that are still awaited, with what they have said.
@@ -160,6 +176,15 @@ impl<H: Host> Endpoint<H> {
             link.sessions.find(session).into_iter().for_each(|s| link.say_unsent(s));
             link.review_shut_lanes();
         });
+    }
+
+    /// Has a message wait for a lull, unless the lull may be waiting for a call behind it.
+    #[cold]
+    pub fn put_off(&mut self, send: &Receipt) -> Option<Verdict> {
+        self.on(send.session.link, |link| {
+            let s = link.sessions.live(send.session).filter(|&s| link.sessions[s].piped_sends == 0)?;
+            Some(link.keep_waiting(Lane { session: s, object: send.object }, send))
+        })?
     }
 
     /// Whether a one-way message may be waiting for this call's answer, or for one behind it.

@@ -133,6 +133,9 @@ impl<H: Host> Link<H> {
         if !had_chunk && self.has_chunk() {
             self.want_flush(Urgency::Plenty);
         }
+        if !self.mandates.listening.is_empty() {
+            self.wake_listeners();
+        }
         if self.refusals.acknowledge(self.log.acknowledged) {
             self.go_on_after_refusals();
         }
@@ -366,7 +369,9 @@ impl<H: Host> Link<H> {
                 }
             }
             Frame::Forget { name } => self.names.unlearn(name, self.last_tick),
-            Frame::Break { session, seen, reason } => self.on_break(parties(session)?, seen, clip(reason)),
+            Frame::Break { session, seen, has_moved, reason } => {
+                self.on_break(parties(session)?, seen, has_moved, clip(reason))
+            }
             Frame::Broken { session } => self.on_broken(parties(session)?)?,
             Frame::Leaving => self.note_drained(),
             Frame::Drained => self.on_drained(),
@@ -378,7 +383,9 @@ impl<H: Host> Link<H> {
             Frame::Waiting { session, object, unsent } => self.on_waiting(parties(session)?, object, unsent),
             Frame::Flush { session } => self.on_flush(parties(session)?),
             Frame::Flushed { session } => self.on_flushed(parties(session)?),
-            Frame::Shut { session, number, is_shut } => self.on_shut(parties(session)?, number, is_shut),
+            Frame::Shut { session, number, is_shut, asks_facets } => {
+                self.on_shut(parties(session)?, number, is_shut, asks_facets)
+            }
             Frame::Sent { session, number, unsent, awaits_facets } => {
                 self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }
@@ -392,10 +399,17 @@ impl<H: Host> Link<H> {
             Frame::Gave { session, expiry, count, age } => {
                 self.on_gave(parties(session)?, expiry, count, age)
             }
+            Frame::Suspend { session, is_suspended } => self.on_suspend(parties(session)?, is_suspended),
             Frame::Idle { through } => self.on_idle(through),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),
             Frame::Deaf { party } => self.on_deaf(party),
+            Frame::Term { party, until } => self.on_term(party, until),
+            Frame::Await { party } => _ = self.mandates.asked.insert((party, false)),
+            Frame::Done { party, is_cut } => self.on_done(party, is_cut),
+            Frame::Forwarding { peer } => _ = self.far_forwards.peers.insert(peer),
+            Frame::Unsettled { session, number } => self.on_unsettled(parties(session)?, number),
+            Frame::Settled { number } => self.on_settled(number),
             Frame::Beacon { beacon } => self.on_beacon(context.batch, beacon),
             Frame::Stay => {}
             Frame::Start if context.batch == self.arrivals.start => {}

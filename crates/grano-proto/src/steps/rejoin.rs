@@ -4,7 +4,7 @@
 //! messages are behind may need the peer. The session does not break then, so what a break would have ended is ended
 //! row by row. The other node's references into the earlier self end at once, and its own once its messages have started.
 
-use grano_wire::{ExportId, Frame};
+use grano_wire::{Error, ExportId, Frame};
 
 use crate::accounts::Resource;
 use crate::errors::{absent, moved};
@@ -36,6 +36,9 @@ impl<H: Host> Link<H> {
         let parties = self.sessions[s].parties;
         let Some(peer) = self.node.peers.join(self.names.key(parties.local), self.id.key) else { return };
         let Some(shared) = self.open_shared(id, peer, parties) else { return self.leave_unless_tied(peer) };
+        if self.node.peers.is_suspended(self.sessions[s].peer) {
+            self.say_suspend(id, false);
+        }
         self.fail_answers(s);
         self.move_charges(s, peer);
         let (below, session) = (self.take_number(), &mut self.sessions[s]);
@@ -54,12 +57,15 @@ impl<H: Host> Link<H> {
 
     fn fail_answers(&mut self, s: SessionSlot) {
         let parties = self.sessions[s].parties;
+        // The session goes on, so nothing keeps their forwards from starting.
+        let has_forwards = self.mandates.of(self.sessions.id(s)).next().is_some();
+        let error = if has_forwards { Error::lost_forward(moved()) } else { moved().for_started() };
         for question in self.answers.numbers(s, &mut self.sessions) {
             // Those have been answered.
             let progress = self.answers.get(question).map(|answer| &answer.progress);
             if !matches!(progress, Some(Progress::Adopted(..) | Progress::GivenUp)) {
                 self.close_answer(question, Some(&moved()));
-                self.write_failure(parties, question, &moved().for_started(), Urgency::Normal);
+                self.write_failure(parties, question, &error, Urgency::Normal);
             }
         }
     }

@@ -5,8 +5,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    After, Asked, Body, CallOptions, Content, Error, ExportId, Frame, Malformed, ObjectId, Payload, Result,
-    Target, Time,
+    After, Asked, Body, CallOptions, Content, Error, ExportId, Frame, Malformed, ObjectId, PartyId, Payload,
+    Result, Target, Time,
 };
 
 use crate::accounts::Resource;
@@ -267,7 +267,7 @@ impl<H: Host> Link<H> {
             session.piped_sends += 1;
             self.warnings.lulled.extend(self.host.is_forcing_lull().then_some(id));
             // Its call may be held.
-            if session.piped_sends == 1 && self.shutters.wish(s).is_some() {
+            if session.piped_sends == 1 && (self.shutters.wish(s).is_some() || self.host.is_forcing_lull()) {
                 self.host.resume(session.peer);
             }
         }
@@ -305,10 +305,11 @@ impl<H: Host> Link<H> {
         let lane = Lane { session: s, object: receipt.object };
         if self.refusals.precede(self.sessions[s].parties, receipt.number) {
             mark("a message waited for its sender to hear of a refusal");
-            self.replies.choke(receipt.peer);
-            return if self.replies.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait };
+            return self.keep_waiting(lane, receipt);
+        } else if self.is_suspended(s) {
+            return self.hold_suspended(lane, receipt);
         } else if !self.relayed.is_empty()
-            && let Some(verdict) = self.clear_with_parties(lane, receipt)
+            && let Some(verdict) = self.clear_with_parties(lane, receipt, now)
         {
             return verdict;
         } else if !receipt.is_call {
@@ -349,13 +350,23 @@ impl<H: Host> Link<H> {
         Verdict::Drop
     }
 
+    /// Whoever has been let in behind the message waits with it.
+    pub(crate) fn keep_waiting(&mut self, lane: Lane, receipt: &Receipt) -> Verdict {
+        self.replies.choke(receipt.peer);
+        if self.replies.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait }
+    }
+
     #[inline]
-    pub(crate) fn still_delivers(&mut self, session: SessionId, now: Time) -> bool {
+    pub(crate) fn still_delivers(&mut self, session: SessionId, party: Option<PartyId>, now: Time) -> bool {
         let Some(s) = self.sessions.find(session) else { return false };
         if Rule::LeaseAtDelivery.holds() {
             self.check_lease(now);
         }
-        (self.sessions[s].is_live() && self.is_open()) || !Rule::PurgeQueues.holds()
+        if self.is_suspended(s) {
+            self.break_if_long_suspended(s, now);
+        }
+        (self.sessions[s].is_live() && self.is_open() && party.is_none_or(|it| self.admits(it, now)))
+            || !Rule::PurgeQueues.holds()
     }
 
     /// Gives back a message's memory and credit. A flush or a leaver waits for it until [`Self::end_start`].
@@ -372,7 +383,8 @@ impl<H: Host> Link<H> {
             (false, _) => {}
         }
         if let Some(party) = receipt.party() {
-            self.relayed.count(party, -(cost as isize));
+            // The last byte stands for the turn, which may forward the message.
+            self.relayed.count(party, 1 - cost as isize);
         }
         self.draining.add(Stake::Call);
         if self.draining.remove(stake) {
@@ -381,8 +393,11 @@ impl<H: Host> Link<H> {
     }
 
     #[inline(always)]
-    pub(crate) fn end_start(&mut self, Start { session, flush }: Start) {
+    pub(crate) fn end_start(&mut self, Start { session, flush, party }: Start) {
         let Some(s) = self.sessions.find(session) else { return };
+        if let Some(party) = party {
+            self.relayed.count(party, -1);
+        }
         self.count_started(s, flush);
         self.sessions.let_go(s);
         if self.draining.remove(Stake::Call) {

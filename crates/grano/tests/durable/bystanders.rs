@@ -266,3 +266,122 @@ async fn a_move_that_gives_up_for_another_tenant_ends_no_loop() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_move_neither_awaits_nor_refuses_a_neighbours_sends_on_opens_and_hand_offs_that_lead_elsewhere()
+-> Result<()> {
+    for is_open in [true, false] {
+        let (it, jobs) = (crate::rehoming::Estate::new(2).await?, Worker::default());
+        let ((_guest, finish_work), dave) = (guest_of(&it.nodes[0]), it.nodes[0].transient_peer());
+        let erin = it.nodes[1].peer("erin").await?;
+        let erins = erin.host(jobs.clone());
+        let grant = erin.mint_for(&erins, "jobs").outright().await?;
+        let alices = give(&erin, &erins, &it.alice).await?;
+        let daves = give(&dave, &dave.host(Passer), &it.alice).await?;
+        it.network.cut(&dave, &erin);
+        let sending = async {
+            for _ in 0..35 {
+                match is_open {
+                    true => dave.open::<Worker>(grant.ticket()).oneway().work(0, Bytes::new())?,
+                    false => daves.send_to(&alices).await?,
+                }
+                sleep(GAP).await;
+            }
+            it.network.heal();
+            Result::<()>::Ok(())
+        };
+        let moving = async {
+            sleep(2 * GAP).await;
+            timeout(10 * GAP, finish_work()).await.expect("it waits for none");
+        };
+        tokio::join!(sending, moving).0?;
+        crate::objects::eventually("all have started", async || jobs.done() == 35).await;
+    }
+    Ok(())
+}
+
+struct Passer;
+
+#[grano::object]
+impl Passer {
+    pub fn send_to(&self, worker: Ref<Worker>) -> Result<()> {
+        worker.oneway().work(0, Bytes::new())
+    }
+}
+
+#[tokio::test]
+async fn a_drain_waits_for_a_neighbours_send_on_a_hand_off_that_is_behind_its_gate() -> Result<()> {
+    let (it, jobs) = (Bank::new().await?, Worker::default());
+    let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].transient_peer());
+    let alice = it.network.peer().await;
+    let shelf = carol.host(Shelf(give(&alice, &alice.host(jobs.clone()), &carol).await?));
+    let shelf = dave.open::<Shelf>(carol.mint_for(&shelf, "shelf").outright().await?.ticket()).await?;
+    it.network.cut(&dave, &alice);
+    shelf.take().oneway().work(0, Bytes::new())?;
+    let healing = async {
+        sleep(20 * GAP).await;
+        it.network.heal();
+    };
+    tokio::join!(it.nodes[0].drain(), healing).0?;
+    assert_eq!(jobs.done(), 1);
+    Ok(())
+}
+
+/// Passes each job on, to whichever worker its directory names.
+#[derive(grano::Trace)]
+struct Dispatcher(Ref<Worker>);
+
+#[grano::object]
+impl Dispatcher {
+    pub fn dispatch(&self, worker: Ref<Worker>) -> Result<()> {
+        self.0.find(500, &worker).oneway().work(0, Bytes::new())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_ends_and_refuses_nobody_though_a_neighbours_one_way_methods_keep_sending_on_promises()
+-> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let ((_guest, finish_work), dave, alices) =
+        (guest_of(&node), node.transient_peer(), alice.host(jobs.clone()));
+    let directory = give(&alice, &alice.host(Worker::default()), &dave).await?;
+    let daves = give(&dave, &dave.host(Dispatcher(directory)), &alice).await?;
+    let sending = async {
+        for _ in 0..1000 {
+            daves.oneway().dispatch(&alices)?;
+            sleep(GAP / 10).await;
+        }
+        Result::<()>::Ok(())
+    };
+    let moving = async {
+        sleep(GAP).await;
+        timeout(60 * GAP, finish_work()).await.expect("the move ends");
+    };
+    tokio::join!(sending, moving).0?;
+    crate::objects::eventually("all are done", async || jobs.done() == 1000).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_does_not_begin_its_shutting_again_because_a_lull_is_missing_meanwhile() -> Result<()> {
+    let network = Network::new();
+    let (node, alice, bob) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
+    let alices = give(&guest, &guest.host(Worker::default()), &alice).await?;
+    let daves = dave.host(Worker::default());
+    let load = async {
+        loop {
+            // Each shutting waits a lease for a hand-off that never comes, and meets promises of 2 s.
+            grano_vat::probe::certify(alices.as_cap(), bob.key())?;
+            _ = daves.find(2000, &daves).oneway().work(0, Bytes::new());
+            sleep(25 * GAP).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        failed = load => failed,
+        ended = timeout(GRACE / 3 * 2, finish_work()) => ended.map_err(grano::Error::failed),
+    }
+}
