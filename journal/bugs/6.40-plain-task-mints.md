@@ -11,11 +11,21 @@
 | Mark every local call from outside any peer | `main` and tests could not call their own objects' minting methods. |
 | **Mark a spawned task's local calls that pass no share** | Chosen. `tokio::task::try_id` tells a task from `main`. It is asked at the send, since a message on a promise is queued by another thread. |
 
-**Cost.** A web handler that calls a local object which mints under `access()`, or sets an alarm, now gets `Invalid`. It must make that call in `peer.spawn`.
+That left calls through a ticket or to another node, threads, and `peer.spawn` from such a task. Each does step for step what a client does. But it acts in the name of a tenant that serves shares, and a client does not.
 
-**What is left.** A task that calls through a ticket, or to another node, does step for step what an ordinary client does. That stays a known issue.
+| Option | Verdict |
+|---|---|
+| A tokio runtime for shared methods | It would show their tasks exactly, but no thread, and a test's paused clock would not reach it. Not built. |
+| Mark the handles that a shared method clones | One in an `Arc` escapes. Not built. |
+| **Once a tenant has served a share, mark all that plain tasks and threads send or spawn in her name** | Chosen. The body of `main` and the code that started the node are older than any method, and are exempt. |
 
-**Tests.** `a_task_of_a_shared_call` has a direct call and one on a promise.
+A subscriber whose listener only hears from shared methods has served no share.
+
+**Cost.** A web handler that acts as a sharing tenant, and calls a method which mints under `access()` or sets an alarm, now gets `Invalid`. It must make that call in `peer.spawn_own`, which is new. A message in memory is 16 bytes larger.
+
+**What is left.** A task can still act as another tenant, who shares nothing. No fix is possible there: that tenant may as well be in another process, and refusing her refuses every client.
+
+**Tests.** `a_task_of_a_shared_call_has_no_access_of_its_own`, `a_clients_task_and_a_sharers_own_work_still_have_access`.
 
 ## A warning that stays
 

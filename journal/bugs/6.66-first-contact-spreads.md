@@ -9,6 +9,7 @@
 **Fix.** A gate's id says whether it is for first contact, and its holder makes it so.
 
 **What failed.** At first a forward still named only its innermost gates. If that was a first-contact ticket under a share, the target saw no membrane, and what it minted outlived the share. A model trying to break the fix found that. The share is now named too.
+Two more places take only the innermost gates, and by reading neither has that hole. `answer_for` may skip the share, but a removal closes all of its tenant's grants anyway. A note's seal may name the first-contact gate alone, but no object hands out a forward's route, so that is never restored.
 
 **Rejected.** Saying so in Open comes too late, since sets of gates are made before that. A flag beside the name would let one giver turn a membrane off for everybody who shares the hold.
 

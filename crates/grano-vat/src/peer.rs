@@ -57,6 +57,8 @@ pub struct Peer {
     /// By the gates' serial and the import's address.
     pub(crate) gated_imports: Mutex<BTreeMap<(u64, usize), Weak<GatedImport>>>,
     pub(crate) is_relay: AtomicBool,
+    /// See `strand`.
+    pub(crate) has_served_share: AtomicBool,
     /// It changes only while `stalled` is locked.
     pub(crate) is_stalled: AtomicBool,
     pub(crate) stalled: Mutex<Stalled>,

@@ -10,6 +10,7 @@ use crate::cap::Cap;
 use crate::owed::Cause;
 use crate::peer::Peer;
 use crate::relay::party::Slip;
+use crate::turn::Strand;
 
 /// MessagePack bytes, and the references that they name by index.
 pub type Payload = grano_wire::Payload<Cap>;
@@ -25,8 +26,8 @@ pub(crate) struct Message {
     pub trace: Option<Box<TraceContext>>,
     /// See [`turn::is_for_share`](crate::turn::is_for_share).
     pub is_for_share: bool,
-    /// A plain tokio task sent it, and nobody knows for whom that works.
-    pub is_from_plain_task: bool,
+    /// The plain task or thread that sent it. Nobody knows for whom that works.
+    pub strand: Option<Strand>,
     pub duty: Duty,
     /// Present if owed work has sent it. See `drain`.
     pub cause: Option<Cause>,

@@ -284,6 +284,7 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
         }
     }
     call.method = method.index;
+    context.note_share();
     if turn.has_exit() {
         turn.admit(&mut call, !is_lasting && servant.answers_in_turn());
     }

@@ -9,6 +9,7 @@ use grano_wire::{ObjectId, TraceContext};
 
 use super::access::known_membranes;
 use super::context::{Context, Serving, call_number, is_for_share, trace, with, with_call};
+use super::strand::Strand;
 use crate::call::{Control, Message, Payload, Recipient, Responder};
 use crate::cap::Cap;
 use crate::owed::{Cause, Token};
@@ -93,15 +94,6 @@ pub(crate) fn sender(is_needed: bool) -> (Option<Arc<Peer>>, Option<ObjectId>, O
     )
 }
 
-/// Whether the running code is a spawned tokio task that runs as no peer. The body of `main` or of a test is not one.
-#[inline]
-pub(crate) fn is_in_plain_task() -> bool {
-    cfg_select! {
-        target_os = "linux" => with(|context| context.is_none()) && tokio::task::try_id().is_some(),
-        _ => false,
-    }
-}
-
 /// A message from whatever is running. `needs_sender` says whether it may end up at an object on this node.
 #[inline(always)]
 pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_sender: bool) -> Message {
@@ -136,7 +128,7 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
         from,
         trace,
         is_for_share,
-        is_from_plain_task: is_in_plain_task(),
+        strand: Strand::current(),
         duty,
         cause,
         slip: None,

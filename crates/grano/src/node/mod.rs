@@ -244,6 +244,7 @@ impl NodeBuilder {
             }
             Transport::Memory(_) => settings,
         };
+        transport.vat().note_founder();
         let system = transport.vat().add_peer(key);
         system.set_the_nodes();
         tickets::install_routes(&system);

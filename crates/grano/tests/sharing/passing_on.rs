@@ -84,6 +84,22 @@ impl Desk {
             Task::OfPeer => host().spawn(async move { mint(host(), is_outright).await }).await?,
             Task::OfTokio => tokio::spawn(mint(peer, is_outright)).await.unwrap(),
             Task::ThatCalls => peer.spawn(async move { next.share(0, is_outright).await }).await?,
+            Task::OfTokioThatCallsOn => {
+                tokio::spawn(async move { next.share(0, is_outright).await }).await.unwrap()
+            }
+            Task::OfTokioThatPipes => {
+                tokio::spawn(async move { next.itself().share(0, is_outright).await }).await.unwrap()
+            }
+            Task::OfTokioThatOpens => {
+                let ticket = mint(host(), true).await?;
+                let call = async move { peer.open::<Desk>(&ticket).await?.share(0, is_outright).await };
+                tokio::spawn(call).await.unwrap()
+            }
+            Task::OfTokioThatSpawns => {
+                let call = async move { next.share(0, is_outright).await };
+                tokio::spawn(async move { peer.spawn(call).await? }).await.unwrap()
+            }
+            Task::OfThread => std::thread::spawn(move || next.share(0, is_outright)).join().unwrap().await,
             Task::OfTokioThatCalls | Task::OfTokioThatCallsAPromise => {
                 let (helper, (promise, resolver)) =
                     (Ref::new(Desk::default()), grano::Promise::<Desk>::pending());
@@ -127,6 +143,11 @@ enum Task {
     ThatCalls,
     OfTokioThatCalls,
     OfTokioThatCallsAPromise,
+    OfTokioThatCallsOn,
+    OfTokioThatPipes,
+    OfTokioThatOpens,
+    OfTokioThatSpawns,
+    OfThread,
 }
 
 /// Alice holds the role. Dave's desk leads to another of his own.
@@ -259,12 +280,32 @@ async fn a_task_of_a_shared_call_has_no_access_of_its_own() -> Result<()> {
             Task::ThatCalls,
             Task::OfTokioThatCalls,
             Task::OfTokioThatCallsAPromise,
+            Task::OfTokioThatCallsOn,
+            Task::OfTokioThatPipes,
+            Task::OfTokioThatOpens,
+            Task::OfTokioThatSpawns,
+            Task::OfThread,
         ] {
             assert_not_minted(it.role.share_in(task, false).await);
             it.role.share_in(task, true).await?;
         }
         it.own.share_in(Task::ThatCalls, false).await?;
         Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_clients_task_and_a_sharers_own_work_still_have_access() -> Result<()> {
+    in_each_office(async |it| {
+        let (role, desk) = (it.role.clone(), give(&it.dave, &it.desk, &it.carol).await?);
+        role.keep(it.alice.host(Desk::default())).await?;
+        role.tell().await?;
+        tokio::spawn(async move { role.share(0, false).await }).await.unwrap()?;
+
+        desk.share(0, false).await?;
+        let (carol, call) = (it.carol.clone(), async move { desk.share(0, false).await });
+        tokio::spawn(async move { carol.spawn_own(call).await? }).await.unwrap().map(drop)
     })
     .await
 }

@@ -1,16 +1,17 @@
-//! A ticket that is minted under `access()` ends with its caller's share, also if a tokio task asked for it through the host's own ticket.
+//! A ticket that is minted under `access()` ends with its caller's share, also if a tokio task asked for it as another tenant.
 
 use grano::{Fallible, Node, Peer, Result, Ticket};
 
 use crate::stage::check;
 
-struct Plan;
+/// With a tenant who shares nothing.
+struct Plan(Peer);
 
 #[grano::object]
 impl Plan {
     pub async fn share(&self) -> Fallible<Ticket> {
         let host = Peer::current().unwrap();
-        let own = host.open::<Plan>(host.mint::<Plan>("roof").outright().await?.ticket()).await?;
+        let own = self.0.open::<Plan>(host.mint::<Plan>("roof").outright().await?.ticket()).await?;
         Ok(tokio::spawn(async move { own.mint().await }).await??)
     }
 
@@ -20,7 +21,9 @@ impl Plan {
 }
 
 pub async fn run() -> Fallible<()> {
-    let node = Node::builder().temporary().restore(|_| Ok(Plan)).start().await?;
+    let clients = Node::builder().start().await?;
+    let helper = clients.transient_peer();
+    let node = Node::builder().temporary().restore(move |_| Ok(Plan(helper.clone()))).start().await?;
     let (carol, bob) = (node.peer("carol").await?, node.transient_peer());
     let grant = carol.mint::<Plan>("roof").outright().await?;
     // Refusing the mint would be right too.
