@@ -9,7 +9,10 @@
 **Fix.** Each save and load notes a log's offset in its object. When that changes, its readers get what is saved, and then the same error as if it had been dropped.
 At first they failed before the moving turn's own pushes had been saved, and so missed those. A model testing the fix found that.
 
-**Not cured.** A log in a collection or a box has no such offset, nor has one in an object that is not saved. Its readers stay with the value.
-Its address will not do, since a map shifts its entries. Nor will its path: a room that moves from one table to another is still the room that its readers asked for.
+A log in a collection or a box has no such offset, and its address will not do, since a map shifts its entries. So its place is now a hash of the offsets and keys that lead to it. A list's index is no part of that.
 
-**Test.** `a_reader_gets_the_rest_of_a_log_that_has_left_its_field_and_then_an_error`.
+**Cost.** A save hashes that for each item that could hold a log. A load encodes the rows of a table once, if they hold logs or tables. Readers of a room that moves to another key must follow it again.
+
+**Still open.** An object that is not saved is never looked through, so its readers stay with the value.
+
+**Tests.** `a_reader_gets_the_rest_of_a_log_that_has_left_its_field_and_then_an_error`, `a_log_in_a_collection_ends_its_readers_when_it_is_set_aside_and_not_when_it_shifts`.

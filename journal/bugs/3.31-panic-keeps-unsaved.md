@@ -8,8 +8,11 @@
 
 **Fix.** Nothing can tell whether such a field has changed, so a type that has one at any depth is always read again.
 
-**Tried and undone.** Doing that after a `&self` method's panic too, since one can change such a field through a lock. Any reader's bad index then failed other callers' payments, which `a_readers_panic_fails_only_its_own_call` forbids. So such a change stays.
+A `&self` method can change such a field through a lock, so the same follows its panic.
+
+**What failed.** At first that was an ordinary rollback, and any reader's bad index failed other callers' payments. `a_readers_panic_fails_only_its_own_call` forbids that.
+A reader changes nothing saved, so now the async methods beside it keep their answers, unless it has woken them.
 
 **Cost.** More panics reload their object, and so drop its subscribers and fail its long polls. A type with no `Unsaved` field is still left alone if nothing has changed.
 
-**Test.** `a_panic_resets_unsaved_fields_though_it_changed_nothing_else`.
+**Tests.** `a_panic_resets_unsaved_fields_though_it_changed_nothing_else`, `so_does_a_readers_panic`.

@@ -8,8 +8,11 @@
 
 **Fix.** Its waker notes which step has woken it. If that step panics, the method's later steps and messages fail, and its caller is told. A wake by unwinding does not count, so a method whose channel is merely dropped can still refund.
 
-**Rejected.** Doing that to every async method beside a panic would let anybody's panic cut a transfer in two.
+A model testing that fix beat it with a burst: an earlier turn had already taken the waker. So now a method that any step of its object has ever woken fails at the next undone change.
 
-**Still open.** A method that was waiting for something else, or that an earlier turn had already woken, and finds the value in the channel later, loses only its answer. Nothing shows that it has looked.
+**Cost.** That can end a listening method between two steps though it had not looked, as a crash can.
 
-**Test.** `an_async_method_neither_sends_nor_saves_what_a_panicking_turn_told_it`.
+**Still open.** A method that no step has woken, and that finds the value in the channel later, loses only its answer. To the node it looks like the manual's transfer: a step, a wait, and another step.
+Failing both would let anybody's panic lose that transfer's refund, which `a_writers_panic_stops_no_refund_and_no_answer_shows_its_change` forbids.
+
+**Tests.** `an_async_method_neither_sends_nor_saves_what_a_panicking_turn_told_it`, `nor_does_one_that_is_still_busy_with_what_an_earlier_turn_told_it`.

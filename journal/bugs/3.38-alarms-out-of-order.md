@@ -6,17 +6,16 @@
 
 **Cause.** An alarm whose sharer did not answer within 1 s was passed by all those of any other access.
 
-**Fix.** A turn's outright alarms never pass one that it set under its caller's access. Any other waits until the blocked one is 30 s overdue, which covers a pause, a restart or a takeover of the sharer's node.
-The host's own grants are now checked before other nodes are asked, so that its revocation ends the wait.
-
-**Still open.** After that, other turns' alarms pass it, and it rings late. Each way to avoid that breaks something else:
+**Fix.** No alarm passes one that waits for its sharer. The host's own grants are checked before other nodes are asked, so its revocation ends the wait, and the log names those grants.
+Fallbacks and posts for at once do not wait for a timed alarm.
 
 | Option | Why not |
 |---|---|
-| Wait for ever | Any guest could stop all of an object's alarms, by putting her own node's gate on her reference and turning that off. |
+| Let other turns' alarms pass after 30 s | That was the first fix. A longer outage still left the door unlocked. |
 | Give the blocked one up | An outage would lose an alarm whose share stands, which was 3.30. |
 | Ring it unasked | A revoked guest's alarm would ring. |
 
-**Cost.** A silent sharer delays the object's other alarms by up to 35 s, and the later ones of the same turn until it answers or the share is revoked.
+**Cost.** A silent sharer stops the object's later alarms until she answers or the host revokes her grant. So a guest can do that on purpose, with a node of her own. She could already take all of the object's room for alarms.
+If her reference came through no grant of the host's, only deleting the object ends the wait.
 
-**Tests.** `none_passes_one_of_its_own_turn_or_one_whose_sharer_is_only_slow`, `a_hosts_revocation_ends_the_wait_for_a_silent_sharer`.
+**Tests.** `none_passes_one_whose_sharer_is_silent`, `one_whose_sharer_is_away_waits_and_so_do_later_ones`, `a_hosts_revocation_ends_the_wait_for_a_silent_sharer`.

@@ -6,5 +6,12 @@
 
 **Cause.** `make_way` tries for 5 s to drop the last instance, and then goes on. It does not wait at all for one that the program holds.
 
-**It is open.** A running method is never stopped, and it borrows its instance. So the only cure is to refuse the open, and one long poll would then close the object's tickets until the node restarts.
-Its expected failure is `grano-known-issues/examples/case/cases/two_instances_at_once.rs`.
+**Fix.** The open waits for the last instance, and fails at its usual time limit. That alone would let one long poll close the object's tickets until a restart, since it may be waiting for that very instance.
+So after 5 s the `&self` calls are dropped where they wait. Their references have broken by then. One-way messages and `&mut self` methods still finish.
+
+**Cost.** Such a call can end between two steps, as at a stop. The object cannot be opened at that node while an old one-way or `&mut self` method runs.
+
+**Still open.** An object that the program minted in hand, and holds through a takeover. Its own reference has no gate, and must go on working. Waiting would close the tickets for as long as the program holds it,
+and serving it again would show a state from before the takeover. Neither was built.
+
+**Test.** `a_long_poll_keeps_no_instance_beside_the_next_when_its_tenant_comes_back`.

@@ -57,6 +57,8 @@ pub struct Peer {
     /// By the gates' serial and the import's address.
     pub(crate) gated_imports: Mutex<BTreeMap<(u64, usize), Weak<GatedImport>>>,
     pub(crate) is_relay: AtomicBool,
+    /// Whether any of its objects [has been](Object::is_outdated).
+    pub(crate) has_outdated: AtomicBool,
     /// See `strand`.
     pub(crate) has_served_share: AtomicBool,
     /// It changes only while `stalled` is locked.

@@ -5,7 +5,6 @@ mod pages;
 mod stage;
 
 mod cases {
-    pub mod alarm_passes_blocked_alarm;
     pub mod async_method_finds_undone_change;
     pub mod busy_facet_blocks_move;
     pub mod call_back_waits_behind_forwards;
@@ -25,7 +24,6 @@ mod cases {
     pub mod old_backup_hides_lost_posts;
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
-    pub mod readers_panic_keeps_unsaved;
     pub mod ready_ignores_facets_target;
     pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
@@ -44,7 +42,6 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "alarm_passes_blocked_alarm" => finish(virtual_time()?, alarm_passes_blocked_alarm::run()),
         "async_method_finds_undone_change" => {
             finish(virtual_time()?, async_method_finds_undone_change::run())
         }
@@ -64,7 +61,6 @@ fn main() -> Fallible<()> {
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
-        "readers_panic_keeps_unsaved" => finish(virtual_time()?, readers_panic_keeps_unsaved::run()),
         "call_back_waits_behind_forwards" => finish(virtual_time()?, call_back_waits_behind_forwards::run()),
         "forward_starts_after_break" => finish(virtual_time()?, forward_starts_after_break::run()),
         "ready_ignores_facets_target" => finish(virtual_time()?, ready_ignores_facets_target::run()),

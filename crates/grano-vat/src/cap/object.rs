@@ -243,9 +243,31 @@ impl Pause {
         !is_running
     }
 
+    /// Drops the async `&self` methods that have a caller, at their present or next wait. For an object that no
+    /// reference reaches any more.
+    pub fn end_reading_calls(&self) {
+        if !self.0.is_outdated() {
+            Cap(Kind::Object(self.0.clone())).keep_until_dropped(Outdated);
+            self.host().has_outdated.store(true, SeqCst);
+            self.host().vat.workers.iter().for_each(|worker| worker.tasks.wake_all());
+        }
+    }
+
     /// Gives an emptied object a new state, of the same type.
     pub fn fill(&self, servant: Box<dyn Servant>) {
         *self.0.servant.write() = Some(servant);
+    }
+}
+
+/// See [`Pause::end_reading_calls`].
+#[derive(Clone)]
+struct Outdated;
+
+impl Object {
+    #[inline]
+    pub fn is_outdated(&self) -> bool {
+        self.owner().is_some_and(|peer| peer.has_outdated.load(SeqCst))
+            && self.keepsake::<Outdated>().is_some()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::ready;
+use std::task::{Poll, ready};
 
 use grano_proto::{Duty, PeerId, Reason, Resource, Stake, Start, WorkerId};
 use grano_wire::{CallOptions, Error, ErrorKind, ObjectId, Result};
@@ -319,9 +319,10 @@ fn start_async(
     running: Running,
 ) {
     let (peer, context) = (object.owner().expect("it is hosted"), context.take().expect("it is starting"));
+    let is_call = context.turn().is_some_and(|turn| !turn.tally.came.stake.is_for_one_way());
     // A method that has its object to itself holds back the next one's start anyway.
     let mut brake = context.brake().filter(|_| !method.exclusive);
-    let object = object.clone();
+    let (object, is_reading_call) = (object.clone(), !method.exclusive && running.2.is_some() && is_call);
     let (first_poll, task) = peer.task(async move {
         let mut running = running;
         let mut turn = pin!(async {
@@ -342,6 +343,9 @@ fn start_async(
             Some(())
         });
         poll_fn(|cx| {
+            if is_reading_call && object.is_outdated() {
+                return Poll::Ready(None);
+            }
             // Others must not wait at the object for the sake of one caller's path.
             if let Some(brake) = brake.as_mut().filter(|_| context.is_late() && !object.has(BACKLOGGED)) {
                 ready!(brake.poll(cx));

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, Hash};
 
 use super::head::Head;
 use super::shape::{LIST, MAP, Part, Shape};
-use super::{Data, Fault, Mode, Read, Reader, Result, Writer};
+use super::{Data, Fault, Mode, Read, Reader, Result, Writer, places};
 use crate::Tracer;
 
 impl<'de, T: Read<'de>> Read<'de> for Vec<T> {
@@ -75,7 +75,12 @@ macro_rules! lists {
             }
             #[inline]
             fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
-                to.within(Head::List(this.len()), |to| this.iter().try_for_each(|item| Data::write(item, to)))
+                to.within(Head::List(this.len()), |to| {
+                    this.iter().try_for_each(|item| {
+                        let _inside = (places::matters::<T>() && to.is_save).then(|| places::enter_item(this, &[], item));
+                        Data::write(item, to)
+                    })
+                })
             }
             fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
                 if !T::SHAPE.is_scalar() {
@@ -125,7 +130,13 @@ macro_rules! maps {
             }
             fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
                 to.within(Head::Map(this.len()), |to| {
-                    this.iter().try_for_each(|(key, value)| Data::write(key, to).and_then(|()| Data::write(value, to)))
+                    this.iter().try_for_each(|(key, value)| {
+                        let start = to.out.len();
+                        Data::write(key, to)?;
+                        let _inside = (places::matters::<V>() && to.is_save)
+                            .then(|| places::enter_item(this, &to.out[start..], value));
+                        Data::write(value, to)
+                    })
                 })
             }
             fn show_references(this: &Self, tracer: &mut Tracer<'_>) {

@@ -24,6 +24,7 @@ mod foreign;
 pub(crate) mod head;
 #[cfg(feature = "serde_json")]
 mod json;
+pub(crate) mod places;
 mod reader;
 mod saved;
 mod scalars;

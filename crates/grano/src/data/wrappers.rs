@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::head::{self, Head, SOME};
 use super::shape::{LIST, MAP, NIL, Part, Shape};
-use super::{Data, Fault, Fields, Read, ReadFields, Reader, Result, Writer};
+use super::{Data, Fault, Fields, Read, ReadFields, Reader, Result, Writer, places};
 use crate::Tracer;
 
 macro_rules! pointers {
@@ -16,10 +16,12 @@ macro_rules! pointers {
             const HAS_BLANK: bool = T::HAS_BLANK;
             const IS_OPTION: bool = T::IS_OPTION;
             fn is_blank(this: &Self) -> bool {
+                let _inside = places::matters::<T>().then(|| places::enter_item::<_, T>(this, &[], this));
                 T::is_blank(this)
             }
             #[inline]
             fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+                let _inside = places::matters::<T>().then(|| places::enter_item::<_, T>(this, &[], this));
                 T::write(this, to)
             }
             fn show_references(this: &Self, $tracer: &mut Tracer<'_>) {
@@ -31,6 +33,7 @@ macro_rules! pointers {
         #[diagnostic::do_not_recommend]
         impl<T: Fields + ?Sized $(+ $bound)?> Fields for $ty {
             fn write_fields(&self, to: &mut Writer<'_>) -> Result<usize> {
+                let _inside = places::enter_item::<_, T>(self, &[], self);
                 T::write_fields(self, to)
             }
         }

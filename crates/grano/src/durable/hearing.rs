@@ -1,9 +1,11 @@
-//! Finds the async methods that a step has woken before it panicked, as through a channel.
+//! Finds the async methods that may have heard from a step that panicked, as through a channel.
+//!
+//! One that any step of its object has woken is listening. It may be busy when the next step tells it something.
 
 use std::cell::RefCell;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Wake, Waker};
 
 use futures_util::task::AtomicWaker;
@@ -16,6 +18,8 @@ pub(super) struct Ear {
     object: usize,
     task: AtomicWaker,
     is_misled: AtomicBool,
+    /// How many changes had been undone when a step first woke it.
+    listens_since: OnceLock<u64>,
 }
 
 scoped_tls::scoped_thread_local!(static WOKEN: RefCell<Vec<Arc<Ear>>>);
@@ -26,6 +30,7 @@ impl Ear {
             object: Arc::as_ptr(object).addr(),
             task: AtomicWaker::new(),
             is_misled: false.into(),
+            listens_since: OnceLock::new(),
         })
     }
 
@@ -34,9 +39,9 @@ impl Ear {
         self.clone().into()
     }
 
-    /// Whether it has heard of something that was undone. Ask in a turn, so that the step which woke it has ended.
-    pub fn is_misled(&self) -> bool {
-        self.is_misled.load(Relaxed)
+    /// Whether it may have heard of one of the changes that have been `undone`.
+    pub fn is_misled(&self, undone: u64) -> bool {
+        self.is_misled.load(Relaxed) || self.listens_since.get().is_some_and(|&since| since < undone)
     }
 }
 
@@ -53,11 +58,14 @@ impl Wake for Ear {
 /// Runs one of the object's steps.
 pub(super) fn overhear(
     object: &Arc<Outbox>,
+    undone: u64,
     step: impl FnOnce() -> std::thread::Result<()>,
 ) -> std::thread::Result<()> {
     let woken = RefCell::default();
-    WOKEN.set(&woken, step).inspect_err(|_| {
-        let own = woken.take().into_iter().filter(|ear| ear.object == Arc::as_ptr(object).addr());
-        own.for_each(|ear| ear.is_misled.store(true, Relaxed));
-    })
+    let outcome = WOKEN.set(&woken, step);
+    for ear in woken.take().into_iter().filter(|ear| ear.object == Arc::as_ptr(object).addr()) {
+        ear.listens_since.get_or_init(|| undone);
+        ear.is_misled.fetch_or(outcome.is_err(), Relaxed);
+    }
+    outcome
 }

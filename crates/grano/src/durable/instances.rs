@@ -130,7 +130,12 @@ impl Services {
                 None => self.instances.named.until_dropped(row).await,
                 // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
                 Some(object) if instance.maker == Maker::Node => {
-                    self.blocking(move || Ok(object.pause().is_some_and(|pause| evict(&pause)))).await?;
+                    let Some(pause) = object.pause().map(Arc::new) else { continue };
+                    let try_evicting = |pause: Arc<Pause>| self.blocking(move || Ok(evict(&pause)));
+                    while !try_evicting(pause.clone()).await? {
+                        // A long poll may be waiting for this very instance, which takes no more calls.
+                        pause.end_reading_calls();
+                    }
                 }
                 Some(_) => {}
             }

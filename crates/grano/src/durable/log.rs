@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::panic::{RefUnwindSafe, UnwindSafe};
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
@@ -11,9 +11,8 @@ use futures_util::stream;
 use grano_vat::{Responder, turn};
 use tokio::sync::watch;
 
-use super::state;
 use crate::data::shape::Shape;
-use crate::data::{self, Fault, Head, Mode, Read, Reader, Writer};
+use crate::data::{self, Fault, Head, Mode, Read, Reader, Writer, places};
 use crate::{Data, Error, ErrorKind, OwnedData, Position, Result, Stream, Table, Trace, Tracer};
 
 /// A list that grows at its end, and that any number of readers can [follow](Self::follow). Its items count from 1.
@@ -43,12 +42,9 @@ pub struct Log<T> {
     items: Table<Key, Arc<T>>,
     /// Present once it has been followed.
     shown: OnceLock<watch::Sender<Shown<T>>>,
-    /// Its offset in its object at the last save or load, which tells one field from another.
-    field: AtomicUsize,
+    /// Its [place](places) at the last save or load, or 0.
+    place: AtomicU64,
 }
-
-/// In place of that offset, for a log that is new or is in a collection.
-const NO_FIELD: usize = usize::MAX;
 
 /// Numbers differ within a log, so keys sort as their numbers do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,7 +63,7 @@ struct Shown<T> {
     items: VecDeque<(u32, Arc<T>)>,
     /// The number of the last that is known to be saved.
     saved: u64,
-    /// How often it has left its field. Those who followed that field would never hear of its new log.
+    /// How often it has left its place. Those who followed that place would never hear of its new log.
     moves: u64,
     /// The number of its last item then, which may have yet to be saved.
     last_moved: u64,
@@ -76,7 +72,7 @@ struct Shown<T> {
 impl<T> Log<T> {
     /// An empty log.
     pub fn new() -> Self {
-        Self { items: Table::new(), shown: OnceLock::new(), field: NO_FIELD.into() }
+        Self { items: Table::new(), shown: OnceLock::new(), place: 0.into() }
     }
 
     /// The number of the last item, or 0.
@@ -94,9 +90,9 @@ impl<T> Log<T> {
         self.items.iter().map(|(key, item)| (key.number, &**item))
     }
 
-    fn note_field(&self) {
-        let Some(field) = state::offset_in_saved(self).map(|it| it.unwrap_or(NO_FIELD)) else { return };
-        if ![field, NO_FIELD].contains(&self.field.swap(field, Relaxed)) {
+    fn note_place(&self) {
+        let Some(place) = places::place_of(self) else { return };
+        if ![place, 0].contains(&self.place.swap(place, Relaxed)) {
             let note = |it: &mut Shown<T>| (it.moves, it.last_moved) = (it.moves + 1, self.last_number());
             self.shown.get().inspect(|shown| shown.send_modify(note));
         }
@@ -233,12 +229,12 @@ impl<T: Data> Data for Log<T> {
 
     fn is_blank(this: &Self) -> bool {
         // A save leaves a blank one out.
-        this.note_field();
+        this.note_place();
         this.items.is_empty()
     }
 
     fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
-        this.note_field();
+        this.note_place();
         Data::write(&this.items, to)
     }
 

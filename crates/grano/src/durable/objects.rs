@@ -314,7 +314,7 @@ impl Tenant {
         within(&services.runtime, limit, services.make_way(term, self.space, name)).await.unwrap_or_else(
             || {
                 Err(Error::failed(format!(
-                    "the last instance of {name} is still being dropped after {limit:?}"
+                    "the last instance of {name} is still being dropped after {limit:?}: its `Drop` or one of its methods has yet to end"
                 )))
             },
         )

@@ -26,6 +26,8 @@ pub(super) struct Order {
 struct Rollbacks {
     begun: u64,
     ended: u64,
+    /// Those that follow a panic of a step that could change saved state.
+    of_changes: u64,
 }
 
 /// Code that began at this point has heard of no change that was undone, unless a rollback has begun since.
@@ -78,7 +80,11 @@ impl Undoable for Order {
 impl Turn<'_> {
     /// Runs a step of the program's, and keeps back what it sends.
     pub fn attempt(&self, step: impl FnOnce()) -> (std::thread::Result<()>, Output) {
-        let step = || hearing::overhear(&self.order.outbox, || catch_unwind(AssertUnwindSafe(step)));
+        let step = || {
+            hearing::overhear(&self.order.outbox, self.changes_undone(), || {
+                catch_unwind(AssertUnwindSafe(step))
+            })
+        };
         self.order.attend(self.epoch(), step)
     }
 
@@ -89,6 +95,14 @@ impl Turn<'_> {
     /// Whether memory holds what a panic has left, and has yet to be read again.
     pub fn is_spoiled(&self) -> bool {
         self.rollbacks.begun > self.rollbacks.ended
+    }
+
+    pub fn changes_undone(&self) -> u64 {
+        self.rollbacks.of_changes
+    }
+
+    pub fn undo_change(&mut self) {
+        self.rollbacks.of_changes += 1;
     }
 
     pub fn spoil(&mut self) {

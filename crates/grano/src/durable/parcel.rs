@@ -11,7 +11,9 @@ use crate::Peer;
 const WITHHELD: &str = "the answer was withheld: it may show another call's change, which is not saved";
 
 pub(super) fn misled() -> Error {
-    Error::failed("the method was cut short, because it had heard from another call that a panic has undone")
+    Error::failed(
+        "the method was cut short, because it may have heard from another call that a panic has undone",
+    )
 }
 
 /// One call of a saved object. Its caller can be told an error through this, whatever its method is doing.

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, btree_map};
 use std::fmt;
 use std::ops::Deref;
 use std::panic::{RefUnwindSafe, UnwindSafe};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -12,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::state::{Changes, handle};
 use crate::data::head::TABLE;
 use crate::data::shape::{MAP, OTHER, Part, Shape};
-use crate::data::{self, Head, Read, Reader, Writer};
+use crate::data::{self, Head, Read, Reader, Writer, places};
 use crate::{Data, OwnedData, Trace, Tracer};
 
 /// A sorted map for the large part of a saved object, such as a folder's files or a document's
@@ -31,6 +33,8 @@ pub struct Table<K, V> {
     rows: BTreeMap<K, V>,
     /// `None` until the table has been saved. Locked because a save goes through `&self`.
     changes: Mutex<Option<Changes<K>>>,
+    /// Its [place](places) at the last save or load, or 0.
+    place: AtomicU64,
 }
 
 impl<K, V> Table<K, V> {
@@ -98,6 +102,13 @@ impl<K: OwnedData + Ord + Clone, V: Data> Data for Table<K, V> {
 
     fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
         let Some(saving) = &mut to.saving else { return Data::write(&this.rows, to) };
+        // A log has a table's shape.
+        if places::matters::<V>()
+            && places::place_of(this).is_some_and(|place| this.place.swap(place, Relaxed) != place)
+            && V::SHAPE.finds(|shape| shape.form == "table")
+        {
+            saving.show_places(&this.rows)?;
+        }
         let id = saving.table(&this.rows, &mut this.changes.lock())?;
         to.put(Head::Extension(TABLE, &id.to_be_bytes()))
     }
@@ -113,7 +124,7 @@ impl<'de, K: OwnedData + Ord + Clone, V: OwnedData> Read<'de> for Table<K, V> {
             (Some(loading), Some(id)) => {
                 from.head()?;
                 let (rows, changes) = loading.borrow_mut().table(id)?;
-                Ok(Self { rows, changes: changes.into() })
+                Ok(Self { rows, changes: changes.into(), place: 0.into() })
             }
             // Also in a load: older code may have moved it out of a row, in a `Rest`.
             _ => BTreeMap::read(from).map(Self::from),
@@ -163,7 +174,7 @@ impl<K, V> IntoIterator for Table<K, V> {
 
 impl<K, V> From<BTreeMap<K, V>> for Table<K, V> {
     fn from(rows: BTreeMap<K, V>) -> Self {
-        Self { rows, changes: Mutex::new(None) }
+        Self { rows, changes: Mutex::new(None), place: 0.into() }
     }
 }
 

@@ -139,6 +139,22 @@ impl<O: Stored> Saved<O> {
         // This save is thrown away. It finds which of the references in memory are not in unsaved fields.
         let references = image.references.clone();
         let _ = contain("saved", || image.save(&object.0));
+        drop(desk);
+        turn.undo_change();
+        self.read_again(turn, references);
+        true
+    }
+
+    /// The same for a turn that could only read. That can still change an unsaved field, as through a lock.
+    pub fn settle_reading(&self, turn: &mut Turn<'_>, has_panicked: bool) {
+        self.home.warmer.warm_this();
+        if has_panicked && has_unsaved::<O>() {
+            self.read_again(turn, self.image.references.clone());
+        }
+    }
+
+    fn read_again(&self, turn: &mut Turn<'_>, references: References) {
+        let Self { object, image, home, .. } = self;
         let loses_references =
             contain("traced", || Ok(holds_unsaved(object, &image.references))).unwrap_or(true);
         turn.spoil();
@@ -148,12 +164,6 @@ impl<O: Stored> Saved<O> {
             loses_references,
             pause_this(),
         ));
-        true
-    }
-
-    /// The same for a turn that could only read. It may have left a reference in an unsaved field.
-    pub fn keep_warm(&self) {
-        self.home.warmer.warm_this();
     }
 }
 
@@ -209,7 +219,7 @@ impl<O: Stored> Servant for Saved<O> {
         let (stake, mut turn) = (self.receive(&mut call), self.home.order.enter());
         let (outcome, mut output) = turn.attempt(|| self.object.call(call));
         turn.take_over(&stake, &mut output);
-        self.keep_warm();
+        self.settle_reading(&mut turn, outcome.is_err());
         end(turn, stake, &outcome, output, false);
     }
 
@@ -234,7 +244,7 @@ impl<O: Stored> Servant for Saved<O> {
 
     fn call_detached(&self, mut call: Call) -> BoxFuture<'static> {
         let stake = self.receive(&mut call);
-        self.keep_warm();
+        self.home.warmer.warm_this();
         Box::pin(updates::run::<O>(self.home.order.clone(), stake, call))
     }
 

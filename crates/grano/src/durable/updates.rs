@@ -24,6 +24,7 @@ use crate::this::{State, Step};
 pub(super) async fn run<O: Stored>(order: Arc<Order>, stake: Arc<Stake>, call: Call) {
     let object = turn::this().expect("a method is running");
     let (ear, epoch) = (Ear::new(&order.outbox), order.enter().epoch());
+    let undone = order.enter().changes_undone();
     let this = This::<O>::new(Steps { order: order.clone(), object, ear: ear.clone() });
     let mut method =
         pin!(AssertUnwindSafe(O::Interface::call_detached(&this, Incoming(call))).catch_unwind());
@@ -32,12 +33,13 @@ pub(super) async fn run<O: Stored>(order: Arc<Order>, stake: Arc<Stake>, call: C
         let (progress, mut output) = order.attend(epoch, poll);
         let mut turn = order.enter();
         turn.take_over(&stake, &mut output);
-        let parcel = Parcel::new(output, (progress.is_ready() || ear.is_misled()).then(|| stake.clone()));
+        let is_misled = ear.is_misled(turn.changes_undone());
+        let parcel = Parcel::new(output, (progress.is_ready() || is_misled).then(|| stake.clone()));
         turn.send(match progress {
             Poll::Ready(Err(_)) => parcel.panicked(),
-            _ if ear.is_misled() => parcel.misled(),
+            _ if is_misled => parcel.misled(),
             // It may have found the undone change in a channel.
-            Poll::Ready(Ok(())) if turn.epoch() != epoch => parcel.without_its_answer(),
+            Poll::Ready(Ok(())) if turn.changes_undone() != undone => parcel.without_its_answer(),
             _ => parcel,
         });
         turn.leave();
@@ -86,7 +88,7 @@ impl Steps {
     ) -> Result<Progress<'a, O>> {
         let (outbox, mut turn) = (&self.order.outbox, self.order.enter());
         outbox.check_in_use()?;
-        if self.ear.is_misled() {
+        if self.ear.is_misled(turn.changes_undone()) {
             return Err(misled());
         } else if turn.is_spoiled() {
             return match outbox.gate.is_closed() {
@@ -104,7 +106,7 @@ impl Steps {
             Some(desk) => Desk::attend(desk, || step.run(&mut saved.object.0)),
             None => step.run(&mut saved.object.0),
         });
-        saved.keep_warm();
+        saved.settle_reading(&mut turn, desk.is_none() && outcome.is_err());
         let has_changed = desk.is_some_and(|desk| saved.settle(&mut turn, desk, outcome.is_err()));
         let is_saved = (outcome.is_ok() && !(output.is_empty() && outbox.is_idle())).then(|| {
             let (responder, reply) = Responder::pair();

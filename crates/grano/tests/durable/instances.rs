@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use grano::{Node, NodeBuilder, Peer, Result, Ticket, Unsaved};
+use grano::testing::Network;
+use grano::{Fleet, Node, NodeBuilder, Peer, Result, Ticket, Unsaved};
 
 use crate::objects::{Note, Shelf, Tally, eventually};
 use crate::sites::Cluster;
@@ -32,7 +33,13 @@ impl File {
 struct Journal(Arc<File>);
 
 #[grano::object]
-impl Journal {}
+impl Journal {
+    pub async fn wait(&self) {
+        std::future::pending().await
+    }
+
+    pub fn ping(&self) {}
+}
 
 impl Drop for Journal {
     fn drop(&mut self) {
@@ -59,6 +66,27 @@ async fn a_restore_waits_for_the_last_instances_drop() -> Result<()> {
         carol.open::<Journal>(grant.ticket()).await?;
     }
     assert_eq!(file.overlaps.load(SeqCst), 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_poll_keeps_no_instance_beside_the_next_when_its_tenant_comes_back() -> Result<()> {
+    let (network, files) = (Network::new(), [(); 2].map(|()| Arc::new(File::default())));
+    let start = |file: Arc<File>| network.node(Node::builder().temporary().restore(move |_| Ok(file.open())));
+    let (nodes, alice) =
+        ([start(files[0].clone()).await?, start(files[1].clone()).await?], network.peer().await);
+    let fleet = Fleet { seeds: nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
+    nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+    let ticket = nodes[0].peer("carol").await?.mint::<Journal>("it").outright().await?.into_ticket();
+    let journal = alice.open::<Journal>(&ticket).await?;
+    let waiting = journal.wait();
+    journal.ping().await?;
+
+    nodes[0].move_peer(&nodes[0].peer("carol").await?, nodes[1].key()).await?;
+    nodes[1].move_peer(&nodes[1].peer("carol").await?, nodes[0].key()).await?;
+    alice.open::<Journal>(&ticket).ping().await?;
+    assert_eq!(files[0].overlaps.load(SeqCst), 0);
+    assert!(!waiting.await.unwrap_err().did_not_run());
     Ok(())
 }
 

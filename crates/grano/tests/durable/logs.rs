@@ -375,3 +375,75 @@ async fn a_reader_gets_the_rest_of_a_log_that_has_left_its_field_and_then_an_err
     }
     Ok(())
 }
+
+/// A log, and the last one that it has replaced.
+type Room = (Log<u8>, Log<u8>);
+
+#[derive(Default, Data)]
+struct Rooms {
+    table: grano::Table<u8, Room>,
+    closed: grano::Table<u8, Room>,
+    map: std::collections::BTreeMap<u8, Room>,
+    list: Vec<Room>,
+    boxed: Box<Room>,
+}
+
+#[grano::object]
+impl Rooms {
+    pub fn add(&mut self, key: u8) {
+        self.table.insert(key, Room::default());
+        self.map.insert(key, Room::default());
+        self.list.insert(0, Room::default());
+    }
+
+    fn each(&mut self) -> [&mut Room; 4] {
+        [self.table.get_mut(&99), self.map.get_mut(&99), self.list.last_mut(), Some(&mut *self.boxed)]
+            .map(Option::unwrap)
+    }
+
+    pub fn follow(&self) -> Vec<Stream<(Position, u8)>> {
+        let rooms = [&self.table[&99], &self.map[&99], self.list.last().unwrap(), &*self.boxed];
+        rooms.map(|room| room.0.follow(0)).into()
+    }
+
+    pub fn say(&mut self, line: u8, rotates: bool) {
+        for (lines, archive) in self.each() {
+            lines.push(line);
+            if rotates {
+                *archive = std::mem::take(lines);
+            }
+        }
+    }
+
+    pub fn close_all(&mut self) {
+        self.closed = std::mem::take(&mut self.table);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_in_a_collection_ends_its_readers_when_it_is_set_aside_and_not_when_it_shifts() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let start = || network.node(Node::builder().data_dir(site.data()).saved::<Rooms>());
+    let node = start().await?;
+    node.peer("carol").await?.create("it", Rooms::default()).await?.add(99).await?;
+    node.close().await;
+    let node = start().await?;
+    let rooms = node.peer("carol").await?.load::<Rooms>("it").await?;
+    let next = async |lines: &mut Stream<(Position, u8)>| {
+        let item = timeout(A_WHILE, Stream::next(lines)).await.expect("she still waits");
+        item.map(|item| item.unwrap().1).map_err(|error| error.kind())
+    };
+
+    let readers = rooms.follow().await?;
+    try_join_all((0..20).map(|key| rooms.add(key))).await?;
+    rooms.say(1, false).await?;
+    rooms.say(2, true).await?;
+    for mut lines in readers {
+        let heard = [next(&mut lines).await, next(&mut lines).await, next(&mut lines).await];
+        assert_eq!(heard, [Ok(1), Ok(2), Err(ErrorKind::NotDelivered)]);
+    }
+    let mut lines = rooms.follow().await?.remove(0);
+    rooms.close_all().await?;
+    assert_eq!(next(&mut lines).await, Err(ErrorKind::NotDelivered));
+    Ok(())
+}

@@ -1,5 +1,6 @@
 //! A method that panics leaves no trace in a saved object.
 
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::join_all;
@@ -13,6 +14,7 @@ struct Bank {
     cash: u32,
     accounts: Table<u32, u32>,
     visits: Unsaved<u32>,
+    looks: Unsaved<AtomicU32>,
 }
 
 #[grano::object]
@@ -55,6 +57,14 @@ impl Bank {
     pub fn visit(&mut self, account: u32) -> u32 {
         *self.visits += 1;
         self.accounts[&account]
+    }
+
+    pub fn look(&self, account: u32) -> (u32, u32) {
+        (self.looks.fetch_add(1, SeqCst), self.accounts[&account])
+    }
+
+    pub async fn look_in_a_step(this: &This<Self>, account: u32) -> Result<(u32, u32)> {
+        this.read(|bank| bank.look(account)).await
     }
 
     pub fn visits(&self) -> u32 {
@@ -114,6 +124,19 @@ async fn a_panic_resets_unsaved_fields_though_it_changed_nothing_else() -> Resul
     bank.deposit(1, 100).await?;
     assert!(bank.visit(7).await.is_err());
     assert_eq!((bank.visits().await?, bank.totals().await?), (0, (100, 100)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn so_does_a_readers_panic() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol) = start(&site).await?;
+    let bank = carol.create("bank", Bank::default()).await?;
+    bank.deposit(1, 100).await?;
+    assert!(bank.look(7).await.is_err());
+    assert_eq!(bank.look(1).await?, (0, 100));
+    assert!(bank.look_in_a_step(7).await.is_err());
+    assert_eq!(bank.look(1).await?, (0, 100));
     Ok(())
 }
 

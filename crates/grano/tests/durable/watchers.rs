@@ -53,6 +53,17 @@ impl Meter {
         this.update(|meter| meter.echo = level).await
     }
 
+    /// Passes every level on, and rests after each.
+    pub async fn mirror(this: &This<Self>, to: Ref<Meter>) -> Result<()> {
+        let (watcher, mut levels) = mpsc::channel(8);
+        this.update(|meter| meter.inner.watchers.push(watcher)).await?;
+        while let Some(Ok(Some(level))) = levels.recv().await {
+            to.oneway().set(level % 100)?;
+            sleep(Duration::from_secs(30)).await;
+        }
+        Ok(())
+    }
+
     pub fn download(&self) -> Stream<Bytes> {
         Stream::iter(vec![Bytes::from(vec![0; 1 << 20]); 5])
     }
@@ -109,5 +120,21 @@ async fn an_async_method_neither_sends_nor_saves_what_a_panicking_turn_told_it()
         assert_eq!([meter.set(level).await.is_ok(), relaying.await.is_ok()], [level == 1; 2]);
         assert_eq!([meter.levels().await?, other.levels().await?], [(1, 1), (1, 0)]);
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_is_still_busy_with_what_an_earlier_turn_told_it() -> Result<()> {
+    let network = Network::new();
+    let (_node, carol, meter) = start(&network).await?;
+    let other = carol.host(Meter::default());
+    let mirroring = meter.mirror(&other);
+    meter.levels().await?;
+    sleep(Duration::from_secs(1)).await;
+    meter.set(1).await?;
+    sleep(Duration::from_secs(1)).await;
+    assert!(meter.set(102).await.is_err() && mirroring.await.is_err());
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(other.levels().await?, (1, 0));
     Ok(())
 }

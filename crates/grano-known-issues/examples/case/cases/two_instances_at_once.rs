@@ -1,4 +1,4 @@
-//! An object's last instance is dropped before its next is made, also if one of its methods still runs.
+//! An object's last instance is dropped before its next is made, also if the program still holds it.
 
 use std::sync::Arc;
 
@@ -12,10 +12,6 @@ struct Journal(Arc<()>);
 
 #[grano::object]
 impl Journal {
-    pub async fn wait(&self) {
-        std::future::pending().await
-    }
-
     pub fn instances(&self) -> usize {
         Arc::strong_count(&self.0) - 1
     }
@@ -26,13 +22,14 @@ pub async fn run() -> Fallible<()> {
     let start = |count: Arc<()>| {
         network.node(Node::builder().temporary().restore(move |_| Ok(Journal(count.clone()))))
     };
-    let (nodes, alice) = ([start(Arc::default()).await?, start(Arc::default()).await?], network.peer().await);
+    let count = Arc::new(());
+    let (nodes, alice) = ([start(count.clone()).await?, start(Arc::default()).await?], network.peer().await);
     let fleet = Fleet { seeds: nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
     nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
-    let ticket = nodes[0].peer("carol").await?.mint::<Journal>("it").outright().await?.into_ticket();
-    let journal = alice.open::<Journal>(&ticket).await?;
-    let _waiting = (!is_control()).then(|| journal.wait());
-    journal.instances().await?;
+    let carol = nodes[0].peer("carol").await?;
+    let journal = carol.host(Journal(count));
+    let ticket = carol.mint_for(&journal, "it").outright().await?.into_ticket();
+    let _held = (!is_control()).then_some(journal);
 
     nodes[0].move_peer(&nodes[0].peer("carol").await?, nodes[1].key()).await?;
     nodes[1].move_peer(&nodes[1].peer("carol").await?, nodes[0].key()).await?;

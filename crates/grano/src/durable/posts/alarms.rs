@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::failures::{self, Reason, Tries, is_final};
+use super::millis;
 use super::office::{LONGEST_PAUSE, Round, Worker, page};
 use super::opening::{ALARM, sealed};
 use super::rows::{Alarm, AlarmId, Keys, Under};
-use super::{Millis, millis};
 use crate::durable::grants::{SavedAccess, deleted, ended_as_revoked};
 use crate::durable::records::{self, ObjectRecord};
 use crate::durable::task_error;
@@ -22,9 +22,6 @@ use crate::durable::term::LeaderTerm;
 
 /// How long one round waits for a sharer's node.
 const PATIENCE: Duration = Duration::from_secs(1);
-
-/// How late an alarm must be for lack of that answer, before other turns' alarms pass it. A takeover is quicker.
-const HOLDS_UP: Millis = 30_000;
 
 /// The rest after a search for an object's ended alarms, which keeps refusals cheap.
 const BETWEEN_PRUNINGS: Duration = Duration::from_secs(10);
@@ -47,7 +44,6 @@ impl Alarm {
         match &self.under {
             Under::Known(access) => Ok(Some(access.clone())),
             Under::Vouched => Ok(term.read(&keys.access(id))?.flatten()),
-            Under::Behind(_) => Ok(Some(SavedAccess::default())),
         }
     }
 }
@@ -73,8 +69,6 @@ pub(super) struct Ringer<'a> {
     /// The alarm that last had an error.
     troubled: Option<(AlarmId, Tries)>,
     asking: HashMap<SavedAccess, Asking>,
-    /// Since when each access has had no answer.
-    unanswered: HashMap<SavedAccess, Millis>,
 }
 
 /// The gates of an access, and until when others wait for them.
@@ -83,25 +77,34 @@ type Asking = (Shared<BoxFuture<'static, Result<Gates>>>, Instant);
 /// One pass through an object's due alarms.
 struct Pass {
     unread: Firsts,
-    /// The digests of the accesses whose gates cannot be had now. Their alarms wait.
-    waiting: HashMap<u128, Error>,
+    /// For each band, why the gates of its first alarm cannot be had now.
+    waiting: [Option<Error>; 3],
+}
+
+impl Pass {
+    /// A post for at once is earlier than any alarm that has a time.
+    fn holds_up(&self, id: AlarmId) -> bool {
+        self.waiting[id.band()].is_some() || id.time > 0 && self.waiting[0].is_some()
+    }
+}
+
+fn awaits_sharer(access: &SavedAccess, why: &Error) -> Error {
+    Error::not_delivered(format_args!(
+        "an alarm and those behind it wait for a sharer's node: bring that back, or revoke one of the grants {:?}: {}",
+        Vec::from_iter(access.parents.local.iter().map(|grant| grant.id.to_string())),
+        why.message()
+    ))
 }
 
 impl<'a> Ringer<'a> {
     pub fn new(worker: &'a Worker) -> Self {
-        Self {
-            worker,
-            firsts: Firsts::default(),
-            troubled: None,
-            asking: HashMap::new(),
-            unanswered: HashMap::new(),
-        }
+        Self { worker, firsts: Firsts::default(), troubled: None, asking: HashMap::new() }
     }
 
     pub async fn round(&mut self) -> Result<Round> {
         let Worker { tenant, term, sender, .. } = self.worker;
         let (memory, mut pass) =
-            (term.memory(tenant.space), Pass { unread: self.firsts, waiting: HashMap::new() });
+            (term.memory(tenant.space), Pass { unread: self.firsts, waiting: Default::default() });
         let retry = Instant::now() + LONGEST_PAUSE;
         while !self.worker.bell.is_for_deletion() {
             let loading = memory.ringers.loading.acquire().await;
@@ -110,8 +113,8 @@ impl<'a> Ringer<'a> {
                 pass.unread.add(id);
             }
             let due = self.read(&mut pass.unread, millis(term.core.date())).await?;
-            if due.is_empty() || !pass.waiting.is_empty() && Instant::now() > retry {
-                return pass.waiting.into_values().next().map_or(Ok(Round::Idle), Err);
+            if due.is_empty() || pass.waiting.iter().any(Option::is_some) && Instant::now() > retry {
+                return pass.waiting.into_iter().flatten().next().map_or(Ok(Round::Idle), Err);
             }
             let object = tenant.object(term, sender).await;
             drop(loading);
@@ -148,31 +151,22 @@ impl<'a> Ringer<'a> {
     /// Those of one access go together, so that they share a sync.
     async fn ring(&mut self, object: &Cap, due: Vec<(AlarmId, Alarm)>, pass: &mut Pass) -> Result<()> {
         let Worker { tenant, term, sender, keys, .. } = self.worker;
-        let due = due.into_iter().map(|(id, alarm)| {
-            let behind = if let Under::Behind(access) = alarm.under { Some(access) } else { None };
-            Ok((id, (alarm.access(term, *keys, id)?, behind)))
-        });
+        let due = due.into_iter().map(|(id, alarm)| Ok((id, alarm.access(term, *keys, id)?)));
         let (due, mut calls) = (due.collect::<Result<Vec<_>>>()?, Vec::<(AlarmId, Reply)>::new());
-        due.iter().filter_map(|(_, (access, _))| access.as_ref()).for_each(|access| _ = self.ask(access));
-        let mut outcome = Ok(());
-        for alarms in Vec::from_iter(due.chunk_by(|one, next| one.1 == next.1)) {
-            let gates = match &alarms[0].1 {
-                (_, Some(earlier)) if pass.waiting.contains_key(earlier) => continue,
-                (None, _) => Err(Error::not_delivered("the access that it was set under could not be saved")),
-                (Some(access), _) if pass.waiting.contains_key(&access.digest()) => continue,
-                (Some(access), _) => match self.gates(access).await {
-                    Err(error) if !is_final(&error) && self.holds_up(alarms[0].0, access) => {
-                        outcome = Err(error);
-                        break;
-                    }
+        let ready = due.iter().filter(|(id, _)| !pass.holds_up(*id));
+        ready.filter_map(|(_, access)| access.as_ref()).for_each(|access| _ = self.ask(access));
+        for alarms in
+            Vec::from_iter(due.chunk_by(|one, next| one.1 == next.1 && one.0.band() == next.0.band()))
+        {
+            let gates = match &alarms[0] {
+                (id, _) if pass.holds_up(*id) => continue,
+                (_, None) => Err(Error::not_delivered("the access that it was set under could not be saved")),
+                (id, Some(access)) => match self.gates(access).await {
                     Err(error) if !is_final(&error) => {
-                        pass.waiting.insert(access.digest(), error);
+                        pass.waiting[id.band()] = Some(awaits_sharer(access, &error));
                         continue;
                     }
-                    gates => {
-                        self.unanswered.remove(access);
-                        gates.map_err(ended_as_revoked)
-                    }
+                    gates => gates.map_err(ended_as_revoked),
                 },
             };
             for &(id, _) in alarms {
@@ -190,14 +184,7 @@ impl<'a> Ringer<'a> {
             }
             return Err(error);
         }
-        outcome
-    }
-
-    /// Whether all later alarms still wait for this one, whose gates cannot be had.
-    fn holds_up(&mut self, id: AlarmId, access: &SavedAccess) -> bool {
-        let now = millis(self.worker.term.core.date());
-        let since = *self.unanswered.entry(access.clone()).or_insert(now);
-        now.abs_diff(if id.time == 0 { since } else { id.time }) < HOLDS_UP
+        Ok(())
     }
 
     fn ask(&mut self, access: &SavedAccess) -> Asking {

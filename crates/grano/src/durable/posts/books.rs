@@ -141,12 +141,6 @@ impl Desk {
                 failure.and_then(note).inspect(|&id| firsts.add(id));
             }
         }
-        // One turn has one access.
-        let shared = self.drafts.iter().filter_map(|draft| match draft {
-            Draft::Alarm { time, under, .. } if !under.parents.is_empty() => Some((*time, under)),
-            _ => None,
-        });
-        let first_shared = shared.min_by_key(|(time, _)| *time).map(|(time, under)| (time, under.clone()));
         for draft in take(&mut self.drafts) {
             match draft {
                 Draft::Letter { to, is_for_share, under, content } => {
@@ -166,12 +160,7 @@ impl Desk {
                     let counts = books.alarms(outbox)?;
                     let id = AlarmId { time, serial: counts.set.into() };
                     (counts.set, has_counted) = (counts.set + 1, true);
-                    let under = match &first_shared {
-                        Some((first, access)) if under != *access && *first <= time => {
-                            Under::Behind(access.digest())
-                        }
-                        _ => Under::Known(under),
-                    };
+                    let under = Under::Known(under);
                     Alarm { to: to.as_ref().map(|to| to.id), under, content }.put(space, sender, id, batch);
                     // One from an earlier term may be waiting still, and must not be passed.
                     let is_first = time == 0 && !replace(&mut books.pages().has_posted_to_itself, true);

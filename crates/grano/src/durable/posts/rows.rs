@@ -162,16 +162,6 @@ pub(super) enum Under {
     Known(SavedAccess),
     /// Up to format 5: other ledgers had to name their grants. It has a record of its own, which is `None` if they did not.
     Vouched,
-    /// None. But its turn has set an earlier alarm under the access with this digest, whose sharer may be slow.
-    Behind(u128),
-}
-
-impl SavedAccess {
-    pub(super) fn digest(&self) -> u128 {
-        u128::from_le_bytes(
-            *blake3::hash(&records::to_bytes(self)).as_bytes().first_chunk().expect("a hash is longer"),
-        )
-    }
 }
 
 /// One of an object's alarms. They ring in this order.

@@ -28,7 +28,6 @@ use self::record::{Depth, Record, Written};
 pub(super) use self::record::{handle, version_of};
 use self::redo::{Change, Log};
 pub(crate) use self::saving::Saving;
-pub(super) use self::saving::offset_in_saved;
 pub(super) use self::schema::{Difference, Loss, Schema};
 pub(crate) use self::shared_pin::SharedPin;
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
@@ -165,8 +164,10 @@ impl Image {
     }
 
     fn encode(&self, state: &impl OwnedData, saving: &mut Saving) -> data::Result<Written> {
-        let write = || self.depth.with_stack(|| Written::of(state, self.depth, Some(saving)));
-        let mut written = saving::of(state, write)?;
+        let mut written = self.depth.with_stack(|| {
+            let _inside = data::places::enter(state, 0, &[]);
+            Written::of(state, self.depth, Some(saving))
+        })?;
         self.carried.add_to(&mut written.value).map(|()| written)
     }
 

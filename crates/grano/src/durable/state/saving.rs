@@ -1,13 +1,12 @@
 //! Writes the rows of an object's tables.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::changes::{Changes, Was};
 use super::record::{Depth, Written};
-use crate::data::{Data, Fault, Mode, OwnedData, Reader, Result};
+use crate::data::{Data, Fault, Mode, OwnedData, Reader, Result, places};
 use crate::durable::records::{Space, TableId};
 
 /// A save in progress.
@@ -21,22 +20,6 @@ pub struct Saving {
     pub(super) rows: Vec<(Bytes, Option<Written>)>,
     /// Present if this is only a look, which changes nothing. It says whether a table has rows to save.
     pub(super) has_unsaved_rows: Option<bool>,
-}
-
-scoped_tls::scoped_thread_local!(static ADDRESSES: Range<usize>);
-
-/// Runs the code that writes this state.
-pub(super) fn of<T, R>(state: &T, write: impl FnOnce() -> R) -> R {
-    let start = std::ptr::from_ref(state).addr();
-    ADDRESSES.set(&(start..start + size_of::<T>()), write)
-}
-
-/// While a state is being written: where in it this value lies, unless it is behind a pointer.
-pub(in crate::durable) fn offset_in_saved<T>(value: &T) -> Option<Option<usize>> {
-    let address = std::ptr::from_ref(value).addr();
-    ADDRESSES
-        .is_set()
-        .then(|| ADDRESSES.with(|state| state.contains(&address).then(|| address - state.start)))
 }
 
 /// Where the row with this very key is written. The key is hashed, because callers may choose it, and so its length.
@@ -61,7 +44,7 @@ impl Saving {
         self.after.insert(table);
         *changes = Some(Changes::none(table));
         let Some(Changes { rows: changed, .. }) = kept else {
-            return rows.iter().try_for_each(|row| self.put(table, row)).map(|()| table);
+            return rows.iter().try_for_each(|row| self.put(table, rows, row)).map(|()| table);
         };
         // First, since a removed key's place may be another's now.
         for was in changed.values() {
@@ -70,15 +53,29 @@ impl Saving {
             }
         }
         let mut set = changed.keys().filter_map(|key| rows.get_key_value(key));
-        set.try_for_each(|row| self.put(table, row)).map(|()| table)
+        set.try_for_each(|row| self.put(table, rows, row)).map(|()| table)
     }
 
-    fn put<K: OwnedData + Ord>(&mut self, table: TableId, row: (&K, &impl Data)) -> Result<()> {
+    /// Shows the logs in a table's rows where they are, and saves nothing.
+    pub fn show_places<K: Data, V: Data>(&self, rows: &BTreeMap<K, V>) -> Result<()> {
+        rows.iter().try_for_each(|(key, value)| {
+            let _inside = places::enter_item(rows, &Written::of(key, self.depth, None)?.value, value);
+            Written::of(value, self.depth, None).map(drop)
+        })
+    }
+
+    fn put<K: OwnedData + Ord, V: Data>(
+        &mut self,
+        table: TableId,
+        rows: &BTreeMap<K, V>,
+        row: (&K, &V),
+    ) -> Result<()> {
         let key = Written::of(row.0, self.depth, None)?;
         // Two keys that differ only in what is not saved would share one place.
         if !K::SHAPE.is_scalar() && K::read(&mut Reader::new(&key.value, Mode::Load))?.cmp(row.0).is_ne() {
             return Err(Fault::new("a table's key would load as one that is not equal to it"));
         }
+        let _inside = places::matters::<V>().then(|| places::enter_item(rows, &key.value, row.1));
         self.rows.push((place(self.space, table, &key), Some(Written::of(&row, self.depth, None)?)));
         Ok(())
     }

@@ -101,7 +101,7 @@ async fn a_revoked_guests_alarms_make_room_and_no_others_do() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_whose_sharer_is_away_waits_and_holds_up_no_other() -> Result<()> {
+async fn one_whose_sharer_is_away_waits_and_so_do_later_ones() -> Result<()> {
     let (network, carol, dave, _) = linked().await?;
     let bureau = network.peer().await.open::<Bureau>(&carol.share().await?).other();
     bureau.remind(dave.time_in(DAY), "shared", false).await?;
@@ -110,10 +110,10 @@ async fn one_whose_sharer_is_away_waits_and_holds_up_no_other() -> Result<()> {
     sleep(A_WHILE).await;
     dave.skip(3 * DAY);
     sleep(Duration::from_secs(3)).await;
-    assert_eq!(dave.bureau().await.notes().await?, ["outright"]);
     sleep(3 * A_WHILE).await;
+    assert_eq!(dave.bureau().await.notes().await?, [""; 0]);
     network.heal();
-    dave.assert_notes(&["outright", "shared"]).await;
+    dave.assert_notes(&["shared", "outright"]).await;
     Ok(())
 }
 
@@ -243,9 +243,8 @@ async fn alarms_ring_once_while_their_ledger_moves_away_and_back() -> Result<()>
 }
 
 #[tokio::test(start_paused = true)]
-async fn none_passes_one_of_its_own_turn_or_one_whose_sharer_is_only_slow() -> Result<()> {
-    for (outage, rung) in [(A_WHILE, ["unlock", "lock", "other"]), (3 * A_WHILE, ["other", "unlock", "lock"])]
-    {
+async fn none_passes_one_whose_sharer_is_silent() -> Result<()> {
+    for outage in [A_WHILE, 3 * A_WHILE] {
         let (network, carol, dave, _) = linked().await?;
         let time = dave.time_in(DAY);
         network.peer().await.open::<Bureau>(&carol.share().await?).other().book(time).await?;
@@ -255,7 +254,7 @@ async fn none_passes_one_of_its_own_turn_or_one_whose_sharer_is_only_slow() -> R
         network.set_date(&dave.node, time);
         sleep(outage).await;
         network.heal();
-        dave.assert_notes(&rung).await;
+        dave.assert_notes(&["unlock", "lock", "other"]).await;
     }
     Ok(())
 }
