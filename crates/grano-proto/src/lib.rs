@@ -65,6 +65,7 @@ pub use slab::Hasher;
 pub use stats::{LinkStats, Stats, Waits};
 pub use steps::flush::LONGEST_FLUSH;
 pub use steps::inspect::{Holding, LinkStatus};
+pub use steps::recalling::recalled;
 pub use steps::relayed::OTHERS_PATIENCE;
 pub use steps::shutting::{AwaitedSender, Opening};
 pub use steps::shutting_lanes::MOST_HOPS;

@@ -1,6 +1,6 @@
 //! What passes between a link and its host about a message that has arrived.
 
-use grano_wire::{CallOptions, ObjectId, PartyId, Time};
+use grano_wire::{CallOptions, GuardId, ObjectId, PartyId, Time};
 
 use crate::duty::Stake;
 use crate::ids::{PeerId, SessionId};
@@ -35,6 +35,11 @@ impl Receipt {
     }
 
     #[inline]
+    pub(crate) fn guard(&self) -> Option<GuardId> {
+        self.options.as_ref()?.guard
+    }
+
+    #[inline]
     pub(crate) fn party(&self) -> Option<PartyId> {
         self.options.as_ref()?.behalf.party()
     }
@@ -60,11 +65,12 @@ pub enum Verdict {
 pub struct Start {
     pub(crate) session: SessionId,
     pub(crate) flush: u32,
+    pub(crate) guard: Option<GuardId>,
 }
 
 impl Start {
     #[inline]
     pub(crate) fn of(receipt: &Receipt) -> Start {
-        Start { session: receipt.session, flush: receipt.flush }
+        Start { session: receipt.session, flush: receipt.flush, guard: receipt.guard() }
     }
 }

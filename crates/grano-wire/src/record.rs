@@ -10,7 +10,7 @@ use crate::certificate::{Certificate, Redemption};
 use crate::codec::{Bytes, Malformed, UNREADABLE, put};
 use crate::frame::{
     After, Asked, Barrier, Behalf, Body, CallOptions, Content, Deadline, Descriptor, ExportId, Frame,
-    ObjectId, Pair, Target, TraceContext,
+    GuardId, ObjectId, Pair, Target, TraceContext,
 };
 use crate::gate::{Crossing, Marks, Note};
 use crate::keys::{Beacon, PublicKey};
@@ -191,6 +191,7 @@ records! { it, out, input;
     PublicKey: Bytes::from(&it.0[..]).put(out), Bytes::take(input)?[..].try_into().ok().map(PublicKey);
     Beacon: out.extend_from_slice(&it.0), take_array(input).map(Beacon);
     Time: it.0.put(out), u64::take(input).map(Time);
+    GuardId: it.0.put(out), u64::take(input).map(GuardId);
     ExportId: it.0.put(out), u64::take(input).map(ExportId);
     ObjectId: out.extend_from_slice(&it.0.to_le_bytes()), take_array(input).map(u64::from_le_bytes).map(ObjectId);
     Note: put_rare(it, out), take_rare(input).map(|(note, rest)| (*input = rest, note).1);
@@ -217,7 +218,7 @@ structs! {
     Pair { from, to }
     Asked { pipelined }
     Deadline { at, is_on_hosts_clock, is_binding }
-    CallOptions { deadline, trace, is_for_share, behalf }
+    CallOptions { deadline, trace, is_for_share, behalf, guard }
     Content<'a> { references, body }
     Barrier { after, number }
     Certificate<'a> { link as u128, export, object, barrier, recipient, gift as u64, expiry, is_shut, crossing }
@@ -294,6 +295,7 @@ mod tests {
                 behalf: if number > 0 { Behalf::Party(7.into()) } else { Behalf::Own },
                 trace: trace.filter(|_| number > 0),
                 is_for_share: number > 0,
+                guard: (number > 0).then_some(GuardId(number)),
             };
             assert_same!(Frame: Frame::Call { session: SESSION, number, after, target, asked, options, content });
             assert_same!(Frame: Frame::Return { question: number, adopted: true, content });

@@ -20,6 +20,7 @@ pub mod lineage;
 pub mod lines;
 pub mod log;
 pub mod names;
+pub mod notices;
 pub mod order;
 pub mod pace;
 pub mod references;

@@ -29,6 +29,7 @@ use crate::link::lease::{Lease, Terms};
 use crate::link::lines::{Line, Lines};
 use crate::link::log::Log;
 use crate::link::names::Names;
+use crate::link::notices::Notices;
 use crate::link::order::Order;
 use crate::link::refusals::Refusals;
 use crate::link::relayed::Relayed;
@@ -151,6 +152,7 @@ pub(crate) struct Link<H: Host> {
     pub parked: Lines<H>,
     pub backlogs: Backlogs,
     pub replies: Replies,
+    pub notices: Notices,
     pub refusals: Refusals,
     pub relayed: Relayed,
 
@@ -240,6 +242,7 @@ impl<H: Host> Link<H> {
             parked: Lines::new(hasher),
             backlogs: Backlogs::default(),
             replies: Replies::new(hasher),
+            notices: Notices::default(),
             refusals: Refusals::default(),
             relayed: Relayed::default(),
             exports: Exports::new(hasher.clone()),
@@ -272,7 +275,7 @@ impl<H: Host> Link<H> {
 
     /// What the other side's Names and Breaks have made it keep. Neither can be refused.
     pub fn imposed_bytes(&self) -> usize {
-        self.names.bytes() + self.breaks.bytes() + self.relayed.bytes()
+        self.names.bytes() + self.breaks.bytes() + self.relayed.bytes() + self.notices.bytes()
     }
 
     /// Whether no session or gate needs it, nor a shutdown, which may be keeping it for a relay's sake.

@@ -1,6 +1,6 @@
 //! Sending messages.
 
-use grano_wire::{Contact, Error, PartyId, Payload, Probe, PublicKey, Result};
+use grano_wire::{Contact, Error, GuardId, PartyId, Payload, Probe, PublicKey, Result};
 
 use crate::allowance::{Claim, Room};
 use crate::duty::Duty;
@@ -13,6 +13,17 @@ impl<H: Host> Endpoint<H> {
     /// A handle to the root object of peer `host` on `node`, which is dialled if need be.
     pub fn root_of(&mut self, peer: PeerId, node: &Contact, host: PublicKey) -> Result<H::Cap> {
         self.with_node(node.key, &node.hints.join(" "), None, |link| link?.root_of(peer, host))
+    }
+
+    /// Asks to be told once none of a guard's messages can start. Returns whether all have been written. Unless it
+    /// `drops` them, it asks nothing until then.
+    pub fn recall(&mut self, session: SessionId, guard: GuardId, drops: bool) -> bool {
+        self.on(session.link, |link| link.recall(session, guard, drops)).unwrap_or(true)
+    }
+
+    /// Whether that has been answered, or the session's break has been reported.
+    pub fn has_recalled(&self, session: SessionId, guard: GuardId) -> bool {
+        self.peek(session.link, |link| link.has_recalled(session, guard)).unwrap_or(true)
     }
 
     /// Sends a message to an import, of which `target` is a handle. Returns its number, or gives it back.

@@ -6,7 +6,7 @@
 //! | Other calls | `piping`, `cancelling`, `lines`, `refusing`, `relayed` |
 //! | References | `references`, `promises`, `watch`, `cut_export` |
 //! | Hand-offs | `giving` and `certified`, then `redeeming`, then `honouring` |
-//! | Other nodes' gates | `crossing`, `gates` |
+//! | Other nodes' gates | `crossing`, `gates`, `recalling` |
 //! | Flow control | `credit`, `rations`, `choking`, `stuck` |
 //! | Batches | `writing` and `transmit` out; `receive`, `look_ahead` and `arrears` in; `pulse` |
 //! | Beginnings | `handshake`, `first_flight`, `rows` |
@@ -38,6 +38,7 @@ pub mod piping;
 mod promises;
 mod pulse;
 mod rations;
+pub mod recalling;
 mod receive;
 mod redeeming;
 mod references;

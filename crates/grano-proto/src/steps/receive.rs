@@ -393,6 +393,8 @@ impl<H: Host> Link<H> {
                 self.on_gave(parties(session)?, expiry, count, age)
             }
             Frame::Idle { through } => self.on_idle(through),
+            Frame::Recall { guard, number, drops, is_last } => self.on_recall(guard, number, drops, is_last),
+            Frame::Recalled { guard, number } => self.on_recalled(guard, number),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),
             Frame::Deaf { party } => self.on_deaf(party),

@@ -29,6 +29,7 @@ use crate::session::Parties;
 use crate::session::answers::{Answer, Progress};
 use crate::session::running::Activity;
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
+use crate::steps::recalling::recalled;
 use crate::steps::references::{Behind, may_lead_elsewhere};
 
 /// On a congested link a longer reply waits like a large one, so that it is charged to its peer.
@@ -217,6 +218,7 @@ impl<H: Host> Link<H> {
         let stake = Stake::of_arrival(call.asked.is_some(), call.options.behalf);
         self.sessions[s].has_had_send |= stake.is_one_way();
         self.draining.add(stake);
+        self.count_notice(call.options.guard, |it| it.waiting += 1);
         self.accounts.add(peer, Resource::InboxBytes, cost);
         let options = (call.options != CallOptions::default()).then(|| {
             let deadline = call.options.deadline.filter(|_| call.asked.is_some());
@@ -302,6 +304,12 @@ impl<H: Host> Link<H> {
             mark("a queued message of a broken session was dropped");
             return if Rule::PurgeQueues.holds() { Verdict::Drop } else { Verdict::Run };
         }
+        if self.is_recalled(receipt) {
+            if receipt.is_call {
+                self.reply(receipt.number, Err(recalled()));
+            }
+            return Verdict::Drop;
+        }
         let lane = Lane { session: s, object: receipt.object };
         if self.refusals.precede(self.sessions[s].parties, receipt.number) {
             mark("a message waited for its sender to hear of a refusal");
@@ -363,6 +371,9 @@ impl<H: Host> Link<H> {
     pub(crate) fn begin_start(&mut self, receipt: &Receipt) {
         let Receipt { session, peer, object, cost, stake, in_backlog, .. } = *receipt;
         self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
+        self.count_notice(receipt.guard(), |it| {
+            (it.waiting, it.starting) = (it.waiting - 1, it.starting + 1)
+        });
         let Some(s) = self.sessions.find(session) else { return };
         let session = &mut self.sessions[s];
         session.undelivered -= cost as usize;
@@ -381,7 +392,8 @@ impl<H: Host> Link<H> {
     }
 
     #[inline(always)]
-    pub(crate) fn end_start(&mut self, Start { session, flush }: Start) {
+    pub(crate) fn end_start(&mut self, Start { session, flush, guard }: Start) {
+        self.count_notice(guard, |it| it.starting -= 1);
         let Some(s) = self.sessions.find(session) else { return };
         self.count_started(s, flush);
         self.sessions.let_go(s);

@@ -7,6 +7,7 @@ use grano_wire::{ObjectId, PartyId, TraceContext};
 
 use crate::call::Responder;
 use crate::cap::Cap;
+use crate::gate::Gates;
 use crate::owed::Cause;
 use crate::peer::Peer;
 use crate::relay::party::Slip;
@@ -28,6 +29,8 @@ pub(crate) struct Message {
     pub is_for_share: bool,
     /// The plain task or thread that sent it. Nobody knows for whom that works.
     pub strand: Option<Strand>,
+    /// The gates of the guards that it has passed. See `recall`.
+    pub guard: Gates,
     pub duty: Duty,
     /// Present if owed work has sent it. See `drain`.
     pub cause: Option<Cause>,
@@ -35,4 +38,11 @@ pub(crate) struct Message {
     pub slip: Option<Box<Slip>>,
     /// What other nodes call that party. It outlasts the slip, for a message that has left and been declined.
     pub party: Option<PartyId>,
+}
+
+impl Message {
+    #[inline]
+    pub fn note_guard(&mut self, gates: &Gates) {
+        self.guard = self.guard.union(gates).unwrap_or_else(|_| gates.clone());
+    }
 }

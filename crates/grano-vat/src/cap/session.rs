@@ -1,13 +1,16 @@
 //! A session, as the handles to its imports know it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
 use grano_proto::{LinkId, SessionId};
-use grano_wire::{Error, PublicKey};
+use grano_wire::{Error, GuardId, PublicKey};
+use parking_lot::Mutex;
 
 use crate::drain::Feeds;
+use crate::gate::Gates;
 use crate::peer::Peer;
 use crate::vat::Vat;
 
@@ -33,6 +36,8 @@ pub struct Session {
     pub(crate) is_shut: AtomicBool,
     /// See `drain::unsent`.
     pub(crate) unsent: AtomicU32,
+    /// Those of its messages that may not have started. See `recall`.
+    pub(crate) guards: Mutex<BTreeMap<GuardId, Gates>>,
     pub(crate) feeds: Feeds,
     pub(crate) room: Event,
     /// The bytes of its messages that wait for a save.

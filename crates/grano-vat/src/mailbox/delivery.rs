@@ -10,6 +10,7 @@ use crate::call::{Payload, Responder};
 use crate::cap::{Cap, Session};
 use crate::drain::Unforwarded;
 use crate::gate::OnItsWay;
+use crate::membrane::recall::Notice;
 use crate::owed::Token;
 use crate::peer::Peer;
 use crate::relay::party::Slip;
@@ -60,6 +61,7 @@ pub(crate) enum Source {
         /// [`Message::from`](crate::call::Message::from), or the root's, which saves every message a word.
         from: ObjectId,
         on_its_way: OnItsWay,
+        notice: Option<Notice>,
         slip: Option<Box<Slip>>,
     },
 }

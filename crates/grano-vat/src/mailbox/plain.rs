@@ -35,8 +35,10 @@ impl Delivery {
         let gates = self.target.gates();
         let has_plain_sender = match &self.source {
             Source::Remote(..) => true,
-            Source::Local { slip, .. } => {
-                slip.is_none() && self.target.as_held().and_then(|via| via.gap()).is_none()
+            Source::Local { slip, notice, .. } => {
+                slip.is_none()
+                    && notice.is_none()
+                    && self.target.as_held().and_then(|via| via.gap()).is_none()
             }
         };
         has_plain_sender

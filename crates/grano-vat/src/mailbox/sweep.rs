@@ -86,6 +86,9 @@ fn fate(state: &State, delivery: &Delivery, now: Time) -> Option<Option<Error>> 
         {
             return Some(Some(error));
         }
+        Source::Local { notice: Some(notice), .. } if let Err(why) = notice.check() => {
+            return Some(Some(why));
+        }
         _ => {}
     }
     delivery.target.gates().visible_failure(now).filter(|_| Rule::GateAtDelivery.holds()).map(Some)

@@ -95,6 +95,7 @@ impl Membrane {
             // A promise may turn out to be for an object of this peer's own.
             _ => Some(end.and_then(Cap::hosted).map_or(&self.peer, |(_, host)| host)),
         };
+        message.note_guard(&self.gates);
         let crossed = self.clone().at(message.from);
         if Rule::GateNotices.holds() {
             message.payload.caps.iter_mut().for_each(|cap| *cap = crossed.let_out(cap, to));

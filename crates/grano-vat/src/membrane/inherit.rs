@@ -41,7 +41,8 @@ impl Inherited {
         self.send_now(message, now)
     }
 
-    fn send_now(&self, message: Message, now: Time) -> Result<()> {
+    fn send_now(&self, mut message: Message, now: Time) -> Result<()> {
+        message.note_guard(&self.guard.gates);
         // Whoever ends the guard waits until this message is in its queue.
         let _entered = Entered::new(&self.guard.gates);
         match self.guard.refusal(now) {

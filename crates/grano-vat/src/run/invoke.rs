@@ -15,6 +15,7 @@ use crate::cap::{Call, Cap, Kind, Method, Object};
 use crate::flat::contain_panic;
 use crate::gate::OnItsWay;
 use crate::mailbox::{Delivery, Source};
+use crate::membrane::recall::{Notice, Starting};
 use crate::peer::Peer;
 use crate::relay::party::Slip;
 use crate::run::Command;
@@ -135,6 +136,7 @@ pub(crate) fn open<'a>(
             duty,
             from: sender,
             on_its_way,
+            notice,
             slip,
             ..
         } => {
@@ -148,7 +150,10 @@ pub(crate) fn open<'a>(
                 (provenance, control) = (Provenance::of(&responder, slip), responder.control().cloned());
             }
             options = trace.map(|it| Box::new(CallOptions { trace: Some(*it), ..CallOptions::default() }));
-            (origin, underway) = (Origin::Local(caller, control, relay), Underway::Local(on_its_way));
+            (origin, underway) = (
+                Origin::Local(caller, control, relay),
+                Underway::Local(on_its_way, notice.map(Notice::start)),
+            );
         }
     }
     let (wants_reply, cost) = (responder.wants_reply(), cost as u32);
@@ -176,7 +181,7 @@ impl Provenance {
 /// What keeps a turn's sender from hearing of a break until its synchronous part has run.
 pub(crate) enum Underway {
     Remote(Start),
-    Local(OnItsWay),
+    Local(OnItsWay, Option<Starting>),
 }
 
 impl Underway {
@@ -185,7 +190,7 @@ impl Underway {
     pub fn end(self) -> Option<Start> {
         match self {
             Underway::Remote(start) => Some(start),
-            Underway::Local(_on_its_way) => None,
+            Underway::Local(_on_its_way, _notice) => None,
         }
     }
 }

@@ -129,6 +129,7 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
         trace,
         is_for_share,
         strand: Strand::current(),
+        guard: Default::default(),
         duty,
         cause,
         slip: None,

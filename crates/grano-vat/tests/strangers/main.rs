@@ -122,11 +122,12 @@ fn any_frames_leave_a_node_whole() {
         assert!(!HAS_PANICKED.load(SeqCst), "a job panicked");
     }
     // A node says that it is behind or full only under a long queue, and its beacons come from a transport.
-    // It stops its senders only in a drain.
+    // It stops its senders only in a drain, and recalls only what it has sent through a guard.
     let missed = |kind: &&&str| {
         !reach.taken.contains(*kind)
             || !reach.heard.contains(*kind)
-                && !["Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull", "ShutLane", "Gave"].contains(kind)
+                && !["Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull", "ShutLane", "Gave", "Recall"]
+                    .contains(kind)
     };
     // Start is a violation in any batch but the first.
     assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&"Start"]);

@@ -9,8 +9,8 @@ use arbitrary::Arbitrary;
 use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
     After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
-    ExportId, Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Ration, Target, Unsent,
-    encode,
+    ExportId, Fault, Frame, GateName, GuardId, Marks, Note, ObjectId, Packet, Pair, PartyId, Ration, Target,
+    Unsent, encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
@@ -182,6 +182,8 @@ pub enum Step<'a> {
     LaneSent(Session, Own),
     Gave(Session, u32),
     Lull(Session),
+    Recall(bool, bool),
+    Recalled(u8),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
     Chunk {
@@ -540,6 +542,7 @@ impl Play<'_> {
                 is_binding: false,
             }),
             behalf: self.behalf,
+            guard: number.is_multiple_of(3).then_some(GuardId(1)),
             ..CallOptions::default()
         };
         self.carry(message, &bytes, session, |content| Frame::Call {
@@ -621,6 +624,8 @@ impl Play<'_> {
                 count,
                 age: Duration::ZERO,
             },
+            Step::Recall(drops, is_last) => Frame::Recall { guard: GuardId(1), number: 0, drops, is_last },
+            Step::Recalled(number) => Frame::Recalled { guard: GuardId(1), number: number.into() },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {

@@ -13,5 +13,6 @@ mod faults;
 mod inherited;
 mod late_replies;
 mod moves;
+mod notices;
 mod objects;
 mod passing_on;

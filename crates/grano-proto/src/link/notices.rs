@@ -1,0 +1,51 @@
+//! The messages on this link that were sent through a guard. See `steps::recalling`.
+
+use std::collections::BTreeMap;
+
+use grano_wire::GuardId;
+
+use crate::ids::SessionId;
+
+/// About what a row takes.
+const ROW_BYTES: usize = 96;
+
+#[derive(Default)]
+pub struct Notices {
+    theirs: BTreeMap<GuardId, Arrived>,
+    /// The number of each of our guards' last Recall, until that is answered.
+    pub asked: BTreeMap<GuardId, (u64, SessionId)>,
+}
+
+/// The messages of one of the other node's guards.
+#[derive(Default, PartialEq)]
+pub struct Arrived {
+    pub waiting: u32,
+    pub starting: u32,
+    pub is_dropped: bool,
+    /// More that must be dropped may come.
+    pub is_kept: bool,
+    /// The Recall that is owed an answer.
+    pub owed: Option<u64>,
+}
+
+impl Notices {
+    /// Returns the Recall that can be answered now.
+    pub fn change(&mut self, guard: GuardId, change: impl FnOnce(&mut Arrived)) -> Option<u64> {
+        let it = self.theirs.entry(guard).or_default();
+        change(it);
+        let none_can_start = it.starting == 0 && (it.is_dropped || it.waiting == 0);
+        let answer = it.owed.take_if(|_| none_can_start);
+        if none_can_start && it.waiting == 0 && !it.is_kept {
+            self.theirs.remove(&guard);
+        }
+        answer
+    }
+
+    pub fn is_dropped(&self, guard: GuardId) -> bool {
+        self.theirs.get(&guard).is_some_and(|it| it.is_dropped)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.theirs.len() * ROW_BYTES
+    }
+}

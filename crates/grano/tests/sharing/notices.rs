@@ -1,0 +1,144 @@
+//! What was sent to a listener before a revocation starts before that returns, or never.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{Bytes, ErrorKind, Node, Peer, Promise, Ref, Reply, Result, Revoker, Trace};
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Listener(Arc<AtomicUsize>);
+
+#[grano::object]
+impl Listener {
+    pub async fn stay_busy(&mut self, seconds: u32) {
+        sleep(seconds * SECOND).await;
+    }
+
+    pub fn hear(&mut self, _news: Bytes) {
+        self.0.fetch_add(1, SeqCst);
+    }
+}
+
+#[derive(Default, Trace)]
+struct Feed(Vec<Ref<Listener>>);
+
+#[grano::object]
+impl Feed {
+    pub fn subscribe(&mut self, listener: Ref<Listener>) {
+        self.0.push(listener);
+    }
+
+    pub fn publish(&self, count: usize) -> Result<()> {
+        let news = Bytes::from(vec![0; 16 << 10]);
+        (0..count).try_for_each(|_| self.0.iter().try_for_each(|listener| listener.oneway().hear(&news)))
+    }
+
+    pub fn is_revoked(&self) -> Reply<bool> {
+        let heard = self.0[0].hear(Bytes::new());
+        Reply::later(async move { Ok(heard.await.is_err_and(|error| error.kind() == ErrorKind::Revoked)) })
+    }
+}
+
+/// Alice holds a share of Carol's feed.
+struct Stage {
+    network: Network,
+    nodes: [Node; 2],
+    carol: Peer,
+    alice: Peer,
+    feed: Ref<Feed>,
+    share: Ref<Feed>,
+    revoker: Revoker,
+    listener: Ref<Listener>,
+    heard: Arc<AtomicUsize>,
+}
+
+impl Stage {
+    async fn new(is_near: bool) -> Result<Self> {
+        let network = Network::new();
+        let nodes = [network.node(Node::builder()).await?, network.node(Node::builder()).await?];
+        let (carol, alice) = (nodes[0].transient_peer(), nodes[usize::from(!is_near)].transient_peer());
+        let (feed, heard) = (carol.host(Feed::default()), Arc::<AtomicUsize>::default());
+        let ((share, revoker), listener) = (feed.revocable()?, alice.host(Listener(heard.clone())));
+        let share = give(&carol, &share, &alice).await?;
+        Ok(Self { network, nodes, carol, alice, feed, share, revoker, listener, heard })
+    }
+
+    /// Returns how long that took, and how many notices have started. No more may afterwards.
+    async fn revoke(&self) -> (Duration, usize) {
+        let began = Instant::now();
+        self.revoker.revoke().await;
+        let outcome = (began.elapsed(), self.heard.load(SeqCst));
+        self.network.heal();
+        sleep(40 * SECOND).await;
+        assert_eq!(self.heard.load(SeqCst), outcome.1, "a notice started after the revocation");
+        outcome
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_waits_a_little_for_notices_and_then_drops_them() -> Result<()> {
+    for is_near in [true, false] {
+        // So many that some wait at their sender.
+        for (busy, sent, expected) in [(1, 1, 1), (1, 300, 300), (20, 1, 0), (20, 300, 0)] {
+            let it = Stage::new(is_near).await?;
+            it.share.subscribe(&it.listener).await?;
+            it.listener.oneway().stay_busy(busy)?;
+            it.feed.publish(sent).await?;
+            let (took, heard) = it.revoke().await;
+            assert!(took < 3 * SECOND && heard == expected, "{is_near}, {busy}: {took:?}, {heard} of {sent}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_call_says_revoked_and_another_shares_notices_still_arrive() -> Result<()> {
+    for is_near in [true, false] {
+        let it = Stage::new(is_near).await?;
+        it.share.subscribe(&it.listener).await?;
+        give(&it.carol, &it.feed.revocable()?.0, &it.alice).await?.subscribe(&it.listener).await?;
+        let (busy, is_revoked) = (it.listener.stay_busy(60), it.feed.is_revoked());
+        it.feed.publish(3).await?;
+        sleep(30 * SECOND).await;
+        it.revoker.revoke().await;
+        assert!(is_revoked.await?);
+        busy.await?;
+        sleep(SECOND).await;
+        assert_eq!(it.heard.load(SeqCst), 3);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_listener_costs_a_lease_only_if_a_notice_may_still_start() -> Result<()> {
+    for (rest, limit) in [(Duration::ZERO, SECOND * 102 / 10), (20 * SECOND, SECOND)] {
+        let it = Stage::new(false).await?;
+        it.share.subscribe(&it.listener).await?;
+        it.listener.oneway().stay_busy(6)?;
+        it.feed.publish(1).await?;
+        sleep(SECOND + rest).await;
+        it.network.isolate(&it.nodes[1]);
+        let (took, heard) = it.revoke().await;
+        assert!(took <= limit && heard == 1, "{took:?}, {heard}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_that_waits_on_a_promise_is_not_sent_after_the_revocation() -> Result<()> {
+    for is_near in [true, false] {
+        let (it, (promise, resolver)) = (Stage::new(is_near).await?, Promise::<Listener>::pending());
+        it.share.subscribe(&promise).await?;
+        it.feed.publish(1).await?;
+        it.revoker.revoke().await;
+        resolver.resolve(Ok(it.listener.clone()));
+        sleep(SECOND).await;
+        assert_eq!(it.heard.load(SeqCst), 0);
+    }
+    Ok(())
+}
