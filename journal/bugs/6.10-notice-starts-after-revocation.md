@@ -1,17 +1,24 @@
-# 6.10: a message that was sent to a listener before a revocation starts after it
+# 6.10: a message that was sent to a listener before a revocation started after it
 
-**Open.** Found by a model that checked a record of clients' requests, in almost every run.
+**Found by** a model that checked a record of clients' requests, in almost every run.
 
-**How it shows.** A host sends a notice to Alice's listener, and then revokes her share. The notice waits at her busy listener, and starts after `revoke` has returned. It tells nothing of what happened after the revocation.
+**How it showed.** A host sent a notice to Alice's listener, and then revoked her share. The notice waited at her busy listener, and started after `revoke` had returned.
+One that waited on a promise was even sent afterwards.
 
-**Cause.** A listener is guarded: the host checks the gate as it sends, and not where the method starts.
+**Cause.** A listener is guarded: the host checked the gate as it sent, and never again.
 
-**Why no fix holds.** The listener is the revoked holder's own, and her node has the bytes. If `revoke` waited for the notices to start, she could put it off for ever.
+**Fix.** A notice carries a number for its guard. The revocation asks each node that has lately had any, and waits until they have started. After a quarter of a lease it has them dropped instead.
+Notices to a neighbour are treated alike, and one that leaves a promise passes its guard again.
 
-**What was tried for honest nodes.** A listener was sent out through the share as it came in, so that its own node held the gate. The late notice then never started. But:
+| Option | Result |
+|---|---|
+| The listener's node holds the gate | Built, and undone. 9 of 138 sharing tests failed, since her node took the gate for a share. A gate also closes at a move, which would drop notices that must arrive. |
+| Only wait | She could put the revocation off for ever. |
+| Only drop | A program that says goodbye and then revokes would lose its goodbye. |
+| Wait, and then break the session | That needs no new frame, but breaks her other references. |
 
-- A revocation with one silent subscriber took 9.4 s, where it had taken none.
-- 9 of the 138 sharing tests failed, all of them with documents that are sent to a listener or come back from one. Her node takes the gate for a share of its own.
-- A gate also closes when its ledger moves, with no revocation. By reading, that would drop notices which must arrive.
+**Cost.** Two frames, and a byte in each Call. Each notice takes a lock, and a guard that has had one takes a task and a round trip. A revocation within 10 s of a notice takes a round trip, 2.5 s if the listener is busy, or a lease if its node is silent.
 
-The second needs a new kind of gate on the wire, and the third trades a late notice for a lost one. So it was not kept, and the README's promise now says what holds.
+**Still open.** Only the node that sent a notice knows of it. So a revocation at the next home, after a move or a takeover, does not wait for it.
+
+**Tests.** `crates/grano/tests/sharing/notices.rs`.

@@ -20,7 +20,8 @@ impl Peer {
     /// Once this returns, no method starts through any reference that came out of the grant: not through copies
     /// handed onward, queued messages, references that its methods returned or tickets minted under it.
     /// If another node's objects went out through it, that takes a round trip, or a lease if the node is silent.
-    /// What this peer's own methods have already sent still arrives. After an error the grant may still stand, so try again.
+    /// What this peer has sent on a reference that came in through it starts first, or is dropped after a quarter of a lease.
+    /// After an error the grant may still stand, so try again.
     /// While a keeper serves this peer, its home asks that keeper.
     ///
     /// For an id that a caller has chosen, use [`revoke_under`](Self::revoke_under).
