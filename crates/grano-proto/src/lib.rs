@@ -12,6 +12,8 @@
 //! | `node` | The endpoint, which finds the link for a step, and carries the *errands* that one link leaves for another |
 //! | `shared`, `accounts` | The little that all links share |
 
+#![allow(clippy::result_large_err, reason = "a message that is refused is given back to its sender")]
+
 mod accounts;
 mod allowance;
 mod config;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use grano_proto::rules::mark;
@@ -14,7 +14,7 @@ use grano_proto::{SessionId, TICK, recalled};
 use grano_wire::{ErrorKind, GuardId, Result};
 
 use crate::cap::Session;
-use crate::gate::{Entered, Gates, Lent};
+use crate::gate::{Entered, Gate, GateSpec, Gates, Lent};
 use crate::vat::Vat;
 use crate::wait::{any, either, until};
 
@@ -230,11 +230,18 @@ impl Drop for Keeper {
             flows.all.remove(&self.key());
         }
         drop(flows);
-        // Dropped ones that were piped may yet come back.
-        if let Some(session) = self.to.as_ref().and_then(|(_, session)| session.upgrade())
-            && !self.flow.is_dropped.load(SeqCst)
-        {
-            session.guards.lock().remove(&self.flow.id);
-        }
+        let Some(session) = self.to.as_ref().and_then(|(_, session)| session.upgrade()) else { return };
+        let _guard = match self.flow.is_dropped.load(SeqCst) {
+            // Some that were piped may yet come back.
+            true => session.guards.lock().insert(self.flow.id, REVOKED.clone()),
+            false => session.guards.lock().remove(&self.flow.id),
+        };
     }
 }
+
+/// Stands for any guard that has been revoked, and so keeps none.
+static REVOKED: LazyLock<Gates> = LazyLock::new(|| {
+    let gate = Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() });
+    gate.close(recalled());
+    Gates::NONE.with(&gate).expect("one gate is not too many")
+});

@@ -42,6 +42,9 @@ fn a_host_that_ignores_the_gate_is_sent_nothing_once_the_recipient_has_let_go_of
 
     carol.close(carol.heard.holds[0]);
     carol.send(&node);
+    assert!(carol.heard.unholds.is_empty());
+    alice.confirm_notices(&node);
+    carol.send(&node);
     assert_eq!(carol.heard.unholds, carol.heard.holds);
     assert_eq!((tell(&listener), heard(&node, &mut alice)), (Err(ErrorKind::Revoked), 1));
 }

@@ -165,11 +165,25 @@ fn a_result_that_another_object_gives_for_a_method_does_not_cross_a_closed_gate(
     let (mut caller, share) = meet_share(&node, 0);
     caller.call(Target::Export(share.export), After::Nothing, &Payload::call("call").bytes, &[own(2)]);
     caller.send(&node);
-    assert!(Revocation::begin(&node).has_returned());
+    let mut revocation = Revocation::begin(&node);
+    caller.confirm_notices(&node);
+    assert!(revocation.has_returned());
     caller.heard.kinds.clear();
     caller.answer(caller.heard.questions[0], own(3));
     caller.send(&node);
     assert!(caller.heard.kinds.contains(&"Fail") && !caller.heard.kinds.contains(&"Return"));
+}
+
+#[test]
+fn a_listener_who_never_confirms_her_notices_holds_up_a_revocation_for_only_a_lease() {
+    let node = default_node();
+    let (mut caller, share) = meet_share(&node, 0);
+    caller.call(Target::Export(share.export), After::Nothing, &Payload::call("tell").bytes, &[own(2)]);
+    caller.send(&node);
+    let mut revocation = Revocation::begin(&node);
+    assert!(!revocation.has_returned());
+    outlast(node.vat.config().lease * 103 / 100, &node, &mut [&mut caller]);
+    assert!(revocation.has_returned());
 }
 
 #[test]
