@@ -3,11 +3,11 @@
 //! This belongs to the node rather than to a term, because an instance can outlast its term.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_vat::{Cap, Gate, Pause, Result, WeakCap};
+use grano_vat::{Cap, Gate, Pause, Result, Tenure, WeakCap};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -75,6 +75,8 @@ pub(super) fn is_fit(object: &WeakCap, gates: &[Arc<Gate>]) -> bool {
 struct Instance {
     object: WeakCap,
     maker: Maker,
+    /// That of the term in which it was made.
+    tenure: Weak<Tenure>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -86,12 +88,16 @@ pub(super) enum Maker {
 }
 
 impl Instances {
-    pub fn enrol(&self, space: Space, name: &ObjectName, object: &Cap, maker: Maker) {
+    pub fn enrol(&self, term: &LeaderTerm, space: Space, name: &ObjectName, object: &Cap, maker: Maker) {
         let row = (key(space, name), self.named.serial.fetch_add(1, Relaxed));
-        self.named
-            .rows
-            .lock()
-            .insert(row, Instance { object: object.downgrade().unwrap_or_default(), maker });
+        self.named.rows.lock().insert(
+            row,
+            Instance {
+                object: object.downgrade().unwrap_or_default(),
+                maker,
+                tenure: Arc::downgrade(&term.tenure),
+            },
+        );
         object.keep_until_dropped(scopeguard::guard(self.named.clone(), move |named| {
             named.rows.lock().remove(&row);
             named.dropped.notify_waiters();
@@ -132,7 +138,9 @@ impl Services {
                 Some(object) if instance.maker == Maker::Node => {
                     let Some(pause) = object.pause().map(Arc::new) else { continue };
                     let try_evicting = |pause: Arc<Pause>| self.blocking(move || Ok(evict(&pause)));
-                    while !try_evicting(pause.clone()).await? {
+                    // A facet's own method may be what needs the next instance, as when it deletes its object.
+                    let has_left = instance.tenure.as_ptr() != Arc::as_ptr(&term.tenure);
+                    while !try_evicting(pause.clone()).await? && has_left {
                         // A long poll may be waiting for this very instance, which takes no more calls.
                         pause.end_reading_calls();
                     }

@@ -230,7 +230,7 @@ impl Tenant {
         let (object, mut footing) = restored.map_err(|error| not_restored(name, &error))?;
         self.add_held(&mut footing, term, &object);
         footing.record(term, self.space, name)?;
-        services.instances.enrol(self.space, name, &object, Maker::Node);
+        services.instances.enrol(term, self.space, name, &object, Maker::Node);
         let imports = object.imports_held().into_iter().filter(|(_, is_broken)| !is_broken);
         let origin = Origin::Restorable(imports.map(|(identity, _)| identity).collect());
         fill(&mut slot, name, &object, vec![gate], origin).reference().ok_or_else(moved)
@@ -323,7 +323,7 @@ impl Tenant {
     /// Puts a saved object in its slot, and returns it without its gate.
     pub fn settle_in(&self, slot: &mut Slot, name: &ObjectName, resident: Resident) -> Cap {
         let Resident { object, outbox, warmth, visitors } = resident;
-        self.services().instances.enrol(self.space, name, &object, Maker::Node);
+        self.services().instances.enrol(&outbox.term, self.space, name, &object, Maker::Node);
         fill(slot, name, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth, visitors));
         object
     }
@@ -349,7 +349,7 @@ impl Tenant {
             return Err(Error::new(ErrorKind::Invalid, sharers::unknown(name)));
         }
         own.push(term.gate(0));
-        instances.enrol(self.space, name, object, Maker::Program);
+        instances.enrol(term, self.space, name, object, Maker::Program);
         fill(slot, name, object, own, Origin::Unseen(gates));
         self.try_looking_into(slot, term, name).map(drop)
     }
