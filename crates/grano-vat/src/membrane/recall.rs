@@ -18,9 +18,6 @@ use crate::gate::{Entered, Gate, GateSpec, Gates, Lent};
 use crate::vat::Vat;
 use crate::wait::{any, either, until};
 
-/// After this long with no new notice, their host is asked whether all have started, so that they can be forgotten.
-const QUIET: Duration = Duration::from_secs(5);
-
 /// By their guard's serial, and their session if they have left this node.
 #[derive(Default)]
 pub(crate) struct Flows {
@@ -153,7 +150,7 @@ impl Keeper {
         drop(self);
         // The host goes on dropping them until it hears that all have been written.
         while !vat.lock().recall(session, guard, true) {
-            vat.timers.until(vat.now() + QUIET).await;
+            vat.timers.until(vat.now() + lease / 2).await;
         }
     }
 
@@ -172,7 +169,8 @@ impl Keeper {
     /// Completes, with false, once all have started and the flow can get no more.
     async fn outlast_notices(&self) -> bool {
         loop {
-            self.vat.timers.until(self.vat.now() + QUIET).await;
+            // Their host is not asked while they keep coming.
+            self.vat.timers.until(self.vat.now() + self.vat.config.lease / 2).await;
             if !self.flow.is_used.swap(false, SeqCst) {
                 self.settle(false).await;
                 let mut flows = self.vat.flows.lock();
