@@ -10,6 +10,7 @@
 At first they failed before the moving turn's own pushes had been saved, and so missed those. A model testing the fix found that.
 
 A log in a collection or a box has no such offset, and its address will not do, since a map shifts its entries. So its place is now a hash of the offsets and keys that lead to it. A list's index is no part of that.
+A model then moved one into an `Unsaved` field, where no save meets it. So a log that comes to a place also tells the readers of the last one there.
 
 **Cost.** A save hashes that for each item that could hold a log. A load encodes the rows of a table once, if they hold logs or tables. Readers of a room that moves to another key must follow it again.
 

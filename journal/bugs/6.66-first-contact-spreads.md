@@ -11,6 +11,8 @@
 **What failed.** At first a forward still named only its innermost gates. If that was a first-contact ticket under a share, the target saw no membrane, and what it minted outlived the share. A model trying to break the fix found that. The share is now named too.
 Two more places take only the innermost gates, and by reading neither has that hole. `answer_for` may skip the share, but a removal closes all of its tenant's grants anyway. A note's seal may name the first-contact gate alone, but no object hands out a forward's route, so that is never restored.
 
+A model testing clients found a second hole. Once such a reference had been saved on another node, its grant was lent through a stand-in that was a membrane. Now the gate itself is lent, as `a_first_contact_gate_is_no_parent_once_its_reference_is_saved_either` shows.
+
 **Rejected.** Saying so in Open comes too late, since sets of gates are made before that. A flag beside the name would let one giver turn a membrane off for everybody who shares the hold.
 
 **Cost.** A gate's id has 63 random bits. Tickets that were minted so by an earlier release keep that parent.

@@ -243,6 +243,13 @@ pub(crate) enum Keeping {
     Outright,
 }
 
+impl Peer {
+    /// `cap` as it would go out through these gates, if a first-contact one spread as the others do.
+    pub fn let_out_through(self: &Arc<Self>, gates: &Gates, cap: &Cap) -> Cap {
+        Membrane::new(self, gates.clone()).let_out(cap, None)
+    }
+}
+
 impl Cap {
     /// Makes `payload` what it would be if this local object had returned it to a call on this reference.
     pub fn as_if_returned(&self, payload: &mut Payload) {

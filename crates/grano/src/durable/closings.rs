@@ -150,6 +150,11 @@ impl LeaderTerm {
         Ok(move |grant: &Judged| grant.last_open >= Some(from))
     }
 
+    /// For a closed grant: whether another has been reopened or minted since it was closed.
+    pub fn is_left_closed(&self, tenant: PublicKey, grant: &Judged) -> Result<bool> {
+        Ok(self.closing_of(tenant)?.is_decided || !self.lately_closed(tenant)?(grant))
+    }
+
     /// Whether reopening the whole ledger takes in this tenant. It overrules no choice about another restore.
     pub fn may_reopen(&self, tenant: PublicKey) -> Result<bool> {
         Ok(self.has_closed(tenant)? || !self.closing_of(tenant)?.is_decided)

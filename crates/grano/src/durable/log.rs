@@ -1,14 +1,15 @@
 //! A numbered list inside a saved object, which readers follow.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::fmt;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures_util::stream;
-use grano_vat::{Responder, turn};
+use grano_vat::{Cap, Responder, turn};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::data::shape::Shape;
@@ -41,7 +42,7 @@ use crate::{Data, Error, ErrorKind, OwnedData, Position, Result, Stream, Table, 
 pub struct Log<T> {
     items: Table<Key, Arc<T>>,
     /// Present once it has been followed.
-    shown: OnceLock<watch::Sender<Shown<T>>>,
+    shown: OnceLock<Arc<watch::Sender<Shown<T>>>>,
     /// Its [place](places) at the last save or load, or 0.
     place: AtomicU64,
 }
@@ -69,6 +70,28 @@ struct Shown<T> {
     last_moved: u64,
 }
 
+/// An object's followed logs, by their places. One may leave for an unsaved field, where no save meets it, so its
+/// successor tells its readers.
+#[derive(Clone, Default)]
+struct Followed(Arc<Mutex<HashMap<u64, Occupant>>>);
+
+/// With how often it had moved before it came there.
+type Occupant = (Weak<dyn Displace>, u64);
+
+trait Displace: Send + Sync {
+    fn displace(&self, moves: u64);
+}
+
+impl<T: Send + Sync> Displace for watch::Sender<Shown<T>> {
+    fn displace(&self, moves: u64) {
+        self.send_modify(|it| {
+            if it.moves == moves {
+                (it.moves, it.last_moved) = (moves + 1, it.forgotten + it.items.len() as u64);
+            }
+        });
+    }
+}
+
 impl<T> Log<T> {
     /// An empty log.
     pub fn new() -> Self {
@@ -92,7 +115,14 @@ impl<T> Log<T> {
 
     fn note_place(&self) {
         let Some(place) = places::place_of(self) else { return };
-        if ![place, 0].contains(&self.place.swap(place, Relaxed)) {
+        let last = self.place.swap(place, Relaxed);
+        if last != place
+            && let Some(Followed(followed)) = turn::keepsake()
+        {
+            let earlier = followed.lock().remove(&place);
+            earlier.into_iter().for_each(|(log, moves)| _ = log.upgrade().map(|log| log.displace(moves)));
+        }
+        if ![place, 0].contains(&last) {
             let note = |it: &mut Shown<T>| (it.moves, it.last_moved) = (it.moves + 1, self.last_number());
             self.shown.get().inspect(|shown| shown.send_modify(note));
         }
@@ -168,8 +198,9 @@ impl<T: Send + Sync + 'static> Log<T> {
             last_moved: 0,
         };
         let (shown, object) =
-            (self.shown.get_or_init(|| watch::Sender::new(all())).subscribe(), turn::this());
+            (self.shown.get_or_init(|| Arc::new(watch::Sender::new(all()))).subscribe(), turn::this());
         let moves = shown.borrow().moves;
+        object.iter().for_each(|object| self.list_as_followed(object, moves));
         self.publish();
         Stream::fixed(stream::try_unfold(
             (shown, after.number + 1, object),
@@ -181,6 +212,20 @@ impl<T: Send + Sync + 'static> Log<T> {
                 )))
             },
         ))
+    }
+
+    fn list_as_followed(&self, object: &Cap, moves: u64) {
+        let (place @ 1.., Some(shown)) = (self.place.load(Relaxed), self.shown.get()) else { return };
+        let Followed(followed) = object.keepsake().unwrap_or_else(|| {
+            let new = Followed::default();
+            object.keep_until_dropped(new.clone());
+            new
+        });
+        let mut followed = followed.lock();
+        if followed.len() == followed.capacity() {
+            followed.retain(|_, (log, _)| log.strong_count() > 0);
+        }
+        followed.insert(place, (Arc::downgrade(shown) as _, moves));
     }
 
     /// Shows readers all that is here, once it is saved.

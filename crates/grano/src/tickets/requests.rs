@@ -37,6 +37,10 @@ pub const SERVED_BY: &str = "served_by";
 pub const CLOSED: &str =
     "this ticket is closed until its host reopens it, because the host's data was restored or copied";
 
+/// Follows that once the host has reopened or minted another grant, so that this one may be meant to stay closed.
+#[cfg(feature = "ledger")]
+pub const LEFT_CLOSED: &str = ", and it has been left closed";
+
 /// How the error starts with which a node that serves a ticket's host says that it cannot open the ticket now.
 pub const NO_PARENT: &str = "this was shared under a grant in another ledger, which cannot be reached";
 /// The same, if a restore function has failed.

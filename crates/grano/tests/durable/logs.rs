@@ -386,6 +386,7 @@ struct Rooms {
     map: std::collections::BTreeMap<u8, Room>,
     list: Vec<Room>,
     boxed: Box<Room>,
+    undo: grano::Unsaved<Log<u8>>,
 }
 
 #[grano::object]
@@ -417,6 +418,7 @@ impl Rooms {
 
     pub fn close_all(&mut self) {
         self.closed = std::mem::take(&mut self.table);
+        *self.undo = std::mem::take(&mut self.boxed.0);
     }
 }
 
@@ -442,8 +444,10 @@ async fn a_log_in_a_collection_ends_its_readers_when_it_is_set_aside_and_not_whe
         let heard = [next(&mut lines).await, next(&mut lines).await, next(&mut lines).await];
         assert_eq!(heard, [Ok(1), Ok(2), Err(ErrorKind::NotDelivered)]);
     }
-    let mut lines = rooms.follow().await?.remove(0);
+    let mut readers = rooms.follow().await?;
     rooms.close_all().await?;
-    assert_eq!(next(&mut lines).await, Err(ErrorKind::NotDelivered));
+    for place in [0, 3] {
+        assert_eq!(next(&mut readers[place]).await, Err(ErrorKind::NotDelivered));
+    }
     Ok(())
 }

@@ -33,6 +33,10 @@ impl Sheet {
         *WRITES.lock().unwrap().entry(self.0.clone()).or_default() += 1;
     }
 
+    pub fn itself(&self) -> Ref<Sheet> {
+        grano::this()
+    }
+
     pub async fn share(&self) -> Result<Ticket> {
         Ok(host().mint::<Sheet>(&self.0).under(&grano::access()?).await?.into_ticket())
     }
@@ -327,6 +331,10 @@ struct Tray(Ref<Sheet>);
 
 #[grano::object]
 impl Tray {
+    pub fn itself(&self) -> Forward<Ref<Sheet>> {
+        self.0.forward().itself()
+    }
+
     pub fn sheet(&self) -> &Ref<Sheet> {
         &self.0
     }
@@ -407,4 +415,22 @@ async fn a_root_grant_has_a_quota_of_descendants_at_any_depth_and_after_a_restar
     dave.revoke(child.grant_id()).await?;
     eventually("there is room", async || sheet.share().await.is_ok()).await;
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_contact_gate_is_no_parent_once_its_reference_is_saved_either() -> Result<()> {
+    let network = Network::new();
+    let (alice, (_node, carol)) = (network.peer().await, lone(&network, "carol").await?);
+    let node = network.node(register(Node::builder()).allow_saved_refs::<Sheet>().temporary()).await?;
+    let dave = node.peer("dave").await?;
+    let carols = dave.mint::<Sheet>("introduced").outright().first_contact().await?;
+    let tray = carol.host(Tray(carol.open(carols.ticket()).await?));
+    let alices = carol.mint_for(&tray, "tray").outright().first_contact().await?;
+    let sheet = alice.open::<Tray>(alices.ticket()).itself().await?;
+    let saved = dave.save(&give(&alice, &sheet, &dave).await?).await?;
+    let minted = saved.get().share().await?;
+
+    carol.revoke(alices.id()).await?;
+    assert!(saved.get().write().await.is_err());
+    alice.open::<Sheet>(&minted).write().await
 }

@@ -15,7 +15,7 @@ use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::group::Tenant;
 use crate::durable::term::{LeaderTerm, moved};
 use crate::tickets::Secret;
-use crate::tickets::requests::CLOSED;
+use crate::tickets::requests::{CLOSED, LEFT_CLOSED};
 
 /// How far [`Tenant::try_gate`] got.
 enum Attempt {
@@ -177,7 +177,8 @@ impl Tenant {
         let (tenure, date) = (term.tenure_of(key.host), self.services().core.date());
         let record = term.grant(key)?.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?;
         if record.is_closed() {
-            return Err(Error::new(ErrorKind::Refused, CLOSED));
+            let more = if term.is_left_closed(key.host, &record)? { LEFT_CLOSED } else { "" };
+            return Err(Error::refused(format_args!("{CLOSED}{more}")));
         }
         let missing: Vec<_> = record.parents(key.host).filter(|parent| !made.contains_key(parent)).collect();
         if !missing.is_empty() {

@@ -237,17 +237,14 @@ impl Tenant {
     pub async fn lender(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
         let (peer, id) = (self.peer()?, GrantId(self.unseal(secret)?));
         let gates = self.gates_for_child(term, self.grant_key(id)).await?;
-        // Only a membrane spreads to a result. A forward takes a first-contact ticket's gate to other nodes too.
-        let own = gates.iter().next().expect("it has the grant's own");
-        let gates = if own.spec().is_membrane { gates.clone() } else { gates.with(&own.stand_in()?)? };
-        Ok(peer.raw().host(Box::new(Lender(peer.raw().host(Box::new(Probe)).through_all(&gates)?))))
+        Ok(peer.raw().host(Box::new(Lender(gates))))
     }
 }
 
 const LEND: &str = "lend";
 
-/// Returns its argument as the object that it holds would, which puts that one's gates on it.
-struct Lender(Cap);
+/// Returns its argument behind these gates.
+struct Lender(Gates);
 
 impl Servant for Lender {
     fn method(&self, name: &str) -> Option<Method> {
@@ -255,8 +252,12 @@ impl Servant for Lender {
     }
 
     fn call(&self, Call { mut payload, responder, .. }: Call) {
-        let mut result = payload.caps.pop().map(Payload::of_cap).ok_or_else(|| Error::failed("no reference"));
-        result.iter_mut().for_each(|result| self.0.as_if_returned(result));
+        let lent = payload
+            .caps
+            .pop()
+            .zip(Peer::current())
+            .map(|(cap, peer)| peer.raw().let_out_through(&self.0, &cap));
+        let result = lent.map(Payload::of_cap).ok_or_else(|| Error::failed("no reference"));
         responder.reply(result);
     }
 

@@ -10,7 +10,7 @@ use grano_vat::{Cap, Error, Gates, Reply, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::failures::{self, Reason, Tries, is_final};
+use super::failures::{self, Closure, Reason, Tries, is_final};
 use super::millis;
 use super::office::{LONGEST_PAUSE, Round, Worker, page};
 use super::opening::{ALARM, sealed};
@@ -69,6 +69,7 @@ pub(super) struct Ringer<'a> {
     /// The alarm that last had an error.
     troubled: Option<(AlarmId, Tries)>,
     asking: HashMap<SavedAccess, Asking>,
+    closure: Closure,
 }
 
 /// The gates of an access, and until when others wait for them.
@@ -79,6 +80,8 @@ struct Pass {
     unread: Firsts,
     /// For each band, why the gates of its first alarm cannot be had now.
     waiting: [Option<Error>; 3],
+    /// Present if it has passed one whose grant has been left closed.
+    closed: Option<Error>,
 }
 
 impl Pass {
@@ -90,7 +93,7 @@ impl Pass {
 
 fn awaits_sharer(access: &SavedAccess, why: &Error) -> Error {
     Error::not_delivered(format_args!(
-        "an alarm and those behind it wait for a sharer's node: bring that back, or revoke one of the grants {:?}: {}",
+        "an alarm and those behind it wait for its share: bring back its node, or reopen or revoke one of the grants {:?}: {}",
         Vec::from_iter(access.parents.local.iter().map(|grant| grant.id.to_string())),
         why.message()
     ))
@@ -98,13 +101,21 @@ fn awaits_sharer(access: &SavedAccess, why: &Error) -> Error {
 
 impl<'a> Ringer<'a> {
     pub fn new(worker: &'a Worker) -> Self {
-        Self { worker, firsts: Firsts::default(), troubled: None, asking: HashMap::new() }
+        Self {
+            worker,
+            firsts: Firsts::default(),
+            troubled: None,
+            asking: HashMap::new(),
+            closure: Closure::default(),
+        }
     }
 
     pub async fn round(&mut self) -> Result<Round> {
         let Worker { tenant, term, sender, .. } = self.worker;
-        let (memory, mut pass) =
-            (term.memory(tenant.space), Pass { unread: self.firsts, waiting: Default::default() });
+        let (memory, mut pass) = (
+            term.memory(tenant.space),
+            Pass { unread: self.firsts, waiting: Default::default(), closed: None },
+        );
         let retry = Instant::now() + LONGEST_PAUSE;
         while !self.worker.bell.is_for_deletion() {
             let loading = memory.ringers.loading.acquire().await;
@@ -114,7 +125,13 @@ impl<'a> Ringer<'a> {
             }
             let due = self.read(&mut pass.unread, millis(term.core.date())).await?;
             if due.is_empty() || pass.waiting.iter().any(Option::is_some) && Instant::now() > retry {
-                return pass.waiting.into_iter().flatten().next().map_or(Ok(Round::Idle), Err);
+                return pass
+                    .waiting
+                    .into_iter()
+                    .flatten()
+                    .next()
+                    .or(pass.closed)
+                    .map_or(Ok(Round::Idle), Err);
             }
             let object = tenant.object(term, sender).await;
             drop(loading);
@@ -162,6 +179,10 @@ impl<'a> Ringer<'a> {
                 (id, _) if pass.holds_up(*id) => continue,
                 (_, None) => Err(Error::not_delivered("the access that it was set under could not be saved")),
                 (id, Some(access)) => match self.gates(access).await {
+                    Err(error) if self.closure.has_lasted(&error) => {
+                        pass.closed = Some(error);
+                        continue;
+                    }
                     Err(error) if !is_final(&error) => {
                         pass.waiting[id.band()] = Some(awaits_sharer(access, &error));
                         continue;

@@ -11,7 +11,7 @@ use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Result};
 use tokio::time::{Instant, timeout_at};
 
-use super::failures::{self, Tries, is_final};
+use super::failures::{self, Closure, Tries, is_final};
 use super::gaps;
 use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
@@ -37,6 +37,7 @@ pub(super) struct Courier<'a> {
     /// It has sent no letter from this position on.
     unsent: u64,
     tries: Tries,
+    closure: Closure,
 }
 
 /// Letters of one run and one access, in order and with no gap, and their positions.
@@ -48,7 +49,16 @@ type Outcome = (Result<()>, u64);
 impl<'a> Courier<'a> {
     pub fn new(worker: &'a Worker, to: SavedId) -> Self {
         let handle = Arc::new(Handle::new(&worker.term, worker.tenant.space, to));
-        Self { worker, to, handle, done: 0..0, run: Run::default(), unsent: 0, tries: Tries::default() }
+        Self {
+            worker,
+            to,
+            handle,
+            done: 0..0,
+            run: Run::default(),
+            unsent: 0,
+            tries: Tries::default(),
+            closure: Closure::default(),
+        }
     }
 
     pub async fn round(&mut self) -> Result<Round> {
@@ -98,6 +108,9 @@ impl<'a> Courier<'a> {
     async fn deliver(&mut self, letters: &Letters) -> Result<Vec<Outcome>> {
         let reference = match self.receiver(&letters[0].1.under).await {
             Err(error) if is_final(&error) => return self.withdraw(letters, &error).await,
+            Err(error) if self.closure.has_lasted(&error) && self.holds_up_others(letters).await? => {
+                return self.withdraw(letters, &error).await;
+            }
             reference => reference?,
         };
         self.unsent = self.unsent.max(letters[0].0 + letters.len() as u64);
@@ -113,6 +126,12 @@ impl<'a> Courier<'a> {
             Some(why) => self.withdraw(letters, &why).await,
             None => Err(error),
         }
+    }
+
+    async fn holds_up_others(&self, letters: &Letters) -> Result<bool> {
+        let next = self.worker.keys.letter(&self.to, letters[0].0 + letters.len() as u64);
+        let term = self.worker.term.clone();
+        self.worker.tenant.services().blocking(move || Ok(term.read::<Letter>(&next)?.is_some())).await
     }
 
     /// The live reference, which sends only while that access stands.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Payload, Result};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::rows::{self, Alarm, AlarmId, Content, Under};
 use super::{DAY, Millis, millis};
@@ -13,9 +14,13 @@ use crate::durable::grants::{SavedAccess, has_ended};
 use crate::durable::group::Tenant;
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::term::LeaderTerm;
+use crate::tickets::requests::LEFT_CLOSED;
 use crate::{Peer, Value, data};
 
 const LISTED_FOR: Millis = 90 * DAY;
+
+/// See [`Closure`].
+const REOPENING: Duration = Duration::from_secs(30);
 
 /// How often a post is tried whose turn is undone. Once may be a stop's doing.
 const TRIES: u8 = 3;
@@ -77,6 +82,18 @@ impl Tries {
 /// Whether access has ended for good.
 pub(super) fn is_final(error: &Error) -> bool {
     error.kind() == ErrorKind::Revoked || has_ended(error)
+}
+
+/// Keeps a post whose grant has been left closed after a restore from holding up others for ever.
+#[derive(Default)]
+pub(super) struct Closure(Option<Instant>);
+
+impl Closure {
+    /// Whether that is the error, and the operator has had time to reopen one grant after another.
+    pub fn has_lasted(&mut self, error: &Error) -> bool {
+        error.message().contains(LEFT_CLOSED)
+            && self.0.get_or_insert_with(Instant::now).elapsed() >= REOPENING
+    }
 }
 
 /// If it sets a fallback, it returns from where to look for that.

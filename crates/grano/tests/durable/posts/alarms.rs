@@ -314,3 +314,29 @@ async fn one_rings_though_its_sharer_has_moved_before_its_host_could_ask_her_any
     dave.assert_notes(&["shared"]).await;
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_that_is_left_closed_holds_up_no_other_alarms_or_posts() -> Result<()> {
+    let (network, mut carol, dave, _) = linked().await?;
+    let guests = network.peer().await.open::<Bureau>(&carol.share().await?).await?;
+    guests.tell_at(carol.time_in(DAY), "closed").await?;
+    guests.remind(carol.time_in(3 * DAY), "never", false).await?;
+    guests.remind(carol.time_in(4 * DAY), "outright", true).await?;
+    network.cut(&carol.node, &dave.node);
+    carol.skip(2 * DAY);
+    let is_due = async || carol.peer.waiting_posts(None, 9).await.unwrap().iter().any(|it| it.time.is_none());
+    eventually("the post is due", is_due).await;
+    carol.restart(crate::sites::Site::copy_aside).await?;
+    carol.share().await?;
+    carol.restart(crate::sites::Site::put_copy_back).await?;
+    network.heal();
+
+    carol.share().await?;
+    carol.bureau().await.tell("own").await?;
+    sleep(3 * A_WHILE).await;
+    dave.assert_notes(&["own"]).await;
+    carol.skip(5 * DAY);
+    sleep(3 * A_WHILE).await;
+    carol.assert_notes(&["returned closed", "outright"]).await;
+    Ok(())
+}
