@@ -14,6 +14,7 @@ use grano_wire::{
 use crate::duty::Duty;
 use crate::gatekeeper::{Arrival, Gatekeeper, Named, Outward};
 use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet, WorkerId};
+use crate::mandate::Unstarted;
 use crate::receipt::Receipt;
 use crate::tab::Tab;
 
@@ -157,6 +158,8 @@ pub trait Host: Gatekeeper + Sized {
     /// Shuts those whose messages facets forward in the session, to one object or to any. That goes back through
     /// `hops` further facets.
     fn shut_feeds(session: &Self::Session, object: Option<ObjectId>, hops: u8) -> ShutFeeds;
+    /// If the session's own peer has facets, has what is on its way to those forwarded. It refuses nobody.
+    fn ask_senders_to_facets(session: &Self::Session) -> ShutFeeds;
     /// Counts a one-way message that is parked here. With no `target` it is on an answer, and may be for anybody.
     fn owe(session: &Self::Session, target: Option<&Self::Cap>) -> Self::Owed;
     /// Why a local object's gates let nothing through, if so. It is pending while a turn may yet begin through them.
@@ -174,6 +177,8 @@ pub trait Host: Gatekeeper + Sized {
     fn cut_off_party(&mut self, party: PartyId) -> bool;
     /// Whether anything on this node could still send a message of that party.
     fn has_party(&self, party: PartyId) -> bool;
+    /// Runs `lend`, if this is a forward that has yet to start, and its caller is on another node.
+    fn with_forward(caller: &Self::Caller, lend: impl FnOnce(&mut Unstarted) -> PartyId) -> Option<PartyId>;
     /// A result. `declined` is present if the other side ran nothing that was piped on it.
     fn complete(
         &mut self,

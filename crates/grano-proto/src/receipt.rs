@@ -66,11 +66,17 @@ pub struct Start {
     pub(crate) session: SessionId,
     pub(crate) flush: u32,
     pub(crate) guard: Option<GuardId>,
+    pub(crate) party: Option<PartyId>,
 }
 
 impl Start {
     #[inline]
     pub(crate) fn of(receipt: &Receipt) -> Start {
-        Start { session: receipt.session, flush: receipt.flush, guard: receipt.guard() }
+        Start {
+            session: receipt.session,
+            flush: receipt.flush,
+            party: receipt.party(),
+            guard: receipt.guard(),
+        }
     }
 }

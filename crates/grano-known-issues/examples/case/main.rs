@@ -11,19 +11,16 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
-    pub mod forward_starts_after_break;
     pub mod holders_lists_namesakes_facet;
     pub mod late_answers_pass_budget;
     pub mod late_free;
-    pub mod light_tenant_refused;
     pub mod listener_hears_late;
-    pub mod move_loses_late_forward;
+    pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
     pub mod old_backup_hides_lost_posts;
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
     pub mod ready_ignores_facets_target;
-    pub mod refused_forward_is_hidden;
     pub mod removed_tenant_still_holds;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
@@ -49,17 +46,14 @@ fn main() -> Fallible<()> {
         "holders_lists_namesakes_facet" => finish(virtual_time()?, holders_lists_namesakes_facet::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
-        "light_tenant_refused" => finish(real_time()?, light_tenant_refused::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
-        "move_loses_late_forward" => finish(virtual_time()?, move_loses_late_forward::run()),
+        "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "call_back_waits_behind_forwards" => finish(virtual_time()?, call_back_waits_behind_forwards::run()),
-        "forward_starts_after_break" => finish(virtual_time()?, forward_starts_after_break::run()),
         "ready_ignores_facets_target" => finish(virtual_time()?, ready_ignores_facets_target::run()),
-        "refused_forward_is_hidden" => finish(virtual_time()?, refused_forward_is_hidden::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),

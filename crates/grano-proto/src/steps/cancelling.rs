@@ -13,7 +13,7 @@ use crate::session::answers::{Answer, Progress};
 use crate::session::questions::Question;
 use crate::steps::recalling::recalled;
 
-pub(crate) fn caller_cut_off() -> Error {
+pub fn caller_cut_off() -> Error {
     Error::not_delivered("the caller's session has broken")
 }
 

@@ -10,7 +10,7 @@ use grano_wire::{Error, GuardId, PublicKey};
 use parking_lot::Mutex;
 
 use crate::drain::Feeds;
-use crate::gate::Gates;
+use crate::membrane::recall::Listing;
 use crate::peer::Peer;
 use crate::vat::Vat;
 
@@ -37,7 +37,7 @@ pub struct Session {
     /// See `drain::unsent`.
     pub(crate) unsent: AtomicU32,
     /// Those of its messages that may not have started. See `recall`.
-    pub(crate) guards: Mutex<BTreeMap<GuardId, Gates>>,
+    pub(crate) guards: Mutex<BTreeMap<GuardId, Listing>>,
     pub(crate) feeds: Feeds,
     pub(crate) room: Event,
     /// The bytes of its messages that wait for a save.

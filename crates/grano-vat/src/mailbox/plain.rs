@@ -35,8 +35,9 @@ impl Delivery {
         let gates = self.target.gates();
         let has_plain_sender = match &self.source {
             Source::Remote(..) => true,
-            Source::Local { slip, notice, .. } => {
+            Source::Local { slip, notice, responder, .. } => {
                 slip.is_none()
+                    && responder.commission().is_none_or(|it| it.mandate.verdict(now) == Verdict::Run)
                     && notice.is_none()
                     && self.target.as_held().and_then(|via| via.gap()).is_none()
             }

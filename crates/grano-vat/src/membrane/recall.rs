@@ -9,14 +9,16 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
+use event_listener::Event;
 use grano_proto::rules::mark;
 use grano_proto::{SessionId, TICK, recalled};
 use grano_wire::{ErrorKind, GuardId, Result};
 
 use crate::cap::Session;
+use crate::flat;
 use crate::gate::{Entered, Gate, GateSpec, Gates, Lent};
 use crate::vat::Vat;
-use crate::wait::{any, either, until};
+use crate::wait::{any, either, notify_all, until};
 
 /// By their guard's serial, and their session if they have left this node.
 #[derive(Default)]
@@ -33,6 +35,16 @@ struct Flow {
     /// Those that are on this node, and those of them whose turns are starting.
     here: AtomicUsize,
     starting: AtomicUsize,
+}
+
+/// A flow's guard, in its session. It tells the flow when that has gone.
+pub(crate) struct Listing(Gates, Arc<Event>);
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        let unlisted = self.1.clone();
+        flat::run(move || notify_all(&unlisted));
+    }
 }
 
 /// One notice, until it has started or left this node.
@@ -98,7 +110,9 @@ impl Vat {
         let flow = Arc::new(Flow { id: GuardId(flows.last), is_used, is_dropped, here: 1.into(), starting });
         flows.all.insert(key, flow.clone());
         drop(flows);
-        to.inspect(|session| drop(session.guards.lock().insert(flow.id, guard.clone())));
+        let unlisted = Arc::new(Event::new());
+        let session_gone = unlisted.listen();
+        to.inspect(|session| drop(session.guards.lock().insert(flow.id, Listing(guard.clone(), unlisted))));
         let keeper = Keeper {
             vat: self.clone(),
             guard: guard.clone(),
@@ -106,7 +120,7 @@ impl Vat {
             flow: flow.clone(),
             to: to.map(|session| (session.id, Arc::downgrade(session))),
         };
-        self.spawn(keeper.run()).detach();
+        self.spawn(either(keeper.run(), session_gone)).detach();
         Ok(Notice(flow))
     }
 }
@@ -114,7 +128,7 @@ impl Vat {
 impl Session {
     /// The guard of a notice that was piped, and has come back.
     pub(crate) fn guard(&self, id: GuardId) -> Option<Gates> {
-        self.guards.lock().get(&id).cloned()
+        self.guards.lock().get(&id).map(|it| it.0.clone())
     }
 }
 
@@ -170,7 +184,8 @@ impl Keeper {
     async fn outlast_notices(&self) -> bool {
         loop {
             // Their host is not asked while they keep coming.
-            self.vat.timers.until(self.vat.now() + self.vat.config.lease / 2).await;
+            let rest = if self.to.is_some() { self.vat.config.lease / 2 } else { TICK };
+            self.vat.timers.until(self.vat.now() + rest).await;
             if !self.flow.is_used.swap(false, SeqCst) {
                 self.settle(false).await;
                 let mut flows = self.vat.flows.lock();
@@ -229,11 +244,12 @@ impl Drop for Keeper {
         }
         drop(flows);
         let Some(session) = self.to.as_ref().and_then(|(_, session)| session.upgrade()) else { return };
-        let _guard = match self.flow.is_dropped.load(SeqCst) {
+        let mut guards = session.guards.lock();
+        match self.flow.is_dropped.load(SeqCst) {
             // Some that were piped may yet come back.
-            true => session.guards.lock().insert(self.flow.id, REVOKED.clone()),
-            false => session.guards.lock().remove(&self.flow.id),
-        };
+            true => guards.get_mut(&self.flow.id).into_iter().for_each(|it| it.0 = REVOKED.clone()),
+            false => drop(guards.remove(&self.flow.id)),
+        }
     }
 }
 

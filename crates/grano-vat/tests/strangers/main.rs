@@ -115,7 +115,7 @@ fn any_frames_leave_a_node_whole() {
                 *draw < 16
             }
             Step::Idle | Step::Start | Step::MovePeer(_) => *draw < 16,
-            Step::Leave | Step::Starve(_) => *draw < 4,
+            Step::Leave | Step::Starve(_) | Step::Desert(..) => *draw < 4,
             _ => *draw < 64,
         });
         play(&limits, steps.map(|(_, step)| step), &mut reach);
@@ -126,8 +126,11 @@ fn any_frames_leave_a_node_whole() {
     let missed = |kind: &&&str| {
         !reach.taken.contains(*kind)
             || !reach.heard.contains(*kind)
-                && !["Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull", "ShutLane", "Gave", "Recall"]
-                    .contains(kind)
+                && ![
+                    "Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull", "ShutLane", "Gave", "Suspend",
+                    "Recall",
+                ]
+                .contains(kind)
     };
     // Start is a violation in any batch but the first.
     assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&"Start"]);

@@ -427,7 +427,8 @@ async fn a_first_contact_gate_is_no_parent_once_its_reference_is_saved_either() 
     let tray = carol.host(Tray(carol.open(carols.ticket()).await?));
     let alices = carol.mint_for(&tray, "tray").outright().first_contact().await?;
     let sheet = alice.open::<Tray>(alices.ticket()).itself().await?;
-    let saved = dave.save(&give(&alice, &sheet, &dave).await?).await?;
+    let sheet = give(&alice, &sheet, &dave).await?;
+    let saved = dave.spawn(async move { Ref::save(&sheet).await }).await??;
     let minted = saved.get().share().await?;
 
     carol.revoke(alices.id()).await?;

@@ -469,6 +469,43 @@ async fn what_a_tenant_sent_from_her_first_home_starts_after_any_moves_but_not_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_a_tenant_sent_waits_while_her_homes_are_cut_off_and_then_starts_unless_she_was_removed()
+-> Result<()> {
+    for (moves_on, is_removed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let takings = takings_after(async |it, carol| {
+            [1, 2].iter().for_each(|&home| it.network.cut(&it.nodes[0], &it.nodes[home]));
+            sleep(A_WHILE).await;
+            if moves_on {
+                it.send(&carol, 2).await?;
+            }
+            assert!(!is_removed || it.nodes[1 + usize::from(moves_on)].remove_peer("carol").await?);
+            it.network.heal();
+            sleep(A_WHILE).await;
+            Ok(())
+        });
+        assert_eq!(takings.await?, u32::from(!is_removed), "{moves_on}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_outlasts_a_lease_that_was_granted_again_before_a_restart() -> Result<()> {
+    let takings = takings_after(async |it, _| {
+        it.network.cut(&it.nodes[0], &it.nodes[1]);
+        sleep(A_WHILE).await;
+        it.network.heal();
+        sleep(A_WHILE).await;
+        it.network.cut(&it.nodes[0], &it.nodes[1]);
+        it.nodes[1].close().await;
+        it.nodes[1] = it.network.node(it.sites[1].builder().fleet(it.fleet())).await?;
+        assert!(it.nodes[1].remove_peer("carol").await?);
+        Ok(())
+    });
+    assert_eq!(takings.await?, 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_removal_outlasts_a_first_home_that_is_cut_off_though_the_last_has_restarted() -> Result<()> {
     let takings = takings_after(async |it, carol| {
         it.send(&carol, 2).await?;
@@ -587,5 +624,48 @@ async fn a_tenants_backup_is_of_one_instant_and_a_later_program_restores_it() ->
     assert_eq!(restore.finish().await?.load::<Jar>("jar").await?.bytes().await?, 10_000_000);
     let carol = it.nodes[1].peer("carol").await?;
     assert_eq!(carol.key(), it.nodes[0].peer("carol").await?.key());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tree_has_the_reshares_in_every_ledger_or_ends_with_an_error() -> Result<()> {
+    let it = Estate::new(3).await?;
+    let (carol, mut dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].peer("dave").await?);
+    let carols = dave.mint::<Sheet>("sheet").outright().await?;
+    let root = carol.mint::<Clip>(&carols.ticket().to_string()).outright().await?;
+    let mut expected = vec![(0, root.id())];
+    // The first is minted beside its parent and the second apart from it. In the end both are beside it.
+    for to in [1, 2, 0] {
+        let child = grano::retry(|| it.alice.open::<Clip>(root.ticket()).sheet()).await?.share().await?;
+        let grandchild = it.alice.open::<Sheet>(&child).share().await?;
+        expected.extend([(1, child.grant_id()), (2, grandchild.grant_id())]);
+        dave = it.send(&dave, to).await?;
+
+        let mut tree = carol.grant_tree(Some(root.id())).await?;
+        let shown = [tree.next_page(2).await?, tree.next_page(9).await?, tree.next_page(9).await?].concat();
+        let shown = Vec::from_iter(shown.iter().map(|it| (it.depth, it.grant.id)));
+        assert_eq!((shown[0], shown.len()), (expected[0], expected.len()));
+        assert!(expected[1..].chunks(2).all(|pair| shown[1..].chunks(2).any(|it| it == pair)), "{shown:?}");
+    }
+    it.nodes[2].close().await;
+    let mut tree = carol.grant_tree(Some(root.id())).await?;
+    assert_eq!(tree.next_page(9).await?.len(), expected.len());
+    assert!(tree.next_page(9).await.unwrap_err().message().contains(&it.nodes[2].key().to_string()));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_tenant_is_no_holder_until_she_is_restored() -> Result<()> {
+    for home in [0, 1] {
+        let it = Estate::new(2).await?;
+        let (carol, dave) = (it.nodes[home].peer("carol").await?, it.nodes[0].peer("dave").await?);
+        let his = dave.create("bureau", Bureau::default()).await?;
+        carol.create("bureau", Bureau::default()).await?.link(give(&dave, &his, &carol).await?).await?;
+        let backup = carol.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
+        it.nodes[home].remove_peer("carol").await?;
+        assert_eq!(dave.holders::<Bureau>("bureau").await?, []);
+        it.nodes[home].restore_peer().append(&backup).await?.finish().await?;
+        assert_eq!(dave.holders::<Bureau>("bureau").await?[0].saved_by, Some(carol.key()));
+    }
     Ok(())
 }
