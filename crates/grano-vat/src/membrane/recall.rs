@@ -120,7 +120,8 @@ impl Vat {
             flow: flow.clone(),
             to: to.map(|session| (session.id, Arc::downgrade(session))),
         };
-        self.spawn(either(keeper.run(), session_gone)).detach();
+        // Listed, so that a node that halts drops it.
+        self.spawn(self.workers.current().tasks.list(either(keeper.run(), session_gone))).detach();
         Ok(Notice(flow))
     }
 }
