@@ -403,6 +403,8 @@ impl<H: Host> Link<H> {
             Frame::ShutGate { hold, number, is_shut } => self.on_shut_gate(hold, is_shut.then_some(number)),
             Frame::GateSent { hold, number, is_done } => self.on_gate_sent(hold, number, is_done),
             Frame::Idle { through } => self.on_idle(through),
+            Frame::Recall { guard, number, drops, is_last } => self.on_recall(guard, number, drops, is_last),
+            Frame::Recalled { guard, number } => self.on_recalled(guard, number),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),
             Frame::Deaf { party } => self.on_deaf(party),

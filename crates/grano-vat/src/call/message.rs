@@ -7,9 +7,11 @@ use grano_wire::{ObjectId, PartyId, TraceContext};
 
 use crate::call::Responder;
 use crate::cap::Cap;
+use crate::gate::Gates;
 use crate::owed::Cause;
 use crate::peer::Peer;
 use crate::relay::party::Slip;
+use crate::turn::Strand;
 
 /// MessagePack bytes, and the references that they name by index.
 pub type Payload = grano_wire::Payload<Cap>;
@@ -25,8 +27,10 @@ pub(crate) struct Message {
     pub trace: Option<Box<TraceContext>>,
     /// See [`turn::is_for_share`](crate::turn::is_for_share).
     pub is_for_share: bool,
-    /// A plain tokio task sent it, and nobody knows for whom that works.
-    pub is_from_plain_task: bool,
+    /// The plain task or thread that sent it. Nobody knows for whom that works.
+    pub strand: Option<Strand>,
+    /// The gates of the guards that it has passed. See `recall`.
+    pub guard: Gates,
     pub duty: Duty,
     /// Present if owed work has sent it. See `drain`.
     pub cause: Option<Cause>,
@@ -34,4 +38,11 @@ pub(crate) struct Message {
     pub slip: Option<Box<Slip>>,
     /// What other nodes call that party. It outlasts the slip, for a message that has left and been declined.
     pub party: Option<PartyId>,
+}
+
+impl Message {
+    #[inline]
+    pub fn note_guard(&mut self, gates: &Gates) {
+        self.guard = self.guard.union(gates).unwrap_or_else(|_| gates.clone());
+    }
 }

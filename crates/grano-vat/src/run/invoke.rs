@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::ready;
+use std::task::{Poll, ready};
 
 use grano_proto::{Duty, PeerId, Reason, Resource, Stake, Start, WorkerId};
 use grano_wire::{CallOptions, Error, ErrorKind, ObjectId, Result};
@@ -15,6 +15,7 @@ use crate::cap::{Call, Cap, Kind, Method, Object};
 use crate::flat::contain_panic;
 use crate::gate::OnItsWay;
 use crate::mailbox::{Delivery, Source};
+use crate::membrane::recall::{Notice, Starting};
 use crate::peer::Peer;
 use crate::relay::party::Slip;
 use crate::run::Command;
@@ -144,6 +145,7 @@ pub(crate) fn open<'a>(
             duty,
             from: sender,
             on_its_way,
+            notice,
             slip,
             ..
         } => {
@@ -157,7 +159,10 @@ pub(crate) fn open<'a>(
                 (provenance, control) = (Provenance::of(&responder, slip), responder.control().cloned());
             }
             options = trace.map(|it| Box::new(CallOptions { trace: Some(*it), ..CallOptions::default() }));
-            (origin, underway) = (Origin::Local(caller, control, relay), Underway::Local(on_its_way));
+            (origin, underway) = (
+                Origin::Local(caller, control, relay),
+                Underway::Local(on_its_way, notice.map(Notice::start)),
+            );
         }
     }
     let (wants_reply, cost) = (responder.wants_reply(), cost as u32);
@@ -186,7 +191,7 @@ impl Provenance {
 /// What keeps a turn's sender from hearing of a break until its synchronous part has run.
 pub(crate) enum Underway {
     Remote(Start),
-    Local(OnItsWay),
+    Local(OnItsWay, Option<Starting>),
 }
 
 impl Underway {
@@ -195,7 +200,7 @@ impl Underway {
     pub fn end(self) -> Option<Start> {
         match self {
             Underway::Remote(start) => Some(start),
-            Underway::Local(_on_its_way) => None,
+            Underway::Local(_on_its_way, _notice) => None,
         }
     }
 }
@@ -294,6 +299,7 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
         }
     }
     call.method = method.index;
+    context.note_share();
     if turn.has_exit() {
         turn.admit(&mut call, !is_lasting && servant.answers_in_turn());
     }
@@ -328,9 +334,10 @@ fn start_async(
     running: Running,
 ) {
     let (peer, context) = (object.owner().expect("it is hosted"), context.take().expect("it is starting"));
+    let is_call = context.turn().is_some_and(|turn| !turn.tally.came.stake.is_for_one_way());
     // A method that has its object to itself holds back the next one's start anyway.
     let mut brake = context.brake().filter(|_| !method.exclusive);
-    let object = object.clone();
+    let (object, is_reading_call) = (object.clone(), !method.exclusive && running.2.is_some() && is_call);
     let (first_poll, task) = peer.task(async move {
         let mut running = running;
         let mut turn = pin!(async {
@@ -351,6 +358,9 @@ fn start_async(
             Some(())
         });
         poll_fn(|cx| {
+            if is_reading_call && object.is_outdated() {
+                return Poll::Ready(None);
+            }
             // Others must not wait at the object for the sake of one caller's path.
             if let Some(brake) = brake.as_mut().filter(|_| context.is_late() && !object.has(BACKLOGGED)) {
                 ready!(brake.poll(cx));
