@@ -12,6 +12,8 @@
 //! | `node` | The endpoint, which finds the link for a step, and carries the *errands* that one link leaves for another |
 //! | `shared`, `accounts` | The little that all links share |
 
+#![allow(clippy::result_large_err, reason = "a message that is refused is given back to its sender")]
+
 mod accounts;
 mod allowance;
 mod config;
@@ -70,7 +72,9 @@ pub use stats::{LinkStats, Stats, Waits};
 pub use steps::cancelling::caller_cut_off;
 pub use steps::flush::LONGEST_FLUSH;
 pub use steps::inspect::{Holding, LinkStatus};
+pub use steps::recalling::recalled;
 pub use steps::relayed::OTHERS_PATIENCE;
 pub use steps::shutting::{AwaitedSender, FOR_SENDERS_TO_FACETS, Opening};
+pub use steps::shutting_gates::AwaitedHolder;
 pub use steps::shutting_lanes::MOST_HOPS;
 pub use tab::{Charge, Tab};

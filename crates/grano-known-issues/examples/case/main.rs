@@ -5,7 +5,6 @@ mod pages;
 mod stage;
 
 mod cases {
-    pub mod alarm_passes_blocked_alarm;
     pub mod async_method_finds_undone_change;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
@@ -21,7 +20,6 @@ mod cases {
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
     pub mod own_facet_does_not_break;
-    pub mod readers_panic_keeps_unsaved;
     pub mod removed_tenant_still_holds;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
@@ -37,7 +35,6 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "alarm_passes_blocked_alarm" => finish(virtual_time()?, alarm_passes_blocked_alarm::run()),
         "async_method_finds_undone_change" => {
             finish(virtual_time()?, async_method_finds_undone_change::run())
         }
@@ -55,7 +52,6 @@ fn main() -> Fallible<()> {
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
-        "readers_panic_keeps_unsaved" => finish(virtual_time()?, readers_panic_keeps_unsaved::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),

@@ -21,6 +21,7 @@ pub mod lines;
 pub mod log;
 pub mod mandates;
 pub mod names;
+pub mod notices;
 pub mod order;
 pub mod pace;
 pub mod references;

@@ -115,6 +115,8 @@ pub struct Session<S> {
     pub unwritten_sends: u32,
     /// Theirs that wait here on an answer, as work that this node owes.
     pub piped_sends: u32,
+    /// Our calls to the root that have yet to be answered.
+    pub root_questions: u32,
     /// One has come since a stop or a move last looked.
     pub has_had_send: bool,
     pub gifts: Option<Box<Gifts>>,
@@ -168,6 +170,7 @@ impl<S> Session<S> {
             awaits_flushed: false,
             unwritten_sends: 0,
             piped_sends: 0,
+            root_questions: 0,
             has_had_send: false,
             gifts: None,
             open_redemptions: 0,

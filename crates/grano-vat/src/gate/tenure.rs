@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64, fence};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, fence};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -41,6 +41,9 @@ pub struct Tenure {
     pub(crate) loans_changed: Event,
     /// Other nodes may have been told of one of its gates.
     has_named_gates: AtomicBool,
+    /// Another tenant's object has been exported behind one of its gates, and this many moves have shut those.
+    pub(crate) guards_neighbours: AtomicBool,
+    pub(crate) shutters: AtomicU32,
     /// A move has made its cut.
     has_stopped_work: AtomicBool,
     /// Each [`Errand`] is a copy.

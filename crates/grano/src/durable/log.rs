@@ -1,19 +1,19 @@
 //! A numbered list inside a saved object, which readers follow.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::fmt;
 use std::panic::{RefUnwindSafe, UnwindSafe};
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures_util::stream;
-use grano_vat::{Responder, turn};
+use grano_vat::{Cap, Responder, turn};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::state;
 use crate::data::shape::Shape;
-use crate::data::{self, Fault, Head, Mode, Read, Reader, Writer};
+use crate::data::{self, Fault, Head, Mode, Read, Reader, Writer, places};
 use crate::{Data, Error, ErrorKind, OwnedData, Position, Result, Stream, Table, Trace, Tracer};
 
 /// A list that grows at its end, and that any number of readers can [follow](Self::follow). Its items count from 1.
@@ -42,13 +42,10 @@ use crate::{Data, Error, ErrorKind, OwnedData, Position, Result, Stream, Table, 
 pub struct Log<T> {
     items: Table<Key, Arc<T>>,
     /// Present once it has been followed.
-    shown: OnceLock<watch::Sender<Shown<T>>>,
-    /// Its offset in its object at the last save or load, which tells one field from another.
-    field: AtomicUsize,
+    shown: OnceLock<Arc<watch::Sender<Shown<T>>>>,
+    /// Its [place](places) at the last save or load, or 0.
+    place: AtomicU64,
 }
-
-/// In place of that offset, for a log that is new or is in a collection.
-const NO_FIELD: usize = usize::MAX;
 
 /// Numbers differ within a log, so keys sort as their numbers do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,16 +64,38 @@ struct Shown<T> {
     items: VecDeque<(u32, Arc<T>)>,
     /// The number of the last that is known to be saved.
     saved: u64,
-    /// How often it has left its field. Those who followed that field would never hear of its new log.
+    /// How often it has left its place. Those who followed that place would never hear of its new log.
     moves: u64,
     /// The number of its last item then, which may have yet to be saved.
     last_moved: u64,
 }
 
+/// An object's followed logs, by their places. One may leave for an unsaved field, where no save meets it, so its
+/// successor tells its readers.
+#[derive(Clone, Default)]
+struct Followed(Arc<Mutex<HashMap<u64, Occupant>>>);
+
+/// With how often it had moved before it came there.
+type Occupant = (Weak<dyn Displace>, u64);
+
+trait Displace: Send + Sync {
+    fn displace(&self, moves: u64);
+}
+
+impl<T: Send + Sync> Displace for watch::Sender<Shown<T>> {
+    fn displace(&self, moves: u64) {
+        self.send_modify(|it| {
+            if it.moves == moves {
+                (it.moves, it.last_moved) = (moves + 1, it.forgotten + it.items.len() as u64);
+            }
+        });
+    }
+}
+
 impl<T> Log<T> {
     /// An empty log.
     pub fn new() -> Self {
-        Self { items: Table::new(), shown: OnceLock::new(), field: NO_FIELD.into() }
+        Self { items: Table::new(), shown: OnceLock::new(), place: 0.into() }
     }
 
     /// The number of the last item, or 0.
@@ -94,9 +113,16 @@ impl<T> Log<T> {
         self.items.iter().map(|(key, item)| (key.number, &**item))
     }
 
-    fn note_field(&self) {
-        let Some(field) = state::offset_in_saved(self).map(|it| it.unwrap_or(NO_FIELD)) else { return };
-        if ![field, NO_FIELD].contains(&self.field.swap(field, Relaxed)) {
+    fn note_place(&self) {
+        let Some(place) = places::place_of(self) else { return };
+        let last = self.place.swap(place, Relaxed);
+        if last != place
+            && let Some(Followed(followed)) = turn::keepsake()
+        {
+            let earlier = followed.lock().remove(&place);
+            earlier.into_iter().for_each(|(log, moves)| _ = log.upgrade().map(|log| log.displace(moves)));
+        }
+        if ![place, 0].contains(&last) {
             let note = |it: &mut Shown<T>| (it.moves, it.last_moved) = (it.moves + 1, self.last_number());
             self.shown.get().inspect(|shown| shown.send_modify(note));
         }
@@ -172,8 +198,9 @@ impl<T: Send + Sync + 'static> Log<T> {
             last_moved: 0,
         };
         let (shown, object) =
-            (self.shown.get_or_init(|| watch::Sender::new(all())).subscribe(), turn::this());
+            (self.shown.get_or_init(|| Arc::new(watch::Sender::new(all()))).subscribe(), turn::this());
         let moves = shown.borrow().moves;
+        object.iter().for_each(|object| self.list_as_followed(object, moves));
         self.publish();
         Stream::fixed(stream::try_unfold(
             (shown, after.number + 1, object),
@@ -185,6 +212,20 @@ impl<T: Send + Sync + 'static> Log<T> {
                 )))
             },
         ))
+    }
+
+    fn list_as_followed(&self, object: &Cap, moves: u64) {
+        let (place @ 1.., Some(shown)) = (self.place.load(Relaxed), self.shown.get()) else { return };
+        let Followed(followed) = object.keepsake().unwrap_or_else(|| {
+            let new = Followed::default();
+            object.keep_until_dropped(new.clone());
+            new
+        });
+        let mut followed = followed.lock();
+        if followed.len() == followed.capacity() {
+            followed.retain(|_, (log, _)| log.strong_count() > 0);
+        }
+        followed.insert(place, (Arc::downgrade(shown) as _, moves));
     }
 
     /// Shows readers all that is here, once it is saved.
@@ -233,12 +274,12 @@ impl<T: Data> Data for Log<T> {
 
     fn is_blank(this: &Self) -> bool {
         // A save leaves a blank one out.
-        this.note_field();
+        this.note_place();
         this.items.is_empty()
     }
 
     fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {
-        this.note_field();
+        this.note_place();
         Data::write(&this.items, to)
     }
 

@@ -171,6 +171,7 @@ async fn a_tenant_that_fetches_its_own_facet_again_outlasts_each_lost_forward() 
         old.oneway().pass("lost")?;
         if round == 0 {
             facet.oneway().pass("lost too")?;
+            Ref::flush(&facet).await.unwrap_err();
         }
         Ref::flush(&old).await.unwrap_err();
         network.heal();
