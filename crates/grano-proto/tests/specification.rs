@@ -101,7 +101,7 @@ fn the_examples_are_what_a_node_writes() {
 /// A value of the type for each tag that it has, with every field zero but the lengths of keys.
 fn one_of_each<T>(read: impl Fn(&[u8]) -> Option<T>) -> Vec<T> {
     let key = [&[32][..], &[0; 32]].concat();
-    let fields = [vec![0; 32], [&[0][..], &key, &[0], &key, &[0, 0]].concat()];
+    let fields = [vec![0; 32], [&[0][..], &key, &[0], &key, &[0, 0]].concat(), key];
     let of_tag = |tag: u8| {
         let mut prefixes =
             fields.iter().flat_map(|fields| (0..=fields.len()).map(|length| &fields[..length]));
