@@ -103,6 +103,6 @@ test("a stalled socket's successor gets the time that handshakes take", () => {
 });
 
 test('also once a dead node has made the browser put dials off', () => {
-  for (const end = now + 100_000; now < end; ) msToOpen('wss://i.test/fails', [], []);
+  for (const end = now + 100_000; now < end;) msToOpen('wss://i.test/fails', [], []);
   assert(outlivesStall('wss://j.test/slow', 0));
 });
