@@ -155,6 +155,8 @@ pub trait Host: Gatekeeper + Sized {
     fn set_shut(&mut self, session: &Self::Session, is_shut: bool);
     /// How many the host has accepted for the session, and has yet to give to the endpoint.
     fn unsent(session: &Self::Session) -> u32;
+    /// How many of the session's calls to its root may have messages waiting for their results, and not on them.
+    fn opens(session: &Self::Session) -> u32;
     /// Shuts those whose messages facets forward in the session, to one object or to any. That goes back through
     /// `hops` further facets.
     fn shut_feeds(session: &Self::Session, object: Option<ObjectId>, hops: u8) -> ShutFeeds;
@@ -162,6 +164,8 @@ pub trait Host: Gatekeeper + Sized {
     fn ask_senders_to_facets(session: &Self::Session) -> ShutFeeds;
     /// Counts a one-way message that is parked here. With no `target` it is on an answer, and may be for anybody.
     fn owe(session: &Self::Session, target: Option<&Self::Cap>) -> Self::Owed;
+    /// Whether a local object is behind a gate whose maker is about to stop or to move.
+    fn is_behind_shut_gate(object: &Self::Cap) -> bool;
     /// Why a local object's gates let nothing through, if so. It is pending while a turn may yet begin through them.
     fn gate_failure(object: &Self::Cap, now: Time) -> Poll<Option<Error>>;
     /// A sender who has a ration, for one object or for all the others, says how many such messages it has yet to send.

@@ -36,6 +36,7 @@ pub struct Session {
     pub(crate) is_shut: AtomicBool,
     /// See `drain::unsent`.
     pub(crate) unsent: AtomicU32,
+    pub(crate) opens: AtomicU32,
     /// Those of its messages that may not have started. See `recall`.
     pub(crate) guards: Mutex<BTreeMap<GuardId, Listing>>,
     pub(crate) feeds: Feeds,
