@@ -8,7 +8,7 @@ use std::future::pending;
 use std::sync::{Arc, OnceLock, Weak};
 
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{TICK, absent};
+use grano_proto::{TICK, peer_removed};
 use grano_wire::{Error, ErrorKind, Result, Time};
 
 use crate::call::{Message, Payload, Recipient, Responder};
@@ -50,7 +50,7 @@ impl Membrane {
     /// Why a reference behind this guard carries no messages. See [`Cap::behind_ended`] for what its holder is told.
     #[inline]
     pub fn refusal(&self, now: Time) -> Option<Error> {
-        self.gates.failure(now).or_else(|| self.peer.is_removed().then(absent))
+        self.gates.failure(now).or_else(|| self.peer.is_removed().then(peer_removed))
     }
 
     /// Sends a message on `target`, which leads through this guard to `end`.
@@ -95,6 +95,7 @@ impl Membrane {
             // A promise may turn out to be for an object of this peer's own.
             _ => Some(end.and_then(Cap::hosted).map_or(&self.peer, |(_, host)| host)),
         };
+        message.note_guard(&self.gates);
         let crossed = self.clone().at(message.from);
         if Rule::GateNotices.holds() {
             message.payload.caps.iter_mut().for_each(|cap| *cap = crossed.let_out(cap, to));

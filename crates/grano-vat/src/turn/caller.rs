@@ -4,13 +4,14 @@ use std::future::pending;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use grano_proto::{absent, withdrawn};
+use grano_proto::{peer_removed, withdrawn};
 use grano_wire::{Error, PublicKey};
 
 use super::access::excused;
 use super::context::{Context, Departure, Origin, Turn, call_number, gates, peer, with, with_turn};
 use crate::call::{Control, Responder};
 use crate::cap::{Cap, Session};
+use crate::forward::Trail;
 use crate::peer::Peer;
 use crate::wait::{either, notify_all, until};
 
@@ -51,6 +52,12 @@ pub fn break_session(why: &str) -> bool {
     })
     .map(|session| session.vat.lock().break_session(session.id, why))
     .is_some()
+}
+
+/// The same for its reference alone, since a one-way message that it stood for has been lost.
+pub fn break_reference(why: &Error) -> bool {
+    let trail = with_turn(|turn| matches!(turn.origin, Origin::Remote(..)).then(|| Trail::begin(turn)));
+    trail.map(|trail| trail.lose(why)).is_some()
 }
 
 /// Completes if the caller of the running method cancels it, is removed, is cut off or loses its access or its reference before it has its answer.
@@ -106,7 +113,7 @@ async fn neighbour_left([caller, host]: [Option<Arc<Peer>>; 2], control: Option<
     let removed = async {
         let [caller, host] = [&caller, &host].map(|peer| when_some(peer.as_ref().map(|peer| peer.removed())));
         either(caller, host).await;
-        absent()
+        peer_removed()
     };
     let cancelled = async {
         when_some(control.as_ref().map(|it| it.until(|state| state.is_cancelled))).await;
