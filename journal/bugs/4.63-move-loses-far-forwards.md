@@ -54,3 +54,6 @@ A move breaks plain references, and an object that is not saved has no successor
   To undo it would read its object again, which drops the plain references in its unsaved fields: one listener's stop would reset a whole room.
 
 A saved reference has none of these losses. The expected failure is `grano-known-issues/examples/case/cases/move_loses_dropped_reply.rs`.
+
+A sweep of 548 chains on real processes accepted 95,117 messages, and four chains lost some, all on a neighbour's answers. Three had gone on sending after the move began.
+The fourth lost three messages of 100 kB, which are too large to be piped, and which were accepted before it. That move took 14 s, and a session was broken as overdue in that run. It has not been traced, and may well have a fix.

@@ -16,6 +16,7 @@ mod cases {
     pub mod listener_hears_late;
     pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
+    pub mod moved_tenants_forward_outlasts_her;
     pub mod old_backup_hides_lost_posts;
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
@@ -49,6 +50,9 @@ fn main() -> Fallible<()> {
         "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
+        "moved_tenants_forward_outlasts_her" => {
+            finish(virtual_time()?, moved_tenants_forward_outlasts_her::run())
+        }
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
