@@ -804,12 +804,16 @@ async fn a_move_asks_again_if_it_answers_an_open_while_the_openers_count_is_on_i
         sleep(Duration::from_secs(1)).await;
         network.heal();
         network.mute(&alice, &carol);
-        sleep(Duration::from_secs(2)).await;
+        sleep(Duration::from_millis(1500)).await;
+        network.cut(&alice, &carol);
         bell.notify_one();
-        let entered = entered.await;
+        sleep(Duration::from_millis(100)).await;
+        // Her 0 arrives, and the answer does not yet.
         network.heal();
+        network.mute(&carol, &alice);
         sleep(Duration::from_secs(2)).await;
-        resolver.resolve(entered);
+        network.heal();
+        resolver.resolve(entered.await);
         drop(counted);
     };
     tokio::join!(finish_work(), opening);
