@@ -32,7 +32,14 @@ pub enum Page {
     },
     Counted {
         coins: f64,
+        #[serde(default = "whole_day")]
+        hours: (u8, u8),
+        next: Option<Box<Page>>,
     },
+}
+
+fn whole_day() -> (u8, u8) {
+    (0, 24)
 }
 
 fn yes() -> bool {
@@ -87,7 +94,12 @@ async fn one_that_renames_and_adds_passes() -> Result<()> {
 #[tokio::test]
 async fn no_namesake_stands_in_for_a_dropped_field_nor_a_default_for_a_blank_nor_a_float_for_a_number() {
     let takings = |field: &str| json!({ "type": "Takings", field: { "Cash": 1 } });
+    let lines = (1..300).map(|sum| json!({ "type": "Takings", "sums": { "Cash": sum } }));
+    let last =
+        json!({ "type": "Counted", "coins": 1, "next": { "type": "Accepted", "means": [], "sums": 7 } });
     for pages in [
+        Json::from_iter(lines.chain([last])),
+        json!([{ "type": "Counted", "coins": 1 }, { "type": "Accepted", "means": [], "hours": [9, 17] }]),
         json!([takings("by"), { "type": "Accepted", "means": [], "note": "refund agreed" }]),
         json!([takings("sums"), { "type": "Accepted", "means": [], "sums": 7 }, takings("sums")]),
         json!([{ "type": "Accepted", "means": [], "open": false }]),

@@ -70,36 +70,36 @@ struct Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
-    /// What an entry that was kept has in common with it. The parts of a value are compared at their own place.
+    /// What an entry that was kept has in common with it. The maps in a value are compared at their own place.
     fn likeness(&self) -> (&'a [u8], Option<&'a [u8]>) {
-        (self.name, Head::read(&mut { self.value }).is_ok_and(|head| head.parts() == 0).then_some(self.value))
+        (self.name, Some(self.value).filter(|it| !heads(it).any(|head| matches!(head, Head::Map(1..)))))
     }
 }
 
-/// Two values for each name, and then so many `namesakes`, first of other variants.
-fn to_probe(mut doubted: Vec<Entry<'_>>, namesakes: usize) -> impl Iterator<Item = &[u8]> {
-    let (mut names, mut variants) = (HashMap::<_, usize>::new(), HashSet::new());
-    // A trial and a later load must agree.
-    doubted.sort_by_key(|it| it.value.as_ptr());
-    let mut ranked = Vec::from_iter(doubted.into_iter().map(|it| {
-        let is_repeat = !variants.insert((it.name, it.tag));
-        (
-            (
-                is_repeat,
-                *names.entry(it.name).and_modify(|count| *count += usize::from(!is_repeat)).or_default(),
-            ),
-            it.value,
-        )
-    }));
-    ranked.sort_by_key(|(rank, _)| *rank);
-    ranked.into_iter().map(|(_, value)| value).take(MOST_PROBES.min(2 * names.len() + namesakes))
+/// Two values for each name at each place, and then so many `namesakes`, first of other variants.
+fn to_probe(doubted: Vec<Vec<Entry<'_>>>, namesakes: usize) -> impl Iterator<Item = &[u8]> {
+    let (mut ranked, mut fields) = (Vec::new(), 0);
+    for mut place in doubted {
+        let (mut names, mut variants) = (HashMap::<_, usize>::new(), HashSet::new());
+        // A trial and a later load must agree.
+        place.sort_by_key(|it| it.value.as_ptr());
+        for Entry { name, value, tag } in place {
+            let is_repeat = !variants.insert((name, tag));
+            let earlier =
+                names.entry(name).and_modify(|count| *count += usize::from(!is_repeat)).or_default();
+            ranked.push(((is_repeat, *earlier, value.as_ptr()), value));
+        }
+        fields += names.len();
+    }
+    ranked.sort();
+    ranked.into_iter().map(|(_, value)| value).take(MOST_PROBES.min(2 * fields + namesakes))
 }
 
 /// Compares all the values that are at one place, such as a list's items, since any list may be a hash set.
 fn have_counterparts<'a>(
     stored: &[&'a [u8]],
     written: &[&[u8]],
-    doubted: &mut Vec<Entry<'a>>,
+    doubted: &mut Vec<Vec<Entry<'a>>>,
 ) -> Result<bool> {
     let stored = Place::of(stored)?;
     if stored.parts.is_empty() {
@@ -115,7 +115,7 @@ fn have_counterparts<'a>(
     // Each was renamed or converted, or else dropped.
     let gone = stored.entries.iter().filter(|it| missing[&it.likeness()] > 0);
     if HashSet::<_>::from_iter(gone.clone().map(|it| it.name)).len() <= MOST_FIELDS {
-        doubted.extend(gone);
+        doubted.push(gone.copied().collect());
     }
     let mut renamed = Vec::new();
     for (key, values) in stored.parts {
