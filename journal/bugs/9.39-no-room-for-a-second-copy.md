@@ -6,7 +6,8 @@
 
 **Cause.** A member that is far behind gets the ledger whole, and keeps its old copy until then. 9.30's fix reserved no room for that.
 
-**Fix.** On a member of a ledger with keepers, uploads and arrivals also leave free as much as its data folder takes.
+**Fix.** On a member of a ledger with keepers, uploads and moves also leave free as much as its data folder takes.
+At first a tenant's restore did too. A model trying to break that had her backup refused by the very disk that had held her, after her removal. A restore now needs only the old margin.
 
 | Option | Why not |
 |---|---|

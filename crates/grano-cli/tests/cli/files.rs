@@ -204,6 +204,12 @@ fn uploads_leave_each_member_room_for_the_whole_copy_that_follows_an_absence() {
         "$0" -c small tenant add carol
         "$0" -c small object create carol share files
         "$0" -c small ticket mint carol share files --out ticket
+        "$0" -c small tenant add dave
+        "$0" -c small tenant backup dave dave.backup
+        "$0" -c small tenant remove dave --force --for-restore
+        fallocate -l 60M small/data/ballast
+        "$0" -c small tenant restore dave.backup
+        rm small/data/ballast
         truncate -s 4M film && name=0
         while "$0" upload ticket $name film 2>error; do name=$((name + 1)); done
         grep 'of disk left' error

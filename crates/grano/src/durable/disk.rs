@@ -14,6 +14,15 @@ const SPARE_BYTES: u64 = 1 << 30;
 
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
+/// What a write must leave free.
+#[derive(Clone, Copy)]
+pub(super) enum Margin {
+    /// For a restore, which may have the tenant's last copy.
+    Spare,
+    /// Also the room for a [`second_copy`].
+    SecondCopy,
+}
+
 /// The bytes that are free, and those that should stay so.
 fn measure(services: &Services) -> Result<(u64, u64)> {
     let Some(folder) = &services.data_dir else { return Ok((u64::MAX, 0)) };
@@ -23,11 +32,11 @@ fn measure(services: &Services) -> Result<(u64, u64)> {
 
 /// How many more bytes they may take.
 pub(super) fn room(services: &Services) -> Result<u64> {
-    measure(services).map(|(free, spare)| free.saturating_sub(spare + second_copy(services)))
+    measure(services).map(|(free, spare)| free.saturating_sub(spare))
 }
 
 /// A member that has been away may be sent its ledgers whole, and keeps its old copies until those have arrived.
-fn second_copy(services: &Services) -> u64 {
+pub(super) fn second_copy(services: &Services) -> u64 {
     let is_member = services.ledger.status().iter().any(|it| it.members.len() > 1);
     let files = services.data_dir.iter().filter(|_| is_member).flat_map(WalkDir::new);
     // The store deletes files all the time.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::data;
-use crate::durable::disk::{no_room, room};
+use crate::durable::disk::{Margin, no_room, room, second_copy};
 use crate::durable::group::{Group, Groups};
 use crate::durable::term::moved;
 use crate::durable::{contact, stays};
@@ -64,6 +64,8 @@ struct Counts {
 struct Limit {
     /// The count at which its disk has no more room.
     bytes: u64,
+    /// The part of that which a [`second_copy`] needs.
+    for_copy: u64,
     /// How many ledgers share that.
     ledgers: u64,
 }
@@ -71,6 +73,7 @@ struct Limit {
 #[derive(crate::Data)]
 struct Report {
     room: u64,
+    second_copy: u64,
     applied: u64,
     ledgers: u64,
 }
@@ -79,7 +82,12 @@ impl Report {
     fn of(group: &Group) -> Result<Self> {
         let all = group.services.ledger.status();
         let applied = all.iter().find(|it| it.home.0 == group.home.0).ok_or_else(moved)?.applied;
-        Ok(Self { applied, ledgers: all.len() as u64, room: room(&group.services)? })
+        Ok(Self {
+            applied,
+            ledgers: all.len() as u64,
+            room: room(&group.services)?,
+            second_copy: second_copy(&group.services),
+        })
     }
 }
 
@@ -95,11 +103,15 @@ pub(in crate::durable) fn tell_room(
 }
 
 impl Counts {
-    fn note(&mut self, member: PublicKey, Report { room, applied, ledgers }: Report) {
+    fn note(&mut self, member: PublicKey, Report { room, second_copy, applied, ledgers }: Report) {
         let written = self.history.iter().rev().find(|(entries, _)| *entries <= applied).map(|it| it.1);
         if written.is_some() || !self.limits.contains_key(&member) {
             // Each byte is written twice.
-            let limit = Limit { bytes: written.unwrap_or(0) + room / 2, ledgers: ledgers.max(1) };
+            let limit = Limit {
+                bytes: written.unwrap_or(0) + room / 2,
+                for_copy: second_copy / 2,
+                ledgers: ledgers.max(1),
+            };
             self.limits.insert(member, limit);
         }
     }
@@ -107,14 +119,18 @@ impl Counts {
 
 impl Room {
     /// Keep the result until the write has ended. Run this in a task of its own, since other uploads wait for it.
-    pub async fn reserve(&self, group: &Group, bytes: u64) -> Result<impl Send + use<>> {
+    pub async fn reserve(&self, group: &Group, bytes: u64, margin: Margin) -> Result<impl Send + use<>> {
         let mut credit = self.credit.lock().await;
         let wanted = credit.reserved + bytes;
         let small = credit.small + if bytes < SMALL { bytes } else { 0 };
         let needed = wanted + MOST_UNCOPIED.min(2 * small);
         if !credit.granted.is_some_and(|(most, until)| needed <= most && Instant::now() < until) {
             let mut step = LARGEST_STEP;
-            for (member, Limit { bytes, ledgers }) in self.limits(group).await? {
+            for (member, Limit { bytes, for_copy, ledgers }) in self.limits(group).await? {
+                let bytes = match margin {
+                    Margin::Spare => bytes,
+                    Margin::SecondCopy => bytes.saturating_sub(for_copy),
+                };
                 step = step.min(bytes.checked_sub(needed).ok_or_else(|| no_room(member))? / ledgers);
             }
             credit.granted = Some((needed + step, Instant::now() + FRESH));

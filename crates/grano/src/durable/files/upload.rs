@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::quota::{Charge, cost};
 use super::{CHUNK, Handle, SavedFile};
 use crate::Stream;
+use crate::durable::disk::Margin;
 use crate::durable::group::{Group, Tenant};
 use crate::durable::{records, task_error};
 
@@ -65,7 +66,8 @@ async fn write_chunk(
 ) -> Result<()> {
     let place = file.term.admission(file.space).admit(&batch).await;
     let _turn = file.term.uploads.admit().await;
-    let (_room, began) = (file.term.room.reserve(&group, batch.size() as u64).await?, Instant::now());
+    let (_room, began) =
+        (file.term.room.reserve(&group, batch.size() as u64, Margin::SecondCopy).await?, Instant::now());
     drop(is_admitted);
     file.term.write_in(file.space, place, batch)?.await?;
     file.term.uploads.note_commit(began.elapsed());
@@ -81,7 +83,7 @@ async fn write_row(
 ) -> Result<Charge> {
     batch.put(&file.space.file(&file.pin.id), &records::to_bytes(&size));
     let place = file.term.admission(file.space).admit(&batch).await;
-    let _room = file.term.room.reserve(&group, batch.size() as u64).await?;
+    let _room = file.term.room.reserve(&group, batch.size() as u64, Margin::SecondCopy).await?;
     let commit = file.term.write_in(file.space, place, batch)?;
     charge.note_row(size);
     commit.await.map(|()| charge)

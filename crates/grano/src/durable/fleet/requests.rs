@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::bequests::{self, Removal, Retired};
 use super::{absentees, membership, retirement};
 use crate::data;
+use crate::durable::disk::Margin;
 use crate::durable::group::Groups;
 use crate::durable::moves::{self, Attempt, Gone, Offer, Page, Report, Tail};
 use crate::durable::records::{from_bytes, to_bytes};
@@ -119,7 +120,9 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
     async move {
         Ok(match asked {
             Request::Offer(offer) => to_bytes(&moves::take_offer(own, offer).await?),
-            Request::Page(attempt, page) => to_bytes(&moves::take_page(own, attempt, page).await?),
+            Request::Page(attempt, page) => {
+                to_bytes(&moves::take_page(own, attempt, page, Margin::SecondCopy).await?)
+            }
             Request::Tail(attempt, tail) => to_bytes(&moves::take_tail(own, attempt, *tail).await?),
             Request::Conclude(attempt, word) => to_bytes(&moves::take_word(own, attempt, word).await?),
             Request::Outcome { home, attempt, moves } => {

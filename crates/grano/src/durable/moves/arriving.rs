@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::rows::{self, Arrival, Gone, Ready, Tail};
 use super::{Attempt, Moves, Offer, Page, Step};
 use crate::Peer;
-use crate::durable::disk::check_room;
+use crate::durable::disk::{Margin, check_room};
 use crate::durable::fleet::requests::Request;
 use crate::durable::group::{Group, Groups, Tenant};
 use crate::durable::records::{self, Space, to_bytes};
@@ -119,7 +119,12 @@ pub(super) async fn make_room(
     moves.while_coming(attempt, || Ok(attempt))
 }
 
-pub(in crate::durable) async fn take_page(own: &Group, attempt: Attempt, page: Page) -> Result<()> {
+pub(in crate::durable) async fn take_page(
+    own: &Group,
+    attempt: Attempt,
+    page: Page,
+    margin: Margin,
+) -> Result<()> {
     let (term, space, mut batch) = (serving(own)?, Space::of(&attempt.tenant), Batch::new());
     check_room(&own.services)?;
     let prefixes = records::belongings(&attempt.tenant);
@@ -135,7 +140,7 @@ pub(in crate::durable) async fn take_page(own: &Group, attempt: Attempt, page: P
     let writing = async {
         let place = term.admission(space).admit(&batch).await;
         // A write that the keepers have no room for would hold up all that come after it.
-        let _room = term.room.reserve(own, batch.size() as u64).await?;
+        let _room = term.room.reserve(own, batch.size() as u64, margin).await?;
         term.moves.while_coming(attempt, || term.write_in(space, place, batch))?.await
     };
     own.services.patiently(writing).await

@@ -13,6 +13,7 @@ use super::traces::{self, Trace, Traces};
 use super::{Attempt, Offer, Tail, take_page};
 use crate::Peer;
 use crate::durable::Durable;
+use crate::durable::disk::Margin;
 use crate::durable::group::Groups;
 use crate::durable::records::Space;
 use crate::durable::term::LeaderTerm;
@@ -63,7 +64,7 @@ impl PeerRestore {
                     if let Some(rehearsal) = &mut copy.rehearsal {
                         page = rehearsal.for_scratch(page, Space::of(&copy.attempt.tenant))?;
                     }
-                    take_page(&self.groups.own, copy.attempt, page).await?;
+                    take_page(&self.groups.own, copy.attempt, page, Margin::Spare).await?;
                 }
                 (Piece::Page(_), Some(Err(_))) => {}
                 (Piece::End(tail), Some(_)) => self.end = Some(tail),
