@@ -23,8 +23,11 @@ pub(super) fn has_merged(sent: &[u8], written: &[u8], read: impl Fn(&[u8]) -> Op
     // Order cannot tell equal values apart. But such a member counts by itself, and not beside its like.
     let is_absorbed = |&(collection, (name, value)): &Suspect<'_>| {
         let only = |keep: &dyn Fn(&Member<'_>) -> bool| read(&with_only(sent, collection, keep));
-        only(&|it| it.0 != name) == whole
-            && only(&|it| it.1 != value || it.0 == name) != only(&|it| it.1 != value)
+        let size = |read: &Option<Vec<u8>>| read.as_ref().map(Vec::len);
+        only(&|it| it.0 != name) == whole && {
+            let alone = size(&only(&|it| it.1 != value || it.0 == name));
+            size(&only(&|it| it.1 != value)) < alone && alone <= size(&whole)
+        }
     };
     // A type that makes something up at each reading shows nothing.
     (depends_on_order || suspects.iter().any(is_absorbed)) && read(sent) == whole
