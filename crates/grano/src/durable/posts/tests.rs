@@ -300,21 +300,31 @@ async fn a_receipt_that_version_0_4_filed_still_answers_its_repeat() -> Result<(
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_a_dropped_references_posts_leave_is_gone_after_a_month() -> Result<()> {
+async fn what_a_dropped_references_posts_leave_is_gone_after_a_month_or_at_its_sender_past_a_quota()
+-> Result<()> {
     let (network, folders) = (Network::new(), [(); 2].map(|()| TempDir::new().unwrap()));
-    let ((_one, carol), (_other, dave)) =
+    let ((hers, carol), (_other, dave)) =
         (start(&network, &folders[0]).await?, start(&network, &folders[1]).await?);
     link(&carol, &dave).await?;
     pay(&carol, &[1]).await?;
     carol.delete::<Till>("till").await?;
     for is_kept in [true, false] {
         tokio::time::sleep(std::time::Duration::from_secs(200)).await;
-        for (peer, kind) in [(&carol, b"n"), (&dave, b"m"), (&dave, b"j")] {
-            assert_eq!(rows(peer, kind).await?.is_empty(), !is_kept, "{kind:?}");
+        assert!(!rows(&carol, b"n").await?.is_empty());
+        for kind in [b"m", b"j"] {
+            assert_eq!(rows(&dave, kind).await?.is_empty(), !is_kept, "{kind:?}");
         }
         for peer in [&carol, &dave] {
             network.set_date(peer, network.date(peer) + std::time::Duration::from_millis(31 * super::DAY));
         }
     }
+    let (date, quotas) = (network.date(&hers), crate::Quotas { saved_refs: 0, ..Default::default() });
+    hers.close().await;
+    let hers =
+        network.node(Node::builder().data_dir(folders[0].path()).saved::<Till>().quotas(quotas)).await?;
+    network.set_date(&hers, date);
+    let carol = hers.peer("owner").await?;
+    sleep(Duration::from_secs(200)).await;
+    assert!(rows(&carol, b"n").await?.is_empty());
     Ok(())
 }
