@@ -12,6 +12,8 @@
 //! | `node` | The endpoint, which finds the link for a step, and carries the *errands* that one link leaves for another |
 //! | `shared`, `accounts` | The little that all links share |
 
+#![allow(clippy::result_large_err, reason = "a message that is refused is given back to its sender")]
+
 mod accounts;
 mod allowance;
 mod config;
@@ -45,7 +47,9 @@ pub use accounts::{Accounts, Resource};
 pub use allowance::{Allowance, Claim, Room};
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use duty::{Duty, Reason, Stake};
-pub use errors::{absent, cancelled, catching_up, moving, shutting_down, timed_out, too_late, withdrawn};
+pub use errors::{
+    absent, cancelled, catching_up, moving, peer_removed, shutting_down, timed_out, too_late, withdrawn,
+};
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Named, Outward};
 pub use grano_wire::prefetch;
 pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised, ShutFeeds};
@@ -68,7 +72,9 @@ pub use stats::{LinkStats, Stats, Waits};
 pub use steps::cancelling::caller_cut_off;
 pub use steps::flush::LONGEST_FLUSH;
 pub use steps::inspect::{Holding, LinkStatus};
+pub use steps::recalling::recalled;
 pub use steps::relayed::OTHERS_PATIENCE;
 pub use steps::shutting::{AwaitedSender, FOR_SENDERS_TO_FACETS, Opening};
+pub use steps::shutting_gates::AwaitedHolder;
 pub use steps::shutting_lanes::MOST_HOPS;
 pub use tab::{Charge, Tab};

@@ -57,6 +57,10 @@ pub struct Peer {
     /// By the gates' serial and the import's address.
     pub(crate) gated_imports: Mutex<BTreeMap<(u64, usize), Weak<GatedImport>>>,
     pub(crate) is_relay: AtomicBool,
+    /// Whether any of its objects [has been](Object::is_outdated).
+    pub(crate) has_outdated: AtomicBool,
+    /// See `strand`.
+    pub(crate) has_served_share: AtomicBool,
     /// It changes only while `stalled` is locked.
     pub(crate) is_stalled: AtomicBool,
     pub(crate) stalled: Mutex<Stalled>,
@@ -186,7 +190,7 @@ impl Peer {
     #[inline]
     pub(crate) fn failure_through(&self, gates: &Gates) -> Option<Error> {
         if self.is_removed() {
-            return Some(absent());
+            return Some(grano_proto::peer_removed());
         }
         if gates.is_empty() { None } else { gates.visible_failure(self.vat.now()) }
     }

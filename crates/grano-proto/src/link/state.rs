@@ -30,6 +30,7 @@ use crate::link::lines::{Line, Lines};
 use crate::link::log::Log;
 use crate::link::mandates::{FarForwards, Loans, Mandates};
 use crate::link::names::Names;
+use crate::link::notices::Notices;
 use crate::link::order::Order;
 use crate::link::refusals::Refusals;
 use crate::link::relayed::Relayed;
@@ -153,6 +154,7 @@ pub(crate) struct Link<H: Host> {
     pub parked: Lines<H>,
     pub backlogs: Backlogs,
     pub replies: Replies,
+    pub notices: Notices,
     pub refusals: Refusals,
     pub suspensions: Suspensions,
     pub relayed: Relayed,
@@ -248,6 +250,7 @@ impl<H: Host> Link<H> {
             parked: Lines::new(hasher),
             backlogs: Backlogs::default(),
             replies: Replies::new(hasher),
+            notices: Notices::default(),
             refusals: Refusals::default(),
             suspensions: Suspensions::default(),
             relayed: Relayed::default(),
@@ -289,6 +292,7 @@ impl<H: Host> Link<H> {
             + self.relayed.bytes()
             + self.mandates.bytes()
             + self.far_forwards.bytes()
+            + self.notices.bytes()
     }
 
     /// Whether no session or gate needs it, nor a shutdown, which may be keeping it for a relay's sake.

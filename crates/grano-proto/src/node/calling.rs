@@ -1,18 +1,29 @@
 //! Sending messages.
 
-use grano_wire::{Contact, Error, PartyId, Payload, Probe, PublicKey, Result};
+use grano_wire::{Contact, Error, GuardId, PartyId, Payload, Probe, PublicKey, Result};
 
 use crate::allowance::{Claim, Room};
 use crate::duty::Duty;
 use crate::errors::link_ended;
 use crate::host::{Host, Message};
-use crate::ids::{Import, LinkId, PeerId, SessionId};
+use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
 use crate::node::endpoint::Endpoint;
 
 impl<H: Host> Endpoint<H> {
     /// A handle to the root object of peer `host` on `node`, which is dialled if need be.
     pub fn root_of(&mut self, peer: PeerId, node: &Contact, host: PublicKey) -> Result<H::Cap> {
         self.with_node(node.key, &node.hints.join(" "), None, |link| link?.root_of(peer, host))
+    }
+
+    /// Asks to be told once none of a guard's messages can start. Returns whether all have been written. Unless it
+    /// `drops` them, it asks nothing until then.
+    pub fn recall(&mut self, session: SessionId, guard: GuardId, drops: bool) -> bool {
+        self.on(session.link, |link| link.recall(session, guard, drops)).unwrap_or(true)
+    }
+
+    /// Whether that has been answered, or the session's break has been reported.
+    pub fn has_recalled(&self, session: SessionId, guard: GuardId) -> bool {
+        self.peek(session.link, |link| link.has_recalled(session, guard)).unwrap_or(true)
     }
 
     /// Sends a message to an import, of which `target` is a handle. Returns its number, or gives it back.
@@ -103,6 +114,14 @@ impl<H: Host> Endpoint<H> {
     /// Whether the next message on this import is within its ration. If so, it keeps its place there.
     pub fn promise_ration(&mut self, import: Import, claim: &mut Claim) -> Room {
         self.on(import.session.link, |link| link.promise_ration(import, claim)).unwrap_or(Room::Promised)
+    }
+
+    /// Whether an import's host is behind with its session's messages.
+    pub fn has_ration(&mut self, Import { session, object, .. }: Import) -> bool {
+        let key = self.on(session.link, |link| {
+            link.allowance_key(Lane { session: link.sessions.live(session)?, object })
+        });
+        key.flatten().is_some()
     }
 
     /// The party whose call this was has heard that it failed, or will never listen again and wants the rest to run.

@@ -20,6 +20,7 @@ pub struct Question<H: Host> {
     pub is_cancelled: bool,
     /// Whoever it was made for has been cut off.
     pub is_orphan: bool,
+    pub is_to_root: bool,
     /// The question that it was piped on.
     pub parent: Option<u64>,
     /// Present if messages may be piped on the answer.

@@ -9,8 +9,8 @@ use arbitrary::Arbitrary;
 use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
     After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
-    ExportId, Fault, Frame, GateName, Marks, Note, ObjectId, Packet, Pair, PartyId, Ration, Target, Unsent,
-    encode,
+    ExportId, Fault, Frame, GateName, GuardId, Marks, Note, ObjectId, Packet, Pair, PartyId, Ration, Target,
+    Unsent, encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
@@ -183,6 +183,8 @@ pub enum Step<'a> {
     Gave(Session, u32),
     Lull(Session),
     Suspend(Session, bool),
+    Recall(bool, bool),
+    Recalled(u8),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
     Chunk {
@@ -227,6 +229,8 @@ pub enum Step<'a> {
     Open(Recent, Option<u16>),
     Close(Recent, bool),
     Unhold(u8),
+    ShutGate(Recent, bool),
+    GateSent(u8, bool),
     /// Sets what the next batches say about held gates.
     Renew(Option<Recent>),
     /// Passes one of the stranger's objects through a new membrane, and back with this note.
@@ -545,6 +549,7 @@ impl Play<'_> {
                 is_binding: false,
             }),
             behalf: self.behalf,
+            guard: number.is_multiple_of(3).then_some(GuardId(1)),
             ..CallOptions::default()
         };
         self.carry(message, &bytes, session, |content| Frame::Call {
@@ -630,6 +635,8 @@ impl Play<'_> {
                 count,
                 age: Duration::ZERO,
             },
+            Step::Recall(drops, is_last) => Frame::Recall { guard: GuardId(1), number: 0, drops, is_last },
+            Step::Recalled(number) => Frame::Recalled { guard: GuardId(1), number: number.into() },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {
@@ -761,6 +768,8 @@ impl Play<'_> {
                 let kind = if is_revoked { ErrorKind::Revoked } else { FAULT.kind };
                 Frame::Close { hold: hold(recent), fault: Fault { kind, ..FAULT } }
             }
+            Step::ShutGate(recent, is_shut) => Frame::ShutGate { hold: hold(recent), number: 0, is_shut },
+            Step::GateSent(hold, is_done) => Frame::GateSent { hold: hold.into(), number: 0, is_done },
             Step::Unhold(hold) => {
                 let lent: Vec<_> = side.stranger.heard.loans.keys().copied().collect();
                 Frame::Unhold { hold: Recent(hold).of(&lent).unwrap_or_default() }

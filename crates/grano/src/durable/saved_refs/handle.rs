@@ -175,8 +175,8 @@ impl Handle {
         let (handle, reference, (promise, resolver)) = (self.clone(), reference.clone(), Cap::shut_promise());
         resolver.belong_to(peer.raw());
         peer.spawn_own(async move {
-            let has_stayed = stayed.await.is_ok();
-            resolver.resolve(if has_stayed { reference } else { handle.open_in_place() });
+            let stayed = stayed.await;
+            resolver.resolve(if stayed.is_ok() { reference } else { handle.open_in_place() });
         });
         Some(promise.hosted_by(host))
     }
@@ -202,7 +202,9 @@ impl Handle {
         // Later calls share it, so it must be no part of the one that is running.
         peer.spawn_own(async move {
             let reference = reopen(tenant, row).await.unwrap_or_else(Cap::broken);
-            resolver.resolve(reference.clone());
+            // One with a guard may have been open for a while by now.
+            let standby = (!reference.is_pending()).then(|| handle.standby(&reference)).flatten();
+            resolver.resolve(standby.unwrap_or_else(|| reference.clone()));
             let _ = reference.settled().await;
             // Only now, or the row's release could reach the host first.
             drop(handle);
