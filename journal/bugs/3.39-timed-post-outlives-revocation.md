@@ -9,6 +9,6 @@
 **Fix.** It does now, and the courier sends it under a guard of that access. Once that has ended the letter is withdrawn like any other, so one that has already run is not refunded. Letters of format 5 have no access.
 
 **Cost.** Letters of different accesses go in different rounds. One whose sharer's node is silent holds up its stream, until that answers or the host revokes the share.
-Deleting the sender ends its grants, and so withdraws such a letter, which is then listed. Afterwards nothing could tell that from an earlier revocation.
+It has also caused [3.45](3.45-deletion-withdraws-due-post.md).
 
 **Test.** `a_timed_post_that_waits_for_its_receiver_still_ends_with_its_callers_access`.

@@ -8,6 +8,7 @@ mod cases {
     pub mod async_method_finds_undone_change;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
+    pub mod deletion_withdraws_due_post;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
     pub mod holders_lists_namesakes_facet;
@@ -40,6 +41,7 @@ fn main() -> Fallible<()> {
         }
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
+        "deletion_withdraws_due_post" => finish(virtual_time()?, deletion_withdraws_due_post::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
         "holders_lists_namesakes_facet" => finish(virtual_time()?, holders_lists_namesakes_facet::run()),
