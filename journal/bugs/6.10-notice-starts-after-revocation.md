@@ -3,7 +3,6 @@
 **Found by** a model that checked a record of clients' requests, in almost every run.
 
 **How it showed.** A host sent a notice to Alice's listener, and then revoked her share. The notice waited at her busy listener, and started after `revoke` had returned.
-One that waited on a promise was even sent afterwards.
 
 **Cause.** A listener is guarded: the host checked the gate as it sent, and never again.
 
