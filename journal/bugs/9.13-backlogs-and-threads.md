@@ -10,10 +10,15 @@ Models writing programs as users, and stressing a node, found these. Two are men
 
 **Still open,** with no fix built:
 
-- A neighbour's call still waits for what the log and the transport hold. That is 2.3 s at 1 Mbit/s, just after the path has narrowed.
+- A neighbour's message still waits for what the log and the transport hold. That is 2.3 s at 1 Mbit/s, just after the path has narrowed.
 - Dropping 150,000 shares at once, or a flood of redemptions, delayed a bystander by some tenths of a second.
 - A method that computes for over 2 ms looks like one that blocks, and gets a stand-in. Without one, it would hold up other tenants.
 
 **Tried since** (`02811b11`): size the room in unsealed batches by a pace that has lasted for two ticks, and let it fall to 8 KiB under a backlog. The expected failure's call took 1.3 to 1.8 s in eight runs, where it took 2.2 to 3.2.
 But an overloaded path then refused messages sooner than `a_steady_overload_of_the_path` allows, and at 20 kB/s a neighbour still waited for over 3 s. It was left out.
-Letting a quiet session write into an early batch, as the ledger does, is untried.
+
+**Fixed for small calls.** While a link is full of messages, a tenant's own call joins the next batch, as the ledger's do. It must have no references, and follow nothing that is unsealed or waiting. Such calls add a quarter of a batch at most.
+At 20 kB/s a neighbour's call took 6.2 to 8.2 s in the simulator, and now takes 1.1 to 1.5. The rest is what the transport holds. The test is `a_neighbours_small_call_passes_the_unsealed_part_of_a_backlog`.
+The first form missed a session's first call, since it asked for names that are cached only once used.
+
+One-way messages, forwards and calls with references stay behind, since each may depend on a frame in a later batch. So do larger calls, which the expected failure now shows.

@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
-use grano_wire::{Error, Frame, MAX_MESSAGE, ObjectId, Payload, Result};
+use grano_wire::{After, Error, Frame, MAX_MESSAGE, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::allowance::not_keeping_up;
 use crate::config::{JAM_DEPTH, TICK, TURN, WINDOW};
+use crate::duty::Stake;
 use crate::host::{Described, Host};
 use crate::ids::{Import, Lane, SessionSlot};
 use crate::link::chores::Chore;
@@ -66,12 +67,27 @@ impl<H: Host> Link<H> {
     }
 
     #[inline]
-    pub(crate) fn must_wait(&self, lane: Lane, payload: &Payload<H::Cap>) -> bool {
+    pub(crate) fn must_wait(&self, lane: Lane, payload: &Payload<H::Cap>, stake: Stake) -> bool {
+        let passes = || stake == Stake::Call && self.may_pass(lane.session, payload, self.last_in(lane));
         let is_held =
             |queue: &Queue<H>| queue.is_waiting() && Rule::WaitInOrder.holds() || queue.backlog >= WINDOW;
         self.needs_chunks(lane.session, payload)
-            || !self.may_write(lane.session)
+            || !self.may_write(lane.session) && !passes()
             || self.lanes.get(lane).is_some_and(is_held)
+    }
+
+    /// Whether a call can go with the next batch, though the link is full of messages, because it is small and follows
+    /// none of them. Such calls take a quarter of the room for passing, so the backlog and the node's own work go on.
+    #[inline]
+    pub(crate) fn may_pass(&self, s: SessionSlot, payload: &Payload<H::Cap>, last: After) -> bool {
+        let (session, log) = (&self.sessions[s], &self.log);
+        log.pace.is_full_of_messages
+            && payload.caps.is_empty()
+            && (session.waiters == 0 && self.has_credit(s))
+            && (last.batch() <= log.sealed
+                && self.names.is_known(session.parties, log)
+                && !self.follows_break(s))
+            && log.passing_in_next().is_some_and(|bytes| bytes + payload.bytes.len() <= log.full_len() / 4)
     }
 
     /// Piped messages may wait at the host for a long time, so they leave room for the call that frees them.

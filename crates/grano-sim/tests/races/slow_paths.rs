@@ -87,6 +87,24 @@ fn an_object_whose_last_message_is_sent_beside_a_backlog_is_freed_in_time() {
 }
 
 #[test]
+fn a_neighbours_small_call_passes_the_unsealed_part_of_a_backlog() {
+    slow_path(0, |s, _| {
+        let (object, neighbours) = (s.object, s.open(Tenant(ALICE.0, 1), Tenant(CAROL.0, 1)));
+        s.wait(3.0);
+        let manner = Manner { wants: Wants::Nothing, padding: 1000, ..Manner::default() };
+        let last = (0..1000).map(|_| s.post(object, Op::Echo, &[], manner).0).last().unwrap();
+        for _ in 0..5 {
+            s.wait(2.0);
+            let call = s.echo(neighbours);
+            s.wait(2.5);
+            assert_eq!(s.outcome(call), Some(Ok(())));
+        }
+        assert!(!s.delivered(last));
+        s.wait(60.0);
+    });
+}
+
+#[test]
 fn a_certificate_does_not_expire_behind_a_backlog() {
     slow_path(0, |s, _| {
         let (other, bob) = (s.open(ALICE, CAROL), s.bob);

@@ -1,4 +1,4 @@
-//! On a slow path, one tenant's backlog of small messages does not hold up a neighbour's call.
+//! On a slow path, one tenant's backlog of small messages does not hold up a neighbour's call of 16 kB.
 
 use std::time::Instant;
 
@@ -22,7 +22,7 @@ pub async fn run() -> Fallible<()> {
     (0..if is_control() { 1 } else { 100 }).try_for_each(|_| disk.oneway().write(&part[..]))?;
     pause(1000).await;
     let asked = Instant::now();
-    other.write(&part[..1]).await?;
+    other.write(vec![7u8; 16_000]).await?;
     check!(asked.elapsed() < secs(2), "a neighbour's call took {:.1?}", asked.elapsed());
     Ok(())
 }
