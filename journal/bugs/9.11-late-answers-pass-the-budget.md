@@ -1,6 +1,6 @@
 # 9.11 Late answers pass the memory budget
 
-**Found by** the design of [late answers](../late-answers.md). It is still open.
+**Found by** the design of [late answers](../late-answers.md). It is fixed for forwards, and open for methods.
 
 **How it shows.** A facet passes on 200 replies of 1 MiB to a node that has fallen silent. A host with a budget of 64 MiB holds all of them.
 
@@ -9,6 +9,13 @@
 **Likely cause.** The brake holds a late answer back while replies are short of room. But the reply that it is waiting for has arrived by then, and
 is charged to nobody. Charging it could only fail calls whose methods have run. A fix must hold back the node that sends it, and replies have no credit.
 
-A forwarded reply could skip the brake, since it exists already. By reading, that keeps the budget only by failing calls that now succeed, and then a bystander's large reply fails too. It was not built.
+**Fix, for forwards.** A forward now takes its answer first, and the brake then holds that answer, and counts it. One that would take the node past its whole budget is dropped, and its caller gets `Failed`.
+Only a caller whose link or tenant is short of room for replies is held, and an answer of under 1 KiB is never dropped. Skipping the brake instead would have filled the room that the tenant's other callers need.
+
+**Cost.** Calls fail that succeeded beyond the budget.
+
+**Test.** `a_facet_keeps_no_more_replies_than_its_budget_has_room_for`.
+
+**What is left.** A method that awaits a reply itself is held before it looks, and the reply waits in its future, where the runtime cannot see whose it is. The expected failure now shows that. Credit for each reply would mend it, and was not built.
 
 The `subscribe` of concepts.md, which a caller can hold for 30 s, was not changed.

@@ -5,6 +5,7 @@ use std::task::ready;
 
 use super::caller::caller;
 use super::context::{Context, Late, Serving, giver, peer, upstream, with, with_call};
+use crate::overload::brake::Brake;
 
 /// The rest of a call, for code that is no Rust future. The call does not end before this is dropped.
 pub struct Scope(Context);
@@ -30,9 +31,17 @@ impl Scope {
     }
 }
 
+/// Present if the running method's caller is on another node.
+pub(crate) fn brake() -> Option<Brake> {
+    with(|context| context?.brake())
+}
+
 /// `future` as the rest of the present call.
-pub(crate) fn as_late(future: impl Future<Output = ()> + Send) -> impl Future<Output = ()> + Send {
-    let (mut brake, mut future) = (with(|context| context?.brake()), Box::pin(future));
+pub(crate) fn as_late(
+    future: impl Future<Output = ()> + Send,
+    mut brake: Option<Brake>,
+) -> impl Future<Output = ()> + Send {
+    let mut future = Box::pin(future);
     let context = Scope::of_call();
     poll_fn(move |cx| {
         if let Some(brake) = &mut brake {

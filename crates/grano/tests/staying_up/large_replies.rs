@@ -3,7 +3,7 @@
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 use grano::testing::{Network, give};
-use grano::{Bytes, Node};
+use grano::{Bytes, ErrorKind, Forward, Node, Ref, Trace};
 use tokio::time::sleep;
 
 use crate::HEAVY;
@@ -49,6 +49,36 @@ fn other_tenants_replies_leave_room_for_a_bystander() {
         assert!(during.is_ok() && after.is_ok(), "during the pause: {during:?}\nafter it: {after:?}");
         Ok(())
     });
+}
+
+#[derive(Trace)]
+struct Reader(Ref<File>);
+
+#[grano::object]
+impl Reader {
+    pub fn read(&self, length: usize) -> Forward<Bytes> {
+        self.0.forward().read(length)
+    }
+}
+
+// A facet gets replies of 1 MiB from another node, while its own to its caller cannot leave. It keeps all that fit.
+#[tokio::test(start_paused = true)]
+async fn a_facet_keeps_no_more_replies_than_its_budget_has_room_for() -> grano::Result<()> {
+    for reads in [50, 200] {
+        let network = Network::new();
+        let node = network.node(Node::builder().memory_budget(64 << 20)).await?;
+        let (alice, carol, dave) = (network.peer().await, node.transient_peer(), network.peer().await);
+        let reader = offer(&carol, Reader(offer(&dave, File, &carol).await?), &alice).await?;
+
+        network.mute(&carol, &alice);
+        let replies: Vec<_> = (0..reads).map(|_| reader.read(1_usize << 20)).collect();
+        sleep(secs(3)).await;
+        network.heal();
+        let (came, lost): (Vec<_>, Vec<_>) = join_all(replies).await.into_iter().partition(Result::is_ok);
+        assert!((50..=64).contains(&came.len()), "{} of {reads} came", came.len());
+        assert!(lost.into_iter().all(|it| it.is_err_and(|error| error.kind() == ErrorKind::Failed)));
+    }
+    Ok(())
 }
 
 // With default settings, 200 users each read one file of 4 MB from a tenant, and take it as fast as it comes.

@@ -1,8 +1,8 @@
-//! A node stays within its memory budget, also with large replies that a facet passes on from another node.
+//! A node stays within its memory budget, also with large replies that methods await from another node.
 
 use futures_util::future::join_all;
 use grano::testing::Network;
-use grano::{Bytes, Fallible, Forward, Node, Ref, Trace};
+use grano::{Bytes, Fallible, Node, Ref, Result, Trace};
 
 use crate::stage::{check, offer, pause};
 
@@ -23,8 +23,8 @@ struct Reader(Ref<File>);
 
 #[grano::object]
 impl Reader {
-    pub fn read(&self) -> Forward<Bytes> {
-        self.0.forward().read()
+    pub async fn read(&self) -> Result<Bytes> {
+        self.0.read().await
     }
 }
 
