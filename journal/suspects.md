@@ -1,7 +1,6 @@
 # Suspected faults of 0.4.0
 
 Two models read the journal and the manual of 0.4.0 for faults that the README did not list. Other models gave these verdicts. One that names no bug rests on reading alone.
-Six suspects about load and the network have no verdict yet.
 
 ## Forwards and refusals
 
@@ -62,3 +61,14 @@ Six suspects about load and the network have no verdict yet.
 | A slow OCapN reader's large results are thrown away | True. Each call fails as `Failed`, as a native one does with no room for its reply. |
 | Calls beyond 192 MiB behind a refused one are refused | True. That is the limit `session_bytes`, and nothing hangs. |
 | A hello with a largest message is not understood | True. Neither dialect that grano promises sends it. |
+
+## Load and the network
+
+| Suspect | Verdict |
+|---|---|
+| A tenant's running methods queue calls past the memory budget | Real, and neighbours are refused: [9.42](bugs/9.42-running-methods-fill-budget.md). |
+| A burst of saves is refused once 16 s of work waits | True, as `a_slow_ledger_gets_no_burst_of_saves_refused` shows, and "fails nobody" says more than that. It takes a sender who awaits neither replies nor `ready()`, and whose backlog keeps growing. Nothing can slow her, and no queue is endless. |
+| A crowd of new peers with a few calls each escapes the rations | True, and breaks no promise. Their tenant has eight senders' turns at most, and a quarter of the budget. |
+| A caller's promise holds the manual's `subscribe` for 30 s | True, and breaks no promise. That method awaits while it has its object, and the manual says so there, and how not to. |
+| A dead reference keeps its object if the host's own tenant holds it | True, and breaks no promise, which is about other nodes. No other tenant can cause it. |
+| A node that reads its socket late is taken for a congested path | That costs speed. In four overloaded runs of `rush-hour`, each sampled refusal blamed the host, and none the path. |

@@ -53,3 +53,7 @@ Not judging for 4 s after any second with no acknowledgement let a flood in when
 
 - A burst that was accepted at once takes as long as the path needs, and the path may slow down afterwards. Its messages must reach their object, so nothing can mend that: commit 832e36d failed them, and broke 1.3 million references in `rush-hour`.
 - A flood of a few objects is still refused only once its first message has waited 8 s. If its sender then dies, they can be late.
+
+**No fix is possible for either,** short of giving up another promise. Take any rule for refusing, and one message of S bytes that it accepts on a fast path. Its sender drops the reference, and the path then falls below S bytes a minute.
+The link makes progress, so it must live, and the message must then reach its object, which cannot have been freed. If the sender dies a little sooner, the host cannot know that for a lease, and must then honour her certificates for 30 s.
+An earlier refusal only makes this rarer. [The guarantees](../../docs/guarantees.md#4-lifetimes) start the 60 s once such a message has left its queue.

@@ -28,6 +28,7 @@ mod cases {
     pub mod removed_tenant_still_holds;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
+    pub mod running_methods_fill_budget;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod task_mints_for_good;
@@ -65,6 +66,7 @@ fn main() -> Fallible<()> {
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
+        "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "task_mints_for_good" => finish(real_time()?, task_mints_for_good::run()),
