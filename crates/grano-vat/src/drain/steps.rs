@@ -452,6 +452,7 @@ impl Drain {
             Some(tenure) => tenure.stop_work(),
             None => _ = self.vat.cut(),
         }
+        self.quiet_neighbours(state);
         self.enter(state, Step::Cut)
     }
 
