@@ -38,3 +38,6 @@ Each of those early frees came after its holder had seen a break. None of the ov
 
 With three and a half cores for each seed, on a machine that other work kept busy, one seed in four was clean, and two had only refusals as overloaded: 3 and 428.
 The fourth had 1,992 needless failures, 10 frees after up to 71 s or more, and 43 lost one-way messages or unreported deaths. Most came in one move of a ledger, probably a [late hand-back](4.41-stuck-send-keeps-ledger-away.md). That was not traced.
+
+**Tried again for 0.5.0.** The expected failure, which is eight nodes on one core, broke no reference in one run. The audit on swamped cores still lost ledgers to keepers. No fix was built.
+A node that does not run for a lease cannot be told from a dead one, so that part has none. Whether these homes ran often enough is not known.

@@ -14,5 +14,12 @@
 | A break behind a tenant's gate | Only a move that succeeded, has an unknown outcome, or met a fault of either ledger. | `a_move_that_gives_up_explains_no_break_and_only_the_refusal_of_a_one_way_message` |
 | A refusal in a try that gave up | Only of a one-way message behind that tenant's gate, until a lease after the try. | The same |
 
-[The audit's page](../../crates/grano-audit/README.md) lists the excuses that remain. Two are still wider than the manual, because the record cannot tell more.
-After the first step, any fault excuses its nodes' breaks for 25 s, however short it was. And a reference may then fail if it has yet to work, or if its holder or its object can move. The first step has neither excuse.
+**It is still open.** [The audit's page](../../crates/grano-audit/README.md) lists the excuses that remain. Another model compared them with the manual, and found five that are wider. The first step has none of them.
+
+- Any fault excuses its nodes' breaks for 25 s, however short it was, and so does one keeper's.
+- A reference may fail, or lose a message in a move, if it has yet to work.
+- Holders who can move are not judged.
+- A stop that has counted anything may have lost any number.
+- The move of another tenant's gate excuses a lost message, wherever its holder and its host are.
+
+Its expected failure is `grano-known-issues/scripts/audit_excuses_short_outage.py`, which shows the first.

@@ -18,6 +18,6 @@
 The rule for a stop asks only that its count is not zero, since a sender that has not answered counts as one.
 Lost forwards have a rule in the simulator, which CI runs, so the audit has none. A restore with no keepers, and one tenant's, are left to the ordinary tests.
 
-**Wrong guess.** The first rule for moves also owed a message that only passes a moving tenant's gate. The manual promises that to no other node.
+A message that only passes a moving tenant's gate is not owed, which is [too lenient](12.11-wide-excuses.md).
 
-**What it found.** In its first full run, a hand-back lost a one-way message. Its sender had been shut, and accepted one more 4 ms before her reference broke.
+**What it found.** In its first full run, a hand-back lost a one-way message. Its sender had been shut, and accepted one more 4 ms before her reference broke. That was 4.76.

@@ -15,4 +15,5 @@ Its caller's backlog then grew on a full node, which is what an overload looks l
 
 **Cost.** A round of all busy tenants can take up to twice as long, and a popular tenant's share is smaller by as much.
 
-**Test.** `a_crowd_that_floods_other_tenants_gets_no_call_to_a_light_one_refused`, in `grano-vat/tests/overload`.
+**Test.** `a_crowd_that_floods_other_tenants_gets_no_call_to_a_light_one_refused` and `nor_do_other_tenants_longer_methods`, in `grano-vat/tests/overload`.
+The case on real nodes passed three times of three. On cores that other work had swamped, where the light tenant probably needed more than its share, two runs of three still had 7% and 15% refused.

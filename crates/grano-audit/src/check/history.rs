@@ -171,7 +171,7 @@ pub struct History {
     pub cert_ttl: Time,
     pub storm: Option<Time>,
     pub ended: Option<Time>,
-    /// The end of the records, also if the audit was cut short.
+    /// Until when the nodes ran, also if the audit was cut short. Its own process goes on writing after that.
     pub last: Time,
     pub handles: HashMap<Id, Handle>,
     pub objects: HashMap<Id, Object>,
@@ -231,7 +231,6 @@ impl History {
 
     fn add(&mut self, Entry { at, by, event }: Entry, frozen: &mut Frozen) {
         let holder = |is_settled| Holder { process: by, is_settled, since: at };
-        self.last = at;
         match event {
             Event::Till(till, event) => self.tills.entry(till).or_default().push((at, by, event)),
             Event::Post(trays, event) => self.posts.entry(trays).or_default().push((at, event)),
@@ -344,8 +343,11 @@ impl History {
             Event::Traffic(traffic) => self.traffic.entry(by).or_default().push(traffic),
             Event::Starved { .. } => self.starved += 1,
             Event::Bulky { .. } | Event::Fault { .. } | Event::Weather { .. } => {}
-            Event::Mishap { what } => self.mishaps.push(what),
-            Event::Ended => self.ended = Some(at),
+            Event::Mishap { what } => {
+                self.mishaps.push(what);
+                self.last = at;
+            }
+            Event::Ended => (self.ended, self.last) = (Some(at), at),
         }
     }
 

@@ -89,7 +89,9 @@ fn planned_cut(history: &History, handle: &Handle, sent: Time, due: Time) -> Opt
     if !faults.is_empty() {
         return faults.into_iter().all(is_clean_stop).then_some(Cut::Stop);
     }
+    // One that was still waiting when the audit was cut short has dropped nothing.
     let has_moved = history.may_have_been_cut(authority.tenant, sent, due)
+        && history.tries(authority.tenant, sent, due).any(|it| it.ended.is_some())
         || homes.iter().any(|&home| history.was_handed_back(home, due));
     Some(if has_moved { Cut::Move } else { Cut::None })
 }

@@ -66,7 +66,7 @@ impl History {
     }
 
     /// The tries at moving a tenant that were under way between these times.
-    fn tries(&self, tenant: Id, from: Time, until: Time) -> impl Iterator<Item = &Move> {
+    pub fn tries(&self, tenant: Id, from: Time, until: Time) -> impl Iterator<Item = &Move> {
         let all = self.moves.get(&tenant).into_iter().flatten();
         all.filter(move |it| it.began <= until && self.end_of(it).is_none_or(|end| from < end))
     }

@@ -116,6 +116,19 @@ fn a_crowd_that_floods_other_tenants_gets_no_call_to_a_light_one_refused() {
     assert_served(&light, 200);
 }
 
+/// Each of their methods overruns its turn. A plain turn would be 2% of the node, and she asks for 3%.
+#[test]
+fn nor_do_other_tenants_longer_methods() {
+    let mut stage = Stage::new(21);
+    let mut flood = stage.callers(GATEWAY, 1, 1, Manner::Call);
+    let mut light = stage.callers(THIRD, 1, 1, Manner::Quick);
+    flood.objects.remove(0);
+    light.objects.truncate(1);
+    stage.run(10., &mut [(&mut flood, 4.), (&mut light, 0.3)]);
+    assert!(flood.refused() > flood.served());
+    assert_served(&light, 200);
+}
+
 #[test]
 fn a_flood_of_one_object_gets_none_of_its_other_callers_refused() {
     let mut stage = Stage::new(1);

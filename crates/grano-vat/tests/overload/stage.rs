@@ -26,7 +26,7 @@ type Unsaved = Arc<Mutex<VecDeque<Pause>>>;
 
 impl Servant for Worker {
     fn method(&self, name: &str) -> Option<Method> {
-        let index = ["new", "work", "save", "use", "try"].iter().position(|it| *it == name)? as u32;
+        let index = ["new", "work", "save", "use", "glance", "try"].iter().position(|it| *it == name)? as u32;
         Some(Method { index, exclusive: false, is_async: false })
     }
 
@@ -42,6 +42,10 @@ impl Servant for Worker {
                 responder.reply(Ok(Payload::default()));
             }
             3 => payload.caps[0].deliver(Payload::call("work"), responder),
+            4 => {
+                (self.spend)(WORK / 10);
+                responder.reply(Ok(Payload::default()));
+            }
             _ => drop(payload.caps[0].call(Payload::call("work"))),
         }
     }
@@ -50,6 +54,8 @@ impl Servant for Worker {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Manner {
     Call,
+    /// A call that takes a tenth as long.
+    Quick,
     /// It makes a call only if `ready` has no wait.
     Polite,
     Send,
@@ -165,6 +171,7 @@ impl Stage {
         match callers.manner {
             Manner::Polite if ready(&mut Box::pin(object.ready())).is_none() => {}
             Manner::Call | Manner::Polite => object.deliver(Payload::call("work"), Responder::callback(note)),
+            Manner::Quick => object.deliver(Payload::call("glance"), Responder::callback(note)),
             Manner::Save => object.deliver(Payload::call("save"), Responder::callback(note)),
             Manner::Send => note(object.send(Payload::call("work")).map(|()| Payload::default())),
             Manner::Share => {

@@ -42,6 +42,13 @@ fn one_whose_object_was_freed_first_was_lost_and_not_late() {
 }
 
 #[test]
+fn one_that_was_on_its_way_when_the_audit_was_cut_short_is_not_lost() {
+    let mut story = Story::new(false);
+    story.send(FIRST).add(Event::Mishap { what: String::new() }).wait(20).add(Event::Starved { wait: 0 });
+    assert!(super::judge(story.entries).violations.iter().all(|it| it.rule == Rule::Progress));
+}
+
+#[test]
 fn one_that_went_with_a_needless_break_is_reported_as_that() {
     let mut story = Story::new(false);
     story.hold(OTHER, Origin::Made).call(OTHER, 1).send(FIRST).release();
