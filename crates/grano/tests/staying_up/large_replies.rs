@@ -70,8 +70,9 @@ async fn a_facet_keeps_no_more_replies_than_its_budget_has_room_for() -> grano::
         let (alice, carol, dave) = (network.peer().await, node.transient_peer(), network.peer().await);
         let reader = offer(&carol, Reader(offer(&dave, File, &carol).await?), &alice).await?;
 
-        network.mute(&carol, &alice);
         let replies: Vec<_> = (0..reads).map(|_| reader.read(1_usize << 20)).collect();
+        sleep(secs(1) / 4).await;
+        network.mute(&carol, &alice);
         sleep(secs(3)).await;
         network.heal();
         let (came, lost): (Vec<_>, Vec<_>) = join_all(replies).await.into_iter().partition(Result::is_ok);
