@@ -23,6 +23,8 @@ The second run had a real loss in a hand-back, which is 4.76, and one message th
 **Seeds 1 to 3,** on four cores of a machine with up to 200 busy threads, were all cut short by a move or a hand-back that gave up. They had refusals, late messages, slow revocations, frees after up to 74 s, and ledgers lost with no fault, which is 10.2.
 None had a wrong order or answer. Seed 3 found 3.44.
 
-**Wrong guess.** Those runs also reported 124 lost messages. All 97 of seeds 1 and 2 had been sent in the last 3 s: the checker had taken its own process's last line for the end of the run. Seed 3's were not read.
+**Wrong guess.** Those runs also reported 124 lost messages. All 97 of seeds 1 and 2 had been sent in the last 3 s: the checker had taken its own process's last line for the end of the run. So had 26 of seed 3's.
+
+**One is not traced.** It followed two calls that took 10 s to start, on a reference that its holder then dropped. Nothing was revoked, and its object was freed 25 s after it was sent. A needless break may have taken it, or it may be a loss.
 
 **It is open.** Its expected failure is `grano-known-issues/scripts/full_audit_fails.py`. It needs the whole machine, so CI does not run it.
