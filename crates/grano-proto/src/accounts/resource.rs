@@ -108,7 +108,7 @@ impl Resource {
             WatchedSets => (Kind::References, 1536),
             GateSets => (Kind::References, 640),
             Questions | Answers => (Kind::Calls, 256),
-            Sessions => (Kind::Calls, 384),
+            Sessions => (Kind::Calls, 448),
             Promises => (Kind::Calls, 640),
             RunningMethods => (Kind::Calls, 640),
             LinkRows => (Kind::Calls, 1),
