@@ -31,6 +31,8 @@ For equal values and for sets it leaves members out. One that changes the value 
 
 That second test is made for 256 missing names, and for fewer in a value of over 128 KiB. Beyond those it misses a repeat of an equal value. A type that makes something up at each reading cannot be compared.
 
+A model trying to break that found that the members of an unknown field used up the tries, which was slow, and hid their namesakes. One reading now shows that such a field is passed over.
+
 **Cost.** Each argument that serde reads, and that has a list or a map, is also written. One with unknown fields is read up to three times more for each. A `Deserialize` that means to merge different items is refused, as derived code's is.
 
 **Test.** `so_is_one_whose_keys_serde_would_merge_but_not_one_with_parts_that_it_passes_over`.

@@ -250,7 +250,7 @@ fn so_is_one_whose_keys_serde_would_merge_but_not_one_with_parts_that_it_passes_
     };
     for merged in [
         json!({ "takings": { "Card": 20, "Debit": 300 } }),
-        json!({ "takings": { "Card": 20, "Cash": 20, "Debit": 20 }, "clerk": "Ann" }),
+        json!({ "takings": { "Card": 20, "Cash": 20, "Debit": 20 }, "clerk": { "Debit": 1 } }),
         json!({ "taken": ["Debit", "Cash", "Card"] }),
     ] {
         assert_says(read(merged).unwrap_err(), "takes two of its keys for one");

@@ -21,41 +21,47 @@ pub(super) fn has_merged(sent: &[u8], written: &[u8], read: impl Fn(&[u8]) -> Op
     reverse_maps(sent, &mut reversed, 0);
     let depends_on_order = read(&reversed).is_some_and(|other| Some(other) != whole);
     // Order cannot tell equal values apart. But such a member counts by itself, and not beside its like.
-    let is_absorbed = |&(collection, (name, value)): &Suspect<'_>| {
+    let mut are_read = HashMap::new();
+    let mut is_absorbed = |(field, collection, (name, value))| {
         let only = |keep: &dyn Fn(&Member<'_>) -> bool| read(&with_only(sent, collection, keep));
         let size = |read: &Option<Vec<u8>>| read.as_ref().map(Vec::len);
-        only(&|it| it.0 != name) == whole && {
-            let alone = size(&only(&|it| it.1 != value || it.0 == name));
-            size(&only(&|it| it.1 != value)) < alone && alone <= size(&whole)
-        }
+        *are_read.entry(field).or_insert_with(|| only(&|_| false) != whole)
+            && only(&|it| it.0 != name) == whole
+            && {
+                let alone = size(&only(&|it| it.1 != value || it.0 == name));
+                size(&only(&|it| it.1 != value)) < alone && alone <= size(&whole)
+            }
     };
     // A type that makes something up at each reading shows nothing.
-    (depends_on_order || suspects.iter().any(is_absorbed)) && read(sent) == whole
+    (depends_on_order || suspects.into_iter().any(&mut is_absorbed)) && read(sent) == whole
 }
 
 /// A map's key and value, or a list's item and nothing.
 type Member<'a> = (&'a [u8], &'a [u8]);
 
-/// A list or a map, and a member of it that was not written back.
-type Suspect<'a> = (&'a [u8], Member<'a>);
+/// A field's name, a list or a map in that, and a member of it that was not written back.
+type Suspect<'a> = (&'a [u8], &'a [u8], Member<'a>);
 
-/// One for each name.
+/// One for each name in each field.
 fn suspects<'a>(sent: &'a [u8], written: &[u8]) -> Vec<Suspect<'a>> {
     let (mut names, mut lengths) = (HashMap::<_, usize>::new(), HashMap::<_, usize>::new());
-    walk(written, 0, &mut |collection, depth| {
+    walk(&[], written, 0, &mut |_, collection, depth| {
         members(collection).for_each(|(name, _)| *names.entry(name).or_default() += 1);
         *lengths.entry((depth, items(collection))).or_default() += 1;
     });
     let take = |count: Option<&mut usize>| count.filter(|count| **count > 0).map(|count| *count -= 1);
     let most = (MOST_BYTES_READ / sent.len()).clamp(1, MOST_SUSPECTS);
     let (mut seen, mut suspects) = (HashSet::new(), Vec::new());
-    walk(sent, 0, &mut |collection, depth| {
+    walk(&[], sent, 0, &mut |field, collection, depth| {
         let items = items(collection);
         let is_whole = items.is_some() && take(lengths.get_mut(&(depth, items))).is_some();
         for member @ (name, _) in members(collection) {
-            if take(names.get_mut(name)).is_none() && !is_whole && suspects.len() < most && seen.insert(name)
+            if take(names.get_mut(name)).is_none()
+                && !is_whole
+                && suspects.len() < most
+                && seen.insert((field, name))
             {
-                suspects.push((collection, member));
+                suspects.push((field, collection, member));
             }
         }
     });
@@ -63,10 +69,18 @@ fn suspects<'a>(sent: &'a [u8], written: &[u8]) -> Vec<Suspect<'a>> {
 }
 
 /// Visits each list and map that a reader can reach.
-fn walk<'a>(value: &'a [u8], depth: usize, visit: &mut impl FnMut(&'a [u8], usize)) {
+fn walk<'a>(
+    field: &'a [u8],
+    value: &'a [u8],
+    depth: usize,
+    visit: &mut impl FnMut(&'a [u8], &'a [u8], usize),
+) {
     if depth < MAX_DEPTH && Head::read(&mut { value }).is_ok_and(|head| head.parts() > 0) {
-        visit(value, depth);
-        members(value).flat_map(<[_; 2]>::from).for_each(|part| walk(part, depth + 1, visit));
+        visit(field, value, depth);
+        for (name, value) in members(value) {
+            walk(field, name, depth + 1, visit);
+            walk(name, value, depth + 1, visit);
+        }
     }
 }
 
