@@ -42,3 +42,19 @@ Every new run of `call` is below every old one, though its instructions rose by 
 `grano-instructions` counts 12,048 for `call`, 7,615 for `oneway`, 74,566 for `share`, 36,295 for `create` and 5,111 for `local`. A page's package grew from 878 to 958 kB gzipped.
 
 Not measured: forwards, and a move's pause with many sessions.
+
+## With mandates, recalls and shut gates
+
+The same method, for `86ee6827`. The clients were not timed again.
+
+| Case | `5236d931` (0.4.0) | `86ee6827` | Medians |
+|---|---|---|---|
+| `call` | 493, 577, 1,066 | 521, 502, 692 | -10% |
+| `oneway` | 1,047, 989, 1,318 | 1,288, 1,108, 1,265 | +21% |
+| `share` | 142, 107, 160 | 108, 110, 114 | -22% |
+| `folder` | 661, 588, 942 | 584, 948, 544 | -12% |
+
+The ranges overlap in every case. Each run of the four took 61.7 s in place of 56.9, for the same CPU time. We have not traced that wait.
+
+A few commits earlier, `grano-instructions` counted 12,525 for `call`, 8,056 for `oneway`, 76,920 for `share`, 37,371 for `create` and 5,341 for `local`, which is 3 to 5% above 0.4.0.
+That failed its check for `share`, whose expected figure of 69,423 was older than 0.4.0. `expected.toml` now has 0.4.0's own counts.

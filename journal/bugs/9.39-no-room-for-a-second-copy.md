@@ -14,6 +14,6 @@ At first a tenant's restore did too. A model trying to break that had her backup
 | Delete the old copy first | A crash or a lost leader would then find one copy fewer, after a plain restart. |
 | Let both copies share their large values | The store frees a value with the one key that it was written for. |
 
-**Cost.** Files can fill 45% of such a disk, and not 90%. One that 0.4.0 filled further must be enlarged.
+**Cost.** Files can fill at most 45% of such a disk, and not 90%. The log counts too, so one of 500 MB took only 140 MB. One that 0.4.0 filled further must be enlarged.
 
 **Test.** `uploads_leave_each_member_room_for_the_whole_copy_that_follows_an_absence`.
