@@ -51,3 +51,14 @@ impl Folder {
         self.0[index].clone()
     }
 }
+
+/// A facet with two targets.
+#[derive(Trace)]
+pub struct Fork(pub Vec<Ref<Doc>>);
+
+#[grano::object]
+impl Fork {
+    pub fn append(&self, index: usize, line: u64) -> Forward<()> {
+        self.0[index].forward().append(line, 0)
+    }
+}

@@ -6,10 +6,12 @@ mod stage;
 
 mod cases {
     pub mod async_method_finds_undone_change;
+    pub mod break_leaves_gap_across_targets;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
+    pub mod forward_starts_after_loss;
     pub mod holders_lists_namesakes_facet;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -23,6 +25,7 @@ mod cases {
     pub mod removed_tenant_still_holds;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
+    pub mod shutdown_hides_dropped_forwards;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod task_mints_for_good;
@@ -51,6 +54,9 @@ fn main() -> Fallible<()> {
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
+        "forward_starts_after_loss" => finish(virtual_time()?, forward_starts_after_loss::run()),
+        "shutdown_hides_dropped_forwards" => finish(virtual_time()?, shutdown_hides_dropped_forwards::run()),
+        "break_leaves_gap_across_targets" => finish(virtual_time()?, break_leaves_gap_across_targets::run()),
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),

@@ -41,6 +41,10 @@ impl Leaving {
         self.has_sent_one_way = true;
     }
 
+    pub fn has_sent_one_way(&self) -> bool {
+        self.has_sent_one_way
+    }
+
     pub fn has_messages_after(&self, batch: u64) -> bool {
         self.last_message > batch
     }

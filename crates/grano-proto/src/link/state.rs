@@ -295,9 +295,12 @@ impl<H: Host> Link<H> {
             + self.notices.bytes()
     }
 
-    /// Whether no session or gate needs it, nor a shutdown, which may be keeping it for a relay's sake.
+    /// Whether no session, gate or forward needs it, nor a shutdown, which may be keeping it for a relay's sake.
     pub fn is_idle(&self) -> bool {
-        self.sessions.len() == 0 && self.gates.len() == 0 && !self.leaving.has_begun()
+        self.sessions.len() == 0
+            && self.gates.len() == 0
+            && self.mandates.rows.is_empty()
+            && !self.leaving.has_begun()
     }
 
     /// Whether it has begun, no batch is missing, and no frame or proposal is on its way to the other side.

@@ -201,3 +201,20 @@ async fn forwards_behind_a_refusal_go_on_in_order_once_it_is_heard() {
         assert_eq!(stage.lines(), [1, 2, 3], "{placing:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_way_forwards_start_though_their_sender_has_let_go_and_perhaps_stops() {
+    for (placing, stops) in [([0, 0], false), ([0, 1], false), ([0, 0], true), ([0, 1], true)] {
+        let Stage { network: _network, nodes, hosts: _hosts, lines, doc, hers, .. } =
+            Stage::new(&placing).await;
+        let _busy = doc.stay_busy(if stops { 50_000u64 } else { 200_000 });
+        hers.oneway().append(1u32).unwrap();
+        drop(hers);
+        sleep(15 * SECOND).await;
+        if stops {
+            nodes[3].shutdown().await;
+        }
+        sleep(200 * SECOND).await;
+        assert_eq!(*lines.0.lock(), [1], "{placing:?} {stops}");
+    }
+}
