@@ -18,3 +18,6 @@ No census excuses a key, and a node that was told never drops one again. So a ke
 **Cost.** One call every 5 s from each node to one that has yet to hear.
 
 **Test.** `a_node_that_was_down_hears_of_a_retirement`, in the same file.
+
+**Still open.** A model testing that fix ran `fleet add` on the node before it had heard. By reading, the new node copies its list, which is then taken for a sign that the key is back.
+No fix was tried. Its expected failure is `grano-known-issues/scripts/add_hides_retirement.py`.

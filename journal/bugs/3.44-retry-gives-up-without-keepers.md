@@ -7,4 +7,5 @@ A third retry, or a resuming reader, ended with "the ledger changed while it was
 
 **Cause,** by reading. While an earlier save waits, an object is loaded only for reading, and its writes fail at once as `Failed`. `retry` takes a second `Failed` in a row for the method's own error.
 
-**It is open.** No fix was tried, and it has no test yet. Those errors need a mark that says to try again, as a lost forward's has.
+**It is open.** No fix was tried. Those errors need a mark that says to try again, as a lost forward's has.
+Its expected failure is `grano-known-issues/examples/case/cases/retry_gives_up_on_waiting_home.rs`.

@@ -23,6 +23,7 @@ mod cases {
     pub mod outages_break_quiet_link;
     pub mod own_facet_does_not_break;
     pub mod removed_tenant_still_holds;
+    pub mod retry_gives_up_on_waiting_home;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
     pub mod running_methods_fill_budget;
@@ -60,6 +61,7 @@ fn main() -> Fallible<()> {
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
+        "retry_gives_up_on_waiting_home" => finish(real_time()?, retry_gives_up_on_waiting_home::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
