@@ -21,3 +21,6 @@ See `drain/shares.rs`. A holder that does not answer makes a move give up, which
 A reference that is fetched or handed on during the move can still lose what is sent on its promise, as in [4.63](4.63-move-loses-far-forwards.md).
 
 **Tests.** `a_sharers_move_or_stop_waits_for_what_her_guests_have_sent_to_another_nodes_object` and the next, and `a_sharers_move_shuts_her_guests_out_of_a_neighbours_object_before_it_cuts`, in `durable/senders.rs`.
+
+The short audit then reported 15 of these refusals as needless, 18 s before a hand-back. It allowed them for a tenant's move, and now does while a keeper serves the gate's ledger too.
+That is wider than the manual for as long as the home is down, since no try is recorded.

@@ -62,7 +62,20 @@ impl History {
     /// Whether a try at moving the maker of one of its gates can have had a one-way message refused at `at`.
     /// Its sender may take a lease to hear that the try is over.
     pub fn may_be_shut(&self, authority: &Authority, at: Time) -> bool {
-        authority.makers().any(|maker| self.tries(maker, at.saturating_sub(self.lease), at).next().is_some())
+        let since = at.saturating_sub(self.lease);
+        let is_going_back =
+            |keeper| matches!(keeper, Gatekeeper::Ledger(home) if self.is_being_handed_back(home, at));
+        authority.makers().any(|maker| self.tries(maker, since, at).next().is_some())
+            || self
+                .gatekeepers(&Authority { guards: Vec::new(), ..authority.clone() }, at)
+                .into_iter()
+                .any(is_going_back)
+    }
+
+    /// No try at a hand-back is recorded. A keeper makes them for as long as it serves a ledger whose home it reaches.
+    fn is_being_handed_back(&self, home: usize, at: Time) -> bool {
+        let server = self.servings.iter().rfind(|&&(since, _, ledger)| ledger == home && since <= at);
+        server.is_some_and(|(_, server, _)| server.node != home)
     }
 
     /// The tries at moving a tenant that were under way between these times.

@@ -316,6 +316,22 @@ fn a_move_that_gives_up_explains_no_break_and_only_the_refusal_of_a_one_way_mess
 }
 
 #[test]
+fn a_hand_back_that_is_under_way_explains_only_the_refusal_of_a_one_way_message() {
+    let served_by = |server| {
+        let mut story = Story::new(false);
+        story.mint().add(Event::Storm).add(Event::Serving { home: HOST.node });
+        story.entries.last_mut().expect("it was added").by = server;
+        story
+    };
+    assert_eq!(served_by(CLIENT).send(FIRST).fail(1, ErrorKind::Overloaded).breaches(), []);
+    assert_eq!(served_by(CLIENT).ask().fail(1, ErrorKind::Overloaded).breaches(), [Rule::NeedlessFailure]);
+    assert_eq!(
+        served_by(HOST).send(FIRST).fail(1, ErrorKind::Overloaded).breaches(),
+        [Rule::NeedlessFailure]
+    );
+}
+
+#[test]
 fn a_tenant_that_has_moved_depends_only_on_its_new_ledger() {
     let after_a_fault_of = |node, outcome| {
         let mut story = Story::new(false);
