@@ -40,6 +40,11 @@ impl Facet {
     pub fn append(&self, line: u64, millis: u64) -> Forward<()> {
         self.0.forward().append(line, millis)
     }
+
+    /// The document has no such method, and so refuses this.
+    pub fn print(&self) -> Forward<()> {
+        self.0.clone().cast::<Self>().forward().print()
+    }
 }
 
 #[derive(Trace)]

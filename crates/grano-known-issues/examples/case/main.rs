@@ -24,6 +24,7 @@ mod cases {
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
     pub mod own_facet_does_not_break;
+    pub mod refused_forward_holds_others;
     pub mod removed_tenant_still_holds;
     pub mod retry_gives_up_on_waiting_home;
     pub mod revoked_looks_broken;
@@ -65,6 +66,7 @@ fn main() -> Fallible<()> {
         "forward_starts_after_loss" => finish(virtual_time()?, forward_starts_after_loss::run()),
         "shutdown_hides_dropped_forwards" => finish(virtual_time()?, shutdown_hides_dropped_forwards::run()),
         "break_leaves_gap_across_targets" => finish(virtual_time()?, break_leaves_gap_across_targets::run()),
+        "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "retry_gives_up_on_waiting_home" => finish(real_time()?, retry_gives_up_on_waiting_home::run()),
