@@ -19,3 +19,5 @@ Fallbacks and posts for at once do not wait for a timed alarm.
 If her reference came through no grant of the host's, only deleting the object ends the wait.
 
 **Tests.** `none_passes_one_whose_sharer_is_silent`, `one_whose_sharer_is_away_waits_and_so_do_later_ones`, `a_hosts_revocation_ends_the_wait_for_a_silent_sharer`.
+
+**A part is open.** 3.43's fix passes an alarm whose grant is left closed, so that rings late if the grant is reopened after all. Its expected failure is `alarm_passes_closed_alarm.rs`.

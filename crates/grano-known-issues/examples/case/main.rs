@@ -5,6 +5,7 @@ mod pages;
 mod stage;
 
 mod cases {
+    pub mod alarm_passes_closed_alarm;
     pub mod async_method_finds_undone_change;
     pub mod break_leaves_gap_across_targets;
     pub mod busy_facet_blocks_move;
@@ -43,6 +44,7 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
+        "alarm_passes_closed_alarm" => finish(virtual_time()?, alarm_passes_closed_alarm::run()),
         "async_method_finds_undone_change" => {
             finish(virtual_time()?, async_method_finds_undone_change::run())
         }
