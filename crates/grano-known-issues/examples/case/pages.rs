@@ -22,6 +22,10 @@ impl Page {
         self.entries[&name].post().add(line).after(Duration::from_secs(1)).send()
     }
 
+    pub fn add_later(&mut self, line: String, seconds: u64) -> Result<()> {
+        grano::post::<Self>().add(line).after(std::time::Duration::from_secs(seconds)).send()
+    }
+
     pub fn read(&self) -> Vec<String> {
         self.lines.iter().map(|(_, line)| line.clone()).collect()
     }
