@@ -56,5 +56,5 @@ The same method, for `86ee6827`. The clients were not timed again.
 
 The ranges overlap in every case. Each run of the four took 61.7 s in place of 56.9, for the same CPU time. We have not traced that wait.
 
-A few commits earlier, `grano-instructions` counted 12,525 for `call`, 8,056 for `oneway`, 76,920 for `share`, 37,371 for `create` and 5,341 for `local`, which is 3 to 5% above 0.4.0.
-That failed its check for `share`, whose expected figure of 69,423 was older than 0.4.0. `expected.toml` now has 0.4.0's own counts.
+A few commits later, `grano-instructions` counted 12,568 for `call`, 8,101 for `oneway`, 77,163 for `share`, 37,440 for `create` and 5,343 for `local`, which is 4 to 6% above 0.4.0.
+That failed its check for `share`, whose expected figure of 69,423 was older than 0.4.0. `expected.toml` now has 0.4.0's own counts for that, and for `oneway`, which was within 1% of failing.
