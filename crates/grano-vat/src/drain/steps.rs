@@ -387,13 +387,13 @@ impl Drain {
             }
         }
         // While one is silent the others stay shut, since another of them might be silent the next time. So they do while
-        // bystanders are refused, which opening them would prolong. But a round that is stuck may be waiting for them.
+        // bystanders are refused, which opening them would prolong.
         if let Some(shut_since) = self.scope(state).shut_since {
             if self.awaits_silent_holder() || self.awaits_feeds(state) {
                 self.senders_missed = now;
             } else if now - shut_since.max(self.senders_missed) >= LONGEST_HOLD
                 && self.senders.iter().all(|it| it.unsent.is_some())
-                && (!self.lull.is_forced || now - since >= LONGEST_HOLD)
+                && !self.lull.is_forced
             {
                 self.open_senders(state);
             }
