@@ -76,6 +76,8 @@ pub struct FacetLane {
     pub object: ObjectId,
     /// How many further facets it goes back through.
     pub hops: u8,
+    /// The one reference that is refused, if the sender's others to that object go on.
+    pub only: Option<ExportId>,
 }
 
 /// A facet's side of a lane that it has shut.

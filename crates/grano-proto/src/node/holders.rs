@@ -25,7 +25,7 @@ impl<H: Host> Endpoint<H> {
                         && objects.contains(&lane.object)
                     {
                         let session = link.sessions.id(lane.session);
-                        lanes.push(FacetLane { session, object: lane.object, hops: MOST_HOPS });
+                        lanes.push(FacetLane { session, object: lane.object, hops: MOST_HOPS, only: None });
                         link.on_watch(export);
                     }
                 }

@@ -237,8 +237,10 @@ impl<H: Host> Endpoint<H> {
 
     /// Present if the lane's host has shut it for a gate, and then says whether its own facets are awaited.
     pub fn shut_for_gate(&mut self, session: SessionId, object: ObjectId) -> Option<bool> {
-        let lane = FacetLane { session, object, hops: GATE_HOPS };
-        self.on(session.link, |link| Some(link.shutters.shut_lanes.get(&lane)?.feeds.are_awaited()))?
+        self.on(session.link, |link| {
+            let for_gates = link.shuttings_of(session, object).filter(|it| it.0.hops == GATE_HOPS);
+            for_gates.map(|it| it.1.feeds.are_awaited()).min()
+        })?
     }
 }
 

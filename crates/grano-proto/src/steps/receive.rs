@@ -390,11 +390,11 @@ impl<H: Host> Link<H> {
                 self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }
             Frame::Lull { session } => self.on_lull(parties(session)?),
-            Frame::ShutLane { session, object, hops, number, is_shut } => {
-                self.on_shut_lane(parties(session)?, (object, hops), number, is_shut)
+            Frame::ShutLane { session, object, hops, only, number, is_shut } => {
+                self.on_shut_lane(parties(session)?, (object, hops, only), number, is_shut)
             }
-            Frame::LaneSent { session, object, hops, number } => {
-                self.on_lane_sent(parties(session)?, (object, hops), number)
+            Frame::LaneSent { session, object, hops, only, number } => {
+                self.on_lane_sent(parties(session)?, (object, hops, only), number)
             }
             Frame::Gave { session, expiry, count, age } => {
                 self.on_gave(parties(session)?, expiry, count, age)

@@ -85,10 +85,10 @@ impl<H: Host> Link<H> {
 
     /// Whether a stop or a move, at either end, wants no new one-way message in the lane.
     #[inline]
-    pub(crate) fn refuses_sends(&self, lane: Lane) -> bool {
+    pub(crate) fn refuses_sends(&self, lane: Lane, export: grano_wire::ExportId) -> bool {
         self.warnings.refuses(lane)
             || self.is_shut(lane.session)
-            || !self.shutters.shut_lanes.is_empty() && self.is_lane_shut(lane)
+            || !self.shutters.shut_lanes.is_empty() && self.is_lane_shut(lane, export)
     }
 
     /// Whether an open has been answered, and the messages that were waiting for it have yet to follow.

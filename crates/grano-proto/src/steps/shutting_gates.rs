@@ -94,7 +94,8 @@ impl<H: Host> Link<H> {
         was_open: bool,
     ) {
         if self.is_open() && !self.shutters.gated_lanes.contains_key(&export) {
-            let lane = FacetLane { session: self.sessions.id(s), object, hops: GATE_HOPS };
+            let lane =
+                FacetLane { session: self.sessions.id(s), object, hops: GATE_HOPS, only: Some(export) };
             let answers_until = self.host.now() + FOR_SENDERS_TO_FACETS;
             self.shutters.gated_lanes.insert(export, GatedLane { lane, is_awaited: was_open, answers_until });
             self.shut_lane(lane);

@@ -1,9 +1,9 @@
 //! Passing a Shut back to those who send through a facet, or through a chain of them. Their other references go on working.
 
-use grano_wire::{Frame, ObjectId};
+use grano_wire::{ExportId, Frame, ObjectId};
 
 use crate::host::Host;
-use crate::ids::Lane;
+use crate::ids::{Lane, SessionId};
 use crate::link::lines::Line;
 use crate::link::log::Urgency;
 use crate::link::shutters::{AskingLane, FacetLane, ShutLane};
@@ -37,16 +37,26 @@ impl<H: Host> Link<H> {
         }
     }
 
-    fn say_shut_lane(&mut self, FacetLane { session, object, hops }: FacetLane, number: u64, is_shut: bool) {
+    fn say_shut_lane(
+        &mut self,
+        FacetLane { session, object, hops, only }: FacetLane,
+        number: u64,
+        is_shut: bool,
+    ) {
         if let Some(s) = self.sessions.live(session) {
-            let frame = |session| Frame::ShutLane { session, object, hops, number, is_shut };
+            let frame = |session| Frame::ShutLane { session, object, hops, only, number, is_shut };
             self.write_about(self.sessions[s].parties, Some(Urgency::Normal), frame);
         }
     }
 
-    pub(crate) fn on_lane_sent(&mut self, parties: Parties, (object, hops): (ObjectId, u8), number: u64) {
+    pub(crate) fn on_lane_sent(
+        &mut self,
+        parties: Parties,
+        (object, hops, only): (ObjectId, u8, Option<ExportId>),
+        number: u64,
+    ) {
         let Some(s) = self.named_session(parties) else { return };
-        let lane = FacetLane { session: self.sessions.id(s), object, hops };
+        let lane = FacetLane { session: self.sessions.id(s), object, hops, only };
         if let Some(asking) = self.shutters.asking_lanes.get_mut(&lane) {
             asking.is_answered |= asking.number == number;
         }
@@ -65,18 +75,18 @@ impl<H: Host> Link<H> {
     pub(crate) fn on_shut_lane(
         &mut self,
         parties: Parties,
-        (object, hops): (ObjectId, u8),
+        (object, hops, only): (ObjectId, u8, Option<ExportId>),
         number: u64,
         is_shut: bool,
     ) {
         let Some(s) = self.named_session(parties) else {
             if is_shut {
-                self.say_lane_sent(parties, (object, hops), number);
+                self.say_lane_sent(parties, (object, hops, only), number);
             }
             return;
         };
         let (lane, shared) =
-            (FacetLane { session: self.sessions.id(s), object, hops }, &self.sessions[s].shared);
+            (FacetLane { session: self.sessions.id(s), object, hops, only }, &self.sessions[s].shared);
         if !is_shut {
             self.shutters.shut_lanes.remove(&lane);
             self.host.has_room(shared);
@@ -90,9 +100,19 @@ impl<H: Host> Link<H> {
         }
     }
 
-    pub(crate) fn is_lane_shut(&self, Lane { session: s, object }: Lane) -> bool {
-        let with = |hops| FacetLane { session: self.sessions.id(s), object, hops };
-        self.shutters.shut_lanes.range(with(0)..=with(u8::MAX)).next().is_some()
+    /// Each asker's shutting of that lane.
+    pub(crate) fn shuttings_of(
+        &self,
+        session: SessionId,
+        object: ObjectId,
+    ) -> impl Iterator<Item = (&FacetLane, &ShutLane)> {
+        let later = self.shutters.shut_lanes.range(FacetLane { session, object, hops: 0, only: None }..);
+        later.take_while(move |(it, _)| (it.session, it.object) == (session, object))
+    }
+
+    pub(crate) fn is_lane_shut(&self, Lane { session: s, object }: Lane, export: ExportId) -> bool {
+        self.shuttings_of(self.sessions.id(s), object)
+            .any(|(it, _)| it.only.is_none_or(|only| only == export))
     }
 
     /// Call it every tick.
@@ -102,7 +122,7 @@ impl<H: Host> Link<H> {
         }
     }
 
-    fn review_shut_lane(&mut self, lane @ FacetLane { session: id, object, hops }: FacetLane) {
+    fn review_shut_lane(&mut self, lane @ FacetLane { session: id, object, hops, only }: FacetLane) {
         let (Some(s), Some(shut)) = (self.sessions.find(id), self.shutters.shut_lanes.get_mut(&lane)) else {
             self.shutters.shut_lanes.remove(&lane);
             return;
@@ -113,15 +133,21 @@ impl<H: Host> Link<H> {
         // The feeds first, since a message that leaves a facet is counted with the others.
         let has_more = shut.feeds.are_awaited() || has_unwritten || H::unsent(&session.shared) > 0;
         if let Some(number) = shut.number.take_if(|_| !has_more) {
-            self.say_lane_sent(session.parties, (object, hops), number);
+            self.say_lane_sent(session.parties, (object, hops, only), number);
         }
     }
 
-    fn say_lane_sent(&mut self, parties: Parties, (object, hops): (ObjectId, u8), number: u64) {
+    fn say_lane_sent(
+        &mut self,
+        parties: Parties,
+        (object, hops, only): (ObjectId, u8, Option<ExportId>),
+        number: u64,
+    ) {
         self.write_about(parties, Some(Urgency::Normal), |session| Frame::LaneSent {
             session,
             object,
             hops,
+            only,
             number,
         });
     }

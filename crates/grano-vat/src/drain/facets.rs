@@ -118,7 +118,7 @@ impl ShutFeed {
 
     fn lane(&self) -> Option<(Arc<Vat>, FacetLane)> {
         let &ShutFeed(ref host, (session, object), hops) = self;
-        Some((host.vat.upgrade()?, FacetLane { session: session?, object, hops }))
+        Some((host.vat.upgrade()?, FacetLane { session: session?, object, hops, only: None }))
     }
 
     fn is_empty(&self) -> bool {

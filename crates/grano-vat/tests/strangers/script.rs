@@ -623,12 +623,21 @@ impl Play<'_> {
             },
             Step::Lull(session) => Frame::Lull { session: session.pair() },
             Step::Suspend(session, is_suspended) => Frame::Suspend { session: session.pair(), is_suspended },
-            Step::ShutLane(session, own, is_shut) => {
-                Frame::ShutLane { session: session.pair(), object: own.object(), hops: 1, number: 0, is_shut }
-            }
-            Step::LaneSent(session, own) => {
-                Frame::LaneSent { session: session.pair(), object: own.object(), hops: 1, number: 0 }
-            }
+            Step::ShutLane(session, own, is_shut) => Frame::ShutLane {
+                session: session.pair(),
+                object: own.object(),
+                hops: 1,
+                only: None,
+                number: 0,
+                is_shut,
+            },
+            Step::LaneSent(session, own) => Frame::LaneSent {
+                session: session.pair(),
+                object: own.object(),
+                hops: 1,
+                only: None,
+                number: 0,
+            },
             Step::Gave(session, count) => Frame::Gave {
                 session: session.pair(),
                 expiry: self.sides[0].stranger.echo,

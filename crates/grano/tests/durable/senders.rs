@@ -670,10 +670,12 @@ async fn a_sharers_move_or_stop_waits_for_what_her_guests_have_sent_to_another_n
         let (it, worker) = (Estate::new(3).await?, Worker::default());
         let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[2].transient_peer());
         let alice = if is_beside { it.nodes[2].transient_peer() } else { it.alice.clone() };
-        let folder = carol.host(Facet(give(&dave, &dave.host(worker.clone()), &carol).await?));
+        let his = dave.host(worker.clone());
+        let folder = carol.host(Facet(give(&dave, &his, &carol).await?));
         let grant = carol.mint_for(&folder, "folder").outright().await?;
         let shared = alice.open::<Facet>(grant.ticket()).target().await?;
         let other = give(&dave, &dave.host(Worker::default()), &alice).await?;
+        let direct = give(&dave, &his, &alice).await?;
         shared.work(0, Bytes::new()).await?;
         (0..200).try_for_each(|_| shared.oneway().work(20, Bytes::new()))?;
         let mut accepted = 201;
@@ -681,6 +683,8 @@ async fn a_sharers_move_or_stop_waits_for_what_her_guests_have_sent_to_another_n
             while Ref::failure(&shared).is_none() {
                 accepted += u32::from(shared.oneway().work(0, Bytes::new()).is_ok());
                 other.oneway().work(0, Bytes::new())?;
+                direct.oneway().work(0, Bytes::new())?;
+                accepted += 1;
                 sleep(Duration::from_millis(50)).await;
             }
             Result::<()>::Ok(())
