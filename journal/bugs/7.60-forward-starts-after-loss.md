@@ -6,6 +6,18 @@
 
 **Cause.** A loss ends one export, but a [mandate](../mandates.md) is the session's.
 
-**It is open.** No fix was tried. It needs a mandate for each export, and a Gone that waits for its withdrawal.
+**Fix, for targets on the facet's node.** Just before it starts, a forward looks whether its reference has lost one at a target that has ended. The test is `a_loss_ends_its_sender_s_forwards_at_other_targets_on_the_facet_s_node_and_nobody_else_s`.
+
+**Failed attempt.** At first any loss dropped them. Then a forward that was too large took with it the one before, at an idle target, and `nothing_passes_a_forward_that_is_refused` failed.
+
+**Cost.** Those forwards are dropped, as at any break. So this break too can leave the gap of [7.62](7.62-break-leaves-gap-across-targets.md).
+
+**The rest is open:** targets on other nodes, losses by a refusal or a failure, and calls that follow no unanswered one-way forward, which carry no record of their reference. It needs a mandate for each export, and a Gone that waits for its withdrawal. That was not built, and nor were these.
+
+| Option | Trouble |
+|---|---|
+| Cancel each forward | A Cancel can be late, which leaves a gap at one object. |
+| Break her whole session | A third node's fault would break her other references, and drop their messages. |
+| Tell her once those forwards have started | A stuck target would hide the loss for ever. |
 
 Its expected failure is `grano-known-issues/examples/case/cases/forward_starts_after_loss.rs`.

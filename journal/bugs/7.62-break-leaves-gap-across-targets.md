@@ -6,6 +6,10 @@
 
 **Cause.** A break now drops a forward that waits at a busy target, though a later one has started at an idle target. It used to start late instead.
 
-**It is open.** No fix was tried. Keeping both promises takes holding each forward until her earlier ones have started at other objects, so one busy target would hold up the rest.
+**It is open.** Once her second forward has started and her link is cut, the first must start late, or never, or her break must wait for a busy object that she cannot hear from. So keeping both promises takes holding each forward until her earlier ones have started at other objects.
+
+**Failed attempt.** That hold was built, behind one-way forwards, in `Trail::ahead_of`. The 70 tests of facets and forwards in `tests/api` passed. But it deadlocks with no fault: a document awaits Alice, her message waits at it, and she calls a second document through the same facet. `a_busy_target_may_await_a_later_forward_to_another` shows that, so the hold was taken out. A limit on the wait would either refuse good messages behind a slow object, or leave the gap.
+
+**7.55 stays fixed.** Undoing it would let forwards start after a break through every facet. This gap takes several targets, leaves each object's own messages whole, and comes with a break.
 
 Its expected failure is `grano-known-issues/examples/case/cases/break_leaves_gap_across_targets.rs`.

@@ -2,10 +2,14 @@
 
 **Found by** a model reviewing the fix of 7.46, which caused it.
 
-**How it showed.** Alice heard nothing, and a facet's target refused the first of her two calls. Bob's call through that facet waited too. Sent directly, it does not. That such waits add up and break her session is from reading.
+**How it showed.** Alice heard nothing, and a facet's target refused the first of her two calls. Bob's call through that facet waited too. Sent directly, it does not. Such waits also added up: while she had a long poll, the sixth outage of 2.5 s broke her session.
 
-**Cause.** Her later forwards wait at the target until she has heard, and all of the facet's callers share one lane there. The time that she has held others is forgotten only when her [mandate](../mandates.md) is idle.
+**Cause.** Her later forwards wait at the target until she has heard, and all of the facet's callers share one lane there. The time that she has held others was forgotten only when her [mandate](../mandates.md) was idle.
 
-**It is open.** No fix was tried. To let others pass, the target's node would have to know who has been handed the facet behind her messages.
+**Fix of the adding up.** That time is forgotten after a tick in which nothing of hers was held. Forgetting it whenever she hears would let a queue of bad calls hold the others for nearly a lease each. The test is `short_waits_for_a_caller_to_hear_of_refusals_do_not_add_up_to_a_break`.
+
+**Cost.** Each tick looks at a link's parties. A caller who is always slow to hear can delay the others again and again, and keep her session.
+
+**The wait itself is open.** No fix of it was tried. Undoing 7.46 would trade a wait of one lease for a wrong answer. To let others pass, the target's node would have to know who has been handed the facet behind her messages.
 
 Its expected failure is `grano-known-issues/examples/case/cases/refused_forward_holds_others.rs`.

@@ -33,7 +33,7 @@ struct Party {
     cut: Option<Cut>,
     /// For a facet's caller. Her messages wait beyond it.
     term: Option<Time>,
-    /// How long it has kept others waiting.
+    /// How long it has kept others waiting. A facet's caller starts afresh after a tick with nothing held.
     held_others: Duration,
 }
 
@@ -150,6 +150,12 @@ impl Relayed {
 
     /// Counts a tick against each party that keeps others waiting. Returns them, each with a session and its total.
     pub fn tick(&mut self, now: Time) -> BTreeMap<PartyId, (SessionSlot, Duration)> {
+        let holders = BTreeSet::from_iter(self.held.values().map(|&(id, _)| id));
+        for (&id, party) in self.parties.iter_mut().filter(|(id, _)| id.is_caller()) {
+            if party.unheard.is_empty() && !party.is_over(id, now) && !holders.contains(&id) {
+                party.held_others = Duration::ZERO;
+            }
+        }
         let mut totals = BTreeMap::new();
         for (lane, (id, has_others)) in std::mem::take(&mut self.held) {
             let Some(party) =

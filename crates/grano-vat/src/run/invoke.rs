@@ -219,6 +219,7 @@ impl Turn {
     fn begin(&self) -> Result<()> {
         if let Origin::Local(_, Some(control), _) = &self.origin {
             control.begin(self.object().owner().expect("it is hosted").vat.env.instant())?;
+            self.check_forward()?;
         }
         if self.object().has(FORWARDS) { self.check_trail() } else { Ok(()) }
     }

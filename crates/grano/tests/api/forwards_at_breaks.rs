@@ -218,3 +218,23 @@ async fn one_way_forwards_start_though_their_sender_has_let_go_and_perhaps_stops
         assert_eq!(*lines.0.lock(), [1], "{placing:?} {stops}");
     }
 }
+
+/// Her long poll keeps her known at the document's node.
+#[tokio::test(start_paused = true)]
+async fn short_waits_for_a_caller_to_hear_of_refusals_do_not_add_up_to_a_break() {
+    for placing in PLACINGS.into_iter().filter(|it| it[0] != 3) {
+        let stage = Stage::new(placing).await;
+        let _poll = stage.hers.watch(0u32);
+        for round in 0..12 {
+            stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
+            let (refused, hers) = (stage.hers.print(), stage.hers.append(1u32));
+            sleep(SECOND / 2).await;
+            let his = stage.his.append(2u32);
+            sleep(2 * SECOND).await;
+            stage.network.heal();
+            let results = (refused.await.unwrap_err().kind(), hers.await, his.await);
+            assert_eq!(results, (ErrorKind::Invalid, Ok(()), Ok(())), "{placing:?} {round}");
+            sleep(5 * SECOND).await;
+        }
+    }
+}

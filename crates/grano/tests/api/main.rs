@@ -6,6 +6,7 @@ mod deadlines;
 mod errors;
 mod facet_chains;
 mod facets;
+mod forks;
 mod forwarded;
 mod forwards_at_breaks;
 mod hand_offs;

@@ -10,7 +10,8 @@ pub async fn run() -> Fallible<()> {
     let network = Network::new();
     let node = network.node(grano::Node::builder()).await?;
     let (alice, carol) = (node.transient_peer(), network.peer().await);
-    let busy = carol.host(Doc);
+    let dave = network.peer().await;
+    let busy = give(&dave, &dave.host(Doc), &carol).await?;
     busy.oneway().append(0, 100_000)?;
     let (other, revoker) = carol.host(Doc).revocable()?;
     revoker.revoke().await;
