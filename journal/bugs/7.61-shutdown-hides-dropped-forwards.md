@@ -6,6 +6,14 @@
 
 **Cause.** Her Goodbye withdraws her [mandate](../mandates.md). She counts what Flushed has not confirmed, and that does not wait for forwards.
 
-**It is open.** No fix was tried. The facet's node would have to tell her how many it holds.
+**Fix.** If one-way forwards of hers may have yet to start, the facet's node sends Unsettled ahead of Flushed, asks their targets, and sends Settled once they have. Until then her node keeps the session, and the count that Flushed would have cleared.
+A facet's node that stops sends Settled before its Goodbye, or two nodes that stop together would count what has started.
 
-Its expected failure is `grano-known-issues/examples/case/cases/shutdown_hides_dropped_forwards.rs`.
+| Option | Why not |
+|---|---|
+| Flushed waits for forwards | Every drain would wait for them too, and more moves would give up. |
+| The facet's node says how many it holds | It needs a new frame, and cannot say so once it is cut off. |
+
+**Costs.** No new frame, but Unsettled can now come in a live session. The count is of all that the Flush asked after, so it can be too high. A facet's stop can take a tick longer.
+
+**Tests.** `a_stop_counts_the_forwards_that_it_gives_up_on_and_no_others` and the next, in `durable/left_forwards.rs`.

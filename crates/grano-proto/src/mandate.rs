@@ -27,7 +27,7 @@ pub struct Mandate {
 pub(crate) enum Phase {
     #[default]
     Open,
-    /// She or the facet is leaving in good order, so her forwards start first.
+    /// Somebody waits for her forwards to start, as when she or the facet is leaving in good order.
     Finishing,
     Withdrawn,
 }
@@ -38,10 +38,13 @@ pub(crate) struct State {
     /// No later than the end of her link's lease.
     pub until: Time,
     /// Her forwards that have yet to start or to leave this node, and those that have left and are unanswered.
-    here: usize,
+    pub here: usize,
     pub away: BTreeMap<Place, Away>,
     /// How many of all those may stand for one-way messages.
     pub sends: usize,
+    /// How many Flushed her node has been told, and how many of `sends` came before the last.
+    flushes: u32,
+    flushed_sends: usize,
     /// The refusals that she has yet to hear of, and those of them that a link has made as they were sent.
     pub unheard: usize,
     unsent: usize,
@@ -63,6 +66,19 @@ impl State {
 
     pub fn has_unstarted(&self) -> bool {
         self.here > 0 || self.may_start_elsewhere()
+    }
+
+    /// Returns whether any of her one-way messages may have yet to start at its target.
+    pub fn note_flushed(&mut self) -> bool {
+        (self.flushes, self.flushed_sends) = (self.flushes.wrapping_add(1), self.sends);
+        if self.has_flushed_sends() {
+            self.phase = self.phase.max(Phase::Finishing);
+        }
+        self.has_flushed_sends()
+    }
+
+    pub fn has_flushed_sends(&self) -> bool {
+        self.flushed_sends > 0
     }
 
     /// A mandate that has been withdrawn runs out, so that a silent host is not waited for.
@@ -129,7 +145,7 @@ impl Mandate {
         let mut state = self.state.lock();
         state.here += 1;
         state.sends += usize::from(is_send);
-        Unstarted { mandate: self.clone(), place: None, is_send }
+        Unstarted { mandate: self.clone(), place: None, is_send, flushes: state.flushes }
     }
 
     /// Holds her forwards back until the result is dropped.
@@ -146,6 +162,7 @@ pub struct Unstarted {
     pub(crate) mandate: Arc<Mandate>,
     place: Option<Place>,
     is_send: bool,
+    flushes: u32,
 }
 
 impl Unstarted {
@@ -172,6 +189,7 @@ impl Drop for Unstarted {
         let mut state = self.mandate.state.lock();
         state.leave(self.place);
         state.sends -= usize::from(self.is_send);
+        state.flushed_sends -= usize::from(self.is_send && self.flushes != state.flushes);
     }
 }
 

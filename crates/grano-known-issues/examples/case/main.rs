@@ -20,7 +20,6 @@ mod cases {
     pub mod listener_hears_late;
     pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
-    pub mod moved_tenants_forward_outlasts_her;
     pub mod old_backup_hides_lost_posts;
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
@@ -31,7 +30,6 @@ mod cases {
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
     pub mod running_methods_fill_budget;
-    pub mod shutdown_hides_dropped_forwards;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod task_mints_for_good;
@@ -60,13 +58,9 @@ fn main() -> Fallible<()> {
         "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
-        "moved_tenants_forward_outlasts_her" => {
-            finish(virtual_time()?, moved_tenants_forward_outlasts_her::run())
-        }
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "forward_starts_after_loss" => finish(virtual_time()?, forward_starts_after_loss::run()),
-        "shutdown_hides_dropped_forwards" => finish(virtual_time()?, shutdown_hides_dropped_forwards::run()),
         "break_leaves_gap_across_targets" => finish(virtual_time()?, break_leaves_gap_across_targets::run()),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),

@@ -14,9 +14,12 @@ const ROW_BYTES: usize = 96;
 /// At a facet's node, for the callers on this link.
 #[derive(Default)]
 pub struct Mandates {
+    /// Each is a row of its session, so that a break finds it.
     pub rows: BTreeMap<Principal, Row>,
-    /// Ended sessions that are owed a Settled, with its number.
+    /// Sessions that are owed a Settled, with its number.
     pub unsettled: BTreeMap<SessionId, u64>,
+    /// The last batch with one.
+    pub last_settled: u64,
     /// Parties that are owed a Done, and whether that answers a Cut.
     pub asked: BTreeSet<(PartyId, bool)>,
     /// The batches that say which peers forward to other nodes.

@@ -12,6 +12,8 @@ pub type Suspensions = Sorted<SessionSlot, Suspension>;
 
 pub struct Suspension {
     pub since: Time,
+    /// The end of the link's lease at that time. Her forwards wait beyond it.
+    pub last_term: Time,
     /// For how long somebody whom the sender has handed an object may have been waiting behind her messages.
     pub has_held_others: Option<Duration>,
     /// One of them is for a root, which needs no reference.

@@ -58,6 +58,14 @@ impl<H: Host> Endpoint<H> {
         sends.0.is_empty()
     }
 
+    /// Whether another node has said that it holds forwards of these peers' messages.
+    pub fn has_far_forwards(&mut self, is_meant: impl Fn(PeerId) -> bool) -> bool {
+        let has_any = |link: &mut Link<H>| {
+            link.far_forwards.unsettled.keys().any(|&it| link.owner_of(it).is_some_and(&is_meant))
+        };
+        self.on_each(has_any).contains(&true)
+    }
+
     /// For a moment, refuses the session's new one-way messages that would keep a stop or a move waiting. Those are
     /// the ones behind a gate, unless its peer `is_leaving` or they all wait for the path. Returns whether it is live.
     pub fn hold_back(&mut self, session: SessionId, is_leaving: bool) -> bool {

@@ -110,6 +110,8 @@ pub struct Session<S> {
     pub has_sent_one_way: bool,
     /// How many of those are not known to have started, and how many of these the Flush under way asks after.
     pub unconfirmed: (usize, usize),
+    /// How many more have started there, and may be among the forwards that have yet to.
+    pub forwarded: usize,
     pub awaits_flushed: bool,
     /// Our one-way messages that have a number, and have yet to be written.
     pub unwritten_sends: u32,
@@ -167,6 +169,7 @@ impl<S> Session<S> {
             running: Running::default(),
             has_sent_one_way: false,
             unconfirmed: (0, 0),
+            forwarded: 0,
             awaits_flushed: false,
             unwritten_sends: 0,
             piped_sends: 0,

@@ -76,8 +76,17 @@ impl<H: Host> Link<H> {
         if !self.stop_awaiting_flushed(s) {
             return;
         }
-        let session = &mut self.sessions[s];
+        let (is_unsettled, session) = (self.is_unsettled(s), &mut self.sessions[s]);
+        session.forwarded += if is_unsettled { session.unconfirmed.1 } else { 0 };
         session.unconfirmed = (session.unconfirmed.0 - session.unconfirmed.1, 0);
+        if !is_unsettled {
+            self.go_on_flushing(s);
+        }
+    }
+
+    /// What the last Flush asked after has started, and so have its one-way forwards.
+    pub(crate) fn go_on_flushing(&mut self, s: SessionSlot) {
+        let session = &self.sessions[s];
         match &session.earlier {
             _ if session.is_flushing && !session.has_sent_one_way => {
                 mark("a session was flushed");
@@ -122,6 +131,7 @@ impl<H: Host> Link<H> {
     }
 
     fn say_flushed(&mut self, parties: Parties) {
+        self.sessions.between(parties).into_iter().for_each(|s| self.flush_mandates_of(s));
         self.write_about(parties, Some(Urgency::Normal), |session| Frame::Flushed { session });
     }
 }

@@ -29,9 +29,10 @@ impl<H: Host> Link<H> {
         if !self.mandates.rows.contains_key(&principal) {
             let mandate = Mandate::new((principal, self.take_number()), Phase::Open);
             self.mandates.rows.insert(principal, Row { mandate, ending_since: None });
+            self.sessions.hold(s);
         }
         let mandate = self.mandates.rows[&principal].mandate.clone();
-        mandate.state.lock().extend(until);
+        mandate.state.lock().extend(until.min(self.last_term(principal.0)));
         let batch = self.mandates.announced.get(self.names.key(self.sessions[s].parties.local));
         Some((mandate, batch.is_some_and(|&batch| batch <= self.log.acknowledged)))
     }
@@ -76,7 +77,7 @@ impl<H: Host> Link<H> {
     /// For a session that is ending, before its Break or Broken is written. A move drops no one-way message.
     pub(crate) fn end_mandates_of(&mut self, s: SessionSlot, has_moved: bool) {
         let (session, now) = (self.sessions.id(s), self.host.now());
-        let phase = if has_moved { Phase::Finishing } else { Phase::Withdrawn };
+        let phase = if has_moved && !self.is_suspended(s) { Phase::Finishing } else { Phase::Withdrawn };
         let mut principals = Vec::new();
         for (&principal, row) in self.mandates.of(session) {
             row.end(phase, now);
@@ -85,7 +86,22 @@ impl<H: Host> Link<H> {
         principals.into_iter().for_each(|principal| self.review_mandate(principal, now));
         if self.mandates.of(session).next().is_some() && Rule::BreakAwaitsForwards.holds() {
             mark("a break waited for its session's forwards");
-            let (number, parties) = (self.take_number(), self.sessions[s].parties);
+            self.say_unsettled(s);
+        }
+    }
+
+    /// Before a Flushed is written, which says nothing of forwards.
+    pub(crate) fn flush_mandates_of(&mut self, s: SessionSlot) {
+        let rows = self.mandates.of(self.sessions.id(s));
+        if rows.filter(|(_, row)| row.mandate.state.lock().note_flushed()).count() > 0 {
+            self.say_unsettled(s);
+        }
+    }
+
+    fn say_unsettled(&mut self, s: SessionSlot) {
+        let (session, parties) = (self.sessions.id(s), self.sessions[s].parties);
+        if !self.mandates.unsettled.contains_key(&session) {
+            let number = self.take_number();
             self.mandates.unsettled.insert(session, number);
             self.write_about(parties, Some(Urgency::Normal), |session| Frame::Unsettled { session, number });
         }
@@ -111,9 +127,15 @@ impl<H: Host> Link<H> {
         let had_any = !self.mandates.rows.is_empty();
         self.review_each_mandate(now);
         for (session, number) in std::mem::take(&mut self.mandates.unsettled) {
-            if self.mandates.of(session).next().is_some() {
+            let has_ended = self.sessions.live(session).is_none();
+            if self
+                .mandates
+                .of(session)
+                .any(|(_, row)| has_ended || row.mandate.state.lock().has_flushed_sends())
+            {
                 self.mandates.unsettled.insert(session, number);
             } else {
+                self.mandates.last_settled = self.log.open_number();
                 self.tell(&Frame::Settled { number });
             }
         }
@@ -149,6 +171,7 @@ impl<H: Host> Link<H> {
 
     fn review_mandate(&mut self, principal: Principal, now: Time) {
         let (term, is_open) = (self.term_of(principal.1), self.is_open());
+        let last_term = self.last_term(principal.0);
         let is_awaited = principal.1.is_some_and(|party| {
             self.mandates.asked.contains(&(party, false)) && !self.relayed.has_unstarted(party)
         });
@@ -157,7 +180,7 @@ impl<H: Host> Link<H> {
             row.end(Phase::Withdrawn, now);
         }
         let mut state = row.mandate.state.lock();
-        term.filter(|_| is_open).into_iter().for_each(|until| state.extend(until));
+        term.filter(|_| is_open).into_iter().for_each(|until| state.extend(until.min(last_term)));
         let waited = row.ending_since.map(|since| now - since);
         let is_deaf = std::mem::take(&mut state.is_deaf);
         let has_lapsed = state.phase == Phase::Withdrawn;
@@ -176,6 +199,7 @@ impl<H: Host> Link<H> {
         drop(state);
         if is_over {
             self.mandates.rows.remove(&principal);
+            self.sessions.find(principal.0).into_iter().for_each(|s| self.sessions.let_go(s));
         }
         match (principal.1, self.sessions.live(principal.0)) {
             _ if waited.is_some() || !is_deaf && !has_lapsed => {}
@@ -197,12 +221,21 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn on_settled(&mut self, number: u64) {
-        if let Some(session) = self.far_forwards.numbers.remove(&number)
-            && self.far_forwards.unsettled.remove(&session) == Some(true)
-            && let Some(s) = self.sessions.find(session)
-        {
+        let Some(session) = self.far_forwards.numbers.remove(&number) else { return };
+        let is_due = self.far_forwards.unsettled.remove(&session) == Some(true);
+        let Some(s) = self.sessions.find(session) else { return };
+        self.sessions[s].forwarded = 0;
+        if is_due {
             self.report(s);
+        } else if self.sessions[s].is_live() && !self.sessions[s].awaits_flushed {
+            self.sessions.list_if_idle(s);
+            self.go_on_flushing(s);
         }
+    }
+
+    /// Whether the other node has said that it holds forwards of the session's.
+    pub(crate) fn is_unsettled(&self, s: SessionSlot) -> bool {
+        self.far_forwards.unsettled.contains_key(&self.sessions.id(s))
     }
 
     /// Whether the report of a break must wait, since the session's messages may yet start on a further node.

@@ -34,7 +34,7 @@ impl<H: Host> Link<H> {
     fn end_for_removal(&mut self, s: SessionSlot) {
         let session = &self.sessions[s];
         let has_sent = session.has_sent_one_way || session.awaits_flushed || session.questions > 0;
-        if has_sent && self.node.peers.has_moved(session.peer) {
+        if (has_sent || self.is_unsettled(s)) && self.node.peers.has_moved(session.peer) {
             self.begin_flush(s);
         } else {
             self.break_one(s, REMOVED);
@@ -65,6 +65,10 @@ impl<H: Host> Link<H> {
         let has_moved = self.sessions[s].is_flushing || self.node.peers.has_moved(self.sessions[s].peer);
         self.say_gave(s);
         self.end_mandates_of(s, has_moved);
+        // After this nothing could stop its own forwards, should its peer be removed.
+        let has_moved =
+            has_moved && !self.is_unsettled(s) && !self.node.peers.is_suspended(self.sessions[s].peer);
+        self.count_forwarded(s);
         self.end_session(s, Error::not_delivered(why));
         self.totals.sessions_broken += 1;
         self.breaks.await_confirmation(parties, s);
@@ -115,6 +119,9 @@ impl<H: Host> Link<H> {
     pub(crate) fn on_break(&mut self, parties: Parties, seen: u64, has_moved: bool, reason: &str) {
         if let Some(s) = self.sessions.between(parties) {
             self.end_mandates_of(s, has_moved);
+            if !has_moved {
+                self.count_forwarded(s);
+            }
             // Another process may have taken a first flight.
             if self.meeting.flight.is_none() {
                 self.sessions[s].last_seen = seen;
@@ -284,6 +291,9 @@ impl<H: Host> Link<H> {
         self.totals.links_broken += 1;
         self.sever_gates();
         self.end_mandates(Phase::Withdrawn);
+        for session in Vec::from_iter(self.far_forwards.unsettled.keys().copied()) {
+            self.sessions.find(session).into_iter().for_each(|s| self.count_forwarded(s));
+        }
         self.loans = Default::default();
         self.tidy();
         self.cadence.raise(Urgency::Urgent);

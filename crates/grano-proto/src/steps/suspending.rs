@@ -46,7 +46,12 @@ impl<H: Host> Link<H> {
             self.sessions.hold(s);
             self.suspensions.insert(
                 s,
-                Suspension { since: self.host.now(), has_held_others: None, has_called_root: false },
+                Suspension {
+                    since: self.host.now(),
+                    last_term: self.lease.deliver_until,
+                    has_held_others: None,
+                    has_called_root: false,
+                },
             );
         }
     }
@@ -60,6 +65,12 @@ impl<H: Host> Link<H> {
     #[inline]
     pub(crate) fn is_suspended(&self, s: SessionSlot) -> bool {
         !self.suspensions.is_empty() && self.suspensions.contains_key(&s)
+    }
+
+    /// No forward of the session's may start beyond this, for now.
+    pub(crate) fn last_term(&self, session: SessionId) -> Time {
+        let suspension = self.sessions.live(session).and_then(|s| self.suspensions.get(&s));
+        suspension.map_or(Time::NEVER, |it| it.last_term)
     }
 
     #[cold]
@@ -86,8 +97,12 @@ impl<H: Host> Link<H> {
         let mut overdue = Vec::new();
         for (&s, it) in self.suspensions.iter_mut() {
             it.has_held_others.iter_mut().for_each(|span| *span += TICK);
-            let is_overdue = it.has_held_others > Some(self.node.config.lease)
-                || self.sessions[s].exports == 0 && (self.sessions[s].unstarted == 0 || it.has_called_root)
+            let (session, lease) = (self.sessions.id(s), self.node.config.lease);
+            let is_empty = self.sessions[s].unstarted == 0 && self.mandates.of(session).next().is_none();
+            let is_overdue = it.has_held_others > Some(lease)
+                // This node's other messages to their target wait behind them.
+                || now - it.last_term > lease && self.mandates.of(session).any(|(_, row)| row.mandate.state.lock().here > 0)
+                || self.sessions[s].exports == 0 && (is_empty || it.has_called_root)
                 || now - it.since > LONGEST_FLUSH;
             overdue.extend(is_overdue.then_some(s));
         }

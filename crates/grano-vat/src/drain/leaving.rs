@@ -133,7 +133,8 @@ impl Vat {
                 .any(|guest| !guest.is_removed() && guest.owed.tokens.count(|it| it.reach.is_promised()) > 0);
             let mut state = vat.lock();
             let mut sends = state.sends_of(|peer| ids.contains(&peer), false);
-            state.have_started(&mut sends) && !has_unsent || vat.now() >= limit
+            let has_forwards = state.has_far_forwards(|peer| ids.contains(&peer));
+            state.have_started(&mut sends) && !has_unsent && !has_forwards || vat.now() >= limit
         }
     }
 

@@ -16,6 +16,7 @@ mod idling;
 mod instances;
 mod keepers;
 mod keys;
+mod left_forwards;
 mod loans;
 mod logs;
 mod membranes;

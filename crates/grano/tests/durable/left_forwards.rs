@@ -1,0 +1,143 @@
+//! One-way messages that have passed a facet, and still wait at its target when their sender stops, moves or is removed.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{Forward, Node, Peer, Ref, Result, Trace};
+use tokio::time::sleep;
+
+use crate::rehoming::Estate;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default)]
+struct Doc(Arc<Mutex<Vec<u32>>>);
+
+#[grano::object]
+impl Doc {
+    pub async fn append(&mut self, line: u32, seconds: u32) {
+        self.0.lock().unwrap().push(line);
+        sleep(seconds * SECOND).await;
+    }
+}
+
+#[derive(Trace)]
+struct Facet(Ref<Doc>);
+
+#[grano::object]
+impl Facet {
+    pub fn append(&self, line: u32, seconds: u32) -> Forward<()> {
+        self.0.forward().append(line, seconds)
+    }
+}
+
+impl Doc {
+    fn lines(&self) -> Vec<u32> {
+        self.0.lock().unwrap().clone()
+    }
+
+    /// A reference through facets on this many further nodes, or else through one beside the document.
+    async fn behind(&self, facets: usize, network: &Network, holder: &Peer) -> Result<Ref<Doc>> {
+        let mut host = network.peer().await;
+        let mut doc = host.host(self.clone());
+        if facets == 0 {
+            doc = host.host(Facet(doc)).cast();
+        }
+        for _ in 0..facets {
+            let next = network.peer().await;
+            (doc, host) = (next.host(Facet(give(&host, &doc, &next).await?)).cast(), next);
+        }
+        give(&host, &doc, holder).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_counts_the_forwards_that_it_gives_up_on_and_no_others() -> Result<()> {
+    for (facets, is_kept) in [(0, true), (0, false), (1, true), (1, false), (2, true)] {
+        for (seconds, started) in [(30, 2), (100, 1)] {
+            let (network, doc) = (Network::new(), Doc::default());
+            let node = network.node(Node::builder()).await?;
+            let alice = node.transient_peer();
+            let facet = doc.behind(facets, &network, &alice).await?;
+            facet.oneway().append(0, seconds)?;
+            facet.oneway().append(1, 1000)?;
+            let _facet = is_kept.then_some(facet);
+            sleep(5 * SECOND).await;
+            let count: usize = node.shutdown().await.iter().map(|it| it.unconfirmed).sum();
+            sleep(120 * SECOND).await;
+            assert_eq!((doc.lines().len(), count > 0), (started, started < 2), "{facets} {is_kept}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_counts_no_forward_that_starts_as_the_facets_node_stops() -> Result<()> {
+    for lead in 0..10 {
+        let (network, doc) = (Network::new(), Doc::default());
+        let nodes = [network.node(Node::builder()).await?, network.node(Node::builder()).await?];
+        let ([alice, erin], dave) = (nodes.each_ref().map(Node::transient_peer), network.peer().await);
+        let target = give(&dave, &dave.host(doc.clone()), &erin).await?;
+        let facet = give(&erin, &erin.host(Facet(target)), &alice).await?;
+        (0..10).try_for_each(|line| facet.oneway().append(line, 1))?;
+        let (_, hers) = tokio::join!(nodes[1].shutdown(), async {
+            sleep(lead * SECOND / 30).await;
+            nodes[0].shutdown().await
+        });
+        assert_eq!((doc.lines().len(), hers.len()), (10, 0), "{lead}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forward_starts_after_its_senders_removal() -> Result<()> {
+    for (facets, is_kept) in [(1, true), (1, false), (0, true), (0, false), (2, true)] {
+        for (home, is_cut_off) in [(0, false), (1, false), (1, true)] {
+            let (it, doc) = (Estate::new(2).await?, Doc::default());
+            let carol = it.nodes[0].peer("carol").await?;
+            let facet = doc.behind(facets, &it.network, &carol).await?;
+            (0..100).try_for_each(|line| facet.oneway().append(line, 1))?;
+            let _facet = is_kept.then_some(facet);
+            sleep(5 * SECOND).await;
+            if home == 1 {
+                it.send(&carol, 1).await?;
+            }
+            if is_cut_off {
+                it.network.cut(&it.nodes[0], &it.nodes[1]);
+            }
+            assert!(it.nodes[home].remove_peer("carol").await?);
+            let before = doc.lines().len();
+            sleep(20 * SECOND).await;
+            assert!(before < 100);
+            assert_eq!(doc.lines().len(), before, "{facets} {is_kept} {home} {is_cut_off}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_moved_tenants_forwards_start_though_her_homes_were_cut_off_or_she_came_back() -> Result<()> {
+    for (facets, is_kept, cut) in
+        [(0, true, 22), (0, false, 22), (1, true, 60), (1, false, 60), (2, true, 60)]
+    {
+        for comes_back in [false, true] {
+            let (it, doc) = (Estate::new(2).await?, Doc::default());
+            let carol = it.nodes[0].peer("carol").await?;
+            let facet = doc.behind(facets, &it.network, &carol).await?;
+            (0..60).try_for_each(|line| facet.oneway().append(line, 1))?;
+            let facet = is_kept.then_some(facet);
+            let carol = it.send(&carol, 1).await?;
+            if comes_back {
+                it.send(&carol, 0).await?;
+            }
+            it.network.cut(&it.nodes[0], &it.nodes[1]);
+            sleep(cut * SECOND).await;
+            it.network.heal();
+            sleep(70 * SECOND).await;
+            assert_eq!(doc.lines(), Vec::from_iter(0..60), "{facets} {is_kept} {comes_back}");
+            assert!(facet.is_none_or(|it| it.oneway().append(0, 0).is_err()), "her old reference has broken");
+        }
+    }
+    Ok(())
+}
