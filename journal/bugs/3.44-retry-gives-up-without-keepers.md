@@ -7,5 +7,13 @@ A third retry, or a resuming reader, ended with "the ledger changed while it was
 
 **Cause,** by reading. While an earlier save waits, an object is loaded only for reading, and its writes fail at once as `Failed`. `retry` takes a second `Failed` in a row for the method's own error.
 
-**It is open.** No fix was tried. Those errors need a mark that says to try again, as a lost forward's has.
-Its expected failure is `grano-known-issues/examples/case/cases/retry_gives_up_on_waiting_home.rs`.
+**Fix.** `retry` and `Stream::resuming` know those two errors by their text, and go on. A method that returns such an error gives it another text, or a keyed call would have its saved answer asked for all day.
+
+| Option, not built | Why not |
+|---|---|
+| A mark, as a lost forward has | It changes the protocol. |
+| Another kind of error | `Overloaded` says that the method did not run, and `OutcomeUnknown` hides that it was undone. |
+
+**Cost.** Those texts must stay the same between releases.
+
+**Test.** `a_retry_outlasts_an_object_that_is_loaded_only_for_reading`.

@@ -12,6 +12,17 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Far less than a host keeps a key for.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(86_400);
 
+pub(crate) const UNDONE: &str = "the change was undone, because it could not be saved: ";
+pub(crate) const SAVE_WAITS: &str = "an earlier save still waits for the ledger: are its keepers up?";
+pub(crate) const LEDGER_CHANGED: &str = "the ledger changed while it was being read";
+
+/// Whether a host has failed a call only because its ledger has been waiting for its keepers.
+pub(crate) fn is_from_waiting_home(error: &Error) -> bool {
+    let text = error.message();
+    let says = |cause: &&str| text == *cause || text.starts_with(UNDONE) && text.ends_with(cause);
+    error.kind() == ErrorKind::Failed && [SAVE_WAITS, LEDGER_CHANGED].iter().any(says)
+}
+
 /// The errors since the last success.
 struct Setbacks {
     pause: Duration,
@@ -26,11 +37,11 @@ impl Setbacks {
     /// Pauses and returns true, if another attempt may fare better.
     async fn outlast(&mut self, error: &Error) -> bool {
         use ErrorKind::*;
-        let had_failed =
-            std::mem::replace(&mut self.has_failed, error.kind() == Failed && !error.is_lost_forward());
+        let is_passing = error.is_lost_forward() || is_from_waiting_home(error);
+        let had_failed = std::mem::replace(&mut self.has_failed, error.kind() == Failed && !is_passing);
         match error.kind() {
             NotDelivered | OutcomeUnknown | Overloaded | TimedOut | Cancelled => {}
-            Failed if error.is_lost_forward() => {}
+            Failed if is_passing => {}
             // It may be an undone save. The method's own error will come again.
             Failed if !had_failed => {}
             _ => return false,

@@ -366,7 +366,7 @@ pub(super) fn pause_this() -> Pause {
 }
 
 fn undone(why: &Error) -> Error {
-    Error::failed(format!("the change was undone, because it could not be saved: {why}"))
+    Error::failed(format!("{}{why}", crate::retry::UNDONE))
 }
 
 fn cut_short(why: &Error) -> Error {

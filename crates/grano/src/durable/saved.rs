@@ -110,8 +110,9 @@ impl Peer {
                 }
                 return Ok(false);
             };
+            super::posts::spared::spare(&tenant, &term, &name).await?;
             // First, so that no crash leaves their descendants standing with nothing to revoke them by.
-            tenant.revoke_all(&term, &name, &why).await?;
+            tenant.revoke_all(&term, &name, &name, &why).await?;
             let _saved_refs = saved_refs::note_deletion(&tenant, &term, &name).await?;
             let mut batch = Batch::new();
             batch.put(&key, &records::to_bytes(&ObjectRecord::Deleted));

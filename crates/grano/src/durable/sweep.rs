@@ -127,6 +127,7 @@ async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()>
             if batch.is_empty() { Ok(()) } else { term.write(batch)?.await }
         };
         tenant.for_dead_grants(term, delete).await?;
+        posts::spared::tidy(&tenant, term).await?;
     }
     Ok(())
 }

@@ -287,7 +287,7 @@ impl LeaderTerm {
 
     fn queue(&self, batch: Batch, write: fn(&Leadership, Batch) -> grano_ledger::Commit) -> Result<Commit> {
         if self.still.is_some() {
-            return Err(Error::failed("an earlier save still waits for the ledger: are its keepers up?"));
+            return Err(Error::failed(crate::retry::SAVE_WAITS));
         }
         let noted = self.moves.note(self, &batch)?;
         self.tenancy.iter().for_each(|it| _ = it.bytes_saved.fetch_add(batch.size() as u64, Relaxed));
@@ -367,7 +367,7 @@ impl LeaderTerm {
     /// What a read found, unless the records may no longer be those of this term.
     fn checked<T>(&self, found: grano_ledger::Result<T>) -> Result<T> {
         if self.still.as_ref().is_some_and(|still| self.leadership.version() != Some(still.version)) {
-            return Err(Error::failed("the ledger changed while it was being read"));
+            return Err(Error::failed(crate::retry::LEDGER_CHANGED));
         }
         if self.is_over() { Err(moved()) } else { found.map_err(ledger_error) }
     }

@@ -60,3 +60,27 @@ async fn revocations_that_fill_the_queue_undo_no_neighbours_write() -> Result<()
     cluster.network().heal();
     saving.await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retry_outlasts_an_object_that_is_loaded_only_for_reading() -> Result<()> {
+    let cluster = Cluster::in_memory(false).await;
+    let (alice, carol) = (&cluster.alice, cluster.carol().await);
+    let own = carol.create("shelf", Shelf::default()).await?;
+    let grant = carol.mint::<Shelf>("shelf").outright().await?;
+
+    cut_keepers_off(&cluster);
+    let (_waiting, _refused) = (own.bump(), own.put_huge("huge"));
+    own.broken().await;
+    let failures = std::cell::Cell::new(0);
+    let attempt = || async {
+        let outcome = async { alice.open::<Shelf>(grant.ticket()).await?.bump().await }.await;
+        if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Failed)
+            && failures.replace(failures.get() + 1) == 2
+        {
+            cluster.network().heal();
+        }
+        outcome
+    };
+    assert_eq!(grano::retry(attempt).await?, 2);
+    Ok(())
+}

@@ -60,7 +60,7 @@ impl Tenant {
                 error.kind() == ErrorKind::Refused || error.message().contains(not_saved(deleted).message())
             };
             match self.restore_anew(term, &facet).await {
-                Err(error) if is_lost(&error) => self.revoke_all(term, &facet, why).await,
+                Err(error) if is_lost(&error) => self.revoke_all(term, &facet, deleted, why).await,
                 Err(error) => Err(Error::failed(format!(
                     "{deleted} is deleted, but the grants of {facet} stand until that is restored or refused: {}",
                     error.message()

@@ -47,7 +47,7 @@ impl Peer {
 impl Tenant {
     pub async fn revoke_one(&self, term: &Arc<LeaderTerm>, id: GrantId) -> Result<bool> {
         let revoking =
-            self.revoke(term, &[id], false, Error::new(ErrorKind::Revoked, "revoked by its host"))?;
+            self.revoke(term, &[id], false, None, Error::new(ErrorKind::Revoked, "revoked by its host"))?;
         let services = self.services();
         Ok(services.finish_within(term.patience_for_revoking(&services.core), revoking).await? > 0)
     }
@@ -59,6 +59,7 @@ impl Tenant {
         term: &Arc<LeaderTerm>,
         ids: &[GrantId],
         takes_hidden: bool,
+        deleted: Option<&ObjectName>,
         why: Error,
     ) -> Result<impl Future<Output = Result<usize>> + use<>> {
         let (memory, mut batch) = (term.memory(self.space), Batch::new());
@@ -67,6 +68,7 @@ impl Tenant {
         let mut under_way = memory.grants.lock();
         for &id in ids {
             let key = self.grant_key(id);
+            crate::durable::posts::spared::note_revocation(term, key, deleted, &mut batch)?;
             let Some(record) = term.read::<GrantRecord>(&key.record())? else {
                 // Its revocation, or an ancestor's, may be waiting still. An id is public, so this closes nothing.
                 for gate in
@@ -116,8 +118,14 @@ impl Tenant {
         })
     }
 
-    /// Revokes every grant of one object.
-    pub async fn revoke_all(&self, term: &Arc<LeaderTerm>, object: &ObjectName, why: &Error) -> Result<()> {
+    /// Revokes every grant of one object, which is the deleted one or its facet.
+    pub async fn revoke_all(
+        &self,
+        term: &Arc<LeaderTerm>,
+        object: &ObjectName,
+        deleted: &ObjectName,
+        why: &Error,
+    ) -> Result<()> {
         // A saved object's are swept once their holders have had time to ask after their posts.
         let takes_hidden = !matches!(self.kind(object), Some(Kind::Saved(_)));
         let mut entries = term.scan(self.space.grants_of(object));
@@ -127,7 +135,7 @@ impl Tenant {
             if ids.is_empty() {
                 break;
             }
-            self.revoke(term, &ids, takes_hidden, why.clone())?.await?;
+            self.revoke(term, &ids, takes_hidden, Some(deleted), why.clone())?.await?;
         }
         // Others may have lost their records to revocations that have yet to end, or that a restart cut short.
         let memory = term.memory(self.space);

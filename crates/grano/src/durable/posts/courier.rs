@@ -12,12 +12,12 @@ use grano_vat::{Cap, Error, ErrorKind, Result};
 use tokio::time::{Instant, timeout_at};
 
 use super::failures::{self, Closure, Tries, is_final};
-use super::gaps;
 use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
 use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
 use super::rows::{self, Letter, Run};
-use crate::durable::grants::{SavedAccess, ended_as_revoked};
+use super::{gaps, spared};
+use crate::durable::grants::{Parents, ended_as_revoked};
 use crate::durable::saved_refs::Handle;
 use crate::durable::state::SavedId;
 use crate::durable::term::PAGE;
@@ -106,7 +106,10 @@ impl<'a> Courier<'a> {
 
     /// The outcomes of the first of these, and of as many more as it can get.
     async fn deliver(&mut self, letters: &Letters) -> Result<Vec<Outcome>> {
-        let reference = match self.receiver(&letters[0].1.under).await {
+        let access = self.access(letters).await?;
+        let reference = match self.receiver(&access).await {
+            // Its sender has been deleted meanwhile.
+            Err(error) if is_final(&error) && self.access(letters).await? != access => return Ok(Vec::new()),
             Err(error) if is_final(&error) => return self.withdraw(letters, &error).await,
             Err(error) if self.closure.has_lasted(&error) && self.holds_up_others(letters).await? => {
                 return self.withdraw(letters, &error).await;
@@ -122,6 +125,7 @@ impl<'a> Courier<'a> {
         let Some(error) = error else { return Ok(outcomes) };
         match self.tries.give_up_at(&error) {
             _ if !outcomes.is_empty() => Ok(outcomes),
+            Some(why) if is_final(&why) && self.access(letters).await? != access => Ok(outcomes),
             Some(why) if error.kind() == ErrorKind::Failed => self.withdraw(&letters[..1], &why).await,
             Some(why) => self.withdraw(letters, &why).await,
             None => Err(error),
@@ -134,11 +138,16 @@ impl<'a> Courier<'a> {
         self.worker.tenant.services().blocking(move || Ok(term.read::<Letter>(&next)?.is_some())).await
     }
 
+    async fn access(&self, letters: &Letters) -> Result<Parents> {
+        let Worker { tenant, term, sender, .. } = self.worker;
+        spared::remainder(tenant, term, sender, &letters[0].1.under.parents).await
+    }
+
     /// The live reference, which sends only while that access stands.
-    async fn receiver(&self, under: &SavedAccess) -> Result<Cap> {
+    async fn receiver(&self, access: &Parents) -> Result<Cap> {
         let Worker { tenant, term, .. } = self.worker;
         let reference = self.handle.get().settled().await?;
-        let gates = tenant.gates_of(term, &under.parents).await.map_err(ended_as_revoked)?;
+        let gates = tenant.gates_of(term, access).await.map_err(ended_as_revoked)?;
         let reference = reference.guarded_for_good(tenant.peer()?.raw(), gates);
         reference.failure().map_or(Ok(reference), Err)
     }

@@ -21,6 +21,7 @@ mod opening;
 mod receipts;
 mod rows;
 mod salvage;
+pub(super) mod spared;
 mod tally;
 #[cfg(test)]
 mod tests;

@@ -10,6 +10,7 @@
 //! | `b` sender | [`Alarms`] |
 //! | `a` sender, time, serial | [`Alarm`] |
 //! | `v` sender, serial | that alarm's [`SavedAccess`], if it is [`Under::Vouched`] |
+//! | `v` grant | what a deletion has [spared](super::spared) of it |
 //! | `t` time, sender, serial | the sender's name |
 //! | `y` saved reference, sender, serial | nothing: that alarm will write a letter on it |
 //! | `f` time, a random number | a [failed post](super::failures) |

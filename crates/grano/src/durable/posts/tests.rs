@@ -33,6 +33,11 @@ impl Till {
         self.next.as_ref().unwrap().post().take(amount).after(LATER).send()
     }
 
+    pub async fn share_till(&self) -> Result<crate::Ticket> {
+        let (peer, access) = (Peer::current().unwrap(), crate::access()?);
+        Ok(peer.mint::<Till>("till").under(&access).await?.into_ticket())
+    }
+
     pub fn take(&mut self, amount: u8) {
         self.taken.push(amount);
     }
@@ -318,13 +323,55 @@ async fn what_a_dropped_references_posts_leave_is_gone_after_a_month_or_at_its_s
             network.set_date(peer, network.date(peer) + std::time::Duration::from_millis(31 * super::DAY));
         }
     }
-    let (date, quotas) = (network.date(&hers), crate::Quotas { saved_refs: 0, ..Default::default() });
-    hers.close().await;
-    let hers =
-        network.node(Node::builder().data_dir(folders[0].path()).saved::<Till>().quotas(quotas)).await?;
-    network.set_date(&hers, date);
-    let carol = hers.peer("owner").await?;
+    let older = rows(&carol, b"n").await?;
+    let next = Ref::save(&carol.open(dave.mint::<Till>("till").outright().await?.ticket())).await?;
+    carol.create("second", Till { taken: Vec::new(), next: Some(next) }).await?.pay(vec![2]).await?;
+    sleep(Duration::from_secs(60)).await;
+    carol.delete::<Till>("second").await?;
     sleep(Duration::from_secs(200)).await;
-    assert!(rows(&carol, b"n").await?.is_empty());
+    let both = rows(&carol, b"n").await?;
+    let newer = Vec::from_iter(both.iter().filter(|row| !older.contains(row)).cloned());
+    assert_eq!((newer.len(), both.len()), (older.len(), 2 * older.len()));
+
+    let date = network.date(&hers) + Duration::from_millis(31 * super::DAY);
+    hers.close().await;
+    for (saved_refs, kept) in [(2, both), (1, newer), (0, Vec::new())] {
+        let quotas = crate::Quotas { saved_refs, ..Default::default() };
+        let hers =
+            network.node(Node::builder().data_dir(folders[0].path()).saved::<Till>().quotas(quotas)).await?;
+        network.set_date(&hers, date);
+        let carol = hers.peer("owner").await?;
+        sleep(Duration::from_secs(200)).await;
+        assert_eq!(rows(&carol, b"n").await?, kept, "with a quota of {saved_refs}");
+        hers.close().await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_senders_post_ends_only_with_a_revoked_ancestor_and_leaves_no_record() -> Result<()> {
+    let (network, folders) = (Network::new(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let ((hers, carol), (his, dave)) =
+        (start(&network, &folders[0]).await?, start(&network, &folders[1]).await?);
+    let (receiver, guest) = (link(&carol, &dave).await?, network.peer().await);
+    carol.create("folder", Till::default()).await?;
+    let mut roots = Vec::new();
+    for (amount, key) in [(0, "till"), (1, "till"), (2, "folder"), (3, "folder")] {
+        let root = carol.mint::<Till>(key).outright().await?;
+        let child = guest.open::<Till>(root.ticket()).share_till().await?;
+        guest.open::<Till>(&child).pay_later(amount).await?;
+        roots.push(root.id());
+    }
+    network.cut(&hers, &his);
+    sleep(2 * LATER).await;
+    carol.revoke(roots[0]).await?;
+    carol.delete::<Till>("till").await?;
+    carol.revoke(roots[2]).await?;
+    let past_a_sweep = Duration::from_secs(4000);
+    sleep(past_a_sweep).await;
+    network.heal();
+    sleep(past_a_sweep).await;
+    assert_eq!(receiver.taken().await?, [1, 3]);
+    assert!(rows(&carol, b"v").await?.is_empty());
     Ok(())
 }

@@ -340,3 +340,54 @@ async fn a_grant_that_is_left_closed_holds_up_no_other_alarms_or_posts() -> Resu
     carol.assert_notes(&["returned closed", "outright"]).await;
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_due_post_outlasts_its_senders_deletion_unless_its_caller_is_revoked_or_expires() -> Result<()> {
+    for restarts in [false, true] {
+        let (network, mut carol, dave, _) = linked().await?;
+        let brief = carol.peer.mint::<Bureau>("bureau").outright().expires_in(3 * DAY).await?.into_ticket();
+        let shares = [carol.share().await?, carol.share().await?, brief, carol.share().await?];
+        let guest = network.peer().await;
+        for (share, text) in shares.iter().zip(["before", "after", "expired", "standing"]) {
+            guest.open::<Bureau>(share).tell_at(carol.time_in(DAY), text).await?;
+        }
+        network.cut(&carol.node, &dave.node);
+        carol.skip(2 * DAY);
+        let are_due =
+            async || carol.peer.waiting_posts(None, 9).await.unwrap().iter().all(|it| it.time.is_none());
+        eventually("all are due", are_due).await;
+        carol.peer.revoke(shares[0].grant_id()).await?;
+        carol.peer.delete::<Bureau>("bureau").await?;
+        carol.peer.revoke(shares[1].grant_id()).await?;
+        if restarts {
+            carol.restart(|_| {}).await?;
+        }
+        carol.skip(4 * DAY);
+        // Long enough for a sweep of dead grants.
+        sleep(DAY / 20).await;
+        network.heal();
+        sleep(3 * A_WHILE).await;
+        dave.assert_notes(&["standing"]).await;
+        assert_eq!(carol.failures().await.len(), 3);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_is_on_its_way_at_the_deletion() -> Result<()> {
+    let (network, carol, dave, _) = linked().await?;
+    let guests = network.peer().await.open::<Bureau>(&carol.share().await?).await?;
+    guests.tell("first").await?;
+    guests.tell_at(carol.time_in(Duration::from_secs(1)), "due").await?;
+    sleep(Duration::from_millis(500)).await;
+    network.cut(&carol.node, &dave.node);
+    sleep(Duration::from_secs(1)).await;
+    let healing = async {
+        sleep(Duration::from_secs(1)).await;
+        network.heal();
+    };
+    tokio::join!(carol.peer.delete::<Bureau>("bureau"), healing).0?;
+    dave.assert_notes(&["first", "due"]).await;
+    assert_eq!(carol.failures().await, []);
+    Ok(())
+}
