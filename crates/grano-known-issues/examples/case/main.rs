@@ -10,7 +10,6 @@ mod cases {
     pub mod break_leaves_gap_across_targets;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
-    pub mod deletion_withdraws_due_post;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
     pub mod forward_starts_after_loss;
@@ -27,7 +26,6 @@ mod cases {
     pub mod own_facet_does_not_break;
     pub mod refused_forward_holds_others;
     pub mod removed_tenant_still_holds;
-    pub mod retry_gives_up_on_waiting_home;
     pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
     pub mod running_methods_fill_budget;
@@ -50,7 +48,6 @@ fn main() -> Fallible<()> {
         }
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
-        "deletion_withdraws_due_post" => finish(virtual_time()?, deletion_withdraws_due_post::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
         "holders_lists_namesakes_facet" => finish(virtual_time()?, holders_lists_namesakes_facet::run()),
@@ -71,7 +68,6 @@ fn main() -> Fallible<()> {
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
-        "retry_gives_up_on_waiting_home" => finish(real_time()?, retry_gives_up_on_waiting_home::run()),
         "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),

@@ -1,7 +1,5 @@
 //! One saved type for the cases about tickets and alarms, and nodes that serve it.
 
-use std::time::Duration;
-
 use grano::testing::Network;
 use grano::{Fleet, Log, Node, NodeBuilder, Peer, Promise, Ref, Result, SavedRef, Table, This, Ticket};
 
@@ -16,10 +14,6 @@ pub struct Page {
 impl Page {
     pub fn add(&mut self, line: String) {
         self.lines.push(line);
-    }
-
-    pub fn add_soon_to(&mut self, name: String, line: String) -> Result<()> {
-        self.entries[&name].post().add(line).after(Duration::from_secs(1)).send()
     }
 
     pub fn add_later(&mut self, line: String, seconds: u64) -> Result<()> {

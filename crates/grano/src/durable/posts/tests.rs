@@ -33,7 +33,7 @@ impl Till {
         self.next.as_ref().unwrap().post().take(amount).after(LATER).send()
     }
 
-    pub async fn share_till(&self) -> Result<crate::Ticket> {
+    pub async fn share_till(_this: &crate::This<Self>) -> Result<crate::Ticket> {
         let (peer, access) = (Peer::current().unwrap(), crate::access()?);
         Ok(peer.mint::<Till>("till").under(&access).await?.into_ticket())
     }
