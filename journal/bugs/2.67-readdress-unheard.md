@@ -19,5 +19,8 @@ No census excuses a key, and a node that was told never drops one again. So a ke
 
 **Test.** `a_node_that_was_down_hears_of_a_retirement`, in the same file.
 
-**Still open.** A model testing that fix ran `fleet add` on the node before it had heard. By reading, the new node copies its list, which is then taken for a sign that the key is back.
-No fix was tried. Its expected failure is `grano-known-issues/scripts/add_hides_retirement.py`.
+**A new node hid the news.** A model testing that fix ran `fleet add` on the node before it had heard. The new node copied its list, which was then taken for a sign that the key is back.
+Now a node that hears of a newcomer from one that has missed a retirement notes that the newcomer has missed it too. That costs one write, and changes no message or record.
+Refusing the command was considered, but the node cannot tell a retirement that it has missed from an addition that the others have.
+
+**Test.** `a_node_hears_of_a_retirement_that_the_one_which_added_it_had_missed`, in the same file.

@@ -69,6 +69,31 @@ fn a_node_that_was_down_hears_of_a_retirement() {
 }
 
 #[test]
+fn a_node_hears_of_a_retirement_that_the_one_which_added_it_had_missed() {
+    let mut site = fleet(4, false);
+    let leaving = key(&site, 0);
+    site.stop(1, Signal::INT);
+    site.run(&format!("fleet retire {leaving}")).fails(1, "has retired");
+    site.stop(0, Signal::KILL);
+    // Node 1 takes the news only once every other node has answered.
+    site.stop(2, Signal::INT);
+    site.start(1);
+    site.await_ready(1);
+    let [first, second, new] = [1, 3, 4].map(|node| site.address(node));
+    let add = format!("-c node1 fleet add node4 -a {new} --keeper {first} --keeper {second}");
+    site.run(&add).fails(1, "Repeat this command");
+    assert!(site.read("node4/fleet.toml").contains(&leaving));
+
+    site.set(4, "metrics", &format!("{:?}", site.metrics_address(4)));
+    site.set(4, "threads", "2");
+    [2, 4].into_iter().for_each(|node| site.start(node));
+    eventually("every listed node takes the change", || site.run(&add).code == 0);
+    for node in [1, 4] {
+        eventually("it has heard", || !site.read(&format!("node{node}/fleet.toml")).contains(&leaving));
+    }
+}
+
+#[test]
 fn a_retired_node_that_has_come_back_must_answer_before_its_tenant_is_restored() {
     let mut site = fleet(3, false);
     let (listing, retired) = (site.read("node0/fleet.toml"), key(&site, 0));

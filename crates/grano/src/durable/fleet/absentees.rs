@@ -39,6 +39,20 @@ pub(super) fn roster(groups: &Groups) -> Result<Answer<Roster>> {
     Ok(Answer::new(groups, [(groups.own.home, roster)].into()))
 }
 
+/// A new node copies the list of the one that adds it, so it has missed the same retirements.
+pub(super) async fn note_newcomer(groups: &Groups, new: PublicKey, adder: PublicKey) -> Result<()> {
+    let is_unlisted = |node| groups.own.services.fleet_node(node).is_err();
+    let Some(term) = groups.own.leased().filter(|_| is_unlisted(new)) else { return Ok(()) };
+    for mut retired in term.retirements()? {
+        let is_missed = retired.absent.contains(&adder) && !retired.absent.contains(&new);
+        if is_missed && retired.node != new && is_unlisted(retired.node) {
+            retired.absent.push(new);
+            bequests::note_retirement(&groups.own, &retired).await?;
+        }
+    }
+    Ok(())
+}
+
 /// It never returns.
 pub(super) async fn keep_telling(groups: &Arc<Groups>) {
     let mut fleet = groups.own.services.directory.fleet.subscribe();
@@ -63,7 +77,8 @@ async fn tell(groups: &Arc<Groups>) -> Result<()> {
     };
     let told = join_all(missed.into_iter().map(tell)).await;
     // Until all have heard, each must know who else may still list that node.
-    for Retired { node, absent } in all {
+    // They are read again, since a newcomer may have been noted meanwhile.
+    for Retired { node, absent } in term.retirements()?.into_iter().filter(|it| all.contains(it)) {
         if !absent.is_empty() && absent.iter().all(|&it| told.contains(&Some(it))) {
             bequests::note_retirement(&groups.own, &Retired { node, absent: Vec::new() }).await?;
         }

@@ -14,7 +14,7 @@ pub(in crate::durable) struct Removal {
     pub moves: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(in crate::durable) struct Retired {
     pub node: PublicKey,
     /// The nodes that were silent then, until all [have been told](super::absentees).

@@ -111,7 +111,12 @@ pub(in crate::durable) async fn answer(
     }
     // In a task, so that it ends even if its caller has gone, and holds up no worker.
     let (groups, asked) = (groups.clone(), from_bytes(asked)?);
-    let answering = services.runtime.spawn(async move { carry_out(&groups, asked).await });
+    let answering = services.runtime.spawn(async move {
+        if let (Request::Joined(new), Some(adder)) = (&asked, from) {
+            absentees::note_newcomer(&groups, new.key, adder).await?;
+        }
+        carry_out(&groups, asked).await
+    });
     data::encode(&Bytes::from(answering.await.map_err(task_error)??))
 }
 
