@@ -40,6 +40,11 @@ pub struct Member {
 pub trait Transport: Send + Sync + 'static {
     /// Sends a request of at most [`MAX_MESSAGE`](crate::MAX_MESSAGE) bytes and returns the reply.
     fn call(&self, to: &Member, request: Vec<u8>) -> BoxFuture<'static, Result<Vec<u8>, String>>;
+
+    /// Whether `spare` is known to have no room for a copy of this node's records. It must not hang.
+    fn lacks_room(&self, _spare: &Member) -> BoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
 }
 
 /// Which groups a node takes part in.

@@ -171,6 +171,30 @@ fn a_keeper_that_has_missed_an_upload_waits_for_room() {
 }
 
 #[test]
+fn a_spare_with_no_room_for_the_files_is_passed_over() {
+    let script = r#"
+        ip link set lo up
+        "$0" init site -a 127.0.0.1:7100,127.0.0.1:7101,127.0.0.1:7102,127.0.0.1:7103,127.0.0.1:7104
+        mount -t tmpfs -o size=100m none small && cp -a site/node3/. small
+        small=$("$0" -c small id) large=$("$0" -c site/node4 id)
+        sed -i "1i spares = ['$small', '$large']\nspare_after = '10s'" site/node0/grano.toml
+        "$0" -c site/node1 node >log 2>&1 & keeper=$!
+        for node in site/node[024] small; do "$0" -c $node node >$node/log 2>&1 & done
+        for node in site/node[0124] small; do
+            until "$0" -c $node status; do kill -0 $! $keeper; sleep 0.2; done
+        done
+        cd site/node0
+        "$0" tenant add carol
+        "$0" object create carol share files
+        "$0" ticket mint carol share files --out ticket
+        truncate -s 120M film && "$0" upload ticket film film
+        kill -9 $keeper
+        until grep 'a spare has taken the place' log; do kill -0 $!; sleep 0.2; done
+        grep "a spare has taken the place.*$(echo $large | cut -c -8)" log"#;
+    beside_a_small_disk(script);
+}
+
+#[test]
 fn small_uploads_leave_room_for_the_copies_that_the_store_will_make() {
     let script = r#"
         mount -t tmpfs -o size=100m none small && cd small && ip link set lo up

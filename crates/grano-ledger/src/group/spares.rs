@@ -83,6 +83,10 @@ impl Group {
         let is_member = |id| self.membership().get_node(&id).is_some();
         let mut why = "every spare is in use".to_owned();
         for spare in self.spares().iter().filter(|spare| !is_member(spare.id)) {
+            if self.host.transport.lacks_room(spare).await {
+                why = format!("{} has no room for this node's files", spare.id);
+                continue;
+            }
             let outcome = self.replace_keeper(keeper, spare.clone()).await;
             if is_member(spare.id) {
                 return tracing::warn!(%keeper, spare = %spare.id, "a spare has taken the place of a silent keeper");

@@ -1,7 +1,7 @@
 //! The root object of a node's own peer. It carries the ledger's messages and removals between members, tells
 //! openers whether a peer is gone for good and who serves it, and tells a node that is starting where it is known to be.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use grano_ledger::{Ledger, Member, MemberId, Phase, Transport};
@@ -10,7 +10,7 @@ use grano_vat::{
     BoxFuture, Call, Cap, Contact, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
 };
 
-use super::files::{ROOM, tell_room};
+use super::files::{ROOM, lacks_room, tell_room};
 use super::fleet::Directory;
 use super::fleet::greetings::{self, GREET};
 use super::fleet::requests::{self, FLEET};
@@ -302,7 +302,7 @@ pub(super) fn target(own: &Arc<Peer>, node: &Contact, length: usize) -> Cap {
 }
 
 /// Sends the ledger's messages over the node's links.
-pub(super) struct Links(pub Arc<Peer>, pub Arc<Directory>);
+pub(super) struct Links(pub Arc<Peer>, pub Arc<Directory>, pub OnceLock<Weak<Groups>>);
 
 impl Transport for Links {
     fn call(
@@ -318,6 +318,14 @@ impl Transport for Links {
                 .and_then(data::decode::<bytes::Bytes>)
                 .map(Vec::from)
                 .map_err(|error| error.to_string())
+        })
+    }
+
+    fn lacks_room(&self, spare: &Member) -> grano_ledger::BoxFuture<'static, bool> {
+        let (groups, spare) = (self.2.get().and_then(Weak::upgrade), contact(spare.clone()));
+        Box::pin(async move {
+            let Some(groups) = groups else { return false };
+            lacks_room(&groups.own, &spare).await
         })
     }
 }
@@ -396,7 +404,11 @@ mod tests {
         let (home, keeper) = (network.peer().await, network.peer().await);
         let vat = keeper.raw().vat();
         vat.peer(&vat.key()).unwrap().set_root(keeper.host(Keeper).into_cap());
-        let links = Links(home.raw().clone(), Arc::new(Directory::load(&Default::default(), home.key())));
+        let links = Links(
+            home.raw().clone(),
+            Arc::new(Directory::load(&Default::default(), home.key())),
+            OnceLock::new(),
+        );
         let send = |length| links.call(&member(vat.contact()), vec![0; length]);
         send(1).await.unwrap();
         tokio::try_join!(send(256 << 10), send(2)).unwrap();

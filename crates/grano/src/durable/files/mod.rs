@@ -24,7 +24,7 @@ use grano_vat::{Error, ErrorKind, Result, turn};
 
 pub(super) use self::pace::Pace;
 pub(super) use self::quota::Quota;
-pub(super) use self::room::{ROOM, Room, tell_room};
+pub(super) use self::room::{ROOM, Room, lacks_room, tell_room};
 use super::group::Tenant;
 use super::records::{self, Space};
 use super::saved_refs::{self, Pin};

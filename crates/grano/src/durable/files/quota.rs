@@ -41,6 +41,10 @@ impl Quota {
 }
 
 impl Used {
+    pub fn bytes(&self) -> u64 {
+        self.0.load(SeqCst)
+    }
+
     pub fn refund(&self, bytes: u64) {
         self.0.fetch_sub(bytes, SeqCst);
     }

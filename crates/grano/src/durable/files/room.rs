@@ -8,13 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use grano_vat::{Error, Payload, PublicKey, Result};
+use grano_vat::{Contact, Error, Payload, PublicKey, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::quota::Quota;
 use crate::data;
 use crate::durable::disk::{Margin, no_room, room, second_copy};
 use crate::durable::group::{Group, Groups};
+use crate::durable::sweep::tenants;
 use crate::durable::term::moved;
 use crate::durable::{contact, stays};
 use crate::tickets::requests::request;
@@ -100,6 +102,21 @@ pub(in crate::durable) fn tell_room(
     let group = groups.get(&home).filter(|group| from.is_some_and(|from| stays::is_member(group, from)));
     let group = group.ok_or_else(|| Error::refused("only a member of the same ledger may ask that"))?;
     data::encode(&Report::of(&group)?)
+}
+
+/// Whether `spare` says that it has less room than this ledger's files take.
+pub(in crate::durable) async fn lacks_room(group: &Group, spare: &Contact) -> bool {
+    let compare = async {
+        let report = group.services.call_node(spare, request(ROOM, &[&group.home.0])).await?;
+        let (Report { room, .. }, mut files) = (data::decode(report)?, 0);
+        for tenant in tenants(group) {
+            if let Ok(term) = tenant.leased() {
+                files += Quota::used(&tenant, &term).await?.bytes();
+            }
+        }
+        Ok::<_, Error>(room < files)
+    };
+    matches!(timeout(PATIENCE, compare).await, Ok(Ok(true)))
 }
 
 impl Counts {
