@@ -72,9 +72,19 @@ def _is_field(hosted: object, name: str, member: object) -> bool:
     declarers = [it for it in type(hosted).__mro__ if name in inspect.get_annotations(it)]
     if any(vars(it).get(name) is member for it in declarers):
         return True
-    is_default = bool(declarers) or getattr(member, "__name__", name) != name
-    is_instance = not inspect.isclass(hosted) and not inspect.ismodule(hosted)
-    return is_default and is_instance and name in getattr(hosted, "__dict__", ())
+    if inspect.isclass(hosted) or inspect.ismodule(hosted) or name not in getattr(hosted, "__dict__", ()):
+        return False
+    return _innermost(vars(hosted)[name]) is not _innermost(member)
+
+
+def _innermost(function: object) -> object:
+    """The function inside any bindings and decorators."""
+    if isinstance(function, partial | partialmethod):
+        return _innermost(function.func)
+    if inspect.ismethod(function):
+        return _innermost(function.__func__)
+    wrapped = getattr(function, "__wrapped__", None)
+    return function if wrapped is None else _innermost(wrapped)
 
 
 def _is_method(member: object) -> bool:
