@@ -27,7 +27,6 @@ mod cases {
     pub mod refused_forward_holds_others;
     pub mod removed_tenant_still_holds;
     pub mod retry_gives_up_on_waiting_home;
-    pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
     pub mod running_methods_fill_budget;
     pub mod slow_path_backlog;
@@ -66,7 +65,6 @@ fn main() -> Fallible<()> {
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
         "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
         "retry_gives_up_on_waiting_home" => finish(real_time()?, retry_gives_up_on_waiting_home::run()),
-        "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
