@@ -19,3 +19,4 @@ Revoking a grant that the deletion has already ended does not stop a post that i
 Only the sender's own tenant's grants are recorded. By reading, a post is still withdrawn and listed if its caller also came through another tenant's grant that was minted under one of the sender's. That has not been staged.
 
 **Tests.** `a_due_post_outlasts_its_senders_deletion_unless_its_caller_is_revoked_or_expires`, `so_does_one_that_is_on_its_way_at_the_deletion`, `a_deleted_senders_post_ends_only_with_a_revoked_ancestor_and_leaves_no_record`.
+The first fails without the fix. The second passes without it too, so no test shows the courier's second try after a deletion closes a gate under it.
