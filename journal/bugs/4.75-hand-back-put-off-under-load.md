@@ -27,3 +27,8 @@ Hand-backs in the audit's storm still take up to 40 s on three busy cores, half 
 **It is not wholly fixed.** Beside another audit on three cores, the short audit's node still did not become ready in two runs of three.
 In one trace a gated session's Flush went unanswered for 35 s while the senders stayed shut. We guessed that it waited for them, and opened them after 4 s. But the next such Flush stayed unanswered once they were open, so that is undone. It has not been traced.
 In another trace, each round simply took seconds.
+
+Later traces showed two other waits, and no Flush in either.
+
+- One audit alone left four cores with no idle time. The senders were shut from the 6th second, and a lull was forced from the 12th. From then to the 35th no sample, once a second, found a lull, though in most nothing was owed.
+- With three audits on four cores, six runs of six failed, five with a node that did not become ready. In the one hand-back that was read, a round waited for over 30 s for the last four messages of one leaving tenant, with nobody shut.
