@@ -32,3 +32,6 @@ Later traces showed two other waits, and no Flush in either.
 
 - One audit alone left four cores with no idle time. The senders were shut from the 6th second, and a lull was forced from the 12th. From then to the 35th no sample, once a second, found a lull, though in most nothing was owed.
 - With three audits on four cores, six runs of six failed, five with a node that did not become ready. In the one hand-back that was read, a round waited for over 30 s for the last four messages of one leaving tenant, with nobody shut.
+
+The sixth run had a `HandOffOrder` and a `Lost` violation. Neither has been repeated or traced.
+In the first, two one-way messages were sent on the pending result of a call to a tenant whose keeper was serving it. Neither was refused or delivered, and the recipient of that reference had calls delivered 7 s later.
