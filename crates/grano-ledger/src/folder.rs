@@ -19,7 +19,8 @@ use crate::{
 /// all its ancestors. From 3, records name their history. From 4, a seal lists the histories that its group has left,
 /// and a saved value can hold a parked default. From 5, there are kinds of record that earlier programs do not know.
 /// From 6, each tenant has its own record of which grants its restores have closed.
-pub(crate) const FORMAT_VERSION: u32 = 6;
+/// From 7, records have fields that earlier programs would drop.
+pub(crate) const FORMAT_VERSION: u32 = 7;
 const FORMAT: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "grano data folder, format ";
 const LOCK: &str = "LOCK";

@@ -266,7 +266,7 @@ async fn a_killed_nodes_folder_opens_whole_and_takes_changes(version: Version) -
     node.peers().await?;
     assert_eq!(
         fs::read_to_string(release.path().join("data/FORMAT")).unwrap(),
-        "grano data folder, format 6\n"
+        "grano data folder, format 7\n"
     );
     release.check_tickets().await?;
     release.check_that_revoking_reaches_descendants(&node).await?;
