@@ -67,6 +67,7 @@ versions! {
     from_493204e: Version { commit: "493204e", has_sharing: true, ends_with_desk: true },
     from_d110e4e: Version { commit: "d110e4e", has_sharing: true, ends_with_desk: true },
     from_5236d93: Version { commit: "5236d93", has_sharing: true, ends_with_desk: true },
+    from_4941232: Version { commit: "4941232", has_sharing: true, ends_with_desk: true },
 }
 
 /// An unpacked fixture, and a client that holds its tickets.
