@@ -1,4 +1,4 @@
-//! `list.txt`, and its agreement with the project's README and with the tests on disk.
+//! `list.txt`, and its agreement with the manual and with the tests on disk.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -65,11 +65,13 @@ pub fn source(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(path)
 }
 
-/// Reads the list. It fails if the README names other bugs, or if the list names other tests than there are.
+/// Reads the list. It fails if the manual has other ids, or if the list names other tests than there are.
 pub fn read() -> Result<Vec<Issue>> {
     let issues = parse(&fs::read_to_string(source("list.txt"))?)?;
     let readme = fs::read_to_string(source("../../README.md"))?;
-    agree(issues.iter().map(|issue| &*issue.id), "the README's known issues", ids_in(&readme))?;
+    let guarantees = fs::read_to_string(source("../../docs/guarantees.md"))?;
+    let described = bugs_in(&readme).chain(assumptions_in(&guarantees));
+    agree(issues.iter().map(|issue| &*issue.id), "the known issues and assumptions", described)?;
 
     let mut files = Vec::new();
     for entry in fs::read_dir(source("scripts"))?.chain(fs::read_dir(source("examples/case/cases"))?) {
@@ -89,10 +91,18 @@ fn parse(list: &str) -> Result<Vec<Issue>> {
 }
 
 /// The ids of the lines `- **ID** ...` in the section "Known issues".
-fn ids_in(readme: &str) -> impl Iterator<Item = &str> {
-    let rest = readme.lines().skip_while(|line| *line != "## Known issues").skip(1);
-    let section = rest.take_while(|line| !line.starts_with("## "));
-    section.filter_map(|line| line.strip_prefix("- ")).map(|item| item.split("**").nth(1).unwrap_or(item))
+fn bugs_in(readme: &str) -> impl Iterator<Item = &str> {
+    let items = section(readme, "## Known issues").filter_map(|line| line.strip_prefix("- "));
+    items.map(|item| item.split("**").nth(1).unwrap_or(item))
+}
+
+/// The ids of the rows `| **ID** ...` in the section "Assumptions".
+fn assumptions_in(guarantees: &str) -> impl Iterator<Item = &str> {
+    section(guarantees, "## Assumptions").filter_map(|line| line.strip_prefix("| **")?.split("**").next())
+}
+
+fn section<'a>(page: &'a str, heading: &'a str) -> impl Iterator<Item = &'a str> {
+    page.lines().skip_while(move |line| *line != heading).skip(1).take_while(|line| !line.starts_with("## "))
 }
 
 fn agree<'a>(
@@ -124,11 +134,17 @@ mod tests {
 
     #[test]
     fn the_list_must_name_each_of_the_readmes_bugs_once() {
-        let check = |ids: &[&str]| agree(ids.iter().copied(), "the README", ids_in(README));
+        let check = |ids: &[&str]| agree(ids.iter().copied(), "the README", bugs_in(README));
         assert!(check(&["1.2", "1.1"]).is_ok());
         for ids in [&["1.1"][..], &["1.1", "1.2", "1.3"], &["1.1", "1.2", "1.2"]] {
             assert!(check(ids).is_err(), "{ids:?}");
         }
+    }
+
+    #[test]
+    fn only_numbered_assumptions_need_a_line() {
+        let page = "| **0.1** A |\n## Assumptions\n| B |\n| **1.1** C |\n## Next\n| **0.2** D |";
+        assert!(assumptions_in(page).eq(["1.1"]));
     }
 
     #[test]
