@@ -6,4 +6,9 @@
 
 **Cause.** A maker remembers a revoked gate only for a lease and a certificate's lifetime, and an unknown gate is a break.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/revoked_looks_broken.rs`. [Rare seeds of membranes](rare-seeds-of-membranes.md) says why the simple fix is wrong.
+**Fix.** The node that holds the gate notes when it heard of the revocation. From a certificate's lifetime and half a lease later, it fails an unused offer as `Revoked` itself, and no longer hands it on.
+To fail it at once is [wrong](rare-seeds-of-membranes.md), since one that is on its way back must still be restored.
+
+**Costs.** Such an offer is restored for 35 s. If the holder's settings are longer than the maker's, or the Close took over half a lease, the old error can still be given in between.
+
+**Test.** `a_revoked_reference_says_so_however_late_it_is_first_used` in `grano-sim/tests/shares/held_gates.rs`.

@@ -23,9 +23,18 @@ A subscriber whose listener only hears from shared methods has served no share.
 
 **Cost.** A web handler that acts as a sharing tenant, and calls a method which mints under `access()` or sets an alarm, now gets `Invalid`. It must make that call in `peer.spawn_own`, which is new. A message in memory is 16 bytes larger.
 
-**What is left.** A task can still act as another tenant, who shares nothing. No fix is possible there: that tenant may as well be in another process, and refusing her refuses every client.
+**The rest, in 0.6.0.** A task could still act as another tenant, who shares nothing. We had called that impossible to fix, since refusing her refuses every client. That was wrong: it refuses only the clients in a sharer's process, and they have `spawn_own`.
 
-**Tests.** `a_task_of_a_shared_call_has_no_access_of_its_own`, `a_clients_task_and_a_sharers_own_work_still_have_access`.
+| Option | Verdict |
+|---|---|
+| Pass the access as a value | The mint already has one, and it is the other tenant's true access. |
+| One flag for each node | The expected failure uses a second node of the process. |
+| **One flag for the process** | Chosen. A method can reach every peer of its process, and no other. |
+
+It costs a `spawn_own` in a program that is both a sharer and a client. The audit was one. The OCapN endpoint's sessions already run as their peer.
+Code that starts a node, or another process, is a client of its own. So a shared method that starts one, and hands it an outright ticket, has made a gift.
+
+**Tests.** `a_task_of_a_shared_call_has_no_access_of_its_own`, `a_clients_and_a_sharers_own_work_still_have_access`, and `sharing/plain_tasks.rs`.
 
 ## A warning that stays
 

@@ -8,7 +8,7 @@
 
 **Fix.** `holders` leaves a saved reference out if its tenant's ledger refuses the question, and the host's own ledger or another of its fleet has removed that tenant. The record stays, since a backup of the tenant may be restored, and is then listed again. So it still counts against its quota.
 
-**Still open, outside the fleet.** A stranger's node says the same whether it has removed the tenant or wants to hide her. Leaving her out would hide a holder whose reference works. Ending the reference would lose it to a restore of her backup.
-The expected failure is `grano-known-issues/examples/case/cases/removed_tenant_still_holds.rs`.
+**Outside the fleet.** A stranger's node says the same whether it has removed the tenant or wants to hide her. Leaving her out would hide a holder whose reference works. Ending the reference would lose it to a restore of her backup.
+So the entry is true, and what was wrong is that it looked like any other. It is now marked `is_disowned`, and its host can revoke its parent. A node that is only silent does not earn the mark.
 
-**Test.** `a_removed_tenant_is_no_holder_until_she_is_restored`, in `durable/rehoming.rs`.
+**Tests.** `a_removed_tenant_is_no_holder_until_she_is_restored`, in `durable/rehoming.rs`, and `a_strangers_removed_tenant_is_marked_as_disowned`, in `durable/holders.rs`.

@@ -4,6 +4,6 @@
 
 **Cause.** That fix guessed that a facet which stands on one namesake leads to no other.
 
-**Fix.** The guess is gone, which opens [6.61](6.61-holders-lists-a-namesakes-facet.md) again.
+**Fix.** The guess is gone, which opened [6.61](6.61-holders-lists-a-namesakes-facet.md) again until `facet_of` came.
 
 **Test.** `a_facet_that_is_named_after_an_object_is_listed_though_it_has_yet_to_load_it`, in `durable/holders.rs`.

@@ -21,7 +21,7 @@ An import whose session has broken now goes out as that error, and the model is 
 An argument was a promise that settled on a guarded offer, and its message's target settled later. In between its holder called the offer, and so began to redeem it.
 Its host is unknown for that moment, and an unknown verdict was taken for a refusal. The argument now waits again.
 
-## Still open: 6.38 (seed 302270 with `--membranes`)
+## Fixed later: [6.38](6.38-revoked-looks-broken.md) (seed 302270 with `--membranes`)
 
 A maker remembers a revoked gate for a lease and a certificate's lifetime. An offer can lie unused for longer, and its host is then told that the gate is unknown, which is a break.
 The offer's own node knows better, but it cannot simply fail the offer, since one that is on its way back must still be restored.

@@ -73,6 +73,12 @@ impl App {
         self.change(|kinds| kinds.choose(kind, "showing its holders", |it| it.show_holders))
     }
 
+    /// Says that the facet `F` [leads to](grano::NodeBuilder::facet_of) the `T` that it is named after.
+    pub fn facet_of<F: Object, T: Object>(self) -> Self {
+        let declare = grano::NodeBuilder::facet_of::<F::Interface, T::Interface>;
+        self.change(|kinds| kinds.choose_for::<F>("saying what it is a facet of", declare))
+    }
+
     /// Takes a stock kind out, so that one of yours can have its name or its type's name.
     ///
     /// Tickets and saved objects that were made with that type's name then belong to your type.

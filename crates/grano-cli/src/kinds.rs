@@ -23,7 +23,7 @@ pub(crate) struct Kind {
     register: Box<dyn Fn(NodeBuilder) -> NodeBuilder + Send + Sync>,
     pub allow_saved_refs: Choice,
     pub show_holders: Choice,
-    /// Those of the two that the program has asked for.
+    /// What the program has said of it.
     chosen: Vec<Choice>,
     mint: fn(&Peer, &str) -> Mint,
     grants: fn(Peer, String, Option<GrantId>, usize) -> Page,
@@ -160,6 +160,14 @@ impl Kinds {
         let kind = self.0.get_mut(name).ok_or_else(|| format!("add the kind `{name}` before {what}"))?;
         kind.chosen.push(choice(kind));
         Ok(())
+    }
+
+    /// The same for the kind that has this type.
+    pub(crate) fn choose_for<T: Object>(&mut self, what: &str, choice: Choice) -> Result<(), String> {
+        let name = <T::Interface as Interface>::NAME;
+        let kind = self.0.values_mut().find(|kind| kind.type_name == name);
+        kind.map(|it| it.chosen.push(choice))
+            .ok_or_else(|| format!("add a kind of type {name} before {what}"))
     }
 
     pub(crate) fn register(&self, builder: NodeBuilder) -> NodeBuilder {

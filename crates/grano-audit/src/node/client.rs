@@ -188,10 +188,10 @@ async fn start_references() {
             (8..15, Some(pass)) => open(&pass, &pass.ticket, Origin::Opened).exercise(),
             (15, Some(pass)) => open(&pass, &pass.ticket.with_random_secret(), Origin::Forged).try_once(),
             (16, Some(pass)) => drop(tokio::spawn(revoke(pass))),
-            (17, Some(pass)) => drop(me().spawn(sublet(pass))),
-            (18, Some(pass)) if roll(2) == 0 => drop(me().spawn(sublet(pass))),
+            (17, Some(pass)) => drop(me().spawn_own(sublet(pass))),
+            (18, Some(pass)) if roll(2) == 0 => drop(me().spawn_own(sublet(pass))),
             (19, _) => share_without_a_ticket(&counter),
-            _ => drop(me().spawn(create(counter))),
+            _ => drop(me().spawn_own(create(counter))),
         }
     }
 }

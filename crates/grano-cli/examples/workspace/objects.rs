@@ -229,5 +229,6 @@ pub fn app() -> App {
     let app = App::new().saved::<Doc>("doc").saved::<Dir>("dir").saved::<Account>("account");
     let app = app.restored("editor", Editor::restore).restored("viewer", Viewer::restore);
     let app = app.restored("wallet", Wallet::restore).show_holders("dir");
+    let app = app.facet_of::<Editor, Doc>().facet_of::<Viewer, Doc>().facet_of::<Wallet, Account>();
     ["doc", "editor", "viewer", "dir", "account"].into_iter().fold(app, App::allow_saved_refs)
 }

@@ -20,7 +20,9 @@ pub(crate) fn register(app: App) -> App {
         .restored("reader", Reader::restore)
         .saved::<Share>("share")
         .restored("folder", Folder::restore)
-        .saved::<Bot>("bot");
+        .saved::<Bot>("bot")
+        .facet_of::<Reader, Document>()
+        .facet_of::<Folder, Share>();
     ["document", "reader", "share", "folder", "bot"].into_iter().fold(app, App::allow_saved_refs)
 }
 

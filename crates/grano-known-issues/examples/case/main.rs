@@ -13,7 +13,6 @@ mod cases {
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
     pub mod forward_starts_after_loss;
-    pub mod holders_lists_namesakes_facet;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
@@ -24,13 +23,10 @@ mod cases {
     pub mod outages_break_quiet_link;
     pub mod own_facet_does_not_break;
     pub mod refused_forward_holds_others;
-    pub mod removed_tenant_still_holds;
-    pub mod revoked_looks_broken;
     pub mod rotated_log_strands_reader;
     pub mod running_methods_fill_budget;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
-    pub mod task_mints_for_good;
     pub mod two_instances_at_once;
 }
 
@@ -48,7 +44,6 @@ fn main() -> Fallible<()> {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
-        "holders_lists_namesakes_facet" => finish(virtual_time()?, holders_lists_namesakes_facet::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
@@ -61,13 +56,10 @@ fn main() -> Fallible<()> {
         "break_leaves_gap_across_targets" => finish(virtual_time()?, break_leaves_gap_across_targets::run()),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
-        "removed_tenant_still_holds" => finish(virtual_time()?, removed_tenant_still_holds::run()),
-        "revoked_looks_broken" => revoked_looks_broken::run(),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
-        "task_mints_for_good" => finish(real_time()?, task_mints_for_good::run()),
         "two_instances_at_once" => finish(virtual_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }

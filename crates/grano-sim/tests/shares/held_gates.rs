@@ -253,3 +253,21 @@ fn a_listener_goes_home_while_its_holder_is_redeeming_it() {
         assert_eq!(s.try_out(at_home), Ok(()));
     });
 }
+
+#[test]
+fn a_revoked_reference_says_so_however_late_it_is_first_used() {
+    for seconds in [1.0, 33.0, 37.0, 42.0, 60.0] {
+        for is_passed_on in [false, true] {
+            stage(REVOCABLE, |s, folder| {
+                let (alices, eves) = (s.document(ALICE), s.object(ALICE, EVE));
+                let (document, gate) = (s.fetch(alices, eves), s.gate);
+                s.revoke_under(&[]);
+                [folder, alices].into_iter().for_each(|handle| s.release(handle));
+                s.forget(gate);
+                s.wait(seconds);
+                let document = if is_passed_on { s.give(document, BOB) } else { document };
+                assert_eq!(s.try_out(document), Err(Revoked), "{seconds} {is_passed_on}");
+            });
+        }
+    }
+}

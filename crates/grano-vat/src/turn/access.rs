@@ -17,7 +17,7 @@ use crate::membrane::Membrane;
 pub fn out_of_reach() -> Error {
     mark("a mint would have outlasted a share");
     let why = "this call may work for a caller whose share is unknown here: take `grano::access()` in the shared method \
-               itself, or mint with `outright`. If a tokio task made it for the host itself, use `peer.spawn` instead";
+               itself, or mint with `outright`. If a plain task or thread made it for no caller, make it in `peer.spawn_own`";
     Error::new(ErrorKind::Invalid, why)
 }
 

@@ -254,7 +254,7 @@ struct Role(Ref<Any>);
 #[grano::object]
 impl Role {}
 
-async fn host_of_roles() -> Result<(Node, Peer)> {
+async fn host_of_roles(builder: NodeBuilder) -> Result<(Node, Peer)> {
     let role = |peer: Peer, key: String| async move {
         Result::<_>::Ok(Role(match key.split_once('@') {
             Some(("faulty", _)) => return Err(grano::Error::failed("as asked")),
@@ -265,8 +265,7 @@ async fn host_of_roles() -> Result<(Node, Peer)> {
             None => peer.load::<Binder>(&key).await?.cast(),
         }))
     };
-    let node =
-        Node::builder().temporary().saved::<Memo>().saved::<Binder>().restore_with(role).start().await?;
+    let node = builder.temporary().saved::<Memo>().saved::<Binder>().restore_with(role).start().await?;
     let carol = node.peer("carol").await?;
     carol.create("it", Memo).await?;
     Ok((node, carol))
@@ -274,7 +273,7 @@ async fn host_of_roles() -> Result<(Node, Peer)> {
 
 #[tokio::test]
 async fn a_facets_ticket_is_listed_before_it_is_opened() -> Result<()> {
-    let (_node, carol) = host_of_roles().await?;
+    let (_node, carol) = host_of_roles(Node::builder()).await?;
     carol.create("other", Memo).await?;
     for key in ["bob@it", "erin@other", "frank@none"] {
         carol.mint::<Role>(key).label(key).outright().await?;
@@ -292,7 +291,7 @@ async fn a_facets_ticket_is_listed_before_it_is_opened() -> Result<()> {
 
 #[tokio::test]
 async fn a_facet_that_is_named_after_an_object_is_listed_though_it_has_yet_to_load_it() -> Result<()> {
-    let (_node, carol) = host_of_roles().await?;
+    let (_node, carol) = host_of_roles(Node::builder().facet_of::<Role, Memo>()).await?;
     carol.create("it", Binder::default()).await?;
     carol.mint::<Role>("it").label("bob").outright().await?;
     assert_eq!(holders(&carol).await?, ["bob"]);
@@ -300,8 +299,61 @@ async fn a_facet_that_is_named_after_an_object_is_listed_though_it_has_yet_to_lo
 }
 
 #[tokio::test]
+async fn the_facet_of_a_namesake_is_no_holder() -> Result<()> {
+    let (_node, carol) = host_of_roles(Node::builder().facet_of::<Role, Binder>()).await?;
+    carol.create("it", Binder::default()).await?;
+    let grant = carol.mint::<Role>("it").outright().await?;
+    for _ in 0..2 {
+        assert_eq!(carol.holders::<Memo>("it").await?, []);
+        assert_eq!(carol.holders::<Binder>("it").await?[0].share.id, grant.id());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_facet_of_a_facet_leads_where_that_one_does() -> Result<()> {
+    let viewer = |peer: Peer, key: String| async move { peer.load(&key).await.map(Viewer) };
+    let builder = Node::builder().restore_with(viewer).facet_of::<Role, Viewer>().facet_of::<Viewer, Memo>();
+    let (_node, carol) = host_of_roles(builder).await?;
+    carol.mint::<Role>("it/bob").label("bob").outright().await?;
+    assert_eq!(holders(&carol).await?, ["bob"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn holders_does_not_guess_where_a_namesakes_facet_leads() -> Result<()> {
+    let (_node, carol) = host_of_roles(Node::builder()).await?;
+    carol.create("it", Binder::default()).await?;
+    let grant = carol.mint::<Role>("it").outright().await?;
+    for _ in 0..2 {
+        let error = carol.holders::<Memo>("it").await.unwrap_err();
+        assert!(error.kind() == ErrorKind::Invalid && error.message().contains("facet_of::<Role"), "{error}");
+        // Its restore function loads this one.
+        assert_eq!(carol.holders::<Binder>("it").await?[0].share.id, grant.id());
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_strangers_removed_tenant_is_marked_as_disowned() -> Result<()> {
+    let (world, dave, carol) = World::new(true).await?;
+    let is_disowned = async || {
+        let holders = dave.holders::<Memo>("it").await?;
+        Result::<_>::Ok(holders.iter().find(|it| it.saved_by == Some(carol.key())).map(|it| it.is_disowned))
+    };
+    assert_eq!(is_disowned().await?, Some(false));
+    world.network.isolate(&carol);
+    assert_eq!(is_disowned().await?, Some(false));
+    world.network.heal();
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    world.nodes[1].remove_peer("owner").await?;
+    assert_eq!(is_disowned().await?, Some(true));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_restore_function_can_list_holders() -> Result<()> {
-    let (_node, carol) = host_of_roles().await?;
+    let (_node, carol) = host_of_roles(Node::builder()).await?;
     let grant = carol.mint::<Role>("counter@it").outright().await?;
     carol.open::<Role>(grant.ticket()).await.map(drop)
 }

@@ -16,3 +16,4 @@ mod moves;
 mod notices;
 mod objects;
 mod passing_on;
+mod plain_tasks;

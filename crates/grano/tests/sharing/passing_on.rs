@@ -296,12 +296,13 @@ async fn a_task_of_a_shared_call_has_no_access_of_its_own() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_clients_task_and_a_sharers_own_work_still_have_access() -> Result<()> {
+async fn a_clients_and_a_sharers_own_work_still_have_access() -> Result<()> {
     in_each_office(async |it| {
         let (role, desk) = (it.role.clone(), give(&it.dave, &it.desk, &it.carol).await?);
         role.keep(it.alice.host(Desk::default())).await?;
         role.tell().await?;
-        tokio::spawn(async move { role.share(0, false).await }).await.unwrap()?;
+        let (alice, call) = (it.alice.clone(), async move { role.share(0, false).await });
+        tokio::spawn(async move { alice.spawn_own(call).await? }).await.unwrap()?;
 
         desk.share(0, false).await?;
         let (carol, call) = (it.carol.clone(), async move { desk.share(0, false).await });

@@ -30,8 +30,8 @@ impl Access {
 ///
 /// It fails outside a call, as in a task: take it in the method, and pass it along. It fails too in a method that a
 /// shared call has reached on another peer, by a one-way message or from a task, since that share is unknown here.
-/// Nobody knows for whom a plain tokio task works, so the same goes for its calls within its own node, unless they go
-/// through a share. Run the host's own work with [`Peer::spawn`].
+/// Nobody knows for whom a plain tokio task or thread works, so the same goes for its calls once any tenant of its process
+/// has served a share. Run a tenant's own work with [`Peer::spawn_own`].
 pub fn access() -> Result<Access> {
     let Some(peer) = Peer::current().filter(|_| turn::is_in_call()) else {
         let why = "no call is being served here: take `grano::access()` in the method and pass it along, or mint with \
