@@ -12,12 +12,12 @@ fi
 counts=$(mktemp -d)
 trap 'rm -rf "$counts"' EXIT
 target=target/profiled
-grano=$target/release/grano
+grano=$target/dist/grano
 
 # Values cannot be profiled in a file that is mapped, which is how the counts of a killed node survive.
 build() {
     RUSTFLAGS="${RUSTFLAGS:-} -Cllvm-args=-disable-vp $1" \
-        cargo build --locked --release -p grano-cli --target-dir $target
+        cargo build --locked --profile dist -p grano-cli --target-dir $target
 }
 build "-Cprofile-generate=$counts/build -Cllvm-args=-runtime-counter-relocation"
 

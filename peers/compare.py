@@ -78,7 +78,7 @@ def main():
     path = args.table or f"{work}/results.jsonl"
     if not args.table:
         if not args.no_build:
-            subprocess.run(["cargo", "build", "--release"], cwd=run.ROOT, check=True)
+            subprocess.run(["cargo", "build", "--profile", "dist"], cwd=run.ROOT, check=True)
             subprocess.run([f"{run.ROOT}/peers/build.sh"], check=True)
         with open(path, "w") as log:
             measure(names, args.passes, log)

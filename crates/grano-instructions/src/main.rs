@@ -22,7 +22,8 @@ const ROUNDS: [usize; 2] = [8, 24];
 const ALLOWED_RISE: f64 = 1.1;
 const EXPECTED: &str = include_str!("../expected.toml");
 
-/// Fails if an operation takes over 10% more instructions than expected.toml says. It needs valgrind.
+/// Fails if an operation takes over 10% more instructions than expected.toml says. It needs valgrind, and a build
+/// with `--profile dist`.
 ///
 /// What it prints is a new expected.toml
 #[derive(Parser)]
