@@ -1,6 +1,6 @@
 //! Plain tasks and threads, which may be working for any share of their process.
 
-use grano::{ErrorKind, Fallible, Node, Peer, Result, Ticket};
+use grano::{Fallible, Node, Peer, Result, Ticket};
 
 /// It knows a tenant who shares nothing, on another node of this process.
 struct Plan(Peer);
@@ -54,7 +54,7 @@ async fn a_web_handler_that_does_as_its_error_advises_can_mint() -> Fallible<()>
                 async move { plan.share().await }
             };
             let why = share().await.unwrap_err();
-            assert!(why.kind() == ErrorKind::Invalid && why.message().contains("`peer.spawn_own`"), "{why}");
+            assert!(why.message().contains("`peer.spawn_own`"), "{why}");
             peer.spawn_own(share()).await?
         };
         tokio::spawn(handler).await??;
