@@ -20,4 +20,5 @@ If her reference came through no grant of the host's, only deleting the object e
 
 **Tests.** `none_passes_one_whose_sharer_is_silent`, `one_whose_sharer_is_away_waits_and_so_do_later_ones`, `a_hosts_revocation_ends_the_wait_for_a_silent_sharer`.
 
-**A part is open.** 3.43's fix passes an alarm whose grant is left closed, so that rings late if the grant is reopened after all. Its expected failure is `alarm_passes_closed_alarm.rs`.
+**After a restore.** 3.43's fix passed an alarm whose grant was left closed, so that rang late if the grant was reopened after all. It is now given up just before a later one rings, as a letter is.
+The prototype gave it up for any other alarm, also for a fallback, which keeps no order with it. One that nothing has passed still waits. The test is `one_that_a_later_alarm_has_passed_comes_back_and_does_not_ring_when_it_is_reopened`.

@@ -20,10 +20,10 @@ use super::hand_over::{PUT_OFF, hear_put_off};
 use super::quorum::OUTLOOK;
 use super::records::Space;
 use super::{contact, disk, grants, peers, records, removal, stays, within};
-use crate::data;
 use crate::tickets::address::Notice;
 use crate::tickets::follow::WHERE_IS;
 use crate::tickets::requests::{IS_CHANGING_HANDS, IS_REMOVED, SERVED_BY, request};
+use crate::{Ticket, data};
 
 const LEDGER: &str = "ledger";
 const ADDRESSES: &str = "addresses";
@@ -31,9 +31,10 @@ const BULK: &str = "bulk";
 const FORGET: &str = "forget";
 const FOLLOW: &str = "follow";
 const RENEW: &str = "renew";
+const LACKS_TENANT: &str = "lacks_tenant";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 18] = [
+const METHODS: [&str; 19] = [
     FLEET,
     GREET,
     ANNOUNCE,
@@ -52,6 +53,7 @@ const METHODS: [&str; 18] = [
     ROOM,
     PUT_OFF,
     OUTLOOK,
+    LACKS_TENANT,
 ];
 
 /// A longer message goes to a second object. Messages to one object keep their order,
@@ -90,6 +92,11 @@ pub(super) fn renew_call(home: PublicKey, peers: &[PublicKey]) -> Payload {
 /// The same from any earlier host of a tenant, to the members of the ledger that it has moved to.
 pub(super) fn follow_call(notice: &Notice) -> Payload {
     request(FOLLOW, &[&notice.address.nodes[0].key.0, &notice.host, &notice.moves.to_le_bytes()])
+}
+
+/// Asks a node whether it serves a ticket's ledger, which was restored and knows nothing of its host. Replies a `bool`.
+pub(super) fn lacks_tenant_call(ticket: &Ticket) -> Payload {
+    request(LACKS_TENANT, &[&ticket.nodes()[0].key.0, &ticket.host().0])
 }
 
 /// From a holder of a gate to its maker. Replies the grant that it stands for, as a parent for another ledger.
@@ -221,6 +228,19 @@ impl NodeBootstrap {
         data::encode(&group.forwarding_notice(&peer).is_none().then_some(removed))
     }
 
+    fn lacks_tenant(&self, call: &Payload) -> Result<Payload> {
+        let [home, peer] = arguments(call)?;
+        let (group, peer) = (self.groups.get(&PublicKey(fixed(home)?)), PublicKey(fixed(peer)?));
+        let Some((term, group)) = group.and_then(|group| group.leased().zip(Some(group))) else {
+            return data::encode(&false);
+        };
+        let is_known = term.is_ready(&peer)?
+            || term.of(Space::of(&peer)).is_some()
+            || term.has_removed(&peer)?
+            || group.forwarding_notice(&peer).is_some();
+        data::encode(&(term.generation > 0 && !is_known && group.is_leased(&term)))
+    }
+
     async fn served_by(&self, call: Payload) -> Result<Payload> {
         let [home] = arguments(&call)?;
         let home = MemberId(fixed(home)?);
@@ -278,6 +298,7 @@ impl Servant for NodeBootstrap {
                 PUT_OFF => self.put_off(from, &call.payload),
                 OUTLOOK => self.outlook(from),
                 IS_CHANGING_HANDS => self.is_changing_hands(&call.payload),
+                LACKS_TENANT => self.lacks_tenant(&call.payload),
                 ADDRESSES => self.addresses(&call.payload),
                 BULK => self.bulk.clone().map(Payload::of_cap).ok_or_else(malformed),
                 SERVED_BY => self.served_by(call.payload).await,

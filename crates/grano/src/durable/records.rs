@@ -16,7 +16,7 @@
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
 //! | `d` peer `s` type `\0` key `\xff` type `\0` key | nothing: the second object was restored on the first, and is not named after it |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
-//! | `d` peer, and one of `a b e f j k l m n t v w y` | its [posts](super::posts), and its calls with keys |
+//! | `d` peer, and one of `a b e f j k l m n t v w y R` | its [posts](super::posts), and its calls with keys |
 //! | `v` type | its [`Versions`](super::versions::Versions) |
 //! | `t` peer's public key | that peer was removed: nothing, or its [`Away`](super::moves::Away) if it is to be restored |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |

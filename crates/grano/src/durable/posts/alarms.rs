@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::failures::{self, Closure, Reason, Tries, is_final};
-use super::millis;
 use super::office::{LONGEST_PAUSE, Round, Worker, page};
 use super::opening::{ALARM, sealed};
 use super::rows::{Alarm, AlarmId, Keys, Under};
+use super::{millis, restored};
 use crate::durable::grants::{SavedAccess, deleted, ended_as_revoked};
 use crate::durable::records::{self, ObjectRecord};
 use crate::durable::task_error;
@@ -80,15 +80,19 @@ struct Pass {
     unread: Firsts,
     /// For each band, why the gates of its first alarm cannot be had now.
     waiting: [Option<Error>; 3],
-    /// Present if it has passed one whose grant has been left closed.
-    closed: Option<Error>,
+    /// Those whose grants have been left closed. Each is given up once a later one rings, so none rings out of order.
+    closed: Vec<(AlarmId, Error)>,
 }
 
 impl Pass {
-    /// A post for at once is earlier than any alarm that has a time.
     fn holds_up(&self, id: AlarmId) -> bool {
-        self.waiting[id.band()].is_some() || id.time > 0 && self.waiting[0].is_some()
+        self.waiting.iter().enumerate().any(|(band, why)| why.is_some() && follows(id, band))
     }
+}
+
+/// Whether it must ring after the earlier alarms of that band. A post for at once is earlier than any that has a time.
+fn follows(id: AlarmId, band: usize) -> bool {
+    id.band() == band || id.time > 0 && band == 0
 }
 
 fn awaits_sharer(access: &SavedAccess, why: &Error) -> Error {
@@ -114,7 +118,7 @@ impl<'a> Ringer<'a> {
         let Worker { tenant, term, sender, .. } = self.worker;
         let (memory, mut pass) = (
             term.memory(tenant.space),
-            Pass { unread: self.firsts, waiting: Default::default(), closed: None },
+            Pass { unread: self.firsts, waiting: Default::default(), closed: Vec::new() },
         );
         let retry = Instant::now() + LONGEST_PAUSE;
         while !self.worker.bell.is_for_deletion() {
@@ -130,7 +134,7 @@ impl<'a> Ringer<'a> {
                     .into_iter()
                     .flatten()
                     .next()
-                    .or(pass.closed)
+                    .or(pass.closed.pop().map(|(_, why)| why))
                     .map_or(Ok(Round::Idle), Err);
             }
             let object = tenant.object(term, sender).await;
@@ -180,7 +184,7 @@ impl<'a> Ringer<'a> {
                 (_, None) => Err(Error::not_delivered("the access that it was set under could not be saved")),
                 (id, Some(access)) => match self.gates(access).await {
                     Err(error) if self.closure.has_lasted(&error) => {
-                        pass.closed = Some(error);
+                        pass.closed.extend(alarms.iter().map(|(id, _)| (*id, error.clone())));
                         continue;
                     }
                     Err(error) if !is_final(&error) => {
@@ -190,6 +194,10 @@ impl<'a> Ringer<'a> {
                     gates => gates.map_err(ended_as_revoked),
                 },
             };
+            let is_passed = |(id, _): &mut (AlarmId, _)| gates.is_ok() && follows(alarms[0].0, id.band());
+            for (id, why) in pass.closed.extract_if(.., is_passed) {
+                calls.push((id, self.call(object, id, calls.last().map(|(id, _)| *id), Err(&why))?));
+            }
             for &(id, _) in alarms {
                 calls.push((id, self.call(object, id, calls.last().map(|(id, _)| *id), gates.as_ref())?));
             }
@@ -271,13 +279,14 @@ impl<'a> Ringer<'a> {
 
     /// Deletes a deleted object's alarms. Those that others were owed are listed: a fallback, and a post to another object.
     async fn cancel(&self) -> Result<Round> {
-        let Worker { tenant, sender, keys, .. } = self.worker;
+        let Worker { tenant, term, sender, keys, .. } = self.worker;
         let (alarms, mut batch) =
             (self.read(&mut Firsts(AlarmId::FIRSTS.map(Some)), u64::MAX).await?, Batch::new());
         for (id, alarm) in &alarms {
             alarm.delete(*keys, *id, &mut batch);
             if !id.is_counted() || alarm.to.is_some() {
-                failures::list(tenant, sender, &alarm.content.call, &deleted(), &mut batch);
+                let why = restored::doubt(term, tenant.space, *id, alarm)?.unwrap_or_else(deleted);
+                failures::list(tenant, sender, &alarm.content.call, &why, &mut batch);
             }
         }
         if alarms.is_empty() { Ok(Round::Idle) } else { self.worker.write(batch).await.map(|()| Round::More) }

@@ -12,11 +12,12 @@ use grano_vat::{Cap, Error, ErrorKind, Result};
 use tokio::time::{Instant, timeout_at};
 
 use super::failures::{self, Closure, Tries, is_final};
+use super::gaps::{self, Finding};
 use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
 use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
 use super::rows::{self, Letter, Run};
-use super::{gaps, spared};
+use super::spared;
 use crate::durable::grants::{Parents, ended_as_revoked};
 use crate::durable::saved_refs::Handle;
 use crate::durable::state::SavedId;
@@ -43,8 +44,17 @@ pub(super) struct Courier<'a> {
 /// Letters of one run and one access, in order and with no gap, and their positions.
 type Letters = [(u64, Letter)];
 
-/// What became of a letter, and how many before it are missing.
-type Outcome = (Result<()>, u64);
+/// What became of a letter.
+type Outcome = Result<()>;
+
+/// What a restore of its receiver could lose of a letter.
+#[derive(Clone, Copy, PartialEq)]
+enum Effect {
+    Possible,
+    None,
+    /// Its saved reference or its receiver has ended.
+    NoneFromHereOn,
+}
 
 impl<'a> Courier<'a> {
     pub fn new(worker: &'a Worker, to: SavedId) -> Self {
@@ -164,7 +174,7 @@ impl<'a> Courier<'a> {
                 self.give_up_from(&letters[0].1).await?;
                 let never_sent = self.unsent.max(self.worker.bell.first_of_this_term());
                 let outcome = |position| if position < never_sent { forgotten() } else { why.clone() };
-                letters.iter().map(|(position, _)| (Err(outcome(*position)), 0)).collect()
+                letters.iter().map(|(position, _)| Err(outcome(*position))).collect()
             }
             Some(error) => return Err(error),
         };
@@ -175,6 +185,25 @@ impl<'a> Courier<'a> {
     async fn give_up_from(&self, letter: &Letter) -> Result<()> {
         let Worker { tenant, term, keys, .. } = self.worker;
         gaps::give_up_after(tenant, term, &keys.gap(&self.to, &letter.stream), letter.earlier()).await
+    }
+
+    /// Lists the `missing` letters before this one, and notes what a later gap must leave out.
+    async fn account_for(&self, letter: &Letter, effect: Effect, missing: u64) -> Result<()> {
+        let Worker { tenant, term, sender, keys, .. } = self.worker;
+        let key = || keys.gap(&self.to, &letter.stream);
+        if missing > 0 {
+            let lost = letter.number.saturating_sub(missing)..letter.number;
+            gaps::list(tenant, term, sender, &key(), lost, Finding::Exact).await?;
+            // Only a restore brings back what had ended, and that leaves a gap.
+            if effect != Effect::NoneFromHereOn {
+                gaps::resume_at(tenant, term, &key(), letter.number).await?;
+            }
+        }
+        match effect {
+            Effect::Possible => Ok(()),
+            Effect::None => gaps::note_withdrawn(tenant, term, &key(), letter.number).await,
+            Effect::NoneFromHereOn => self.give_up_from(letter).await,
+        }
     }
 
     /// Returns the outcomes up to the first error, and that error.
@@ -203,26 +232,20 @@ impl<'a> Courier<'a> {
             if checked.replace(latest) != Some(latest) {
                 has_gone_back = !self.holds(letters, latest).await?;
             }
-            let outcome = match fate {
-                _ if has_gone_back => Err(forgotten()),
-                Fate::Ran => Ok(()),
-                Fate::Failed(why) => Err(Error::failed(why)),
-                Fate::Invalid(why) => Err(Error::new(ErrorKind::Invalid, why)),
-                // Later ones may arrive, unless the saved reference has ended.
-                Fate::Withdrawn if !is_final(if_withdrawn) || !letters[0].1.under.parents.is_empty() => {
-                    let (Worker { tenant, term, keys, .. }, letter) =
-                        (self.worker, &letters[outcomes.len()].1);
-                    gaps::note_withdrawn(tenant, term, &keys.gap(&self.to, &letter.stream), letter.number)
-                        .await?;
-                    Err(if_withdrawn.clone())
-                }
-                Fate::Withdrawn | Fate::Unreceived => {
-                    self.give_up_from(&letters[outcomes.len()].1).await?;
-                    Err(if_withdrawn.clone())
-                }
-                Fate::Forgotten => Err(forgotten()),
+            let letter = &letters[outcomes.len()].1;
+            // Later ones may arrive, unless the saved reference has ended.
+            let has_ended = is_final(if_withdrawn) && letter.under.parents.is_empty();
+            let (outcome, effect) = match fate {
+                _ if has_gone_back => (Err(forgotten()), Effect::Possible),
+                Fate::Ran => (Ok(()), Effect::Possible),
+                Fate::Failed(why) => (Err(Error::failed(why)), Effect::Possible),
+                Fate::Forgotten => (Err(forgotten()), Effect::Possible),
+                Fate::Invalid(why) => (Err(Error::new(ErrorKind::Invalid, why)), Effect::None),
+                Fate::Withdrawn if !has_ended => (Err(if_withdrawn.clone()), Effect::None),
+                Fate::Withdrawn | Fate::Unreceived => (Err(if_withdrawn.clone()), Effect::NoneFromHereOn),
             };
-            outcomes.push((outcome, missing));
+            self.account_for(letter, effect, missing).await?;
+            outcomes.push(outcome);
         }
         Ok((outcomes, None))
     }
@@ -243,15 +266,11 @@ impl<'a> Courier<'a> {
 
     /// Anything but a plain success is saved before the next round, which lets the receiver forget it.
     async fn settle(&mut self, letters: Vec<(u64, Letter)>, outcomes: Vec<Outcome>) -> Result<()> {
-        let Worker { tenant, term, sender, keys, .. } = self.worker;
+        let Worker { tenant, term, sender, .. } = self.worker;
         let first = letters[0].0;
         let done = if self.done.is_empty() { first } else { self.done.start }..first + outcomes.len() as u64;
         let (mut batch, mut fallbacks) = (Batch::new(), Vec::new());
-        for ((_, letter), (outcome, missing)) in letters.into_iter().zip(outcomes) {
-            if missing > 0 {
-                let lost = letter.number.saturating_sub(missing)..letter.number;
-                gaps::list(tenant, term, sender, &keys.gap(&self.to, &letter.stream), lost).await?;
-            }
+        for ((_, letter), outcome) in letters.into_iter().zip(outcomes) {
             if let Err(why) = outcome {
                 fallbacks.extend(failures::note(tenant, sender, letter.content, &why, &mut batch));
             }

@@ -110,7 +110,7 @@ pub(super) fn note(
     };
     let (under, content) = (Under::Known(SavedAccess::default()), Content { call, fallback: None });
     let id = AlarmId::of_fallback(millis(tenant.services().core.date()), rand::random());
-    Alarm { to: None, under, content }.put(tenant.space, sender, id, batch);
+    Alarm { to: None, under, content, generation: 0 }.put(tenant.space, sender, id, batch);
     Some(id)
 }
 

@@ -21,12 +21,47 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
 }
 
 impl Gap {
+    /// How many of these letters had an effect, and have not been listed.
     pub fn count_unlisted(&self, lost: &Range<u64>) -> u64 {
         let size = |range: &Range<u64>| range.end.saturating_sub(range.start);
         let run =
             |range| size(range) - self.withdrawn.iter().map(|it| size(&overlap(range, it))).sum::<u64>();
-        let both = overlap(lost, &self.listed);
-        run(lost) - run(&both)
+        let lost = overlap(lost, &(0..self.given_up.map_or(u64::MAX, |it| it.count)));
+        let both = overlap(&lost, &self.listed);
+        run(&lost) - run(&both)
+    }
+
+    fn add_withdrawn(&mut self, run: Range<u64>) {
+        match self.withdrawn.last_mut() {
+            Some(last) if last.end == run.start => last.end = run.end,
+            _ => self.withdrawn.push(run),
+        }
+        self.withdrawn.drain(..self.withdrawn.len().saturating_sub(MOST_WITHDRAWN));
+    }
+}
+
+/// How a sender knows of a gap.
+#[derive(Clone, Copy)]
+pub(super) enum Finding {
+    /// Its receiver has said so.
+    Exact,
+    /// The same, of a saved reference so old that the counts of others may be forgotten.
+    AtLeast,
+    /// Its receiver's node was restored, and has no such tenant.
+    NoTenant,
+}
+
+impl Finding {
+    fn error(self, count: u64) -> Error {
+        let what = match self {
+            Self::Exact => "a receiver was restored, and has lost the effect of",
+            Self::AtLeast => "a receiver was restored, and has lost the effect of at least",
+            Self::NoTenant => {
+                "a receiver's node was restored from a backup that lacks its tenant. Unless that is restored too, it \
+                 has lost the effect of"
+            }
+        };
+        Error::new(ErrorKind::OutcomeUnknown, format_args!("{what} {count} posts"))
     }
 }
 
@@ -40,25 +75,27 @@ pub(super) async fn list(
     sender: &ObjectName,
     key: &[u8],
     lost: Range<u64>,
+    finding: Finding,
 ) -> Result<()> {
     let list = |gap: Gap, batch: &mut Batch| {
-        let unlisted = Some(gap.count_unlisted(&lost)).filter(|it| *it > 0)?;
-        // A gap that goes beyond those that were given up shows that the stream is in use again.
-        let passed = gap.given_up.filter(|it| (lost.start..lost.end).contains(&it.count));
-        let count = passed.map_or(unlisted, |it| gap.count_unlisted(&(lost.start..it.count)));
-        if count > 0 {
-            let why = format_args!("a receiver was restored, and has lost the effect of {count} posts");
-            failures::list(tenant, sender, &Bytes::new(), &Error::new(ErrorKind::OutcomeUnknown, why), batch);
-        }
-        let (Range { start, end }, given_up) = (gap.listed, gap.given_up.filter(|_| passed.is_none()));
+        let count = Some(gap.count_unlisted(&lost)).filter(|it| *it > 0)?;
+        failures::list(tenant, sender, &Bytes::new(), &finding.error(count), batch);
+        let Range { start, end } = gap.listed;
         let touches = lost.start <= end && start <= lost.end;
-        Some(Gap {
-            listed: if touches { start.min(lost.start)..end.max(lost.end) } else { lost },
-            given_up,
-            withdrawn: gap.withdrawn,
-        })
+        Some(Gap { listed: if touches { start.min(lost.start)..end.max(lost.end) } else { lost }, ..gap })
     };
     change(tenant, term, key, list).await
+}
+
+/// Notes that a letter has arrived after others were given up, as when a restore has undone a revocation.
+pub(super) async fn resume_at(tenant: &Tenant, term: &LeaderTerm, key: &[u8], number: u64) -> Result<()> {
+    let note = |mut gap: Gap, _: &mut Batch| {
+        let first = gap.given_up.take_if(|it| it.count < number)?.count;
+        gap.withdrawn.retain(|it| it.start < first);
+        gap.add_withdrawn(gap.withdrawn.last().map_or(first, |it| it.end.max(first))..number);
+        Some(gap)
+    };
+    change(tenant, term, key, note).await
 }
 
 /// Notes that the letters after these never reached a receiver, so that they do not count as lost by one.
@@ -73,6 +110,7 @@ pub(super) async fn give_up_after(
     change(tenant, term, key, note).await
 }
 
+/// Notes that a letter was undelivered, though later ones may arrive.
 pub(super) async fn note_withdrawn(
     tenant: &Tenant,
     term: &LeaderTerm,
@@ -80,12 +118,10 @@ pub(super) async fn note_withdrawn(
     number: u64,
 ) -> Result<()> {
     let note = |mut gap: Gap, _: &mut Batch| {
-        match gap.withdrawn.last_mut() {
-            Some(last) if last.end > number => return None,
-            Some(last) if last.end == number => last.end += 1,
-            _ => gap.withdrawn.push(number..number + 1),
+        if gap.withdrawn.last().is_some_and(|last| last.end > number) {
+            return None;
         }
-        gap.withdrawn.drain(..gap.withdrawn.len().saturating_sub(MOST_WITHDRAWN));
+        gap.add_withdrawn(number..number + 1);
         Some(gap)
     };
     change(tenant, term, key, note).await

@@ -19,6 +19,7 @@ mod keyed_answers;
 mod office;
 mod opening;
 mod receipts;
+mod restored;
 mod rows;
 mod salvage;
 pub(super) mod spared;

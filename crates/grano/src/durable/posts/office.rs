@@ -20,7 +20,7 @@ use super::courier::Courier;
 use super::drafts::MAX_POST;
 use super::receipts::{WINDOW, forget_released};
 use super::rows::{self, AlarmId, Keys, Letter};
-use super::{Millis, failures, keyed, millis, tally};
+use super::{Millis, failures, keyed, millis, restored, tally};
 use crate::durable::group::{Group, Tenant};
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
@@ -236,6 +236,7 @@ fn search(tenant: &Arc<Tenant>, term: &LeaderTerm) -> Result<()> {
     }
     if let Some(first) = term.scan_after(rows::timetable(tenant.space), None, 1).next() {
         term.posts.tell(tenant, News::Alarm(rows::leading_number(&first?.0)?));
+        restored::note(term, tenant.space)?;
     }
     Ok(())
 }

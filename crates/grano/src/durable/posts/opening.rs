@@ -9,9 +9,9 @@ use serde::de::DeserializeOwned;
 
 use super::alarms::Ring;
 use super::drafts::{Cause, Desk, Draft};
-use super::invalid;
 use super::receipts::{Arrival, Envelope, Fate, answer};
 use super::rows::{Alarm, Keys};
+use super::{invalid, restored};
 use crate::Object;
 use crate::durable::node_bootstrap::arguments;
 use crate::durable::records;
@@ -114,8 +114,9 @@ fn take_alarm(
     if after.map_or(Ok(None), waiting)?.is_some() {
         return Err(Error::overloaded("an earlier alarm has yet to ring"));
     }
+    let refusal = restored::doubt(term, space, id, &alarm)?.or(refusal.map(Error::from));
     let failure = match (refusal, alarm.to) {
-        (Some(why), _) => Some(why.into()),
+        (Some(why), _) => Some(why),
         (None, Some(to)) => {
             let (to, content) = (Pin::of(term, space, to), alarm.content.clone());
             let under = alarm.access(term, Keys::of(space, &outbox.name), id)?.unwrap_or_default();

@@ -13,6 +13,7 @@
 //! | `v` grant | what a deletion has [spared](super::spared) of it |
 //! | `t` time, sender, serial | the sender's name |
 //! | `y` saved reference, sender, serial | nothing: that alarm will write a letter on it |
+//! | `R` | when the tenant was last [restored](super::restored) |
 //! | `f` time, a random number | a [failed post](super::failures) |
 //!
 //! A sender is the hash of an object's name.
@@ -26,6 +27,7 @@ use grano_vat::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{Millis, millis};
+use crate::durable::grant_record::absent_in_old_records;
 use crate::durable::grants::SavedAccess;
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
@@ -141,8 +143,9 @@ pub(super) struct Gap {
     /// The numbers that were last listed as lost.
     pub listed: Range<u64>,
     /// The letters before the first that was given up because its saved reference or its receiver had ended.
+    /// None has arrived since.
     pub given_up: Option<Reach>,
-    /// The latest of the other letters that were withdrawn, and so had no effect to lose. They are in order.
+    /// The latest of the other letters that were undelivered, and so had no effect to lose. They are in order.
     pub withdrawn: Vec<Range<u64>>,
 }
 
@@ -157,6 +160,9 @@ pub(super) struct Alarm {
     pub to: Option<SavedId>,
     pub under: Under,
     pub content: Content,
+    /// Its tenant's, when it was set. It matters only with `to`, and is 0 in records up to format 6.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub generation: u64,
 }
 
 /// The access with which an alarm ends.

@@ -4,31 +4,34 @@
 //! once in each of its terms.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt, stream};
 use grano_ledger::Batch;
-use grano_vat::{Cap, Payload, PublicKey, Result};
+use grano_vat::{Cap, Contact, Payload, PublicKey, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::gaps::{self, Finding};
 use super::opening::{sealed, unsealed};
 use super::receipts::{KEPT, Receipts, WINDOW};
 use super::rows::{self, Keys, Letter, Reach, Released, Stream, StreamId};
-use super::{Millis, gaps, horizon, invalid, millis};
+use super::{Millis, horizon, invalid, millis};
 use crate::data;
 use crate::durable::grants::{OneMethod, has_ended};
 use crate::durable::group::{Group, Tenant};
+use crate::durable::node_bootstrap::lacks_tenant_call;
 use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
 use crate::durable::saved_refs;
 use crate::durable::state::SavedId;
 use crate::durable::sweep::tenants;
 use crate::durable::term::{LeaderTerm, moved};
 use crate::tickets::requests::TALLY;
-use crate::tickets::{Secret, Ticket};
+use crate::tickets::{Routes, Secret, Ticket};
 
 /// The rest between two rounds, and how much longer it is for each saved reference that has had letters.
 const REST: Duration = Duration::from_secs(30);
@@ -42,6 +45,9 @@ const AT_ONCE: usize = 64;
 
 /// The bytes of one round's write for a tenant's old saved references.
 const MOST_FORGOTTEN: usize = 1 << 20;
+
+/// Stands for the term of a receiver that is in no ledger.
+const NO_TERM: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 struct Tally {
@@ -127,7 +133,8 @@ async fn ask_in_rounds(group: &Arc<Group>, term: &Arc<LeaderTerm>, age: Age, lea
                 rest += REST_FOR_EACH * references.len() as u32;
                 let (sender, pair) = (sender.clone(), (sender.term.mark, host));
                 let known = compared.get(&pair).copied().flatten();
-                questions.push(async move { (pair, sender.check(references, known).await.unwrap_or(known)) });
+                questions
+                    .push(async move { (pair, sender.check(references, age, known).await.unwrap_or(known)) });
             }
         }
         compared = stream::iter(questions).buffer_unordered(AT_ONCE).collect().await;
@@ -147,6 +154,8 @@ struct Sent {
     id: StreamId,
     /// The letters that have a verdict, and have been deleted.
     settled: Reach,
+    /// Those of them that came before any were given up.
+    delivered: Reach,
     written: u64,
 }
 
@@ -160,15 +169,34 @@ impl Sender {
     }
 
     /// Returns the receiver's term, if nothing is left to compare in that one, as in `known`.
-    async fn check(&self, references: Vec<SavedId>, known: Option<u64>) -> Result<Option<u64>> {
-        let (restored, mut is_whole) = (self.ask(references[0], Vec::new()).await?.restored, true);
+    async fn check(&self, references: Vec<SavedId>, age: Age, known: Option<u64>) -> Result<Option<u64>> {
+        let (restored, finding) = match self.ask(references[0], Vec::new()).await {
+            // Others of that age may have been forgotten.
+            Ok(tally) if age == Age::Old => (tally.restored, Finding::AtLeast),
+            Ok(tally) => (tally.restored, Finding::Exact),
+            Err(_) if self.is_host_lost(&references[0]).await? => (Some(NO_TERM), Finding::NoTenant),
+            Err(error) => return Err(error),
+        };
+        let mut is_whole = true;
         if restored.is_some() && restored != known {
             let names = &mut HashMap::new();
             for to in references {
-                is_whole &= self.compare(to, names).await?;
+                is_whole &= self.compare(to, finding, names).await?;
             }
         }
         Ok(restored.filter(|_| is_whole))
+    }
+
+    /// Whether the ledger that had a saved reference's host was restored, and knows nothing of it.
+    async fn is_host_lost(&self, to: &SavedId) -> Result<bool> {
+        let (peer, Some(ticket)) = (self.tenant.peer()?, self.ticket(to)?) else { return Ok(false) };
+        let asking = async move {
+            let ticket = Routes::of(peer.raw().vat()).latest(&ticket);
+            let ask = |node: &Contact| peer.raw().root_of(node, node.key).call(lacks_tenant_call(&ticket));
+            let answers = join_all(ticket.nodes().iter().map(ask)).await;
+            Ok(answers.into_iter().any(|answer| answer.and_then(data::decode) == Ok(true)))
+        };
+        self.tenant.apart(asking).await
     }
 
     async fn ask(&self, to: SavedId, streams: Vec<StreamId>) -> Result<Tally> {
@@ -180,10 +208,19 @@ impl Sender {
     }
 
     /// Lists what a receiver lacks. Returns `false` if it lacks a letter that may have a verdict, and is not yet deleted.
-    async fn compare(&self, to: SavedId, names: &mut HashMap<Keys, ObjectName>) -> Result<bool> {
+    async fn compare(
+        &self,
+        to: SavedId,
+        finding: Finding,
+        names: &mut HashMap<Keys, ObjectName>,
+    ) -> Result<bool> {
         let mut is_whole = true;
         for page in self.reading(move |it| it.streams(&to)).await?.chunks(WINDOW) {
-            let (counts, since) = match self.ask(to, page.iter().map(|it| it.id).collect()).await?.taken {
+            let taken = match finding {
+                Finding::NoTenant => Taken::Unknown(Some(0)),
+                _ => self.ask(to, page.iter().map(|it| it.id).collect()).await?.taken,
+            };
+            let (counts, since) = match taken {
                 Taken::Counts(counts) => (counts, 0),
                 // It is newer than the backup, unless it has ended and been forgotten.
                 Taken::Unknown(horizon) => {
@@ -191,10 +228,9 @@ impl Sender {
                 }
                 Taken::Moot => break,
             };
-            for (&Sent { keys, id, settled, written }, taken) in page.iter().zip(counts) {
+            for (&Sent { keys, id, settled, delivered, written }, taken) in page.iter().zip(counts) {
                 is_whole &= taken.max(settled.count) >= written;
                 let gap = gaps::read(&self.term, &keys.gap(&to, &id))?;
-                let delivered = gap.given_up.filter(|it| taken <= it.count).unwrap_or(settled);
                 if gap.count_unlisted(&(taken..delivered.count)) == 0 || delivered.stamp.time() < since {
                     continue;
                 }
@@ -202,8 +238,15 @@ impl Sender {
                     *names = self.reading(move |it| it.names(&to, keys)).await?;
                 }
                 if let Some(sender) = names.get(&keys) {
-                    gaps::list(&self.tenant, &self.term, sender, &keys.gap(&to, &id), taken..delivered.count)
-                        .await?;
+                    gaps::list(
+                        &self.tenant,
+                        &self.term,
+                        sender,
+                        &keys.gap(&to, &id),
+                        taken..delivered.count,
+                        finding,
+                    )
+                    .await?;
                 }
             }
         }
@@ -224,7 +267,7 @@ impl Sender {
         }
     }
 
-    /// The saved references of this age that have had letters, by their hosts. It forgets the oldest past a quota.
+    /// The saved references of this age that have had letters, by their hosts. Past a quota it forgets the oldest, but for one of each host.
     fn receivers(&self, age: Age) -> Result<HashMap<PublicKey, Vec<SavedId>>> {
         let (space, mut found, mut after) = (self.tenant.space, Vec::new(), None::<Vec<u8>>);
         let (now, mut forgotten) = (millis(self.term.core.date()), Vec::new());
@@ -244,7 +287,17 @@ impl Sender {
         if age == Age::Old {
             found.sort_unstable();
             let most = found.len().min(self.term.core.config().quotas.saved_refs);
-            forgotten.extend(found.drain(most..).map(|(_, to, _)| to));
+            let mut surplus = Vec::new();
+            for (old, to, host) in found.drain(most..) {
+                let latest = self.streams(&to)?.iter().map(|it| it.delivered.stamp).max();
+                surplus.push((Reverse(latest), (old, to, host)));
+            }
+            surplus.sort_unstable();
+            // A restore that loses any of a receiver's letters loses its latest too.
+            let mut spared = HashSet::new();
+            for (_, reference @ (_, to, host)) in surplus {
+                if spared.insert(host) { found.push(reference) } else { forgotten.push(to) }
+            }
         }
         let (mut outdated, mut hosts) = (Batch::new(), HashMap::<_, Vec<_>>::new());
         while let Some(to) = forgotten.pop().filter(|_| outdated.size() < MOST_FORGOTTEN) {
@@ -268,7 +321,9 @@ impl Sender {
             let first = first.map(|row| records::from_bytes::<Letter>(&row?.1)).transpose()?;
             let settled = first.filter(|it| it.stream == id).map(|it| it.earlier());
             let written = end - start;
-            all.push(Sent { keys, id, settled: settled.unwrap_or(Reach { count: written, stamp }), written });
+            let settled = settled.unwrap_or(Reach { count: written, stamp });
+            let delivered = gaps::read(&self.term, &keys.gap(to, &id))?.given_up.unwrap_or(settled);
+            all.push(Sent { keys, id, settled, delivered, written });
         }
         Ok(all)
     }

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::{A_WHILE, Bureau, DAY, assert_says, linked};
 use crate::objects::eventually;
-use crate::sites::Cluster;
+use crate::sites::{Cluster, Site};
 
 #[tokio::test(start_paused = true)]
 async fn alarms_ring_in_order_of_time_though_nobody_opens_their_object() -> Result<()> {
@@ -326,9 +326,9 @@ async fn a_grant_that_is_left_closed_holds_up_no_other_alarms_or_posts() -> Resu
     carol.skip(2 * DAY);
     let is_due = async || carol.peer.waiting_posts(None, 9).await.unwrap().iter().any(|it| it.time.is_none());
     eventually("the post is due", is_due).await;
-    carol.restart(crate::sites::Site::copy_aside).await?;
+    carol.restart(Site::copy_aside).await?;
     carol.share().await?;
-    carol.restart(crate::sites::Site::put_copy_back).await?;
+    carol.restart(Site::put_copy_back).await?;
     network.heal();
 
     carol.share().await?;
@@ -337,7 +337,7 @@ async fn a_grant_that_is_left_closed_holds_up_no_other_alarms_or_posts() -> Resu
     dave.assert_notes(&["own"]).await;
     carol.skip(5 * DAY);
     sleep(3 * A_WHILE).await;
-    carol.assert_notes(&["returned closed", "outright"]).await;
+    carol.assert_notes(&["returned closed", "outright", "returned never"]).await;
     Ok(())
 }
 
@@ -389,5 +389,56 @@ async fn so_does_one_that_is_on_its_way_at_the_deletion() -> Result<()> {
     tokio::join!(carol.peer.delete::<Bureau>("bureau"), healing).0?;
     dave.assert_notes(&["first", "due"]).await;
     assert_eq!(carol.failures().await, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_a_later_alarm_has_passed_comes_back_and_does_not_ring_when_it_is_reopened() -> Result<()> {
+    let (network, mut carol, _dave, _) = linked().await?;
+    let (hers, his, guest) = (carol.share().await?, carol.share().await?, network.peer().await);
+    guest.open::<Bureau>(&hers).remind(carol.time_in(DAY), "first", false).await?;
+    guest.open::<Bureau>(&his).remind(carol.time_in(2 * DAY), "second", false).await?;
+    guest.open::<Bureau>(&hers).remind(carol.time_in(3 * DAY), "third", false).await?;
+    carol.restart(Site::copy_aside).await?;
+    carol.share().await?;
+    carol.restart(Site::put_copy_back).await?;
+    carol.skip(4 * DAY);
+
+    carol.peer.reopen(his.grant_id()).await?;
+    sleep(6 * A_WHILE).await;
+    carol.peer.reopen(hers.grant_id()).await?;
+    carol.assert_notes(&["second", "returned first", "third"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timed_post_that_was_due_before_its_senders_restore_is_neither_repeated_nor_refunded() -> Result<()>
+{
+    for is_revoked in [false, true] {
+        let (_network, mut carol, dave, ticket) = linked().await?;
+        carol.bureau().await.tell_at(carol.time_in(10 * A_WHILE), "rent").await?;
+        carol.bureau().await.tell_at(carol.time_in(30 * A_WHILE), "next rent").await?;
+        carol.restart(Site::copy_aside).await?;
+        sleep(10 * A_WHILE).await;
+        dave.assert_notes(&["rent"]).await;
+        if is_revoked {
+            dave.peer.revoke(ticket.grant_id()).await?;
+        }
+
+        carol.restart(Site::put_copy_back).await?;
+        carol.node.reopen_grants().await?;
+        carol.bureau().await.tell_at(std::time::UNIX_EPOCH, "overdue").await?;
+        sleep(A_WHILE).await;
+        // The next falls due while she is down, which is no reason for doubt.
+        carol.node.close().await;
+        sleep(20 * A_WHILE).await;
+        carol.start().await?;
+        if is_revoked {
+            carol.assert_notes(&["returned overdue", "returned next rent"]).await;
+        } else {
+            dave.assert_notes(&["rent", "overdue", "next rent"]).await;
+        }
+        assert_eq!(carol.failures().await, [("note".to_owned(), ErrorKind::OutcomeUnknown)]);
+    }
     Ok(())
 }

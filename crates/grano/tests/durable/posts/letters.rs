@@ -449,6 +449,94 @@ async fn one_that_a_revocation_has_refunded_is_no_part_of_a_gap() -> Result<()> 
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_is_one_that_was_refunded_after_a_backup_that_has_the_revocation() -> Result<()> {
+    let (_network, carol, mut dave, ticket) = linked().await?;
+    carol.bureau().await.tell("kept").await?;
+    dave.assert_notes(&["kept"]).await;
+    dave.peer.revoke(ticket.grant_id()).await?;
+    carol.bureau().await.tell("0").await?;
+    carol.assert_notes(&["returned 0"]).await;
+    dave.restart(Site::copy_aside).await?;
+
+    let mut returned = vec!["returned 0"];
+    for note in ["returned 1", "returned 2", "returned 3"] {
+        carol.bureau().await.tell(note.trim_start_matches("returned ")).await?;
+        returned.push(note);
+        carol.assert_notes(&returned).await;
+        dave.restart(Site::put_copy_back).await?;
+        assert_eq!(listed_as_lost(&carol).await?, [0; 0]);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_gap_has_what_ran_after_a_revocation_was_undone_and_nothing_undelivered() -> Result<()> {
+    let (_network, carol, mut dave, ticket) = linked().await?;
+    dave.restart(Site::copy_aside).await?;
+    dave.peer.revoke(ticket.grant_id()).await?;
+    carol.bureau().await.tell("late").await?;
+    carol.assert_notes(&["returned late"]).await;
+    dave.restart(Site::put_copy_back).await?;
+    dave.node.reopen_grants().await?;
+    carol.bureau().await.tell_nonsense().await?;
+    carol.bureau().await.tell("lost").await?;
+    dave.assert_notes(&["lost"]).await;
+    assert_eq!(listed_as_lost(&carol).await?, [0; 0]);
+
+    dave.restart(Site::put_copy_back).await?;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_is_listed_once_if_the_backup_is_older_than_the_receivers_tenant() -> Result<()> {
+    let (_network, mut carol, mut dave, _) = linked().await?;
+    dave.restart(Site::copy_aside).await?;
+    let erin = dave.node.peer("erin").await?;
+    let bureau = erin.create("bureau", Bureau::default()).await?;
+    let grant = erin.mint::<Bureau>("bureau").outright().await?;
+    carol.bureau().await.link(grano::retry(|| carol.peer.open::<Bureau>(grant.ticket())).await?).await?;
+    carol.bureau().await.tell("lost").await?;
+    eventually("it arrives", async || bureau.notes().await.is_ok_and(|notes| notes == ["lost"])).await;
+    dave.node.close().await;
+    assert_eq!(listed_as_lost(&carol).await?, [0; 0], "silence shows nothing");
+
+    dave.site.put_copy_back();
+    dave.start().await?;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    carol.restart(|_| {}).await?;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_is_if_its_saved_reference_is_old_and_past_the_quota() -> Result<()> {
+    let (network, mut carol, mut dave, ticket) = linked().await?;
+    let erin = Home::new(&network).await?;
+    dave.restart(Site::copy_aside).await?;
+    let bureau = carol.bureau().await;
+    for ticket in [&ticket, &ticket, &erin.share().await?] {
+        bureau.link(grano::retry(|| carol.peer.open::<Bureau>(ticket)).await?).await?;
+        bureau.tell("paid").await?;
+        bureau.unlink().await?;
+        sleep(9 * A_WHILE).await;
+    }
+    dave.assert_notes(&["paid", "paid"]).await;
+
+    carol.node.close().await;
+    let quotas = grano::Quotas { saved_refs: 1, ..Default::default() };
+    carol.node = network.node(carol.site.builder().quotas(quotas)).await?;
+    carol.peer = carol.node.peer("owner").await?;
+    carol.skip(40 * DAY);
+    sleep(9 * A_WHILE).await;
+    dave.restart(Site::put_copy_back).await?;
+    sleep(DAY / 24).await;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    assert!(carol.peer.failed_posts(None, 1).await?[0].error.message().contains("at least"));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_waiting_post_keeps_the_guard_of_its_reference_and_a_third_nodes_gate() -> Result<()> {
     for is_guard in [true, false] {
         let (network, folder, dave, ticket) = linked().await?;

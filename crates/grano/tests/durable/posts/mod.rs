@@ -85,6 +85,11 @@ impl Bureau {
         Self::tell_in_an_update(this, text).await
     }
 
+    /// Its receiver refuses the empty key as `Invalid`.
+    pub fn tell_nonsense(&mut self) -> Result<()> {
+        self.other.as_ref().unwrap().post().remind_once(CallKey::new(""), SystemTime::UNIX_EPOCH, 0u32).send()
+    }
+
     pub fn tell_and_panic(&mut self, text: String) {
         self.letter(&text).send().unwrap();
         panic!("as asked");
