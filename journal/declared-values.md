@@ -78,4 +78,4 @@ Instructions for each operation, by callgrind, as the difference between runs of
 - **`Data::write` hid objects' own methods.** With the trait in scope, `doc.write(..)` on a `Ref<Doc>` found it first. The trait's functions now take no `self`.
 - **The derive knows `Rest` by its name,** and the first test that we ported had a struct of that name. A flattened one is now left alone, and any other gets an error that says to rename it.
 - **A check inside a function's body is skipped by `cargo check`.** They are all in the type's shape now, which a constant evaluates. A generic type's still wait for `cargo build`.
-- **`struct Chain(Option<Box<Chain>>)` has no shape.** It can recur without reading a byte, so the derive refuses it, and serde's path limits it to 512. Inside a tagged type that serde itself buffers, bad input makes it recur for ever, as in any serde format. Fuzzing found that, and grano cannot see it: no code of its own runs between two levels. It is known issue 9.21.
+- **`struct Chain(Option<Box<Chain>>)` has no shape.** It can recur without reading a byte, so the derive refuses it, and serde's path limits it to 512. Inside a tagged type that serde itself buffers, bad input makes it recur for ever, as in any serde format. Fuzzing found that, and grano cannot see it: no code of its own runs between two levels. So calls now [refuse that buffer](bugs/9.21-endless-wrapper.md).

@@ -14,6 +14,8 @@ A model then moved one into an `Unsaved` field, where no save meets it. So a log
 
 **Cost.** A save hashes that for each item that could hold a log. A load encodes the rows of a table once, if they hold logs or tables. Readers of a room that moves to another key must follow it again.
 
-**Still open.** An object that is not saved is never looked through, so its readers stay with the value.
+**An object that is not saved** is never looked through, and Rust runs no code when a value moves. So the rule is that a reader follows the log and not the field, and `Log::take` sets one aside and ends its readers. `std::mem::replace` there still leaves them with the old log.
+Comparing addresses at each push was not built: a map shifts its entries, and a new log that comes with its items has no push.
 
 **Tests.** `a_reader_gets_the_rest_of_a_log_that_has_left_its_field_and_then_an_error`, `a_log_in_a_collection_ends_its_readers_when_it_is_set_aside_and_not_when_it_shifts`.
+Also `a_log_that_is_taken_ends_its_readers_though_its_object_is_not_saved`.

@@ -17,3 +17,10 @@ New receipts are filed apart from those of 0.4.0, which are still looked up unde
 **Cost.** Open grows by 16 bytes for each grant, a first call takes a fourth read, and a guest's key is longer. A repeat through other folders is a new call. So is one whose first attempt still waits in a facet's saved state from before the upgrade, if its caller is such a guest.
 
 **Tests.** `a_folders_guests_have_their_own_keys_wherever_the_tenants_are` and `a_holder_with_no_ticket_cannot_spell_anothers_key`. `another_tenants_facet_gives_one_key_however_it_passes_it_on` and `a_receipt_that_version_0_4_filed_still_answers_its_repeat` guard what worked before.
+
+## Holders of one reference
+
+That was reproduced, in `only_a_holder_of_a_facets_own_ticket_can_spell_its_guests_keys`. A holder of another ticket who spells a guest's key makes a call of her own. A holder of the facet's own ticket gets the guest's receipt.
+
+It is left so. A ticket is a bearer's, and a key belongs to a ticket, so that a repeat works from a new process with a new peer. Whoever holds the facet's ticket can be that facet, and pass on any guest's call.
+Binding such keys to the calling peer would run a payment twice when a facet's program restarts as another transient peer. The manual says to give a facet a ticket of its own.

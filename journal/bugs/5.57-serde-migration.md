@@ -29,10 +29,25 @@ Otherwise the trial fails. Derived code now refuses a message's merged keys too,
 `merging.rs` writes the value back too. If a key or an item is missing from that, it reads the value again with its maps reversed: another result proves that one entry replaced another.
 For equal values and for sets it leaves members out. One that changes the value by itself, but not beside its like, has been merged. An unknown field or an unreadable item never changes it, and so passes.
 
-That second test is made for 256 missing names, and for fewer in a value of over 128 KiB. Beyond those it misses a repeat of an equal value. A type that makes something up at each reading cannot be compared.
+That second test is made for 256 missing names, and for fewer in a value of over 128 KiB. A type that makes something up at each reading cannot be compared.
 
 A model trying to break that found that the members of an unknown field used up the tries, which was slow, and hid their namesakes. One reading now shows that such a field is passed over.
 
 **Cost.** Each argument that serde reads, and that has a list or a map, is also written. One with unknown fields is read up to three times more for each. A `Deserialize` that means to merge different items is refused, as derived code's is.
 
 **Test.** `so_is_one_whose_keys_serde_would_merge_but_not_one_with_parts_that_it_passes_over`.
+
+## Past 256 names
+
+A merge of two equal values passed if 256 harmless names came before it, as the unknown fields of a thousand rows do.
+
+| Option | Why not |
+|---|---|
+| Refuse every message with more | Those rows are what a newer caller sends, and the manual allows them. |
+| Try them all | Quadratic, on bytes that a stranger chooses. |
+| Put a marker in all their places, and read once | It cannot clear a `null` that is read and not written back. |
+
+So past the limit the value is read once more, and the decoder notes what serde reads as a struct or passes over. Those are cleared, and so is a collection if as many of its size came back. The rest are tried, and if they are still too many the message is refused.
+Serde's own buffer hides its structs, so there unknown fields do count.
+
+**Test.** `no_number_of_harmless_differences_hides_a_merge_or_gets_a_message_refused`.

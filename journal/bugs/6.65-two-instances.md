@@ -11,8 +11,11 @@ So after 5 s the `&self` calls are dropped where they wait. Their references hav
 
 **Cost.** Such a call can end between two steps, as at a stop. The object cannot be opened at that node while an old one-way or `&mut self` method runs.
 
-**Still open.** An object that the program minted in hand, and holds through a takeover. Its own reference has no gate, and must go on working. Waiting would close the tickets for as long as the program holds it,
-and serving it again would show a state from before the takeover. Neither was built.
-A facet that is replaced within one term stays open too. The same fix was tried there, but a method that deletes its facet's object waits for the next instance itself, and lost its answer.
+**An object that the program minted in hand** was left alone, since its own reference has no gate. Waiting would close the tickets for as long as the program holds it, and serving it again would show a state from before the takeover.
+So it is now dropped like any other, once its tenant has been away and it is opened again. The program's reference then fails.
+
+**Still open.** A facet that is replaced within one term. A method that deletes its facet's object waits for the next instance itself, so waiting for that method lost its answer.
+A deletion could go by `facet_of` and restore nothing. But that goes by names: a facet `a/b/c` of the object `a/b` would lose its tickets for good when `a` is deleted, and so would one that can do without its object. It was not built.
 
 **Test.** `a_long_poll_keeps_no_instance_beside_the_next_when_its_tenant_comes_back`.
+Also `an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_back`.

@@ -6,9 +6,16 @@
 
 **Cause.** Serde buffers a tagged type, and then recurs on that buffer without reading anything. None of grano's code runs between two levels.
 
-**It is open.** Its expected failure is `grano-known-issues/examples/case/cases/endless_wrapper.rs`. [Declared values](../declared-values.md) has the forms that are refused.
+**Fix.** In a call, serde may not buffer. The decoder knows serde's buffer by the name of its visitor, which is the only sign, so a test pins all four forms. The derive reads those forms with no buffer.
+A program that must leave one to serde vouches for it, with `Buffered<T>` or `#[data(serde, buffered)]`. Saved state is the program's own, and is read as before.
 
-These cures were thought through, and none was built:
+The prototype only returned an error. A lenient `Deserialize` would have swallowed that, and arrived as its default, so the reader remembers the refusal.
+
+**Cost.** Programs with such a type must change, though few hold a chain. One that vouches wrongly can still be ended.
+
+**Test.** `serde_buffers_a_message_only_where_the_program_has_said_so`.
+
+These cures would have broken no program, and none works:
 
 | Option | Why not |
 |---|---|

@@ -123,6 +123,11 @@ impl Walk {
         quote!(false #(|| #holds)*)
     }
 
+    /// The types that were found inside the standard containers.
+    pub fn innermost_types(&self) -> &[Type] {
+        &self.innermost
+    }
+
     /// Items that do not compile if anything visited hides references.
     pub fn checks(&self, generics: &Generics, own: &Type) -> TokenStream {
         self.innermost.iter().map(|ty| require_seen(ty, "unseen_in_field", generics, own)).collect()

@@ -30,7 +30,8 @@ use grano_vat::Result;
 /// begins with one, that comes before every later call.
 ///
 /// If another call's panic is undone while a saved object's method waits, the method goes on and its changes stand. It may
-/// have heard of the undone change, so its caller gets `Failed` in place of its answer.
+/// have heard of the undone change, so its caller gets `Failed` in place of its answer. If an [`Unsaved`](crate::Unsaved)
+/// field of the object holds more than data, as a channel does, the method's later steps and messages fail too.
 pub struct This<O>(Box<dyn State<O>>);
 
 /// The program's code, and how it wants the state.

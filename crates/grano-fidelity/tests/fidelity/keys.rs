@@ -238,14 +238,14 @@ fn so_is_one_whose_keys_serde_would_merge_but_not_one_with_parts_that_it_passes_
 
     #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
     #[serde(untagged)]
-    enum Buffered {
+    enum Untagged {
         Days(Vec<Day>),
     }
 
     let read = |day: serde_json::Value| {
         let days = Value::of(&grano::Serde(json!([{ "takings": { "Cash": 1, "Card": 2 } }, day])))?;
         let plain = days.to::<grano::Serde<Vec<Day>>>().map(drop);
-        assert_eq!(days.to::<grano::Serde<Buffered>>().is_ok(), plain.is_ok());
+        assert_eq!(days.to::<grano::Buffered<Untagged>>().is_ok(), plain.is_ok());
         plain
     };
     for merged in [

@@ -151,3 +151,58 @@ fn a_length_that_was_announced_wrongly_is_put_right() -> Result<()> {
     assert_eq!(Value::of(&Lists(items(), items(), items(), items()))?.to(), Ok(vec![items(); 4]));
     Ok(())
 }
+
+#[test]
+fn serde_buffers_a_message_only_where_the_program_has_said_so() -> Result<()> {
+    use serde_json::json;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Chain(Option<Box<Chain>>);
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Link {
+        chain: Chain,
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Tagged {
+        Wrapped { chain: Chain },
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type", content = "chain")]
+    enum Adjacent {
+        Wrapped(Chain),
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Untagged<T> {
+        Only(T),
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        link: Link,
+    }
+    #[derive(Debug, PartialEq, Serialize)]
+    struct Lenient(Option<Untagged<u8>>);
+    impl<'de> Deserialize<'de> for Lenient {
+        fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+            Ok(Self(Deserialize::deserialize(from).ok()))
+        }
+    }
+
+    let bad = Value::Map(vec![("chain".into(), 1.into()), ("type".into(), "Wrapped".into())]);
+    let pair = Value::of(&json!([1, 2]))?;
+    for outcome in [
+        bad.to::<Serde<Tagged>>().map(drop),
+        bad.to::<Serde<Adjacent>>().map(drop),
+        bad.to::<Serde<Untagged<Link>>>().map(drop),
+        bad.to::<Serde<Flattened>>().map(drop),
+        pair.to::<Serde<(Lenient, u8)>>().map(drop),
+        pair.to::<Serde<(grano::Buffered<Untagged<u8>>, Untagged<u8>)>>().map(drop),
+    ] {
+        assert!(outcome.unwrap_err().message().contains("`grano::Buffered`"));
+    }
+    let Serde((first, second)) = pair.to::<Serde<(grano::Buffered<Untagged<u8>>, u8)>>()?;
+    assert_eq!((first.0, second), (Untagged::Only(1), 2));
+    Ok(())
+}

@@ -1,7 +1,7 @@
 //! A number that is too large for an `f32`, in a tagged, untagged or flattened type.
 
 use grano::testing::Network;
-use grano::{Any, Data, ErrorKind, OwnedData, Result, Serde, Value};
+use grano::{Any, Buffered, Data, ErrorKind, OwnedData, Result, Value};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value as Json, json};
 
@@ -46,8 +46,10 @@ async fn it_is_refused_in_a_tagged_argument() -> Result<()> {
 fn it_is_refused_behind_any_number_of_wide_numbers_that_fit() {
     let shapes =
         |radius| Json::from_iter(vec![circle(f64::MAX, 1.0); 5000].into_iter().chain([circle(1.0, radius)]));
-    assert!(read::<Vec<Shape>>(shapes(1e30)).is_ok() && read::<Serde<Vec<Shape>>>(shapes(1e30)).is_ok());
-    assert!(read::<Vec<Shape>>(shapes(1e300)).is_err() && read::<Serde<Vec<Shape>>>(shapes(1e300)).is_err());
+    assert!(read::<Vec<Shape>>(shapes(1e30)).is_ok() && read::<Buffered<Vec<Shape>>>(shapes(1e30)).is_ok());
+    assert!(
+        read::<Vec<Shape>>(shapes(1e300)).is_err() && read::<Buffered<Vec<Shape>>>(shapes(1e300)).is_err()
+    );
 }
 
 #[test]
@@ -64,14 +66,14 @@ fn it_is_refused_in_an_untagged_or_a_flattened_type() {
         width: f32,
     }
     #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
-    #[data(serde)]
+    #[data(serde, buffered)]
     struct Line {
         #[serde(flatten)]
         pen: Option<Pen>,
     }
     assert_eq!(read(json!(0.5)), Ok(Width::Points(0.5)));
-    assert_eq!(read(json!(0.5)), Ok(Serde(Width::Points(0.5))));
-    assert!(read::<Width>(json!(1e300)).is_err() && read::<Serde<Width>>(json!(1e300)).is_err());
+    assert_eq!(read(json!(0.5)), Ok(Buffered(Width::Points(0.5))));
+    assert!(read::<Width>(json!(1e300)).is_err() && read::<Buffered<Width>>(json!(1e300)).is_err());
     assert_eq!(read(json!({ "width": 0.5, "unknown": 1e300 })), Ok(Line { pen: Some(Pen { width: 0.5 }) }));
     assert!(read::<Line>(json!({ "width": 1e300 })).is_err());
 }
@@ -79,7 +81,7 @@ fn it_is_refused_in_an_untagged_or_a_flattened_type() {
 #[test]
 fn it_arrives_wherever_it_fits() {
     #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
-    #[data(serde)]
+    #[data(serde, buffered)]
     #[serde(untagged)]
     enum Reading {
         Rough {
@@ -125,7 +127,7 @@ fn it_arrives_in_a_later_variant_that_reads_numbers_by_hand() {
     }
     let sent = || Sample::Raw { value: 1e300 };
     assert_eq!(Value::of(&sent()).and_then(|it| it.to()), Ok(sent()));
-    assert_eq!(Value::of(&Serde(sent())).and_then(|it| it.to()), Ok(Serde(sent())));
+    assert_eq!(Value::of(&Buffered(sent())).and_then(|it| it.to()), Ok(Buffered(sent())));
 }
 
 #[test]
@@ -137,7 +139,7 @@ fn it_arrives_in_a_later_variant_as_a_json_number() {
         Raw { value: serde_json::Number },
     }
     let value = serde_json::Number::from_f64(1e300).unwrap();
-    assert_eq!(read(json!({ "value": 1e300 })), Ok(Serde(Sample::Raw { value })));
+    assert_eq!(read(json!({ "value": 1e300 })), Ok(Buffered(Sample::Raw { value })));
 }
 
 #[test]
@@ -148,7 +150,7 @@ fn one_that_is_ignored_does_not_refuse_a_true_infinity() {
         ("radius".into(), f64::INFINITY.into()),
         ("unknown".into(), 1e300.into()),
     ]);
-    assert_eq!(shape.to(), Ok(Serde(Shape::Circle { limit: 1.0, radius: f32::INFINITY })));
+    assert_eq!(shape.to(), Ok(Buffered(Shape::Circle { limit: 1.0, radius: f32::INFINITY })));
     shape = Value::List(vec![shape, Value::of(&circle(1.0, 1e300)).unwrap()]);
-    assert!(shape.to::<Serde<Vec<Shape>>>().is_err());
+    assert!(shape.to::<Buffered<Vec<Shape>>>().is_err());
 }

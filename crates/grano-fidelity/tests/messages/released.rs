@@ -31,7 +31,7 @@ fn what_0_3_1_wrote_is_read_as_it_was_meant_and_written_the_same() -> Result<()>
 #[test]
 fn the_derive_writes_what_serde_does() -> Result<()> {
     for sample in samples(1000) {
-        assert_eq!(bytes(&sample)?, bytes(&Serde(sample.clone()))?, "{sample:?}");
+        assert_eq!(bytes(&sample)?, bytes(&grano::Buffered(sample.clone()))?, "{sample:?}");
     }
     Ok(())
 }
@@ -43,13 +43,14 @@ fn no_damage_makes_a_reader_panic() -> Result<()> {
     for sample in samples(200) {
         let whole = bytes(&sample)?;
         assert!(read::<Sample>(&whole[..random.random_range(..whole.len())]).is_err());
-        // Serde's buffer can recur for ever on one, which is a known issue.
+        // Nobody could vouch for one.
         let has_chain = format!("{sample:?}").contains("Chain");
         for _ in 0..50 {
             let mut damaged = whole.clone();
             damaged[random.random_range(..whole.len())] = random.random();
             let _ = (read::<Sample>(&damaged), read::<Serde<serde_json::Value>>(&damaged));
-            let _ = (!has_chain).then(|| read::<Serde<Sample>>(&damaged));
+            let _ = read::<Serde<Sample>>(&damaged);
+            let _ = (!has_chain).then(|| read::<grano::Buffered<Sample>>(&damaged));
         }
     }
     Ok(())

@@ -93,7 +93,7 @@ pub struct Inner {
 }
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
-#[data(serde)]
+#[data(serde, buffered)]
 pub struct Open {
     id: u8,
     #[serde(flatten)]

@@ -9,7 +9,7 @@ use grano::{Data, ErrorKind, OwnedData, Ref, Reply, Result};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Data, Serialize, Deserialize)]
-#[data(serde)]
+#[data(serde, buffered)]
 #[serde(untagged)]
 enum Entry {
     Exact(i128),
@@ -179,7 +179,7 @@ async fn the_second_of_two_flattened_variants_with_the_same_fields_is_refused() 
         Out { cents: u64 },
     }
     #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
-    #[data(serde)]
+    #[data(serde, buffered)]
     struct Line {
         #[serde(flatten)]
         value: Move,
@@ -191,7 +191,7 @@ async fn the_second_of_two_flattened_variants_with_the_same_fields_is_refused() 
 #[tokio::test(start_paused = true)]
 async fn a_key_that_would_turn_into_another_key_is_refused() -> Result<()> {
     #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Data, Serialize, Deserialize)]
-    #[data(serde)]
+    #[data(serde, buffered)]
     #[serde(untagged)]
     enum Key {
         Row { row: u8 },
@@ -206,7 +206,7 @@ async fn a_key_that_would_turn_into_another_key_is_refused() -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn a_variant_that_holds_nothing_is_refused_in_an_option() -> Result<()> {
     #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
-    #[data(serde)]
+    #[data(serde, buffered)]
     #[serde(untagged)]
     enum Blank {
         Number(Option<u8>),

@@ -5,25 +5,20 @@ mod pages;
 mod stage;
 
 mod cases {
-    pub mod alarm_passes_closed_alarm;
-    pub mod async_method_finds_undone_change;
     pub mod break_leaves_gap_across_targets;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
-    pub mod endless_wrapper;
     pub mod forward_starts_after_loss;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
     pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
-    pub mod old_backup_hides_lost_posts;
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
     pub mod own_facet_does_not_break;
     pub mod refused_forward_holds_others;
-    pub mod rotated_log_strands_reader;
     pub mod running_methods_fill_budget;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
@@ -36,31 +31,24 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "alarm_passes_closed_alarm" => finish(virtual_time()?, alarm_passes_closed_alarm::run()),
-        "async_method_finds_undone_change" => {
-            finish(virtual_time()?, async_method_finds_undone_change::run())
-        }
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
-        "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
-        "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "forward_starts_after_loss" => finish(virtual_time()?, forward_starts_after_loss::run()),
         "break_leaves_gap_across_targets" => finish(virtual_time()?, break_leaves_gap_across_targets::run()),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
-        "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
-        "two_instances_at_once" => finish(virtual_time()?, two_instances_at_once::run()),
+        "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

@@ -83,7 +83,8 @@ struct Named {
     slots: Vec<TokenStream>,
     arms: Vec<TokenStream>,
     rest: Option<TokenStream>,
-    has_unsaved: bool,
+    /// The `T` of each `Unsaved<T>`.
+    unsaved: Vec<syn::Type>,
 }
 
 /// Named fields. `write` returns their count and writes no head, and `read` needs a `whole`.
@@ -100,9 +101,8 @@ pub fn named(
     }
     let values = fields.iter().enumerate().map(|(index, field)| named.add(it, field, index));
     let (values, members) = (values.collect::<Result<Vec<_>>>()?, fields.iter().map(|field| &field.member));
-    let Named { parts, inline, writes, slots, arms, rest, has_unsaved } = named;
-    let shape =
-        struct_shape(&parts, &inline, rest.is_some(), has_unsaved, &references::in_unwritten(fields)?);
+    let Named { parts, inline, writes, slots, arms, rest, unsaved } = named;
+    let shape = struct_shape(&parts, &inline, rest.is_some(), &unsaved, &references::in_unwritten(fields)?);
     let own = rest.is_some().then(|| code!(let own = const { #shape };));
     let (rest, denies) = (rest.unwrap_or(code!(None)), it.attrs.deny_unknown_fields());
     let read = code!({
@@ -127,7 +127,7 @@ impl Named {
         }
         Ok(match kind {
             Kind::Unsaved => {
-                self.has_unsaved = true;
+                self.unsaved.extend(types::inside(ty, "Unsaved").cloned());
                 code_at!(span=> <::grano::Unsaved<_> as ::core::default::Default>::default())
             }
             Kind::Removed => {
@@ -261,9 +261,12 @@ pub fn struct_shape(
     parts: &[TokenStream],
     inline: &[TokenStream],
     has_rest: bool,
-    has_unsaved: bool,
+    unsaved: &[syn::Type],
     keeps_references: &TokenStream,
 ) -> TokenStream {
+    let (has_unsaved, mut walk) = (!unsaved.is_empty(), crate::trace::Walk::default());
+    unsaved.iter().for_each(|ty| _ = walk.visit(ty, code!()));
+    let held = walk.innermost_types();
     code!({
         let it = &const {
             __s::Shape {
@@ -273,6 +276,11 @@ pub fn struct_shape(
                 inline: &[#(#inline),*],
                 has_rest: #has_rest,
                 has_unsaved: #has_unsaved,
+                unsaved: &[#(|| {
+                    #[allow(unused_imports)]
+                    use __s::NotData as _;
+                    __s::Held::<#held>(::core::marker::PhantomData).shape()
+                }),*],
                 keeps_references: || #keeps_references,
             }
         };

@@ -39,6 +39,7 @@ struct Body {
 #[derive(Default)]
 pub struct Options {
     pub serde: bool,
+    buffered: bool,
     ignore_serde: bool,
     version: Option<NonZeroU32>,
     since: Option<NonZeroU32>,
@@ -65,13 +66,14 @@ impl Options {
                 };
                 match it.path.require_ident()?.to_string().as_str() {
                     "serde" => options.serde = true,
+                    "buffered" if is_type => options.buffered = true,
                     "ignore_serde" if is_type => options.ignore_serde = true,
                     "version" if is_type => options.version = Some(version()?),
                     "since" if is_type => options.since = Some(version()?),
                     "from" if is_type => options.from = Some(it.value()?.parse()?),
                     _ if is_type => {
                         return Err(it.error(
-                            "the options are `serde`, `ignore_serde`, `version`, `since` and `from`",
+                            "the options are `serde`, `buffered`, `ignore_serde`, `version`, `since` and `from`",
                         ));
                     }
                     _ => return Err(it.error("the only option here is `#[data(serde)]`")),
@@ -84,6 +86,12 @@ impl Options {
         }
         if options.serde && options.ignore_serde {
             return Err(Error::new(Span::call_site(), "say `serde` or `ignore_serde`, and not both"));
+        }
+        if options.buffered && !options.serde {
+            return Err(Error::new(
+                Span::call_site(),
+                "only what serde reads is buffered: remove `buffered`",
+            ));
         }
         Ok(options)
     }
@@ -105,7 +113,8 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
     let mut field_impls = code!();
     let Body { shape, write, read } = match &it.data {
         _ if options.serde => {
-            let with = code_at!(name.span()=> __g::serde::With::<Self>::own());
+            let code = if options.buffered { code!(buffered) } else { code!(own) };
+            let with = code_at!(name.span()=> __g::serde::With::<Self>::#code());
             Body {
                 shape: code!(__s::Shape::OPAQUE),
                 write: code_at!(name.span()=> __g::serde::With::write(&#with, this, to)),

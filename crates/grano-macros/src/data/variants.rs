@@ -90,7 +90,7 @@ fn body(it: &Container, Variant { ident, fields, style, .. }: &Variant, name: &s
     let pass = code!(from.fields(whole, None, #denies, |_, _, _| Ok(false))?;);
     let tagged = |tag: &str, part: Option<TokenStream>, inline: &[TokenStream], write: TokenStream, read| {
         let parts = Vec::from_iter([code!(__s::Part::of::<str>(#tag))].into_iter().chain(part));
-        let shape = struct_shape(&parts, inline, false, false, &code!(false));
+        let shape = struct_shape(&parts, inline, false, &[], &code!(false));
         closed(Body { shape, write: code!({ to.name(#tag)?; to.name(#name)?; #write }), read })
     };
     Ok(match (it.attrs.tag(), style) {

@@ -4,6 +4,7 @@ use bumpalo::Bump;
 use grano_vat::Cap;
 
 use super::head::{BIG_INTEGER, COMPACT, Head, NIL, REFERENCE, SOME};
+use super::serde::Buffering;
 use super::shape::{self, Shape};
 use super::{Fault, MAX_DEPTH, Rest, Result};
 
@@ -37,6 +38,8 @@ pub struct Reader<'de> {
     pub(crate) taken: usize,
     /// How many heads it has passed over.
     pub(crate) passed: usize,
+    /// Whether serde may read a message into a buffer of its own.
+    pub(crate) buffering: Buffering,
     /// Where a list of numbers is put for a type that can only borrow bytes.
     pub(crate) spare: Option<&'de Bump>,
     /// Present for an object's state, and not for a row.
@@ -60,6 +63,7 @@ impl<'de> Reader<'de> {
             deepest,
             taken: 0,
             passed: 0,
+            buffering: Buffering::Forbidden,
             spare: None,
             #[cfg(feature = "ledger")]
             loading: None,

@@ -1,6 +1,7 @@
 //! What a type writes. The compiler checks each [`Shape`].
 
 use std::collections::HashSet;
+use std::marker::PhantomData;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,8 @@ pub struct Shape {
     pub inline: &'static [&'static Shape],
     pub has_rest: bool,
     pub has_unsaved: bool,
+    /// What those fields hold, inside any standard containers.
+    pub unsaved: &'static [fn() -> &'static Shape],
     /// Whether a field that it does not write may hold references.
     pub keeps_references: fn() -> bool,
 }
@@ -60,6 +63,26 @@ pub enum Role {
 
 pub fn of<T: Data + ?Sized>() -> &'static Shape {
     T::SHAPE
+}
+
+/// Finds the shape of what an unsaved field holds. Rust prefers the inherent method when its bound holds.
+pub struct Held<T: ?Sized>(pub PhantomData<T>);
+
+impl<T: Data + ?Sized> Held<T> {
+    pub fn shape(self) -> &'static Shape {
+        T::SHAPE
+    }
+}
+
+pub trait NotData {
+    fn shape(&self) -> &'static Shape;
+}
+
+impl<T: ?Sized> NotData for Held<T> {
+    /// What has nothing to drop owns no share of anything.
+    fn shape(&self) -> &'static Shape {
+        if std::mem::needs_drop::<T>() { Shape::CHANNEL } else { Shape::OPAQUE }
+    }
 }
 
 /// `Iterator::any`, for a `const fn`.
@@ -100,6 +123,9 @@ impl Part {
 impl Shape {
     pub const OPAQUE: &Self = &Self::new("serde", ANY & !REFERENCE, &[]);
 
+    /// What is not data, and so may share its contents with code outside its object.
+    const CHANNEL: &Self = &Self::new("channel", 0, &[]);
+
     pub const fn new(form: &'static str, heads: Heads, parts: &'static [Part]) -> Self {
         Self {
             form,
@@ -108,6 +134,7 @@ impl Shape {
             inline: &[],
             has_rest: false,
             has_unsaved: false,
+            unsaved: &[],
             keeps_references: || false,
         }
     }
@@ -162,15 +189,30 @@ impl Shape {
         known.load(Ordering::Relaxed) != NO
     }
 
-    /// Whether it has such a shape at any depth.
-    #[cold]
+    /// Whether an unsaved field at any depth may hold a channel, a shared lock or the like.
+    #[cfg(feature = "ledger")]
+    pub(crate) fn may_hold_channel(&'static self) -> bool {
+        self.search(|shape| shape.is(Self::CHANNEL.form), |shape| shape.unsaved)
+    }
+
+    /// Whether it writes such a shape at any depth.
     pub(crate) fn finds(&'static self, is_wanted: fn(&Self) -> bool) -> bool {
+        self.search(is_wanted, |_| &[])
+    }
+
+    #[cold]
+    fn search(
+        &'static self,
+        is_wanted: fn(&Self) -> bool,
+        more: fn(&Self) -> &[fn() -> &'static Self],
+    ) -> bool {
         let (mut left, mut seen) = (vec![self], HashSet::new());
         while let Some(shape) = left.pop() {
             if is_wanted(shape) {
                 return true;
             }
             let inner = shape.parts.iter().map(|part| (part.shape)()).chain(shape.inline.iter().copied());
+            let inner = inner.chain(more(shape).iter().map(|shape| shape()));
             left.extend(inner.filter(|&inner| seen.insert(std::ptr::from_ref(inner))));
         }
         false

@@ -1,6 +1,7 @@
 //! Finds the async methods that may have heard from a step that panicked, as through a channel.
 //!
-//! One that any step of its object has woken is listening. It may be busy when the next step tells it something.
+//! Nothing shows when a method looks into a channel. So all are listening if their object's type may hold one, and
+//! otherwise those that any of its steps has woken, as through a static.
 
 use std::cell::RefCell;
 use std::sync::atomic::AtomicBool;
@@ -11,6 +12,7 @@ use std::task::{Context, Wake, Waker};
 use futures_util::task::AtomicWaker;
 
 use super::outbox::Outbox;
+use crate::data::shape::Shape;
 
 /// One async method's waker.
 pub(super) struct Ear {
@@ -20,17 +22,22 @@ pub(super) struct Ear {
     is_misled: AtomicBool,
     /// How many changes had been undone when a step first woke it.
     listens_since: OnceLock<u64>,
+    /// How many had been when the method began.
+    began_at: u64,
+    shape: &'static Shape,
 }
 
 scoped_tls::scoped_thread_local!(static WOKEN: RefCell<Vec<Arc<Ear>>>);
 
 impl Ear {
-    pub fn new(object: &Arc<Outbox>) -> Arc<Self> {
+    pub fn new(object: &Arc<Outbox>, shape: &'static Shape, undone: u64) -> Arc<Self> {
         Arc::new(Self {
             object: Arc::as_ptr(object).addr(),
             task: AtomicWaker::new(),
             is_misled: false.into(),
             listens_since: OnceLock::new(),
+            began_at: undone,
+            shape,
         })
     }
 
@@ -41,7 +48,9 @@ impl Ear {
 
     /// Whether it may have heard of one of the changes that have been `undone`.
     pub fn is_misled(&self, undone: u64) -> bool {
-        self.is_misled.load(Relaxed) || self.listens_since.get().is_some_and(|&since| since < undone)
+        self.is_misled.load(Relaxed)
+            || self.listens_since.get().is_some_and(|&since| since < undone)
+            || self.began_at < undone && self.shape.may_hold_channel()
     }
 }
 

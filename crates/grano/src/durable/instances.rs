@@ -83,7 +83,7 @@ struct Instance {
 pub(super) enum Maker {
     /// Every reference to it has broken by the time that its name needs another instance.
     Node,
-    /// It was minted in hand, and the program may go on using it.
+    /// It was minted in hand, and the program may go on using it until its tenant has been away.
     Program,
 }
 
@@ -132,14 +132,14 @@ impl Services {
             return Err(moved());
         }
         for (row, instance) in earlier {
+            let has_left = instance.tenure.as_ptr() != Arc::as_ptr(&term.tenure);
             match instance.object.upgrade() {
                 None => self.instances.named.until_dropped(row).await,
                 // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
-                Some(object) if instance.maker == Maker::Node => {
+                Some(object) if instance.maker == Maker::Node || has_left => {
                     let Some(pause) = object.pause().map(Arc::new) else { continue };
                     let try_evicting = |pause: Arc<Pause>| self.blocking(move || Ok(evict(&pause)));
                     // A facet's own method may be what needs the next instance, as when it deletes its object.
-                    let has_left = instance.tenure.as_ptr() != Arc::as_ptr(&term.tenure);
                     while !try_evicting(pause.clone()).await? && has_left {
                         // A long poll may be waiting for this very instance, which takes no more calls.
                         pause.end_reading_calls();

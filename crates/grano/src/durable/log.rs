@@ -113,6 +113,16 @@ impl<T> Log<T> {
         self.items.iter().map(|(key, item)| (key.number, &**item))
     }
 
+    /// Sets this log aside, as for an archive, and leaves an empty one. Its readers get the rest of its items and then
+    /// an error, so that they follow the new one.
+    ///
+    /// Use this in place of [`std::mem::take`]. A reader follows the log and not the field, and nothing can see a
+    /// log move inside an object that is not saved.
+    pub fn take(&mut self) -> Self {
+        self.end_readers();
+        std::mem::take(self)
+    }
+
     fn note_place(&self) {
         let Some(place) = places::place_of(self) else { return };
         let last = self.place.swap(place, Relaxed);
@@ -123,9 +133,14 @@ impl<T> Log<T> {
             earlier.into_iter().for_each(|(log, moves)| _ = log.upgrade().map(|log| log.displace(moves)));
         }
         if ![place, 0].contains(&last) {
-            let note = |it: &mut Shown<T>| (it.moves, it.last_moved) = (it.moves + 1, self.last_number());
-            self.shown.get().inspect(|shown| shown.send_modify(note));
+            self.end_readers();
         }
+    }
+
+    /// They get what is here now, and then an error.
+    fn end_readers(&self) {
+        let note = |it: &mut Shown<T>| (it.moves, it.last_moved) = (it.moves + 1, self.last_number());
+        self.shown.get().inspect(|shown| shown.send_modify(note));
     }
 
     fn forgotten(&self) -> u64 {
@@ -236,17 +251,19 @@ impl<T: Send + Sync + 'static> Log<T> {
         }
     }
 
-    /// Changes what readers see once the running turn is saved. Its replies wait for just that, so this is one.
+    /// Changes what readers see once the running turn is saved.
     fn once_saved<R>(&self, change: impl FnOnce(&mut Shown<T>) -> R + Send + Sync + 'static) {
         let Some(shown) = self.shown.get().cloned() else { return };
-        let tell = move |outcome: Result<_>| {
+        once_saved(move || {
             let mut _dropped_once_unlocked = None;
-            if outcome.is_ok() {
-                shown.send_modify(|shown| _dropped_once_unlocked = Some(change(shown)));
-            }
-        };
-        Responder::callback(tell).reply(Ok(Default::default()));
+            shown.send_modify(|shown| _dropped_once_unlocked = Some(change(shown)));
+        });
     }
+}
+
+/// Runs `tell` once the running turn is saved, if ever. Its replies wait for just that, so this is one.
+pub(super) fn once_saved(tell: impl FnOnce() + Send + Sync + 'static) {
+    Responder::callback(move |outcome: Result<_>| _ = outcome.map(|_| tell())).reply(Ok(Default::default()));
 }
 
 fn marked<T>((key, item): (&Key, &Arc<T>)) -> (u32, Arc<T>) {

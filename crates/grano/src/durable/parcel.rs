@@ -12,7 +12,8 @@ const WITHHELD: &str = "the answer was withheld: it may show another call's chan
 
 pub(super) fn misled() -> Error {
     Error::failed(
-        "the method was cut short, because it may have heard from another call that a panic has undone",
+        "the method was cut short by another call's panic, since a channel may have told it of that call's change. Its \
+         earlier steps stand. A `grano::Watch` in the channel's place would let it run on",
     )
 }
 

@@ -23,8 +23,9 @@ use crate::this::{State, Step};
 /// What the method sends joins the object's other output each time that it waits.
 pub(super) async fn run<O: Stored>(order: Arc<Order>, stake: Arc<Stake>, call: Call) {
     let object = turn::this().expect("a method is running");
-    let (ear, epoch) = (Ear::new(&order.outbox), order.enter().epoch());
+    let epoch = order.enter().epoch();
     let undone = order.enter().changes_undone();
+    let ear = Ear::new(&order.outbox, O::SHAPE, undone);
     let this = This::<O>::new(Steps { order: order.clone(), object, ear: ear.clone() });
     let mut method =
         pin!(AssertUnwindSafe(O::Interface::call_detached(&this, Incoming(call))).catch_unwind());

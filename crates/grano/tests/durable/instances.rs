@@ -222,3 +222,36 @@ async fn a_restore_that_hangs_once_frees_its_key() -> Result<()> {
     }
     Ok(())
 }
+
+/// Each instance has a copy.
+struct Tracked(Arc<()>);
+
+#[grano::object]
+impl Tracked {
+    pub fn instances(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_back() -> Result<()> {
+    let (cluster, count) = (grano::testing::Network::new(), Arc::new(()));
+    let mut nodes = Vec::new();
+    for count in [count.clone(), Arc::default()] {
+        nodes.push(
+            cluster.node(Node::builder().temporary().restore(move |_| Ok(Tracked(count.clone())))).await?,
+        );
+    }
+    let fleet = Fleet { seeds: nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
+    nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+    let carol = nodes[0].peer("carol").await?;
+    let held = carol.host(Tracked(count));
+    let ticket = carol.mint_for(&held, "it").outright().await?.into_ticket();
+
+    nodes[0].move_peer(&nodes[0].peer("carol").await?, nodes[1].key()).await?;
+    nodes[1].move_peer(&nodes[1].peer("carol").await?, nodes[0].key()).await?;
+    assert_eq!(cluster.peer().await.open::<Tracked>(&ticket).instances().await?, 1);
+    let error = held.instances().await.unwrap_err();
+    assert!(error.did_not_run(), "{error}");
+    Ok(())
+}

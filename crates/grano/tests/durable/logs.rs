@@ -451,3 +451,33 @@ async fn a_log_in_a_collection_ends_its_readers_when_it_is_set_aside_and_not_whe
     }
     Ok(())
 }
+
+/// Its lines, and its archive. It is not saved.
+#[derive(Default)]
+struct Scratchpad(Log<u8>, Log<u8>);
+
+#[grano::object]
+impl Scratchpad {
+    pub fn follow(&self) -> Stream<(Position, u8)> {
+        self.0.follow(0)
+    }
+
+    pub fn rotate(&mut self) {
+        self.0.push(1);
+        self.1 = self.0.take();
+        self.0.push(2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_taken_ends_its_readers_though_its_object_is_not_saved() -> Result<()> {
+    let network = grano::testing::Network::new();
+    let pad = network.peer().await.host(Scratchpad::default());
+    let mut lines = pad.follow().await?;
+    pad.rotate().await?;
+    assert_eq!(lines.next().await?.unwrap().1, 1);
+    let end = tokio::time::timeout(Duration::from_secs(600), lines.next()).await.expect("it waits for ever");
+    assert!(end.unwrap_err().message().contains("follow it again"));
+    assert_eq!(pad.follow().await?.next().await?.unwrap().1, 2);
+    Ok(())
+}

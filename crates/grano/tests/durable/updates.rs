@@ -1,11 +1,12 @@
 //! An async method of a saved object holds no turn, and each of its updates is saved whole or not at all.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, try_join_all};
 use grano::{
-    CallOptions, Data, Error, ErrorKind, Node, Peer, Ref, Reply, Result, Table, This, Trace, Unsaved,
+    CallOptions, Data, Error, ErrorKind, Node, Peer, Ref, Reply, Result, Table, This, Trace, Unsaved, Watch,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -17,8 +18,9 @@ use crate::sites::Site;
 struct Account {
     balance: u64,
     history: Table<u64, i64>,
-    #[trace(skip)]
-    news: Unsaved<watch::Sender<u64>>,
+    news: Watch<u64>,
+    /// Plain data, which tells no method anything.
+    changed: Unsaved<HashMap<String, (Instant, Vec<Ref<Log>>)>>,
 }
 
 impl Account {
@@ -28,7 +30,8 @@ impl Account {
 
     fn add(&mut self, amount: i64) {
         self.history.insert(self.history.len() as u64, amount);
-        self.news.send_replace(self.balance.wrapping_add_signed(amount));
+        self.changed.insert("balance".into(), (Instant::now(), Vec::new()));
+        self.news.set(self.balance.wrapping_add_signed(amount));
         self.balance = self.balance.checked_add_signed(amount).expect("it is covered");
     }
 }
@@ -94,10 +97,13 @@ impl Account {
     }
 
     pub async fn next_balance(this: &This<Self>, log: Ref<Log>) -> Result<u64> {
-        let mut news = this.read(|account| account.news.subscribe()).await?;
+        let mut news = this.read(|account| account.news.watch()).await?;
         log.oneway().note("listening")?;
-        news.changed().await.map_err(Error::failed)?;
-        Ok(*news.borrow())
+        news.changed().await.map_err(Error::failed)
+    }
+
+    pub async fn latest_news(this: &This<Self>) -> Result<u64> {
+        this.read(|account| account.news.watch()).await?.latest().await
     }
 
     pub fn balance(&self) -> u64 {
@@ -343,5 +349,68 @@ struct Pot(u64);
 async fn a_trait_can_have_such_methods() -> Result<()> {
     let node = Node::builder().temporary().saved::<Pot>().start().await?;
     assert_eq!(node.peer("carol").await?.create("pot", Pot(1)).await?.fill(2u64).await?, 3);
+    Ok(())
+}
+
+#[derive(Default, Data)]
+struct Meter {
+    sampled: u32,
+    wire: Wire,
+}
+
+#[derive(Default, Data)]
+struct Wire {
+    #[trace(skip)]
+    news: Unsaved<watch::Sender<u32>>,
+}
+
+#[grano::object]
+impl Meter {
+    pub fn set_and_panic(&mut self) {
+        self.wire.news.send_replace(101);
+        panic!("as the test asked");
+    }
+
+    pub async fn sample(this: &This<Self>, door: Ref<Door>) -> Result<()> {
+        let news = this.read(|meter| meter.wire.news.subscribe()).await?;
+        door.pass().await?;
+        this.update(|meter| meter.sampled = *news.borrow()).await
+    }
+
+    pub fn sampled(&self) -> u32 {
+        self.sampled
+    }
+}
+
+#[tokio::test]
+async fn a_method_that_no_step_has_woken_saves_nothing_that_a_panic_left_in_a_channel() -> Result<()> {
+    let node = Node::builder().temporary().saved::<Meter>().start().await?;
+    let carol = node.peer("carol").await?;
+    let meter = carol.create("meter", Meter::default()).await?;
+    let (sampling, door) = at_door(&carol, |door| meter.sample(door)).await;
+    assert!(meter.set_and_panic().await.is_err());
+    drop(door);
+    let error = sampling.await.unwrap_err();
+    assert_eq!(meter.sampled().await?, 0);
+    assert!(error.message().contains("`grano::Watch`"), "{error}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_watcher_gets_each_saved_value_and_none_that_is_undone() -> Result<()> {
+    let site = Site::new();
+    let ((node, carol), account) = (start(&site).await?, Account::with(0));
+    let mut news = account.news.watch();
+    let account = carol.create("cash", account).await?;
+    assert_eq!(news.latest().await?, 0);
+    account.deposit(5i64).await?;
+    assert_eq!((news.changed().await?, news.latest().await?), (5, 5));
+    let (undone, _) = tokio::join!(news.changed(), account.deposit(-1000i64));
+    assert_eq!(undone.unwrap_err().kind(), ErrorKind::NotDelivered);
+    assert_eq!(news.latest().await.unwrap_err().kind(), ErrorKind::NotDelivered);
+
+    node.close().await;
+    let (_node, carol) = start(&site).await?;
+    assert_eq!(carol.load::<Account>("cash").await?.latest_news().await?, 5);
     Ok(())
 }

@@ -1,39 +1,47 @@
-//! An object's last instance is dropped before its next is made, also if the program still holds it.
+//! A facet's last instance is dropped before its next is made, also if its method outlasts its object.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
-use grano::testing::Network;
-use grano::{Fallible, Fleet, Node};
+use grano::{Fallible, Node, Peer, Ref, Trace};
 
-use crate::stage::{check, is_control};
+use crate::stage::{check, is_control, pause};
 
-/// Each instance has a copy.
-struct Journal(Arc<()>);
+#[derive(grano::Data)]
+struct Plan;
 
 #[grano::object]
-impl Journal {
-    pub fn instances(&self) -> usize {
-        Arc::strong_count(&self.0) - 1
+impl Plan {}
+
+/// Each instance has a copy of the count.
+#[derive(Trace)]
+struct Editor(Option<Ref<Plan>>, #[trace(skip)] Arc<()>);
+
+#[grano::object]
+impl Editor {
+    pub async fn linger(&mut self) {
+        let _count = &self.1;
+        pause(if is_control() { 1_000 } else { 15_000 }).await;
     }
 }
 
 pub async fn run() -> Fallible<()> {
-    let network = Network::new();
-    let start = |count: Arc<()>| {
-        network.node(Node::builder().temporary().restore(move |_| Ok(Journal(count.clone()))))
-    };
+    static HAS_OVERLAPPED: AtomicBool = AtomicBool::new(false);
     let count = Arc::new(());
-    let (nodes, alice) = ([start(count.clone()).await?, start(Arc::default()).await?], network.peer().await);
-    let fleet = Fleet { seeds: nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
-    nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
-    let carol = nodes[0].peer("carol").await?;
-    let journal = carol.host(Journal(count));
-    let ticket = carol.mint_for(&journal, "it").outright().await?.into_ticket();
-    let _held = (!is_control()).then_some(journal);
+    let restore = move |host: Peer, key: String| {
+        HAS_OVERLAPPED.fetch_or(Arc::strong_count(&count) > 1, SeqCst);
+        let count = count.clone();
+        async move { Ok(Editor(host.load(&key).await.ok(), count)) }
+    };
+    let node = Node::builder().temporary().saved::<Plan>().restore_with(restore).start().await?;
+    let carol = node.peer("carol").await?;
+    carol.create("roof", Plan).await?;
+    let grant = carol.mint::<Editor>("roof").outright().await?;
+    let _lingering = node.transient_peer().open::<Editor>(grant.ticket()).await?.linger();
+    pause(500).await;
 
-    nodes[0].move_peer(&nodes[0].peer("carol").await?, nodes[1].key()).await?;
-    nodes[1].move_peer(&nodes[1].peer("carol").await?, nodes[0].key()).await?;
-    let instances = alice.open::<Journal>(&ticket).instances().await;
-    check!(instances != Ok(2), "its node has two instances of one object");
+    carol.delete::<Plan>("roof").await?;
+    check!(!HAS_OVERLAPPED.load(SeqCst), "its node has two instances of one object");
     Ok(())
 }

@@ -5,7 +5,7 @@
 use serde::de::value::SeqDeserializer;
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Visitor};
 
-use super::{MAX_WRAPPERS, is_too_wide};
+use super::{Buffering, MAX_WRAPPERS, buffered, is_too_wide};
 use crate::data::head::{BIG_INTEGER, Head, SOME, big_integer, inside_some};
 use crate::data::{Fault, Mode, Reader, Result};
 
@@ -72,6 +72,13 @@ impl<'de> Deserializer<'de> for Decoder<'_, 'de> {
 
     #[inline(never)]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if self.from.mode == Mode::Call
+            && self.from.buffering != Buffering::Allowed
+            && buffered::is_buffer::<V>()
+        {
+            self.from.buffering = Buffering::Refused;
+            return self.from.skip().and(Err(buffered::refusal()));
+        }
         match self.from.head()? {
             Head::Nil => visitor.visit_unit(),
             Head::Bool(truth) => visitor.visit_bool(truth),
@@ -143,8 +150,15 @@ impl<'de> Deserializer<'de> for Decoder<'_, 'de> {
         }
     }
 
-    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value> {
-        visitor.visit_newtype_struct(self.wrapped()?)
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &str, visitor: V) -> Result<V::Value> {
+        let mut inner = self.wrapped()?;
+        if name != buffered::NAME {
+            return visitor.visit_newtype_struct(inner);
+        }
+        let outside = std::mem::replace(&mut inner.from.buffering, Buffering::Allowed);
+        let value = visitor.visit_newtype_struct(inner.reborrow());
+        inner.from.buffering = outside;
+        value
     }
 
     /// A byte string will do for a list of numbers.

@@ -2,6 +2,7 @@
 //!
 //! Locks, atomics and references have no `==`, and so cannot get in this way.
 
+mod buffered;
 mod decoder;
 mod encoder;
 mod entries;
@@ -15,6 +16,8 @@ use ref_cast::RefCast;
 use serde::de::DeserializeOwned;
 pub use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::buffered::Buffered;
+pub(crate) use self::buffered::Buffering;
 pub use self::decoder::Decoder;
 pub use self::encoder::Encoder;
 use super::shape::Shape;
@@ -120,7 +123,11 @@ impl<T: Comparable> With<T> {
             }
             from.input = start;
         }
-        let value = (self.deserialize)(Decoder::new(from))?;
+        let value = (self.deserialize)(Decoder::new(from));
+        if std::mem::replace(&mut from.buffering, Buffering::Forbidden) == Buffering::Refused {
+            return Err(buffered::refusal());
+        }
+        let value = value?;
         let bytes = from.since(start);
         let written = |value: &T| {
             let mut again = Vec::new();
