@@ -22,3 +22,6 @@ At first a call passed wherever there was doubt. Those cases are now decided:
 For decorators, `test_a_decorator_hides_no_extra_argument`.
 
 **The rest is open.** Cutting an extra `None` before a decorator's `*args` changed a call whose decorator took an argument out of them, as a tester found. That part is undone, so such a `None` fails loudly. Its expected failure is `client_decorator_gets_none.py`.
+
+**Narrowed.** That undone cut was wrong only where a default other than `None` took the place of the `None`. So it is made wherever the wrapped function has no such default, or the decorator sets `__signature__`.
+In the rest, nothing says whether the decorator consumes an argument, so the `None` is passed and the call fails loudly. The test is `test_a_decorator_is_not_passed_an_extra_none`.

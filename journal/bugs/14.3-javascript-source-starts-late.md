@@ -24,3 +24,6 @@ It misses a child that was started before grano was imported. The cost is a list
 For the generator, "a child's output that Node has discarded never passes for an empty one".
 
 **The rest is open.** A tester found that a `ReadableStream` around the output was not checked, which it now is. But `readline` drops lines until its iterator is taken, and Node tells nobody. Its expected failure is `client_generator_starts_late.py`.
+
+**Narrowed.** `me.stream` now refuses an async generator object, and takes its function (see 14.7). The refusal says to open the source inside it, where nothing can be dropped.
+A function that reads a `readline` from outside still loses lines in silence, and the expected failure now does that. The test is "an async generator is given as a function, which opens its own source".

@@ -24,3 +24,6 @@ grano has only the generator's `next`, `return` and `throw`, and the language qu
 **Tests.** `test_a_reader_who_has_gone_takes_no_item`, and in `uploads.test.ts` "a wait can be given up, and its item is kept" and "a source is closed while it waits".
 
 The expected failure is `grano-known-issues/scripts/client_generator_eats_item.py`.
+
+**Narrowed.** The table missed an option: refuse the generator *object*, and take its *function*. grano can then pass it a signal, which reaches the queue that grano cannot see. The cost is a loud break for every such program, whose cure is to drop two brackets.
+A generator that ignores its signal still takes an item, which is now logged as an error, for any source. The tests are "its signal ends its wait, so it takes no job for a reader who has left" and "an item that it takes all the same is logged".

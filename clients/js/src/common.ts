@@ -14,7 +14,9 @@ export {
   TimedOut,
 } from './errors.js';
 export { type Call, currentCall } from './hosting.js';
+export { expose } from './methods.js';
 export * from './operations.js';
+export type { Items } from './sources.js';
 export { items, type Stream } from './streams.js';
 export type * from './types.js';
 export { Extension } from './values.js';

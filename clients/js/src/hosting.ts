@@ -1,7 +1,8 @@
 // The objects that a client hosts, and the calls on them.
 import type { Engine, Hosting } from './engine.js';
 import { type GranoError, Invalid } from './errors.js';
-import { checkCount, type Method } from './parameters.js';
+import { Callables } from './methods.js';
+import { checkCount } from './parameters.js';
 import { fromBody, Handle, idIn, targetOf, toBody } from './references.js';
 import type { Delivery, Id, Outcome } from './seam.js';
 import type { Ref, Reference } from './types.js';
@@ -14,7 +15,7 @@ export const LATER = Symbol('later');
 
 interface Hosted {
   object: { [FREED]?(): void };
-  methods: Map<string, Method>;
+  methods: Callables;
 }
 
 /** A call that a hosted object is serving. */
@@ -123,8 +124,9 @@ export class Objects implements Hosting {
   readonly #calls = new Map<Id, Serving>();
 
   host(engine: Engine, object: object): Handle {
-    const methods = methodsOf(object);
-    const id = engine.make('Host', object.constructor?.name ?? 'Object', [...methods.keys()]);
+    const methods = new Callables(object);
+    const name = object.constructor?.name ?? 'Object';
+    const id = engine.make('Host', name, [...methods.offered.keys()], methods.withheld);
     this.#objects.set(id, { object, methods });
     return new Handle(engine, id);
   }
@@ -143,7 +145,7 @@ export class Objects implements Hosting {
     };
     try {
       const { object, methods } = this.#objects.get(hosted) as Hosted;
-      const [method, values] = [methods.get(name) as Method, listIn(fromBody(engine, body))];
+      const [method, values] = [methods.get(name), listIn(fromBody(engine, body))];
       checkCount(name, method, values);
       hasStarted = true;
       const result = call.run(() => Reflect.apply(method, object, values));
@@ -177,21 +179,6 @@ export class Objects implements Hosting {
   freeAll(): void {
     for (const id of this.#objects.keys()) this.free(id);
   }
-}
-
-/** Its functions and its classes', but for those that every object has and those that start with `_`. */
-function methodsOf(object: object): Map<string, Method> {
-  if (typeof object !== 'object')
-    throw new Invalid(`a ${typeof object} cannot be hosted: give an object with methods`);
-  const methods = new Map<string, Method>();
-  const seen = new Set(['constructor']);
-  for (let layer = object; layer && layer !== Object.prototype; layer = Object.getPrototypeOf(layer)) {
-    for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(layer))) {
-      if (typeof value === 'function' && !name.startsWith('_') && !seen.has(name)) methods.set(name, value);
-      seen.add(name);
-    }
-  }
-  return methods;
 }
 
 function listIn(values: unknown): unknown[] {

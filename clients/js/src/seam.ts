@@ -14,7 +14,7 @@ export type Settings = [hints: string[], publicOnly: boolean, relays: readonly s
 export interface Makers {
   KeepOpen: [ticket: string];
   Pipe: [wait: Id];
-  Host: [name: string, methods: string[]];
+  Host: [name: string, methods: string[], withheld: string[]];
   Revocable: [revoker: Id, reference: Id];
   Outright: [reference: Id];
 }

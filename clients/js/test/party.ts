@@ -32,7 +32,7 @@ const party = {
         [isClosed, resume] = [true, () => {}];
       },
     });
-    const stream = me.stream(then === 'waits' ? waiting : numbers(then));
+    const stream = me.stream(then === 'waits' ? waiting : () => numbers(then));
     return [stream, me.host({ resume: () => resume(), is_closed: () => isClosed })];
   },
 

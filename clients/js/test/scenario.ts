@@ -290,6 +290,24 @@ export const checks: Record<string, (me: Client, site: Site) => Promise<void>> =
     same(await alice.ask(faulty, 'whose', []), { Ok: 64 });
   },
 
+  async 'an inherited method can be called only if its class is exposed'(me) {
+    class Board extends EventTarget {
+      read() {
+        return 7;
+      }
+    }
+    class Room extends Board {
+      say() {
+        return 'said';
+      }
+    }
+    same(await me.host(new Room()).say(), 'said');
+    await fails(me.host(new Room()).read(), grano.Invalid, '`expose` its class');
+    grano.expose(Board);
+    same(await me.host(new Room()).read(), 7);
+    await fails(me.host(new Room()).removeEventListener('closed', null), grano.Invalid, 'inherited');
+  },
+
   async 'a revocation ends what was answered late, but not what was given outright'(me, site) {
     const [shared, revoker] = grano.revocable(
       me.host({

@@ -67,9 +67,9 @@ test('streams that a client makes', async (all) => {
     };
     for (const wrap of [
       (output: Readable) => output,
-      (output: Readable) => around(() => output),
+      (output: Readable) => () => around(() => output),
       (output: Readable) => WebStream.from(output),
-      (output: Readable) => around(() => output.pipe(new PassThrough())),
+      (output: Readable) => () => around(() => output.pipe(new PassThrough())),
     ]) {
       await fails(desk.join(me.stream(wrap(await exited('a report')))), Failed, 'discarded');
       await desk.join(me.stream(wrap(await exited(''))));
@@ -123,13 +123,56 @@ test('streams that a client makes', async (all) => {
       ask();
       yield await job;
     }
-    const stream = me.stream(jobs());
+    const stream = me.stream(jobs);
     const first = stream.next(0);
     await asked;
     cancel(first);
     await fails(first, Cancelled);
     add('job');
     assert.deepEqual(await stream.next(0), ['job']);
+  });
+
+  await all.test('an async generator is given as a function, which opens its own source', soon, async () => {
+    const input = new PassThrough();
+    async function* lines() {
+      yield* createInterface({ input });
+    }
+    assert.throws(() => me.stream(lines()), /async function\* \(signal\)/);
+    const stream = me.stream(lines);
+    input.write('one\n');
+    await setTimeout(50);
+    input.end('two\n');
+    assert.deepEqual([await stream.next(), await stream.next(), await stream.next()], [['one'], ['two'], null]);
+  });
+
+  await all.test('its signal ends its wait, so it takes no job for a reader who has left', soon, async () => {
+    const queue = new EventEmitter();
+    const asked = once(queue, 'newListener');
+    const reading = items(
+      me.stream(async function* (signal) {
+        yield await once(queue, 'job', { signal });
+      }),
+    );
+    const read = fails(reading.next(), Invalid, 'released');
+    await asked;
+    await Promise.all([once(queue, 'removeListener'), reading.return(), read]);
+    assert.equal(queue.listenerCount('job'), 0);
+  });
+
+  await all.test('an item that it takes all the same is logged', soon, async ({ mock }) => {
+    const [[asked, ask], [logged, log]] = [latch(), latch<string>()];
+    mock.method(console, 'error', log);
+    const reading = items(
+      me.stream(async function* (signal) {
+        ask();
+        await once(signal, 'abort');
+        yield 'job';
+      }),
+    );
+    const read = fails(reading.next(), Invalid, 'released');
+    await asked;
+    await Promise.all([reading.return(), read]);
+    assert.match(await logged, /after its reader had left/);
   });
 
   await all.test('a source is closed while it waits', soon, async () => {

@@ -16,6 +16,7 @@ from ._errors import (
     TimedOut,
 )
 from ._hosting import Caller, caller, caller_gone, outright, while_shared
+from ._methods import expose
 from ._operations import (
     Identity,
     Revoker,
@@ -61,6 +62,7 @@ __all__ = [
     "caller_gone",
     "cancel",
     "connect",
+    "expose",
     "flush",
     "identity",
     "items",

@@ -60,7 +60,10 @@ class Client:
     @overload
     def host(self, hosted: object, kind: type[R]) -> R: ...
     def host(self, hosted: object, kind: type[Ref] = AnyRef) -> Ref:
-        """Makes a reference to an object. Its holders can call each method that does not start with `_`."""
+        """Makes a reference to an object. Its holders can call each method that does not start with `_`.
+
+        They can call an inherited one only if its class is marked `@grano.expose`.
+        """
         return self._objects.host(hosted)
 
     def stream(self, items: Iterable[T] | AsyncIterable[T]) -> Stream[T]:

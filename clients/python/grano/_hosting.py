@@ -14,7 +14,7 @@ import msgpack
 from ._eager import start_now
 from ._engine import Body, Engine
 from ._errors import Error, Invalid
-from ._methods import Method, methods_of
+from ._methods import Methods
 from ._references import Handle, Pending, Ref, from_body, id_in, to_body
 
 R = TypeVar("R", bound=Ref)
@@ -94,13 +94,13 @@ _serving: contextvars.ContextVar[_Call | None] = contextvars.ContextVar("grano c
 class Objects:
     def __init__(self, public_only: bool, relays: Sequence[str]) -> None:
         self.engine = Engine(self, public_only, relays)
-        self._objects: dict[int, dict[str, Method]] = {}
+        self._objects: dict[int, Methods] = {}
         self._on_free: dict[int, Callable[[], None]] = {}
         self._late: dict[int, tuple[_Call, asyncio.Task[None]]] = {}
 
     def host(self, hosted: object, on_free: Callable[[], None] | None = None) -> Handle:
-        methods = methods_of(hosted)
-        new = self.engine.make("Host", type(hosted).__name__, list(methods))
+        methods = Methods(hosted)
+        new = self.engine.make("Host", type(hosted).__name__, list(methods.offered), methods.withheld)
         self._objects[new] = methods
         if on_free is not None:
             self._on_free[new] = on_free

@@ -242,3 +242,60 @@ async def test_a_wrapped_method_stays_and_gets_its_none(me: grano.Client) -> Non
 
     vars(index := Index())["look_up"] = functools.lru_cache(Index().look_up)
     assert [await me.host(index).look_up(), await me.host(index).expire("token", None)] == [1, None]
+
+
+async def test_a_callback_that_replaces_a_method_cannot_be_called(me: grano.Client) -> None:
+    class Job:
+        def clean_up(self, path: str) -> None: ...
+
+    removed: list[str] = []
+    vars(job := Job())["clean_up"] = removed.append
+    with pytest.raises(grano.Invalid, match="no method"):
+        await me.host(job).clean_up("/")
+    assert not removed
+
+
+async def test_a_wrapped_method_stays_though_a_base_class_annotates_its_name(me: grano.Client) -> None:
+    class Base:
+        count: Callable[..., int]
+
+    class Cached(Base):
+        def __init__(self) -> None:
+            vars(self)["count"] = functools.cache(self.count)
+
+        def count(self) -> int:
+            return 7
+
+    assert await me.host(Cached()).count() == 7
+
+
+async def test_a_decorator_is_not_passed_an_extra_none(me: grano.Client) -> None:
+    def logged(method: Callable[..., int]) -> Callable[..., int]:
+        return functools.wraps(method)(lambda *values: method(*values))
+
+    class Bot:
+        @logged
+        def purge(self) -> int:
+            return 1
+
+    assert await me.host(Bot()).purge(None) == 1
+
+
+async def test_an_inherited_method_can_be_called_only_if_its_class_is_exposed(me: grano.Client) -> None:
+    class Store:
+        def wipe(self) -> None:
+            raise AssertionError("it is not for holders")
+
+    @grano.expose
+    class Board(Store):
+        def read(self) -> int:
+            return 7
+
+    class Room(Board):
+        def say(self) -> str:
+            return "said"
+
+    room = me.host(Room())
+    assert [await room.say(), await room.read()] == ["said", 7]
+    with pytest.raises(grano.Invalid, match="`expose` its class"):
+        await room.wipe()

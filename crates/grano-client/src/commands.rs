@@ -102,11 +102,12 @@ impl Client {
                     Ref::try_identity(&reference)
                 });
             }
-            Command::Host { new, name: type_name, methods } => {
+            Command::Host { new, name: type_name, methods, withheld } => {
                 let (host, tables, calls) = (self.host.clone(), tables.clone(), self.calls.clone());
                 let object = Arc::new(Alive { id: new, tables: tables.clone() });
                 let has_started = self.has_started.clone();
-                let object = Foreign { host, tables, calls, has_started, object, type_name, methods };
+                let object =
+                    Foreign { host, tables, calls, has_started, object, type_name, methods, withheld };
                 name(new, self.peer.raw().host(Box::new(object)));
             }
             Command::Answer { call, result } => self.answer(call, result)?,

@@ -14,14 +14,14 @@ def logged(method: Callable[..., None]) -> Callable[..., None]:
 
 class Bot:
     @logged
-    def purge(self) -> None:
+    def purge(self, days: int = 30) -> None:
         pass
 
 
 async def main() -> None:
     async with grano.connect() as me:
         try:
-            await me.host(Bot()).purge(None)
+            await me.host(Bot()).purge(7, None)
         except grano.Failed:
             bug("the extra None failed the call")
 

@@ -6,7 +6,7 @@ JOBS = """const waiting = [], pause = () => new Promise((wake) => setTimeout(wak
 async function* jobs() {
   for (;;) yield await new Promise((take) => waiting.push(take));
 }
-const reader = grano.items(me.stream(jobs()));
+const reader = grano.items(me.stream(jobs));
 if (args[0] === 'reads') reader.next().catch(() => {});
 await pause();
 await reader.return();

@@ -7,7 +7,7 @@ const reading = (await import('node:readline')).createInterface({ input });
 async function* lines() {
   yield* reading;
 }
-const stream = me.stream(args[0] === 'bare' ? reading : lines());
+const stream = me.stream(args[0] === 'bare' ? reading : lines);
 input.write('one\\n');
 await new Promise((wake) => setTimeout(wake, 300));
 setTimeout(() => input.end('two\\n'), 2000);
