@@ -142,20 +142,24 @@ test('streams that a client makes', async (all) => {
     input.write('one\n');
     await setTimeout(50);
     input.end('two\n');
-    assert.deepEqual([await stream.next(), await stream.next(), await stream.next()], [['one'], ['two'], null]);
+    assert.deepEqual(
+      [await stream.next(), await stream.next(), await stream.next()],
+      [['one'], ['two'], null],
+    );
   });
 
   await all.test('its signal ends its wait, so it takes no job for a reader who has left', soon, async () => {
     const queue = new EventEmitter();
-    const asked = once(queue, 'newListener');
+    const [[asked, ask], [left, leave]] = [latch(), latch()];
     const reading = items(
       me.stream(async function* (signal) {
-        yield await once(queue, 'job', { signal });
+        ask();
+        yield await once(queue, 'job', { signal }).finally(leave);
       }),
     );
     const read = fails(reading.next(), Invalid, 'released');
     await asked;
-    await Promise.all([once(queue, 'removeListener'), reading.return(), read]);
+    await Promise.all([left, reading.return(), read]);
     assert.equal(queue.listenerCount('job'), 0);
   });
 
