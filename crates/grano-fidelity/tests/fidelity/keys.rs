@@ -258,3 +258,44 @@ fn so_is_one_whose_keys_serde_would_merge_but_not_one_with_parts_that_it_passes_
     read(json!({ "takings": { "Cash": 20, "Debit": 20 }, "taken": ["Debit", "Cash", "Debit"] }))?;
     read(json!({ "offered": ["Cash", "Cheque", "Debit"], "note": null, "clerk": null, "tills": [1, 2] }))
 }
+
+#[test]
+fn no_number_of_harmless_differences_hides_a_merge_or_gets_a_message_refused() -> Result<()> {
+    use serde_json::{Value as Json, json};
+
+    /// It is read in any case.
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+    #[serde(from = "String")]
+    struct Name(String);
+
+    impl From<String> for Name {
+        fn from(name: String) -> Self {
+            Self(name.to_lowercase())
+        }
+    }
+
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    struct Row {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        note: Option<String>,
+    }
+
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    struct Book {
+        rows: BTreeMap<Name, Row>,
+        tags: BTreeSet<u32>,
+        takings: BTreeMap<Name, u32>,
+    }
+
+    let names = || (0..1000).map(|number| format!("NAME{number}"));
+    let read = |takings: Json| {
+        let rows = Json::from_iter(names().map(|name| (name, json!({ "note": null, "newer": [1, 2] }))));
+        let tags = Json::from_iter((0..1000).chain(0..1000));
+        Value::of(&json!({ "rows": rows, "tags": tags, "takings": takings }))?.to::<grano::Serde<Book>>()
+    };
+    assert_eq!(read(json!({ "Card": 20, "cash": 20 }))?.takings.len(), 2);
+    assert_says(read(json!({ "Card": 20, "card": 20 })).unwrap_err(), "takes two of its keys for one");
+    let many = names().chain(["name999".into()]).map(|name| (name, 20));
+    assert_says(read(many.collect()).unwrap_err(), "too many to show");
+    Ok(())
+}

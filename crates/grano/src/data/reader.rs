@@ -4,7 +4,7 @@ use bumpalo::Bump;
 use grano_vat::Cap;
 
 use super::head::{BIG_INTEGER, COMPACT, Head, NIL, REFERENCE, SOME};
-use super::serde::Buffering;
+use super::serde::{Buffering, Survey};
 use super::shape::{self, Shape};
 use super::{Fault, MAX_DEPTH, Rest, Result};
 
@@ -40,6 +40,8 @@ pub struct Reader<'de> {
     pub(crate) passed: usize,
     /// Whether serde may read a message into a buffer of its own.
     pub(crate) buffering: Buffering,
+    /// Present while serde's reading is being surveyed.
+    pub(crate) survey: Option<Box<Survey>>,
     /// Where a list of numbers is put for a type that can only borrow bytes.
     pub(crate) spare: Option<&'de Bump>,
     /// Present for an object's state, and not for a row.
@@ -64,6 +66,7 @@ impl<'de> Reader<'de> {
             taken: 0,
             passed: 0,
             buffering: Buffering::Forbidden,
+            survey: None,
             spare: None,
             #[cfg(feature = "ledger")]
             loading: None,

@@ -24,6 +24,9 @@ pub const REFERENCE: Heads = 256;
 pub const OTHER: Heads = 512;
 pub const ANY: Heads = 1023;
 
+/// A shape behind a function, so that a type can hold itself.
+pub type Later = fn() -> &'static Shape;
+
 pub struct Shape {
     pub form: &'static str,
     /// The sorts of MessagePack value that it can be.
@@ -34,7 +37,7 @@ pub struct Shape {
     pub has_rest: bool,
     pub has_unsaved: bool,
     /// What those fields hold, inside any standard containers.
-    pub unsaved: &'static [fn() -> &'static Shape],
+    pub unsaved: &'static [Later],
     /// Whether a field that it does not write may hold references.
     pub keeps_references: fn() -> bool,
 }
@@ -43,8 +46,7 @@ pub struct Part {
     pub name: &'static str,
     pub aliases: &'static [&'static str],
     pub role: Role,
-    /// A function, so that a type can hold itself.
-    pub shape: fn() -> &'static Shape,
+    pub shape: Later,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -201,11 +203,7 @@ impl Shape {
     }
 
     #[cold]
-    fn search(
-        &'static self,
-        is_wanted: fn(&Self) -> bool,
-        more: fn(&Self) -> &[fn() -> &'static Self],
-    ) -> bool {
+    fn search(&'static self, is_wanted: fn(&Self) -> bool, more: fn(&Self) -> &[Later]) -> bool {
         let (mut left, mut seen) = (vec![self], HashSet::new());
         while let Some(shape) = left.pop() {
             if is_wanted(shape) {

@@ -449,6 +449,24 @@ async fn a_holder_with_no_ticket_cannot_spell_anothers_key() -> Result<()> {
     Ok(())
 }
 
+/// Whoever has a facet's own ticket is that facet, for all that the host can tell.
+#[tokio::test(start_paused = true)]
+async fn only_a_holder_of_a_facets_own_ticket_can_spell_its_guests_keys() -> Result<()> {
+    let bank = Bank::new().await?;
+    let (carol, dave) = (bank.node.peer("carol").await?, bank.node.peer("dave").await?);
+    let mint = async || carol.mint::<Purse>("purse").outright().await;
+    let (facets, others) = (mint().await?, mint().await?);
+    dave.create("satchel", Satchel(Ref::save(&dave.open(facets.ticket()).await?).await?)).await?;
+    let guests = dave.mint::<Satchel>("satchel").outright().await?;
+    let hers = bank.alice.open::<Satchel>(guests.ticket()).purse().await?;
+    assert_eq!(hers.spend(CallKey::new("rent"), 1).await, Ok(1));
+
+    let (spelt, mallory) = (CallKey::new(hers.spell(CallKey::new("rent")).await?), bank.network.peer().await);
+    assert_eq!(mallory.open::<Purse>(others.ticket()).spend(&spelt, 1).await, Ok(2));
+    assert_eq!(mallory.open::<Purse>(facets.ticket()).spend(&spelt, 1).await, Ok(1));
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_retry_outlasts_an_outage_behind_two_facets_but_not_a_methods_own_error() -> Result<()> {
     let bank = Bank::new().await?;

@@ -105,10 +105,16 @@ impl<'de> Deserializer<'de> for Decoder<'_, 'de> {
     }
 
     serde::forward_to_deserialize_any! {
-        bool u8 u16 u32 u64 i8 i16 i32 i64 f64 char str string bytes byte_buf unit map struct identifier
+        bool u8 u16 u32 u64 i8 i16 i32 i64 f64 char str string bytes byte_buf unit map identifier
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value> {
+        self.from.survey.iter_mut().for_each(|it| _ = it.structs.insert(self.from.input.as_ptr().addr()));
+        self.deserialize_any(visitor)
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.from.survey.iter_mut().for_each(|it| _ = it.ignored.insert(self.from.input.as_ptr().addr()));
         self.from.skip().and_then(|_| visitor.visit_unit())
     }
 

@@ -20,6 +20,7 @@ pub use self::buffered::Buffered;
 pub(crate) use self::buffered::Buffering;
 pub use self::decoder::Decoder;
 pub use self::encoder::Encoder;
+pub(crate) use self::merging::Survey;
 use super::shape::Shape;
 use super::{Data, Fault, Head, Mode, Read, Reader, Result, Writer};
 
@@ -138,6 +139,11 @@ impl<T: Comparable> With<T> {
             let from = &mut Reader { is_compact: from.is_compact, ..Reader::new(other, from.mode) };
             written(&(self.deserialize)(Decoder::new(from))?)
         };
+        let survey = || {
+            let from = &mut Reader { survey: Some(Box::default()), ..Reader::new(bytes, from.mode) };
+            let _ = (self.deserialize)(Decoder::new(from));
+            *from.survey.take().unwrap_or_default()
+        };
         if !from.converts() {
             let again = again()?;
             if again != bytes && unordered(&mut &again[..])? != unordered(&mut { bytes })? {
@@ -154,9 +160,10 @@ impl<T: Comparable> With<T> {
         } else if from.mode == Mode::Call
             && heads(bytes).any(|head| matches!(head, Head::List(2..) | Head::Map(2..)))
             && let Ok(again) = again()
-            && merging::has_merged(bytes, &again, |other| unordered(&mut &rewrite(other).ok()?[..]).ok())
+            && let Some(fault) =
+                merging::find(bytes, &again, |other| unordered(&mut &rewrite(other).ok()?[..]).ok(), survey)
         {
-            return Err(Fault::new("its `Deserialize` takes two of its keys for one"));
+            return Err(fault);
         } else if let wide @ 1.. = count(bytes, is_too_wide) {
             // Serde narrows what it has buffered by a cast, out of the decoder's sight.
             let again = again()?;
