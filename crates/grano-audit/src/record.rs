@@ -478,6 +478,14 @@ pub enum Event {
     Serving {
         home: usize,
     },
+    /// This process has lost that node's ledger, without a stop or a hand-over.
+    TermEnded {
+        home: usize,
+    },
+    /// A link between that node and a node of this process has ended, without a stop.
+    LinkEnded {
+        with: usize,
+    },
     /// This process has asked for a tenant to move to another node.
     Moving {
         tenant: Id,
@@ -543,6 +551,8 @@ pub enum Event {
     Mishap {
         what: String,
     },
+    /// After a mishap, the load was stopped and the queues had time to empty.
+    Drained,
     Ended,
 }
 

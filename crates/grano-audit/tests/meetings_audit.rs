@@ -11,7 +11,8 @@ fn main() -> Result<()> {
     let plan = Plan {
         seed: 1,
         nodes: 4,
-        rate: 5,
+        rate: support::rate(5),
+        retries_moves: !support::judges_deadlines(),
         strangers: 4,
         calm: Duration::from_secs(5),
         short_outage: Duration::from_secs(1),

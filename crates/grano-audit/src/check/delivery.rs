@@ -194,10 +194,12 @@ fn hand_off_order(
     };
     let overtaken = missing(history, giver, given_after.seq as usize, first);
     if let Some(seq) = overtaken.filter(|seq| !was_purged(seq)) {
-        breach(
-            Rule::HandOffOrder,
-            format!("it came before message {seq} of its giver {}", given_after.handle),
-        );
+        let lost = &giver.messages[seq..given_after.seq as usize];
+        let rule = match lost.iter().all(|message| message.deliveries.is_empty()) {
+            true => history.blame(Rule::HandOffOrder, giver, lost[0].sent.saturating_sub(SLACK), first),
+            false => Rule::HandOffOrder,
+        };
+        breach(rule, format!("it came before message {seq} of its giver {}", given_after.handle));
     }
 }
 

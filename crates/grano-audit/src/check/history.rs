@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use grano::{ErrorKind, Identity};
 
+use super::ends::End;
 use super::whereabouts::Move;
 use crate::record::{
     ArchiveEvent, Authority, Entry, Event, Failure, Fault, Id, Origin, PostEvent, Process, Seen, Stamp,
@@ -184,6 +185,7 @@ pub struct History {
     pub revocations: HashMap<Id, Vec<Revocation>>,
     /// When a process began to serve a home's ledger.
     pub servings: Vec<(Time, Process, usize)>,
+    pub ends: Vec<(Time, End)>,
     pub outages: Vec<Outage>,
     pub tills: HashMap<Id, Vec<(Time, Process, TillEvent)>>,
     pub posts: HashMap<Id, Vec<(Time, PostEvent)>>,
@@ -312,6 +314,8 @@ impl History {
                     Some((at, outcome));
             }
             Event::Serving { home } => self.servings.push((at, by, home)),
+            Event::TermEnded { home } => self.ends.push((at, End::Term { home })),
+            Event::LinkEnded { with } => self.ends.push((at, End::Link { by, with })),
             Event::Closed { gate } => {
                 self.end_revocation(gate, by, at);
                 let gate = self.gates.entry(gate).or_default();
@@ -347,6 +351,7 @@ impl History {
                 self.mishaps.push(what);
                 self.last = at;
             }
+            Event::Drained => self.last = at,
             Event::Ended => (self.ended, self.last) = (Some(at), at),
         }
     }

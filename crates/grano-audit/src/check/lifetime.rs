@@ -37,8 +37,9 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                     && is_undisturbed(history, handle, freed)
                     && !had_broken_needlessly(history, handle, freed)
             };
-            if handles.iter().any(holds) {
-                verdict.breach(Rule::FreedEarly, format!("object {id} was freed at {freed} while held"));
+            let blame = |handle: &&Handle| history.blame(Rule::FreedEarly, handle, handle.issued, freed);
+            if let Some(rule) = handles.iter().filter(|it| holds(it)).map(blame).min() {
+                verdict.breach(rule, format!("object {id} was freed at {freed} while held"));
             }
         }
         let last_certificate = signed.get(id).map_or(0, |signed| signed + history.cert_ttl);

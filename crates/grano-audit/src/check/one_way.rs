@@ -110,16 +110,26 @@ fn fate(
         had_broken_needlessly(history, it, sent + history.time_to_break())
             && !had_broken_needlessly(history, it, sent.saturating_sub(SLACK))
     };
+    let is_stuck_ahead =
+        |it: &Message| it.sent < sent && it.wants_reply && it.deliveries.is_empty() && it.answer.is_none();
+    // It may have waited for as long as the call before it did.
+    let call_ahead = handle.messages.iter().rfind(|it| it.sent < sent && it.wants_reply);
+    let answered = call_ahead.and_then(|it| it.answer.as_ref()).map_or(sent, |(at, _)| sent.max(*at));
+    let waited_until = answered + history.time_to_break();
     if handle.messages.iter().any(|it| it.sent > sent && !it.deliveries.is_empty()) {
         (Rule::Lost, "was lost, and later ones came")
     } else if neighbours.iter().any(broke_meanwhile) {
         (Rule::NeedlessFailure, "went with a needless break")
+    } else if history.ended_needlessly(handle, sent.saturating_sub(SLACK), waited_until) {
+        (Rule::NeedlessFailure, "went with a link or a term that ended with no fault")
+    } else if history.ended.is_none() && handle.messages.iter().any(is_stuck_ahead) {
+        (Rule::Late, "was late: a call before it still waited when the audit was cut short")
     } else if let Some(Cut::Move) = cut {
         (Rule::Lost, "was lost in a move, or in a takeover that no fault explains")
     } else if let Some(Cut::Stop) = cut {
         (Rule::Lost, "was lost in a stop that counted nothing")
     } else if was_late(history, handle, sent, last_drop) {
-        (Rule::Progress, "was late: it still waited after a lease, and then its reference ended")
+        (Rule::Late, "was late: it still waited after a lease, and then its reference ended")
     } else {
         (Rule::Lost, "was lost")
     }

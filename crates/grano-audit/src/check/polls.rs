@@ -26,7 +26,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             if message.is_listening && deaf > SLACK + if is_deposed { LONGEST_LAPSE } else { 0 } {
                 let what =
                     format!("handle {id}: method {seq} was not told in {late} s that its caller had gone");
-                verdict.breach(Rule::Progress, what);
+                verdict.breach(Rule::Late, what);
             }
         }
     }

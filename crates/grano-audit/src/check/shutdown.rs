@@ -7,17 +7,18 @@ use crate::record::{Id, Time};
 pub fn check(history: &History, verdict: &mut Verdict) {
     for (id, handle) in &history.handles {
         let Some(holder) = handle.holders.first() else { continue };
+        let blame = |rule| history.blame(rule, handle, handle.issued, left(history, handle));
         let sends = owed_sends(history, handle, holder).unwrap_or_default();
         verdict.count("one-way messages before a shutdown", sends.len());
         if let Some(seq) = sends.iter().find(|&&seq| handle.messages[seq].deliveries.is_empty()) {
-            verdict.breach(Rule::Shutdown, format!("handle {id}: one-way message {seq} was lost"));
+            verdict.breach(blame(Rule::Shutdown), format!("handle {id}: one-way message {seq} was lost"));
         }
         if let Some((unfinished, dropped)) = count_and_loss(history, handle, holder) {
             verdict.count("one-way messages that a stop dropped", dropped);
             // A sender that has not answered counts as one, however many she has sent.
             if dropped > 0 && unfinished == 0 {
                 verdict.breach(
-                    Rule::Lost,
+                    blame(Rule::Lost),
                     format!("handle {id}: a stop dropped {dropped}, and counted nothing"),
                 );
             }
@@ -26,9 +27,15 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         verdict.count("replies before a shutdown", replies.len());
         if let Some((seq, why)) = replies.iter().find_map(|&seq| Some((seq, handle.messages[seq].failure()?)))
         {
-            verdict.breach(Rule::Shutdown, format!("handle {id}: the reply to {seq} was lost: {why:?}"));
+            verdict
+                .breach(blame(Rule::Shutdown), format!("handle {id}: the reply to {seq} was lost: {why:?}"));
         }
     }
+}
+
+/// When the visiting node that holds or hosts it had shut down.
+fn left(history: &History, handle: &Handle) -> Time {
+    history.first(&handle.authority, |gate| gate.left).unwrap_or(handle.issued)
 }
 
 /// When this node began to shut down, if it finished and no fault of the storm got in the way.

@@ -15,7 +15,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         if let Some(due) = break_due(history, handle).filter(|&due| due < ended) {
             verdict.count("references held through their host's death", 1);
             if handle.broke.as_ref().is_none_or(|(at, _)| *at > due) {
-                verdict.breach(Rule::Progress, format!("handle {id}: no word of its host's death by {due}"));
+                verdict.breach(Rule::Late, format!("handle {id}: no word of its host's death by {due}"));
             }
         }
     }

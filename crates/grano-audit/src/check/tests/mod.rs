@@ -1,6 +1,7 @@
 //! Each rule is shown a small honest history, and the same history with one violation planted.
 
 mod archives;
+mod ends;
 mod one_way;
 mod posts;
 mod references;

@@ -29,7 +29,7 @@ fn one_that_waited_until_a_fault_was_late_and_not_lost() {
         story.storm(HOST, Fault::Mute).broken(FIRST)
     }
     let breaches = |telling: Telling| telling(Story::new(false).send(FIRST).send(FIRST)).breaches();
-    assert_eq!(breaches(|s| fault(s.wait(11).deliver(FIRST, 1))), [Rule::Progress]);
+    assert_eq!(breaches(|s| fault(s.wait(11).deliver(FIRST, 1))), [Rule::Late]);
     assert_eq!(breaches(|s| fault(s.deliver(FIRST, 1).wait(11))), [Rule::Lost]);
     assert_eq!(breaches(|s| s.wait(11).deliver(FIRST, 1).wait(11)), [Rule::Lost]);
 }
@@ -37,7 +37,7 @@ fn one_that_waited_until_a_fault_was_late_and_not_lost() {
 #[test]
 fn one_whose_object_was_freed_first_was_lost_and_not_late() {
     let breaches = |telling: Telling| telling(Story::new(false).send(FIRST).release().wait(11)).breaches();
-    assert_eq!(breaches(|s| s.storm(HOST, Fault::Mute).free()), [Rule::Progress]);
+    assert_eq!(breaches(|s| s.storm(HOST, Fault::Mute).free()), [Rule::Late]);
     assert_eq!(breaches(|s| s.free().storm(HOST, Fault::Mute)), [Rule::Lost]);
 }
 

@@ -199,14 +199,14 @@ fn a_death_that_the_holder_never_hears_of() {
         story.add(Event::Broke { handle: FIRST, failure: failure(ErrorKind::NotDelivered) })
     }
     let in_time: Telling = |s| hear(s.storm(HOST, Fault::Kill)).wait(14);
-    live(Rule::Progress, in_time, |s| s.storm(HOST, Fault::Kill).wait(14));
-    live(Rule::Progress, in_time, |s| hear(s.storm(HOST, Fault::Kill).wait(14)));
+    live(Rule::Late, in_time, |s| s.storm(HOST, Fault::Kill).wait(14));
+    live(Rule::Late, in_time, |s| hear(s.storm(HOST, Fault::Kill).wait(14)));
 
     fn stop_slowly(story: &mut Story) -> &mut Story {
         let from = story.add(Event::Storm).now;
         story.wait(30).call(FIRST, 1).wait(20).add(Event::Fault { process: HOST, fault: Fault::Stop, from })
     }
-    live(Rule::Progress, |s| hear(stop_slowly(s).wait(4)).wait(2), |s| hear(stop_slowly(s).wait(6)));
+    live(Rule::Late, |s| hear(stop_slowly(s).wait(4)).wait(2), |s| hear(stop_slowly(s).wait(6)));
 }
 
 #[test]

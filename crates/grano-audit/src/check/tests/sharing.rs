@@ -238,9 +238,9 @@ fn a_long_poll_that_never_hears_of_the_revocation() {
         reply(story).fail(1, ErrorKind::Failed)
     }
     let told: Telling = |s| cut(listen(s).add(Event::Deserted { stamp: SECOND_MESSAGE }).wait(2));
-    live(Rule::Progress, told, |s| cut(listen(s).wait(2)));
+    live(Rule::Late, told, |s| cut(listen(s).wait(2)));
     // Here the host has been deposed.
-    live(Rule::Progress, |s| cut(listen(s.mint()).wait(8)), |s| cut(listen(s.mint()).wait(10)));
+    live(Rule::Late, |s| cut(listen(s.mint()).wait(8)), |s| cut(listen(s.mint()).wait(10)));
 }
 
 fn revoke_in(story: &mut Story, seconds: Time) -> &mut Story {
