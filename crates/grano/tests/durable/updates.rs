@@ -20,7 +20,7 @@ struct Account {
     history: Table<u64, i64>,
     news: Watch<u64>,
     /// Plain data, which tells no method anything.
-    changed: Unsaved<HashMap<String, (Instant, Vec<Ref<Log>>)>>,
+    changed: Unsaved<HashMap<String, Instant>>,
 }
 
 impl Account {
@@ -30,7 +30,7 @@ impl Account {
 
     fn add(&mut self, amount: i64) {
         self.history.insert(self.history.len() as u64, amount);
-        self.changed.insert("balance".into(), (Instant::now(), Vec::new()));
+        self.changed.insert("balance".into(), Instant::now());
         self.news.set(self.balance.wrapping_add_signed(amount));
         self.balance = self.balance.checked_add_signed(amount).expect("it is covered");
     }
