@@ -1,11 +1,12 @@
-//! The ledger's thread. It runs the node, and starts it again on a new store if the old one is damaged.
+//! The ledger's thread, or in a test its task. It runs the node, and starts it again on a new store if the old one is damaged.
 
 use std::{future, sync::Arc, thread, time::Duration};
 
+use futures_util::{FutureExt, future::BoxFuture};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     runtime::{self, Handle, Runtime},
-    sync::{SetOnce, mpsc},
+    sync::{SetOnce, mpsc, oneshot, watch},
 };
 
 use crate::{
@@ -15,19 +16,34 @@ use crate::{
     salvage,
     seal::Seals,
     slate::{self, Slates},
-    store::{Fault, FileStore, MemoryStore, OnDamage, Store},
-    time::{BootClock, ms},
+    store::{Fault, FileStore, MemoryStore, OnDamage, Paced, Store},
+    tasks::{Guests, Spawner},
+    time::{BootClock, Clock, RuntimeClock, ms},
 };
 
 const COMPACT_ENTRIES: u64 = 4096;
 /// Keeps a disk that damages every store from being filled with them at full speed.
 const BEFORE_REPAIR: Duration = ms(500);
 
+/// What a ledger in a test runs on, in place of its own thread, the machine's clock and chance.
+#[derive(Clone)]
+pub struct TestBed {
+    /// It runs the ledger's tasks, and its clock times them.
+    pub runtime: Handle,
+    /// Decides the ledger's random choices.
+    pub seed: u64,
+    /// How long the store takes to sync, by that clock.
+    pub sync_time: watch::Receiver<Duration>,
+}
+
+/// Ends once the store is closed.
+pub(crate) type Stopped = futures_util::future::Shared<BoxFuture<'static, ()>>;
+
 /// What the ledger's handles share with its thread.
 pub(crate) struct Shared {
-    pub current: RwLock<(Arc<Node>, Handle)>,
+    pub current: RwLock<(Arc<Node>, Spawner)>,
+    pub clock: Arc<dyn Clock>,
     pub stop: SetOnce<()>,
-    pub stopped: SetOnce<()>,
     pub failed: SetOnce<Error>,
 }
 
@@ -38,14 +54,39 @@ pub(crate) struct Driver {
     config: Config,
     transport: Arc<dyn Transport>,
     leaderships: mpsc::UnboundedSender<Leadership>,
+    clock: Arc<dyn Clock>,
+    rng: Mutex<fastrand::Rng>,
+    bed: Option<TestBed>,
 }
 
 /// A node on one store.
 struct Run {
     node: Arc<Node>,
-    runtime: Runtime,
+    executor: Executor,
     disk: Option<Arc<FileStore>>,
     leaderships: mpsc::UnboundedReceiver<Leadership>,
+}
+
+enum Executor {
+    Own(Runtime),
+    Test(Arc<Guests>),
+}
+
+impl Executor {
+    fn spawner(&self) -> Spawner {
+        match self {
+            Self::Own(runtime) => Spawner::Own(runtime.handle().clone()),
+            Self::Test(guests) => Spawner::Guests(guests.clone()),
+        }
+    }
+
+    /// Runs the node's tasks until `work` is done. A runtime of its own blocks the thread for that.
+    async fn run<T>(&self, work: impl Future<Output = T>) -> T {
+        match self {
+            Self::Own(runtime) => runtime.block_on(work),
+            Self::Test(guests) => work.inspect(|_| guests.end()).await,
+        }
+    }
 }
 
 impl Driver {
@@ -53,32 +94,51 @@ impl Driver {
         folder: Option<Folder>,
         config: Config,
         transport: Arc<dyn Transport>,
-    ) -> Result<(Arc<Shared>, mpsc::UnboundedReceiver<Leadership>)> {
+        bed: Option<TestBed>,
+    ) -> Result<(Arc<Shared>, Stopped, mpsc::UnboundedReceiver<Leadership>)> {
         let seals = folder.as_ref().map(|folder| Seals::inspect(folder.path(), &config)).transpose()?;
         let seals = seals.map(|seals| Arc::new(Mutex::new(seals)));
         let (sender, leaderships) = mpsc::unbounded_channel();
         let site = folder.as_ref().map_or(0, |folder| folder.lock().site);
-        let mut driver = Self { folder, seals, site, config, transport, leaderships: sender };
+        let (clock, rng): (Arc<dyn Clock>, _) = match &bed {
+            Some(bed) => {
+                (Arc::new(RuntimeClock::of(bed.runtime.clone())), fastrand::Rng::with_seed(bed.seed))
+            }
+            None => (Arc::new(BootClock), fastrand::Rng::new()),
+        };
+        let driver =
+            Self { folder, seals, site, config, transport, leaderships: sender, clock, rng: rng.into(), bed };
         if let Some(folder) = driver.folder.as_ref().filter(|_| driver.on_damage() == OnDamage::Fail) {
             salvage::if_asked(folder.path(), driver.config.me.id).map_err(|fault| driver.refusal(fault))?;
         }
         let run = driver.start().map_err(|fault| driver.refusal(fault))?;
-        let current = RwLock::new((run.node.clone(), run.runtime.handle().clone()));
+        let current = RwLock::new((run.node.clone(), run.executor.spawner()));
         let shared = Arc::new(Shared {
             current,
             stop: SetOnce::new(),
-            stopped: SetOnce::new(),
+            clock: driver.clock.clone(),
             failed: SetOnce::new(),
         });
-        let theirs = shared.clone();
-        thread::Builder::new().name("ledger".into()).spawn(move || {
-            // Nothing else would notice, and the node would go on looking healthy.
-            scopeguard::defer_on_unwind!(std::process::abort());
-            driver.drive(run, &theirs);
-            drop(driver);
-            let _ = theirs.stopped.set(());
-        })?;
-        Ok((shared, leaderships))
+        let (bed, driving) = (driver.bed.clone(), driver.drive(run, shared.clone()));
+        let stopped = match bed {
+            // Whoever waits for this drives it too, so a stop needs no turn of a runtime that it may be blocking.
+            Some(bed) => {
+                let driving = driving.boxed().shared();
+                bed.runtime.spawn(driving.clone());
+                driving
+            }
+            None => {
+                let (running, stopped) = oneshot::channel::<()>();
+                thread::Builder::new().name("ledger".into()).spawn(move || {
+                    // Nothing else would notice, and the node would go on looking healthy.
+                    scopeguard::defer_on_unwind!(std::process::abort());
+                    driving.now_or_never().expect("it blocks its own thread wherever it waits");
+                    drop(running);
+                })?;
+                stopped.map(drop).boxed().shared()
+            }
+        };
+        Ok((shared, stopped, leaderships))
     }
 
     fn start(&self) -> Result<Run, Fault> {
@@ -96,12 +156,21 @@ impl Driver {
         let run = || -> Result<Run, Fault> {
             let sealing = self.seals.clone().zip(disk.clone());
             sealing.iter().try_for_each(|(seals, disk)| seals.lock().start(disk, &self.config))?;
-            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+            let executor = match &self.bed {
+                Some(bed) => Executor::Test(Guests::on(bed.runtime.clone())),
+                None => Executor::Own(runtime::Builder::new_current_thread().enable_all().build()?),
+            };
+            let spawner = executor.spawner();
             let world = World {
-                store: store.clone(),
+                store: match &self.bed {
+                    Some(bed) => {
+                        Arc::new(spawner.enter(|| Paced::start(store.clone(), bed.sync_time.clone())))
+                    }
+                    None => store.clone(),
+                },
                 transport: self.transport.clone(),
-                clock: Arc::new(BootClock),
-                seed: fastrand::u64(..),
+                clock: self.clock.clone(),
+                seed: self.rng.lock().u64(..),
                 folder: self.folder.as_ref().map(|folder| folder.path().to_owned()),
                 left: self.seals.iter().flat_map(|seals| seals.lock().left.clone()).collect(),
                 before_joining: Box::new(move |left| {
@@ -111,19 +180,19 @@ impl Driver {
                 slates: self.slates(),
                 compact_entries: COMPACT_ENTRIES,
             };
-            let started = {
-                let _context = runtime.enter();
-                Node::start(self.config.clone(), world)
-            };
+            let started = spawner.enter(|| Node::start(self.config.clone(), world));
             // Only now, so that the earlier release can still open a folder after a refused start.
             let started = started.map_err(Fault::from).and_then(|started| {
                 self.folder.iter().try_for_each(Folder::mark_format)?;
                 Ok(started)
             });
             match started {
-                Ok((node, leaderships)) => Ok(Run { node: Arc::new(node), runtime, disk, leaderships }),
+                Ok((node, leaderships)) => Ok(Run { node: Arc::new(node), executor, disk, leaderships }),
                 Err(error) => {
-                    runtime.shutdown_background();
+                    match executor {
+                        Executor::Own(runtime) => runtime.shutdown_background(),
+                        Executor::Test(guests) => guests.end(),
+                    }
                     Err(error)
                 }
             }
@@ -155,25 +224,29 @@ impl Driver {
     }
 
     /// Returns once it has been told to stop, and the store is closed.
-    fn drive(&mut self, mut run: Run, shared: &Shared) {
+    async fn drive(mut self, mut run: Run, shared: Arc<Shared>) {
         loop {
             let disk = run.disk.clone();
-            if !self.run_until_damaged(run, shared) {
+            if !self.run_until_damaged(run, &shared).await {
                 return self.seals.iter().zip(disk).for_each(|(seals, disk)| seals.lock().stop(disk.count()));
             }
             drop(disk);
             self.config.keepers = shared.current.read().0.host.keepers();
             self.config.keeps_for = shared.current.read().0.host.keeps_for.lock().clone();
-            let Some(repaired) = self.repair(shared) else { return };
+            let Some(repaired) = self.repair(&shared).await else { return };
             let mut current = shared.current.write();
             repaired.node.set_draining(current.0.host.is_draining());
-            *current = (repaired.node.clone(), repaired.runtime.handle().clone());
+            *current = (repaired.node.clone(), repaired.executor.spawner());
             run = repaired;
         }
     }
 
     /// Stops the node and closes its store, and says whether that was because of damage.
-    fn run_until_damaged(&self, Run { node, runtime, disk, mut leaderships }: Run, shared: &Shared) -> bool {
+    async fn run_until_damaged(
+        &self,
+        Run { node, executor, disk, mut leaderships }: Run,
+        shared: &Shared,
+    ) -> bool {
         let damage = async {
             let disk_failed = async {
                 let Some(disk) = &disk else { return future::pending().await };
@@ -195,7 +268,7 @@ impl Driver {
                 let _ = self.leaderships.send(leadership);
             }
         };
-        let damage = runtime.block_on(async {
+        let damage = executor.run(async {
             tokio::select! {
                 biased;
                 _ = shared.stop.wait() => None,
@@ -203,17 +276,22 @@ impl Driver {
                 () = announce => None,
             }
         });
+        let damage = damage.await;
         damage.iter().for_each(|error| tracing::error!(%error, "stopping the ledger to repair it"));
         node.stop(damage.clone().unwrap_or_else(Error::shut_down));
-        drop(runtime);
+        drop(executor);
         node.host.store.close();
         damage.is_some()
     }
 
     /// `None` once it has been told to stop.
-    fn repair(&self, shared: &Shared) -> Option<Run> {
+    async fn repair(&self, shared: &Shared) -> Option<Run> {
         loop {
-            thread::sleep(BEFORE_REPAIR);
+            match &self.bed {
+                Some(_) if shared.stop.initialized() => {}
+                Some(_) => _ = tokio::time::timeout(BEFORE_REPAIR, shared.stop.wait()).await,
+                None => thread::sleep(BEFORE_REPAIR),
+            }
             if shared.stop.initialized() {
                 return None;
             }
@@ -279,6 +357,9 @@ mod tests {
             config,
             transport: Arc::new(Silence),
             leaderships: mpsc::unbounded_channel().0,
+            clock: Arc::new(BootClock),
+            rng: Mutex::default(),
+            bed: None,
         };
         // The start waits for this, with its store open.
         let held = seals.lock();

@@ -6,8 +6,9 @@ use tokio::{
 };
 
 use crate::{
-    Backup, Config, Error, Folder, GroupStatus, Leadership, Member, MemberId, Result, Transport, codec,
-    driver::{Driver, Shared},
+    Backup, Clock, Config, Error, Folder, GroupStatus, Leadership, Member, MemberId, Result, TestBed,
+    Transport, codec,
+    driver::{Driver, Shared, Stopped},
     node::Node,
     wire::Reply,
 };
@@ -21,6 +22,7 @@ pub struct Ledger(Arc<Inner>);
 
 struct Inner {
     shared: Arc<Shared>,
+    stopped: Stopped,
     leaderships: Mutex<mpsc::UnboundedReceiver<Leadership>>,
 }
 
@@ -36,12 +38,36 @@ impl Ledger {
     /// It blocks while the store recovers, but does not wait for other members. If it refuses the
     /// store, it has changed nothing in it.
     pub fn open(folder: Option<Folder>, config: Config, transport: Arc<dyn Transport>) -> Result<Self> {
+        Self::start(folder, config, transport, None)
+    }
+
+    /// Like [`open`](Self::open), but it runs on the test's runtime, and by that one's clock.
+    pub fn open_on(
+        bed: TestBed,
+        folder: Option<Folder>,
+        config: Config,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self> {
+        Self::start(folder, config, transport, Some(bed))
+    }
+
+    fn start(
+        folder: Option<Folder>,
+        config: Config,
+        transport: Arc<dyn Transport>,
+        bed: Option<TestBed>,
+    ) -> Result<Self> {
         config.validate()?;
         if folder.is_none() && !(config.keepers.is_empty() && config.keeps_for.is_empty()) {
             return Err(Error::Config("a node needs a data folder to have keepers or to be one".into()));
         }
-        let (shared, leaderships) = Driver::spawn(folder, config, transport)?;
-        Ok(Self(Arc::new(Inner { shared, leaderships: Mutex::new(leaderships) })))
+        let (shared, stopped, leaderships) = Driver::spawn(folder, config, transport, bed)?;
+        Ok(Self(Arc::new(Inner { shared, stopped, leaderships: Mutex::new(leaderships) })))
+    }
+
+    /// The clock of its leases.
+    pub fn clock(&self) -> Arc<dyn Clock> {
+        self.0.shared.clock.clone()
     }
 
     /// Waits until a group has stopped and only a restart can help, as after a failed write.
@@ -137,21 +163,10 @@ impl Ledger {
         self.run(move |node| async move { node.force(home).await }).await
     }
 
-    /// Writes one file that holds the ledger as of one instant, and the folder's other files.
-    /// It blocks the caller, but not the ledger.
-    ///
-    /// It holds every write that was acknowledged before the call, in every group that this node is
-    /// a member of. If the node cannot make sure of that within 5 s, it fails.
-    pub fn backup(&self, destination: &Path) -> Result<()> {
-        self.begin_backup()?.save(destination)
-    }
-
-    /// The same bytes a part at a time, with no copy on this disk.
-    pub fn begin_backup(&self) -> Result<Backup> {
-        let node = self.node();
-        let homes = node.await_current_groups()?;
-        let backup = Backup::begin(node.host.store.view()?, &homes, node.host.folder.as_deref())?;
-        Ok(node.host.config.witness.iter().fold(backup, |backup, witness| backup.without_file(witness)))
+    /// Waits until this node has every write that was acknowledged before the call, in every group that it is
+    /// a member of. If it cannot make sure of that within 5 s, it fails.
+    pub async fn catch_up(&self) -> Result<CaughtUp> {
+        self.run(|node| async move { Ok(CaughtUp { homes: node.await_current_groups().await?, node }) }).await
     }
 
     /// Call this just before [`shutdown`](Self::shutdown), while the transport still works. It ends every
@@ -163,12 +178,12 @@ impl Ledger {
     /// Ends every leadership, syncs, and unlocks the folder.
     pub async fn shutdown(&self) {
         let _ = self.0.shared.stop.set(());
-        self.0.shared.stopped.wait().await;
+        self.0.stopped.clone().await;
     }
 
-    async fn run<F>(&self, work: impl FnOnce(Arc<Node>) -> F) -> Result<()>
+    async fn run<T: Send + 'static, F>(&self, work: impl FnOnce(Arc<Node>) -> F) -> Result<T>
     where
-        F: Future<Output = Result<()>> + Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
     {
         self.spawn(work).await.unwrap_or_else(|_| Err(Error::shut_down()))
     }
@@ -177,11 +192,32 @@ impl Ledger {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let (node, runtime) = self.0.shared.current.read().clone();
-        runtime.spawn(work(node))
+        let (node, spawner) = self.0.shared.current.read().clone();
+        spawner.spawn(work(node))
     }
 
     fn node(&self) -> Arc<Node> {
         self.0.shared.current.read().0.clone()
+    }
+}
+
+/// A ledger that has [caught up](Ledger::catch_up), and so is fit to be backed up.
+pub struct CaughtUp {
+    node: Arc<Node>,
+    homes: Vec<MemberId>,
+}
+
+impl CaughtUp {
+    /// Writes one file that holds the ledger as of one instant, and the folder's other files.
+    /// It blocks the caller, but not the ledger.
+    pub fn backup(self, destination: &Path) -> Result<()> {
+        self.begin_backup()?.save(destination)
+    }
+
+    /// The same bytes a part at a time, with no copy on this disk.
+    pub fn begin_backup(self) -> Result<Backup> {
+        let Self { node, homes } = self;
+        let backup = Backup::begin(node.host.store.view()?, &homes, node.host.folder.as_deref())?;
+        Ok(node.host.config.witness.iter().fold(backup, |backup, witness| backup.without_file(witness)))
     }
 }

@@ -1,5 +1,5 @@
-//! All the groups of one node. Everything here runs on the one thread of a tokio runtime, and
-//! reaches the world only through [`World`], so the simulation runs the same code.
+//! All the groups of one node. Its tasks run one at a time, and
+//! reach the world only through [`World`], so the simulation runs the same code.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -154,9 +154,9 @@ impl Node {
         groups
     }
 
-    /// Blocks another thread than the node's until each group that it is a member of has every write
+    /// Waits until each group that it is a member of has every write
     /// that has been acknowledged so far. Returns their homes.
-    pub(crate) fn await_current_groups(&self) -> Result<Vec<MemberId>> {
+    pub(crate) async fn await_current_groups(&self) -> Result<Vec<MemberId>> {
         let asked = self.host.now();
         loop {
             let mut groups = self.groups();
@@ -170,7 +170,7 @@ impl Node {
                     "cannot take a backup: this node may lack writes to the ledger of {home} ({phase})"
                 )));
             }
-            std::thread::sleep(BUSY_TICK);
+            tokio::time::sleep(BUSY_TICK).await;
         }
     }
 

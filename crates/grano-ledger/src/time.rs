@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use tokio::{runtime::Handle, time::Instant};
+
 /// Time since boot, counting time spent suspended.
 pub(crate) type Time = Duration;
 
-pub(crate) trait Clock: Send + Sync + 'static {
+/// What a ledger times its [leases](crate::Lease) by.
+pub trait Clock: Send + Sync + 'static {
+    /// `CLOCK_BOOTTIME`, except on a [`TestBed`](crate::TestBed).
     fn now(&self) -> Time;
 }
 
@@ -15,6 +19,30 @@ impl Clock for BootClock {
     fn now(&self) -> Time {
         let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
         Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+    }
+}
+
+/// A runtime's clock, which may be paused.
+pub(crate) struct RuntimeClock {
+    runtime: Handle,
+    start: Instant,
+}
+
+impl RuntimeClock {
+    /// No machine starts a node at the very instant that it boots.
+    const UPTIME: Duration = ms(60_000);
+
+    pub(crate) fn of(runtime: Handle) -> Self {
+        let _context = runtime.enter();
+        Self { start: Instant::now(), runtime: runtime.clone() }
+    }
+}
+
+impl Clock for RuntimeClock {
+    fn now(&self) -> Time {
+        // Other threads ask too, and only the runtime knows whether it is paused.
+        let _context = self.runtime.enter();
+        Self::UPTIME + self.start.elapsed()
     }
 }
 

@@ -27,7 +27,7 @@ async fn a_slow_backup_keeps_its_instant_but_not_the_later_writes() {
         }
     };
     write("open", 20).await;
-    let backup = ledger.begin_backup().unwrap();
+    let backup = ledger.catch_up().await.unwrap().begin_backup().unwrap();
     write("revoked", 200).await;
     let resident = resident_megabytes();
     assert!(resident < 350, "{resident} MiB are in use");

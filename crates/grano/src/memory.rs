@@ -1,13 +1,14 @@
 //! The transport of test networks. A tokio task drives each vat, and hands its batches straight to the others.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
-use grano_vat::{ClockHold, Config, Cursor, Env, LinkId, PublicKey, SecretKey, TICK, Time, Vat};
+use grano_vat::{Config, Cursor, Env, LinkId, PublicKey, SecretKey, TICK, Time, Vat};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::{Notify, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -16,13 +17,15 @@ use crate::Result;
 /// How many jobs a node runs before the other tasks get their turn.
 const JOBS_PER_ROUND: usize = 256;
 
-/// A paused clock that is held stands still for this long, and then moves on by as much.
-const HELD_STEP: Duration = Duration::from_millis(5);
+/// How long a data folder takes to sync, unless a test says otherwise. If it took no time, a loop of
+/// writes would keep a paused clock from moving.
+#[cfg(feature = "ledger")]
+const SYNC_TIME: Duration = Duration::from_millis(1);
 
 /// What the nodes of a network share.
-#[derive(Default)]
 pub(crate) struct Medium {
-    stations: Mutex<HashMap<PublicKey, Weak<Station>>>,
+    rng: Mutex<StdRng>,
+    stations: Mutex<BTreeMap<PublicKey, Weak<Station>>>,
     faults: Mutex<HashSet<Fault>>,
     /// When its first node started. All count the date from then, so that a restart does not set it back.
     origin: OnceLock<(Instant, SystemTime)>,
@@ -50,6 +53,7 @@ struct Station {
     ends: Mutex<BTreeMap<LinkId, Option<Connection>>>,
     /// Links that other nodes have dialled, on their way into `ends`.
     accepted: Mutex<Vec<(LinkId, Connection)>>,
+    sync_time: watch::Sender<Duration>,
 }
 
 /// The same link as the other node sees it.
@@ -65,7 +69,7 @@ struct Clock {
     /// Blocking threads ask for the time too, and only the runtime knows whether it is paused.
     runtime: tokio::runtime::Handle,
     news: Arc<Notify>,
-    hold: Mutex<Weak<mpsc::Sender<()>>>,
+    rng: Mutex<StdRng>,
 }
 
 impl Env for Clock {
@@ -83,19 +87,8 @@ impl Env for Clock {
         *self.start_date.lock() + Duration::from_nanos(self.now().0 - 1)
     }
 
-    fn hold_clock(&self) -> ClockHold {
-        let mut shared = self.hold.lock();
-        let hold = shared.upgrade().unwrap_or_else(|| {
-            let (hold, released) = mpsc::channel();
-            self.runtime.spawn(keep_real_time(released));
-            Arc::new(hold)
-        });
-        *shared = Arc::downgrade(&hold);
-        Some(hold)
-    }
-
     fn random(&self) -> u64 {
-        rand::random()
+        self.rng.lock().random()
     }
 
     fn wake(&self) {
@@ -113,19 +106,21 @@ impl Env for Clock {
     }
 }
 
-/// Tokio does not move a paused clock while a blocking task runs, nor past the next timer.
-async fn keep_real_time(mut released: mpsc::Receiver<()>) {
-    loop {
-        let step = move || (released.recv_timeout(HELD_STEP), released);
-        let Ok((Err(RecvTimeoutError::Timeout), still)) = tokio::task::spawn_blocking(step).await else {
-            return;
-        };
-        released = still;
-        tokio::time::sleep(HELD_STEP).await;
-    }
-}
-
 impl Medium {
+    pub fn seeded(seed: u64) -> Self {
+        let (stations, faults, origin) = Default::default();
+        Self { rng: StdRng::seed_from_u64(seed).into(), stations, faults, origin }
+    }
+
+    pub fn new_key(&self) -> SecretKey {
+        SecretKey::from_seed(self.rng.lock().random())
+    }
+
+    /// `None` if the node is not running.
+    pub fn set_sync_time(&self, node: &PublicKey, time: Duration) -> Option<()> {
+        self.station(node).map(|station| _ = station.sync_time.send_replace(time))
+    }
+
     pub fn add(&self, fault: Fault) {
         self.faults.lock().insert(fault);
     }
@@ -166,18 +161,28 @@ impl Port {
         let runtime = tokio::runtime::Handle::current();
         let start = Instant::now();
         let &(origin, origin_date) = medium.origin.get_or_init(|| (start, SystemTime::now()));
-        let (start_date, (news, hold)) = (origin_date + (start - origin), Default::default());
-        let clock = Arc::new(Clock { start, start_date: start_date.into(), runtime, news, hold });
+        let (start_date, news) = (origin_date + (start - origin), Arc::default());
+        let rng = StdRng::from_rng(&mut *medium.rng.lock()).into();
+        let clock = Arc::new(Clock { start, start_date: start_date.into(), runtime, news, rng });
         let key = secret.public();
         let vat = Vat::new(config, secret, vec!["test.invalid:1".into()], clock.clone());
-        let (ends, accepted) = Default::default();
-        let station = Arc::new(Station { key, vat, clock, medium, ends, accepted });
+        let (ends, accepted, sync_time) = Default::default();
+        let station = Arc::new(Station { key, vat, clock, medium, ends, accepted, sync_time });
         station.medium.stations.lock().insert(key, Arc::downgrade(&station));
         Ok(Self { task: tokio::spawn(station.clone().run()).abort_handle(), station })
     }
 
     pub fn vat(&self) -> &Arc<Vat> {
         &self.station.vat
+    }
+
+    /// What its ledger runs on.
+    #[cfg(feature = "ledger")]
+    pub fn test_bed(&self, has_folder: bool) -> grano_ledger::TestBed {
+        let Station { clock, sync_time, .. } = &*self.station;
+        sync_time.send_replace(if has_folder { SYNC_TIME } else { Duration::ZERO });
+        let (runtime, seed) = (clock.runtime.clone(), clock.random());
+        grano_ledger::TestBed { runtime, seed, sync_time: sync_time.subscribe() }
     }
 
     /// Gets what the node has accepted to where it was going, and drops its objects.

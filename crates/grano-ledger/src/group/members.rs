@@ -43,7 +43,7 @@ impl Growth {
         let can_grow = group.is_alone() && has_own_entry && !group.host.keepers().is_empty();
         let is_unfinished = group.membership().get_joint_config().len() > 1;
         if (can_grow || is_unfinished) && self.0.as_ref().is_none_or(JoinHandle::is_finished) {
-            self.0 = Some(tokio::spawn(group.clone().grow(raft.clone())));
+            self.0 = Some(crate::tasks::spawn(group.clone().grow(raft.clone())));
         }
     }
 }

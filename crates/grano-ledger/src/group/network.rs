@@ -131,7 +131,7 @@ impl Client {
             return reply;
         }
         let (to, was_late) = (self.to.id, self.was_late.clone());
-        tokio::spawn(async move {
+        crate::tasks::spawn(async move {
             if let Ok(Response::Append { result, stance }) = call.await
                 && !matches!(result, Appended::HigherVote(_))
                 && (group.history_id(), group.leading_term()) == (history, Some(term))

@@ -81,7 +81,7 @@ impl Group {
                 generation,
                 answer: None,
             });
-            tokio::spawn(self.clone().sweep());
+            crate::tasks::spawn(self.clone().sweep());
         }
         let out_of_order = "the piece of the snapshot is out of order";
         let current = incoming.as_mut().filter(|it| it.transfer == piece.transfer).ok_or(out_of_order)?;
@@ -98,7 +98,7 @@ impl Group {
         let response =
             raft.install_full_snapshot(piece.vote, snapshot).await.map_err(|error| error.to_string())?;
         (current.generation, current.answer) = (None, Some(response.vote));
-        tokio::spawn(self.clone().sweep());
+        crate::tasks::spawn(self.clone().sweep());
         Ok(response.vote)
     }
 

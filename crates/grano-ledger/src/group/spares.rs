@@ -47,7 +47,7 @@ impl Relief {
             let due = self.due.entry(keeper).or_insert(now.saturating_add(patience.max(least)));
             if now >= *due && self.task.as_ref().is_none_or(JoinHandle::is_finished) {
                 *due = now + TRY_AGAIN;
-                self.task = Some(tokio::spawn(group.clone().relieve(keeper)));
+                self.task = Some(crate::tasks::spawn(group.clone().relieve(keeper)));
             }
         }
     }

@@ -24,7 +24,7 @@ const SCAN_BYTES: usize = 4 << 20;
 /// Until when a leadership may act on what it reads.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lease {
-    /// No other leadership begins before this time, in nanoseconds of `CLOCK_BOOTTIME`. Past it,
+    /// No other leadership begins before this time, in nanoseconds of its [`Clock`](crate::Clock). Past it,
     /// wait: the lease may be renewed. It is `u64::MAX` when no keeper can take over.
     Until(u64),
     /// It is over for good. Start nothing more. In a planned hand-over, writes go on committing
@@ -293,7 +293,7 @@ impl Leadership {
             ended: SetOnce::new(),
             notice: watch::Sender::new(HandOver::NotDue),
         }));
-        tokio::spawn(leadership.clone().commit_writes(raft));
+        crate::tasks::spawn(leadership.clone().commit_writes(raft));
         leadership
     }
 

@@ -3,6 +3,7 @@
 mod log;
 mod machine;
 mod pledge;
+mod runtime;
 
 use std::{fmt, sync::Arc};
 
@@ -26,6 +27,7 @@ openraft::declare_raft_types!(
         NodeId = MemberId,
         Node = Member,
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, MemberId>,
+        AsyncRuntime = runtime::Runtime,
 );
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;

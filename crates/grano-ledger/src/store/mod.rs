@@ -2,6 +2,7 @@
 
 mod file;
 mod memory;
+mod paced;
 mod timed;
 
 use std::io;
@@ -11,6 +12,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use file::{Count, Fault, FileStore, OnDamage, remains};
 pub(crate) use memory::MemoryStore;
+pub(crate) use paced::Paced;
 pub(crate) use timed::Timed;
 
 use crate::codec;
@@ -66,8 +68,12 @@ impl dyn Store {
     }
 
     pub(crate) fn write_blocking(&self, puts: Vec<Put>) -> io::Result<()> {
+        self.block_until(puts, Until::Synced)
+    }
+
+    fn block_until(&self, puts: Vec<Put>, until: Until) -> io::Result<()> {
         let (sender, receiver) = std::sync::mpsc::channel();
-        self.submit(puts, Until::Synced, Box::new(move |result| drop(sender.send(result))));
+        self.submit(puts, until, Box::new(move |result| drop(sender.send(result))));
         receiver.recv().unwrap_or_else(|_| Err(closed()))
     }
 }

@@ -57,7 +57,7 @@ async fn a_restore_with_no_keepers_is_stale_until_that_is_dealt_with() {
     let leadership = cluster.leadership(0).await;
     fs::write(cluster.path(0).join("node.key"), "secret").unwrap();
     leadership.write(put("grant", "open")).await.unwrap();
-    ledger.backup(&cluster.path("backup")).unwrap();
+    ledger.catch_up().await.unwrap().backup(&cluster.path("backup")).unwrap();
     leadership.write(put("grant", "revoked")).await.unwrap();
     assert!(refusal(restore(&cluster.path("backup"), &cluster.path(0))).contains("not empty"));
     cluster.wipe(0).await;
@@ -85,7 +85,7 @@ async fn a_damaged_backup_is_refused_before_anything_is_written() {
     let cluster = Cluster::new(&[]);
     let ledger = cluster.start(0);
     cluster.leadership(0).await.write(put("grant", "open")).await.unwrap();
-    ledger.backup(&cluster.path("backup")).unwrap();
+    ledger.catch_up().await.unwrap().backup(&cluster.path("backup")).unwrap();
     let good = fs::read(cluster.path("backup")).unwrap();
     let mut flipped = good.clone();
     flipped[good.len() / 2] ^= 1;
@@ -103,7 +103,7 @@ async fn a_restore_from_a_pipe_is_refused_before_it_touches_the_folder() {
     let cluster = Cluster::new(&[]);
     let ledger = cluster.start(0);
     cluster.leadership(0).await;
-    ledger.backup(&cluster.path("backup")).unwrap();
+    ledger.catch_up().await.unwrap().backup(&cluster.path("backup")).unwrap();
     let (reader, mut writer) = std::io::pipe().unwrap();
     writer.write_all(&fs::read(cluster.path("backup")).unwrap()).unwrap();
     drop(writer);
@@ -125,7 +125,7 @@ async fn a_backup_in_parts_is_of_one_instant_and_needs_no_room_in_the_folder() {
     write_all("1").await;
     let changed = || fs::metadata(cluster.path(0)).unwrap().modified().unwrap();
     let before = changed();
-    let mut parts = ledger.begin_backup().unwrap().map(Result::unwrap);
+    let mut parts = ledger.catch_up().await.unwrap().begin_backup().unwrap().map(Result::unwrap);
     let first = parts.next().unwrap();
     write_all("2").await;
     fs::write(cluster.path("backup"), [first, parts.flatten().collect()].concat()).unwrap();
@@ -146,7 +146,7 @@ async fn a_backup_does_not_hold_an_earlier_one_that_was_left_in_the_folder() {
     cluster.leadership(0).await.write(put("key", vec![1; 1 << 20])).await.unwrap();
     let size = |name| {
         let path = cluster.path(0).join(name);
-        ledger.backup(&path).unwrap();
+        ledger.catch_up().await.unwrap().backup(&path).unwrap();
         fs::metadata(path).unwrap().len()
     };
     assert!(size("monday") + 1000 > size("tuesday"));

@@ -20,7 +20,7 @@ async fn a_wiped_home_gets_everything_back_after_the_log_was_compacted() {
 async fn keepers_bring_a_restored_home_up_to_date() {
     let (cluster, leadership) = Cluster::of_three().await;
     leadership.write(put("grant", "open")).await.unwrap();
-    cluster.ledger(0).backup(&cluster.path("backup")).unwrap();
+    cluster.ledger(0).catch_up().await.unwrap().backup(&cluster.path("backup")).unwrap();
     leadership.write(put("grant", "revoked")).await.unwrap();
     cluster.wipe(0).await;
     restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
@@ -34,7 +34,8 @@ async fn a_value_that_a_backup_of_format_5_left_out_comes_back_from_the_keepers(
     let (cluster, leadership) = Cluster::of_three().await;
     leadership.write(put("trash/carol", "")).await.unwrap();
     leadership.write(put("carol/plan", "arriving")).await.unwrap();
-    let backup = cluster.ledger(0).begin_backup().unwrap().without_trash(b"trash/").unwrap();
+    let backup =
+        cluster.ledger(0).catch_up().await.unwrap().begin_backup().unwrap().without_trash(b"trash/").unwrap();
     let mut backup = Vec::from_iter(backup.flat_map(Result::unwrap));
     backup[12..16].copy_from_slice(&5u32.to_be_bytes());
     std::fs::write(cluster.path("backup"), backup).unwrap();

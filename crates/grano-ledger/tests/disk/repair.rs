@@ -196,7 +196,7 @@ async fn a_salvaged_node_can_be_backed_up() {
     let cluster = salvaged().await;
     let ledger = cluster.start(0);
     cluster.leadership(0).await.write(put("since", "kept")).await.unwrap();
-    ledger.backup(&cluster.path("backup")).unwrap();
+    ledger.catch_up().await.unwrap().backup(&cluster.path("backup")).unwrap();
     assert!(
         !cluster.path(0).join("ledger.salvage").exists() && cluster.path(0).join("ledger.damaged.1").exists()
     );

@@ -13,7 +13,7 @@ impl Durable {
     }
 
     pub async fn begin_backup(&self) -> Result<Backup> {
-        let ledger = self.services.ledger.clone();
+        let ledger = self.services.ledger.catch_up().await.map_err(ledger_error)?;
         let begin = move || ledger.begin_backup()?.without_trash(records::TRASH);
         self.services.blocking(move || begin().map(Backup).map_err(ledger_error)).await
     }

@@ -183,7 +183,7 @@ impl Group {
 
     /// Waits while the term goes on without its lease. Returns whether a lease is held afterwards.
     pub async fn outlast_lapse(&self) -> bool {
-        let (runtime, _hold) = (&self.services.runtime, self.services.core.hold_clock());
+        let runtime = &self.services.runtime;
         let mut changes = self.term.subscribe();
         let waiting = async {
             while self.leased().is_none() && matches!(*changes.borrow_and_update(), Serving::Yes(_)) {
@@ -199,7 +199,7 @@ impl Group {
         if let Some(term) = self.leased() {
             return Ok(term);
         }
-        let (runtime, _hold) = (&self.services.runtime, self.services.core.hold_clock());
+        let runtime = &self.services.runtime;
         let mut changes = self.term.subscribe();
         let waiting = async {
             while !matches!(*changes.borrow_and_update(), Serving::Stopped) {

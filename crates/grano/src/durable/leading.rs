@@ -73,7 +73,9 @@ async fn host_peers(groups: &Arc<Groups>, group: &Arc<Group>, leadership: &Leade
              Revoke again any that it lacks, then run `grano ticket reopen --all` (`Node::reopen_grants`)"
         );
     }
-    let term = Arc::new(LeaderTerm::begin(leadership.clone(), &group.services.core).await?);
+    let term = Arc::new(
+        LeaderTerm::begin(leadership.clone(), &group.services.core, group.services.ledger.clock()).await?,
+    );
     scopeguard::defer!(term.end());
     make_way_if_outdated(group, &term).await?;
     grants::bring_up_to_date(&group.services, &term).await?;

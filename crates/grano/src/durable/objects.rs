@@ -269,7 +269,7 @@ impl Tenant {
             *slot = None;
             tenant.await_last_instance(&term, &name).await?;
             let (outbox, loaded) = (Outbox::new(tenant.clone(), term.clone(), name.clone())?, name.clone());
-            let resident = tenant.services().blocking(move || load(outbox, loaded)).await;
+            let resident = super::turns::bring_in(load, outbox, loaded).await;
             term.note_load(&tenant, &name, resident.as_ref().err());
             let object = tenant.settle_in(&mut slot, &name, resident?);
             Ok((slot, object))
@@ -294,8 +294,7 @@ impl Tenant {
         }
         self.await_last_instance(term, name).await.ok()?;
         let outbox = Outbox::new(self.clone(), term.still(settled.clone())?, name.clone()).ok()?;
-        let loaded = name.clone();
-        let resident = services.blocking(move || load(outbox, loaded)).await.ok()?;
+        let resident = super::turns::bring_in(load, outbox, name.clone()).await.ok()?;
         if !has_waited {
             let (tenant, term, name, settled) = (self.clone(), term.clone(), name.clone(), settled.clone());
             services.runtime.spawn(async move {

@@ -89,7 +89,6 @@ impl Durable {
 
     /// For a stop that has handed nothing over.
     pub async fn close_loans(&self) {
-        let _hold = self.services.core.hold_clock();
         let terms: Vec<_> = self.groups.values().filter_map(|group| group.leased()).collect();
         futures_util::future::join_all(terms.iter().map(|term| term.close_loans())).await;
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-use grano_ledger::{Batch, Leadership, Lease};
+use grano_ledger::{Batch, Clock, Leadership, Lease};
 use grano_vat::{Error, ErrorKind, Gate, GateSpec, PublicKey, Result, SecretKey, Tenure, Time, Vat};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
@@ -140,12 +140,12 @@ impl Default for Memory {
 }
 
 impl LeaderTerm {
-    pub async fn begin(leadership: Leadership, core: &Arc<Vat>) -> Result<Self> {
+    pub async fn begin(leadership: Leadership, core: &Arc<Vat>, clock: Arc<dyn Clock>) -> Result<Self> {
         let tenure = Tenure::new();
         leadership.on_lease({
             let (tenure, core) = (tenure.clone(), core.clone());
             move |lease| match lease {
-                Lease::Until(until) => tenure.extend(on_the_clock_of(&core, until)),
+                Lease::Until(until) => tenure.extend(on_the_clock_of(&core, &*clock, until)),
                 Lease::Ended(_) => tenure.end(moved()),
             }
         });
@@ -295,8 +295,7 @@ impl LeaderTerm {
         let commit =
             self.memories.read().as_ref().map(|_| write(&self.leadership, batch)).ok_or_else(moved)?;
         drop(noted);
-        let hold = self.core.hold_clock();
-        let commit = commit.map(|outcome| outcome.map_err(ledger_error)).inspect(move |_| drop(hold));
+        let commit = commit.map(|outcome| outcome.map_err(ledger_error));
         // Unconstrained, or tokio could hide a refusal that is ready.
         let mut commit = tokio::task::unconstrained(commit).boxed();
         match (&mut commit).now_or_never() {
@@ -436,11 +435,8 @@ pub(super) fn moved() -> Error {
     )
 }
 
-/// Leases are in `CLOCK_BOOTTIME`, which a node on a test network does not follow. The node's
-/// clock is read first, so that a pause between the two readings only shortens the lease.
-fn on_the_clock_of(core: &Vat, since_boot: u64) -> Time {
+/// The node's clock is read first, so that a pause between the two readings only shortens the lease.
+fn on_the_clock_of(core: &Vat, ledgers: &dyn Clock, until: u64) -> Time {
     let now = core.now();
-    let boot = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-    let boot = boot.tv_sec as u64 * 1_000_000_000 + boot.tv_nsec as u64;
-    Time(since_boot.saturating_add(now.0).saturating_sub(boot))
+    Time(until.saturating_add(now.0).saturating_sub(ledgers.now().as_nanos() as u64))
 }

@@ -5,10 +5,12 @@ use std::mem::take;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use grano_ledger::Batch;
 use grano_vat::turn::Output;
 use grano_vat::{BoxFuture, Call, Cap, Error, Method, Pause, Result, Servant};
 
 use super::instances::evict;
+use super::kinds::Load;
 use super::objects::not_saved;
 use super::order::{Order, Turn};
 use super::outbox::{Outbox, pause_this};
@@ -46,17 +48,39 @@ pub(super) struct Resident {
     pub visitors: Option<Arc<Visitors>>,
 }
 
-/// Reads a saved object from the ledger and hosts it. This blocks, also until a migration has committed.
-pub(super) fn load<O: Stored>(outbox: Arc<Outbox>, name: ObjectName) -> Result<Resident> {
+/// What [`load`] has come to.
+pub(super) enum Fetched {
+    Hosted(Resident),
+    /// The save of a migration, and what hosts the object once that has committed.
+    Migrated(Vec<Batch>, Box<dyn FnOnce() -> Resident + Send>),
+}
+
+/// Reads a saved object from the ledger. This blocks.
+pub(super) fn load<O: Stored>(outbox: Arc<Outbox>, name: ObjectName) -> Result<Fetched> {
     let (object, mut image) = read::<O>(&outbox, &name, References::default())?;
-    if image.is_migrated() {
-        let write = |batch| outbox.term.write_in_turn(outbox.tenant.space, batch);
-        let save = contain("saved", || outbox.changes(&mut image, &object, no_posts))?;
-        save.batches
-            .into_iter()
-            .try_for_each(|batch| tokio::runtime::Handle::current().block_on(write(batch)))?;
+    if !image.is_migrated() {
+        return Ok(Fetched::Hosted(host(outbox, object, image)));
     }
-    Ok(host(outbox, object, image))
+    let save = contain("saved", || outbox.changes(&mut image, &object, no_posts))?;
+    Ok(Fetched::Migrated(save.batches, Box::new(|| host(outbox, object, image))))
+}
+
+/// Loads a saved object, commits its migration if it has one, and hosts it.
+pub(super) async fn bring_in(load: Load, outbox: Arc<Outbox>, name: ObjectName) -> Result<Resident> {
+    let (tenant, term) = (outbox.tenant.clone(), outbox.term.clone());
+    let (batches, host) = match tenant.services().blocking(move || load(outbox, name)).await? {
+        Fetched::Hosted(resident) => return Ok(resident),
+        Fetched::Migrated(batches, host) => (batches, host),
+    };
+    let written = async {
+        for batch in batches {
+            term.write_in_turn(tenant.space, batch).await?;
+        }
+        Ok(())
+    };
+    // Also after a failure, since dropping the object may block.
+    let written = written.await;
+    tenant.services().blocking(move || written.map(|()| host())).await
 }
 
 /// Migrates an object in memory, makes the save that [`load`] would write, and drops both.

@@ -244,6 +244,11 @@ impl NodeBuilder {
             }
             Transport::Memory(_) => settings,
         };
+        #[cfg(feature = "ledger")]
+        let bed = match &transport {
+            Transport::Sockets(_) => None,
+            Transport::Memory(port) => Some(port.test_bed(settings.data_dir().is_some())),
+        };
         transport.vat().note_founder();
         let system = transport.vat().add_peer(key);
         system.set_the_nodes();
@@ -251,7 +256,7 @@ impl NodeBuilder {
         *tickets::Routes::of(system.vat()).given_seeds.write() = self.seeds;
         Ok(Node(Arc::new(Running {
             #[cfg(feature = "ledger")]
-            durable: Durable::start(settings, folder, system.clone()).await?,
+            durable: Durable::start(settings, folder, system.clone(), bed).await?,
             relays: Relays::attach(&Peer::from_raw(system.clone()), self.relaying.tickets),
             system,
             transport,

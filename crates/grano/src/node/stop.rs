@@ -58,18 +58,12 @@ impl Node {
     async fn stop(&self, mut tenants: Counts) -> Vec<Unfinished> {
         #[cfg(feature = "ledger")]
         {
-            // As blocking work, so that a test's paused clock does not use up the time for the steps after it.
-            async fn with_clock_still(work: impl Future<Output = ()> + Send + 'static) {
-                let runtime = tokio::runtime::Handle::current();
-                let _ = tokio::task::spawn_blocking(move || runtime.block_on(work)).await;
-            }
             self.0.durable.close_loans().await;
-            let (leaving, durable) = (self.0.durable.clone(), self.0.durable.clone());
+            let durable = self.0.durable.clone();
             let closing = async move {
-                with_clock_still(async move { leaving.leave().await }).await;
-                // This waits on timers, which a paused clock never reaches during blocking work.
+                durable.leave().await;
                 durable.see_guests_off().await;
-                with_clock_still(async move { durable.shutdown().await }).await;
+                durable.shutdown().await;
             };
             // In a task, so that it ends even if its caller gives up.
             let _ = tokio::spawn(closing).await;

@@ -67,7 +67,6 @@ pub(in crate::durable) async fn move_tenant(
         return Err(invalid(format!("node {to} is the home of {name:?} already")));
     }
     let to = services.fleet_node(to)?;
-    let _hold = services.core.hold_clock();
     let term = tenant.group.serving().await?;
     let own = tenant.term_in(&term)?;
     let watch = own.tenancy.clone().and_then(|tenancy| term.moves.watch(tenancy));
