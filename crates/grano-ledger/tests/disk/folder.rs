@@ -144,12 +144,12 @@ async fn a_backup_does_not_hold_an_earlier_one_that_was_left_in_the_folder() {
     let cluster = Cluster::new(&[]);
     let ledger = cluster.start(0);
     cluster.leadership(0).await.write(put("key", vec![1; 1 << 20])).await.unwrap();
-    let size = |name| {
+    let size = async |name| {
         let path = cluster.path(0).join(name);
         ledger.catch_up().await.unwrap().backup(&path).unwrap();
         fs::metadata(path).unwrap().len()
     };
-    assert!(size("monday") + 1000 > size("tuesday"));
+    assert!(size("monday").await + 1000 > size("tuesday").await);
 }
 
 /// Writes over the files that are there, as `cp` does.

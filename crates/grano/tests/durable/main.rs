@@ -45,5 +45,6 @@ mod tickets;
 mod unfinished;
 mod updates;
 mod upgrades;
+mod virtual_time;
 mod wall_clock;
 mod watchers;
