@@ -26,7 +26,7 @@ impl Durable {
             let _name = group.names.lock(name.clone()).await;
             let key = records::peer_key(&name);
             let stored: Option<[u8; 32]> = term.read(&key)?;
-            let seed = stored.unwrap_or_else(rand::random);
+            let seed = stored.unwrap_or_else(|| group.services.random_seed());
             let _not_retiring = term.may_add_peer()?;
             if stored.is_none() {
                 term.check_unclaimed(&name)?;

@@ -20,15 +20,29 @@ struct Ring {
     nodes: [Option<Node>; 3],
     alice: Peer,
     began: Instant,
-    history: Vec<String>,
+    history: History,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct History {
+    events: Vec<String>,
+    /// When each happened, and how far each copy of each ledger had got.
+    details: Vec<String>,
 }
 
 impl Ring {
     async fn start(seed: u64) -> Result<(Self, Ticket)> {
         let (network, folder, began) = (Network::seeded(seed), TempDir::new().unwrap(), Instant::now());
         let (alice, keys) = (network.peer().await, [(); 3].map(|()| network.key()));
-        let mut it =
-            Self { network, keys, folder, nodes: Default::default(), alice, began, history: Vec::new() };
+        let mut it = Self {
+            network,
+            keys,
+            folder,
+            nodes: Default::default(),
+            alice,
+            began,
+            history: History::default(),
+        };
         for index in 0..3 {
             it.start_node(index).await?;
         }
@@ -72,7 +86,10 @@ impl Ring {
     }
 
     fn note(&mut self, event: impl Debug) {
-        self.history.push(format!("{:?}: {event:?}", self.began.elapsed()));
+        let ledgers = self.nodes.iter().flatten().flat_map(Node::ledger_status);
+        let ledgers = Vec::from_iter(ledgers.map(|it| (it.served_by, it.term, it.applied)));
+        self.history.events.push(format!("{event:?}"));
+        self.history.details.push(format!("{:?}: {ledgers:?}", self.began.elapsed()));
     }
 
     async fn await_server(&mut self, is_right: impl Fn(usize) -> bool) {
@@ -82,12 +99,7 @@ impl Ring {
 
     async fn bump(&mut self, ticket: &Ticket, expected: u32) -> Result<()> {
         assert_eq!(self.alice.open::<Shelf>(ticket).bump().await?, expected);
-        let ledgers = self.nodes.iter().flatten().flat_map(Node::ledger_status);
-        self.note((
-            "bumped",
-            expected,
-            Vec::from_iter(ledgers.map(|it| (it.served_by, it.term, it.applied))),
-        ));
+        self.note(("bumped", ticket.host(), expected));
         Ok(())
     }
 }
@@ -108,6 +120,8 @@ async fn hand_back(it: &mut Ring, ticket: &Ticket) -> Result<()> {
 }
 
 async fn moving(it: &mut Ring, ticket: &Ticket) -> Result<()> {
+    // With quick disks it would take 12 ms.
+    (0..3).for_each(|index| it.network.set_sync_time(it.node(index), SECOND / 4));
     it.node(0).move_peer(&it.node(0).peer("carol").await?, it.node(1).key()).await?;
     it.note("moved");
     assert_eq!(it.node(1).peer("carol").await?.home(), Some(it.node(1).key()));
@@ -126,15 +140,15 @@ async fn restore(it: &mut Ring, ticket: &Ticket) -> Result<()> {
     it.bump(ticket, 3).await
 }
 
-/// Plays a scene and a quiet minute after it, on a runtime of its own.
-fn play(seed: u64, scene: impl AsyncFn(&mut Ring, &Ticket) -> Result<()>) -> Vec<String> {
+/// Plays a scene and half a quiet minute after it, on a runtime of its own.
+fn play(seed: u64, scene: impl AsyncFn(&mut Ring, &Ticket) -> Result<()>) -> History {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
     runtime.unwrap().block_on(async {
         let (mut it, ticket) = Ring::start(seed).await.unwrap();
         let (began, worked) = (Instant::now(), std::time::Instant::now());
         scene(&mut it, &ticket).await.unwrap();
         println!("seed {seed}: the scene's {:?} took {:?}", began.elapsed(), worked.elapsed());
-        sleep(60 * SECOND).await;
+        sleep(30 * SECOND).await;
         it.await_server(|_| true).await;
         let (virtual_time, real_time) = (began.elapsed(), worked.elapsed());
         println!("seed {seed}: {virtual_time:?} took {real_time:?}");
@@ -143,11 +157,19 @@ fn play(seed: u64, scene: impl AsyncFn(&mut Ring, &Ticket) -> Result<()>) -> Vec
     })
 }
 
+/// Tokio orders what happens at one instant, and takes no seed, so the times can come out in a few ways.
 fn is_quick_and_repeats(scene: impl AsyncFn(&mut Ring, &Ticket) -> Result<()> + Copy) {
     let [first, second] = [1, 2].map(|seed| {
-        let history = play(seed, scene);
-        assert_eq!(history, play(seed, scene), "seed {seed}");
-        history
+        let mut plays = vec![play(seed, scene)];
+        loop {
+            let history = play(seed, scene);
+            assert_eq!(history.events, plays[0].events, "seed {seed}");
+            if plays.contains(&history) {
+                return history.events;
+            }
+            plays.push(history);
+            assert!(plays.len() < 8, "seed {seed} has not repeated: {plays:#?}");
+        }
     });
     assert_ne!(first, second);
 }
