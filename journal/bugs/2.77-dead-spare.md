@@ -19,4 +19,4 @@ The three that run have the same disks and the same memory in both, and S is sil
 | Record the spare's use on both keepers first | The keeper that is replaced is the one that is dead. |
 | Serve with every grant closed | It drops acknowledged writes with nobody asked. That is what a force is for. |
 
-This was argued on paper. The simulation's `only_the_spare_remembers` loses a write in such a run if the wait is taken out. The expected failure, `grano-known-issues/scripts/dead_spare_blocks_recovery.py`, stays as a record of the limit.
+This was argued on paper. The simulation's `only_the_spare_remembers` loses a write in such a run if the wait is taken out. The expected failure, `grano-known-issues/examples/case/cases/dead_spare_blocks_recovery.rs`, stays as a record of the limit.

@@ -6,4 +6,4 @@
 
 **Cause.** It must replay the uploads before it reaches the deletions.
 
-**It is open.** A whole copy in place of the log would pass over them, but by then its disk has no room for even a small one. Its expected failure is `keeper_waits_for_deleted_files.py`.
+**It is open.** A whole copy in place of the log would pass over them, but by then its disk has no room for even a small one. Its expected failure is `keeper_waits_for_deleted_files.rs`.

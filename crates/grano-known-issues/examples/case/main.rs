@@ -1,7 +1,9 @@
 //! The expected failures that use the library: `case NAME`. Each exits with 0 if the right behaviour holds.
 
 mod forwards;
+mod group;
 mod pages;
+mod slow_path;
 mod stage;
 
 mod cases {
@@ -10,9 +12,11 @@ mod cases {
     pub mod break_leaves_gap_across_targets;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
+    pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
     pub mod forward_starts_after_loss;
+    pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
@@ -42,10 +46,12 @@ fn main() -> Fallible<()> {
         }
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
+        "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
+        "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
-        "late_free" => finish(real_time()?, late_free::run()),
+        "late_free" => late_free::run(),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
@@ -58,8 +64,8 @@ fn main() -> Fallible<()> {
         "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
-        "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
-        "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
+        "slow_path_backlog" => slow_path_backlog::run(),
+        "slow_udp_backlog" => slow_udp_backlog::run(),
         "two_instances_at_once" => finish(virtual_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }

@@ -46,18 +46,7 @@ pub fn shell(command: &str) {
     assert!(Command::new("sh").args(["-ec", command]).status().unwrap().success(), "{command}");
 }
 
-/// Drops the packets that match an nftables expression, from now on.
-pub fn drop_packets(matching: &str) {
-    shell(&format!(
-        "nft 'table inet cut {{ chain in {{ type filter hook input priority 0; {matching} drop; }}; }}'"
-    ));
-}
-
-/// A node on loopback with the default settings, and a tenant on it.
-pub async fn site() -> Result<(Node, Peer)> {
-    site_with(Node::builder()).await
-}
-
+/// A node on loopback, and a tenant on it.
 pub async fn site_with(builder: NodeBuilder) -> Result<(Node, Peer)> {
     let node = builder.threads(2).listen("127.0.0.1:0").await?;
     let peer = node.transient_peer();

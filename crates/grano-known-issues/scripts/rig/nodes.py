@@ -74,10 +74,6 @@ class Node:
     def kill(self) -> None:
         self.stop(signal.SIGKILL)
 
-    def lose_disk(self) -> None:
-        self.kill()
-        must(run("rm", "-r", self.folder / "data", *self.folder.glob("admin.*")))
-
     def readyz(self) -> tuple[int, str]:
         metrics = tomllib.loads(self.text("grano.toml"))["metrics"]
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
