@@ -23,7 +23,8 @@ fn breaks(seed: u64) -> bool {
 }
 
 pub fn run() -> Fallible<()> {
-    let broken = (0..1_000).filter(|&seed| breaks(seed)).count();
-    check!(broken == 0, "{broken} of 1,000 quiet links broke");
+    // About one in 500 breaks, and a change to the transport changes which.
+    let broken = (0..5_000).position(breaks);
+    check!(broken.is_none(), "one of the first {} quiet links broke", broken.unwrap_or_default() + 1);
     Ok(())
 }

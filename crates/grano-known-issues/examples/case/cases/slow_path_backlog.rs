@@ -1,7 +1,7 @@
 //! On a slow path, one tenant's backlog of small messages does not hold up a neighbour's call of 16 kB.
 
 use grano::Fallible;
-use grano_sim::{Op, Tenant};
+use grano_sim::{Manner, Op, Tenant};
 
 use crate::slow_path::{slow_down, world, write};
 use crate::stage::{check, is_control, secs};
@@ -12,8 +12,8 @@ pub fn run() -> Fallible<()> {
     slow_down(&mut world, 125_000.0, 0.2);
     (0..if is_control() { 1 } else { 100 }).for_each(|_| write(&mut world, disk, 10_000));
     world.advance(secs(1));
-    let call = world.send(other, Op::Echo, &[], 16_000);
+    let (call, _) = world.post(other, Op::Echo, &[], Manner { padding: 16_000, ..Manner::default() });
     world.advance(secs(2));
-    check!(world.outcome(call).is_some(), "a neighbour's call took over 2 s");
+    check!(world.delivered(call), "a neighbour's call took over 2 s");
     Ok(())
 }
