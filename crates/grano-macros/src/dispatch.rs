@@ -42,7 +42,7 @@ pub fn expand(interface: &Interface) -> TokenStream {
         .zip(0u32..)
         .filter(|(method, _)| method.output.later || method.output.forwards)
         .map(|(_, index)| index);
-    let is_facet = methods.iter().any(|method| method.output.forwards);
+    let forwarding = methods.iter().filter(|method| method.output.forwards).map(Method::name);
     let detached =
         methods.iter().zip(0u32..).filter(|(method, _)| method.is_detached).map(|(_, index)| index);
     let entry = |signature: TokenStream, takes: fn(&Method) -> bool| {
@@ -78,8 +78,8 @@ pub fn expand(interface: &Interface) -> TokenStream {
             fn answers_later(method: u32) -> bool {
                 [#(#late),*].contains(&method)
             }
-            fn is_facet() -> bool {
-                #is_facet
+            fn forwarding_methods() -> &'static [&'static str] {
+                &[#(#forwarding),*]
             }
             fn is_detached(method: u32) -> bool {
                 [#(#detached),*].contains(&method)

@@ -54,6 +54,11 @@ pub fn catching_up() -> Error {
     Error::overloaded("a stop or a move is waiting for earlier messages; `ready` waits too")
 }
 
+/// For a forwarded call that would otherwise wait, and keep others waiting, until its caller has heard of that.
+pub fn behind_refusal() -> Error {
+    Error::overloaded("the forward before this one was refused")
+}
+
 /// For a reference whose link has gone.
 pub(crate) fn link_ended() -> Error {
     Error::not_delivered("the link to that node has ended")

@@ -30,8 +30,6 @@ struct Books {
     /// The one-way messages that were accepted.
     sent: BTreeSet<u8>,
     started: BTreeSet<u8>,
-    /// The references on which each line was forwarded. Calls on different ones have no order.
-    routes: BTreeMap<u8, Vec<usize>>,
     /// The calls that failed with a break, and those that the document refused, with any line that then passed them.
     broken: BTreeSet<u8>,
     refused: BTreeMap<u8, Option<u8>>,
@@ -41,15 +39,13 @@ struct Books {
 impl Books {
     fn note_start(&mut self, number: u8) {
         self.expect_all_before(number, "line");
-        let route = &self.routes[&number];
-        if self.started.range(number..).any(|later| self.routes[later] == *route) {
+        if self.started.range(number..).next().is_some() {
             self.violations.push(format!("P2: line {number} started twice or late, behind a facet"));
         } else if self.broken.contains(&number) {
             self.violations
                 .push(format!("P2: line {number} started after its call had broken, behind a facet"));
         }
-        let passed = self.refused.range_mut(..number).filter(|(it, _)| self.routes[it] == *route);
-        passed.for_each(|(_, by)| *by = Some(number));
+        self.refused.range_mut(..number).for_each(|(_, by)| *by = Some(number));
         self.started.insert(number);
     }
 
@@ -82,8 +78,8 @@ impl<F: Fn(Call) + Send + Sync + 'static> Servant for Plain<F> {
         self.1
     }
 
-    fn is_facet(&self) -> bool {
-        self.1
+    fn forwarding_methods(&self) -> &'static [&'static str] {
+        if self.1 { &["append"] } else { &[] }
     }
 
     fn call(&self, call: Call) {
@@ -96,7 +92,7 @@ fn document(books: Arc<Mutex<Books>>) -> Box<dyn Servant> {
         let Some((_, &[number, mood, ..])) = payload.split_call() else { return };
         if mood == BAD {
             books.lock().refused.insert(number, None);
-            return responder.reply(Err(Error::new(ErrorKind::Invalid, "a bad line")));
+            return responder.reply(Err(Error::overloaded("no room for this line")));
         }
         books.lock().note_start(number);
         if mood == PANIC {
@@ -185,13 +181,10 @@ impl Chain {
             let node = chain.rng.usize(..NODES);
             let hosted = chain.host(node, stop, servant);
             chain.stops.push(hosted);
-            let (target, books) = (Arc::new(Mutex::new(Vec::new())), chain.books.clone());
+            let target = Arc::new(Mutex::new(Vec::<Cap>::new()));
             chain.targets.push(target.clone());
             let forward = move |call: Call| {
-                let (index, target) =
-                    target.lock().iter().cloned().enumerate().next_back().expect("it has one");
-                let Some((_, &[number, ..])) = call.payload.split_call() else { return };
-                books.lock().routes.entry(number).or_default().push(index);
+                let target = target.lock().last().cloned().expect("it has one");
                 target.forward(call.payload, call.responder);
             };
             servant = Box::new(Plain(forward, true));

@@ -93,8 +93,8 @@ impl<O: Object> Servant for Hosted<O> {
         O::Interface::call_async_mut(&mut self.0, Incoming(call))
     }
 
-    fn is_facet(&self) -> bool {
-        O::Interface::is_facet()
+    fn forwarding_methods(&self) -> &'static [&'static str] {
+        O::Interface::forwarding_methods()
     }
 
     fn is_detached(&self, method: u32) -> bool {

@@ -7,6 +7,7 @@ use grano_wire::{PartyId, Time};
 
 use crate::config::{TICK, WINDOW};
 use crate::ids::{Lane, SessionSlot};
+use crate::receipt::Receipt;
 
 /// About what a row of any of these maps takes.
 const ROW_BYTES: usize = 96;
@@ -53,6 +54,8 @@ enum Cut {
 pub enum Obstacle {
     /// It has yet to hear of a refusal, or its term is over.
     Doubt,
+    /// A facet's caller has yet to hear of one. This call is refused too, so that nobody waits behind it.
+    Refusal,
     Cut,
 }
 
@@ -119,17 +122,17 @@ impl Relayed {
         unheard.iter().for_each(|number| _ = self.refused.remove(number));
     }
 
-    /// For a message that is next in its lane, with its party if it has one. `is_followed` says whether anybody
+    /// For a message that is next in its lane. `is_followed` says whether anybody
     /// has been handed its object behind it.
     #[inline]
     pub fn obstacle(
         &mut self,
         lane: Lane,
-        id: Option<PartyId>,
-        number: u64,
+        receipt: &Receipt,
         is_followed: bool,
         now: Time,
     ) -> Option<Obstacle> {
+        let (id, number) = (receipt.party(), receipt.number);
         if let Some((holder, has_others)) = self.held.get_mut(&lane) {
             *has_others |= id != Some(*holder);
         }
@@ -137,8 +140,11 @@ impl Relayed {
         if party.cut.is_some() {
             return Some(Obstacle::Cut);
         }
-        let is_over = party.is_over(id, now);
-        (is_over || party.unheard.first().is_some_and(|&first| first < number)).then_some(())?;
+        let is_behind_refusal = party.unheard.first().is_some_and(|&first| first < number);
+        if is_behind_refusal && id.is_caller() && !receipt.stake.is_for_one_way() {
+            return Some(Obstacle::Refusal);
+        }
+        (is_behind_refusal || party.is_over(id, now)).then_some(())?;
         self.held.entry(lane).or_insert((id, false)).1 |= is_followed;
         Some(Obstacle::Doubt)
     }

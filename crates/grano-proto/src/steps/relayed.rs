@@ -4,12 +4,14 @@
 //! names its party, and the host holds that party's later ones until the relay says Heard, or Cut. A lane stays in
 //! order, since a party may have handed its object to another. So others can be kept waiting, but not for long.
 //!
-//! A facet's caller is a party too, whose messages also wait while her term is over. See `mandates`.
+//! A facet's caller is a party too, whose messages wait while her term is over (`mandates`). Her calls behind a refusal are
+//! refused instead of held. Her one-way messages would be lost so, and are held.
 
 use std::time::Duration;
 
-use grano_wire::{Behalf, Error, Frame, PartyId, Time};
+use grano_wire::{Behalf, Error, ErrorKind, Frame, PartyId, Time};
 
+use crate::errors::behind_refusal;
 use crate::host::Host;
 use crate::ids::Lane;
 use crate::link::log::Urgency;
@@ -25,9 +27,11 @@ pub const OTHERS_PATIENCE: Duration = Duration::from_secs(1);
 impl<H: Host> Link<H> {
     /// A call is being failed.
     pub(crate) fn note_failure(&mut self, behalf: Behalf, question: u64, error: &Error) {
-        if let Some(party) =
-            behalf.party().filter(|_| error.is_refusal() && behalf.unnamed() != Behalf::OneWay)
-        {
+        // A forward that does not fit its target is its facet's failure, and so leaves no gap.
+        let is_gap = |party: &PartyId| {
+            if party.is_caller() { error.kind() == ErrorKind::Overloaded } else { error.is_refusal() }
+        };
+        if let Some(party) = behalf.party().filter(|it| is_gap(it) && behalf.unnamed() != Behalf::OneWay) {
             self.relayed.refuse(party, question);
         }
     }
@@ -36,11 +40,15 @@ impl<H: Host> Link<H> {
     #[cold]
     pub(crate) fn clear_with_parties(&mut self, lane: Lane, receipt: &Receipt, now: Time) -> Option<Verdict> {
         let is_followed = self.replies.is_exempt(lane, receipt.number);
-        match self.relayed.obstacle(lane, receipt.party(), receipt.number, is_followed, now)? {
+        match self.relayed.obstacle(lane, receipt, is_followed, now)? {
             Obstacle::Doubt => {
                 mark("a message waited for its party to hear of a refusal");
                 self.replies.choke(receipt.peer);
                 Some(if is_followed { Verdict::Hold } else { Verdict::Wait })
+            }
+            Obstacle::Refusal => {
+                self.answer(receipt.session, receipt.number, Err(behind_refusal()));
+                Some(Verdict::Drop)
             }
             Obstacle::Cut => {
                 if receipt.is_call {

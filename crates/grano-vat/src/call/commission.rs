@@ -67,7 +67,7 @@ impl Commission {
         }
     }
 
-    /// Her later forwards wait until she knows of it.
+    /// Her later forwards wait until she knows of it. Calls that are on their way are refused too.
     pub fn note_refusal(self: &Arc<Self>, by: Refuser) {
         let Some(question) = self.question else { return };
         mark("a forward was refused");

@@ -447,6 +447,8 @@ impl Cap {
 impl Resolver {
     /// Sends the promise's messages, past and future, to `target`.
     pub fn resolve(mut self, target: Cap) {
+        // One-way messages may have been accepted on it, so it must be able to break.
+        let target = target.renewed();
         if held::is_holding() {
             held::hold(Held::Resolution(self, target));
         } else if let Some(promise) = self.0.take() {

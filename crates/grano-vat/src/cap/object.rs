@@ -40,9 +40,9 @@ pub(crate) const BACKLOGGED: u64 = 8;
 const KEEPSAKES: u64 = 16;
 /// It has never had a servant. See `hollow`.
 pub(crate) const HOLLOW: u64 = 32;
-/// It has forwarded a one-way message. See `forward::trail`.
+/// It has forwarded a message. See `forward::trail`.
 pub(crate) const FORWARDS: u64 = 64;
-/// See [`Servant::is_facet`].
+/// See [`Servant::forwarding_methods`].
 pub(crate) const FACET: u64 = 128;
 pub(crate) const FLAGS: u64 = 255;
 
@@ -52,7 +52,9 @@ impl Object {
         let random = owner.map_or_else(from_the_system, |peer| peer.vat.env.random());
         let object = Arc::new(Object {
             owner: OnceArc::default(),
-            word: AtomicU64::new(random & !FLAGS | if servant.is_facet() { FACET } else { 0 }),
+            word: AtomicU64::new(
+                random & !FLAGS | if servant.forwarding_methods().is_empty() { 0 } else { FACET },
+            ),
             standing: standing_of(&*servant),
             export_slot: 0.into(),
             servant: RwLock::new(Some(servant)),
@@ -95,10 +97,18 @@ impl Object {
             peer.objects.fetch_add(1, Relaxed);
             peer.vat.enrol(self);
             if self.has(FACET) {
-                peer.owed.has_had_facet.store(true, Relaxed);
+                self.enrol_facet(peer);
             }
         }
         self.owner.get().expect("just set")
+    }
+
+    /// A sender cannot ask the servant what forwards, since a running method may be holding that.
+    #[cold]
+    fn enrol_facet(self: &Arc<Self>, peer: &Peer) {
+        peer.owed.has_had_facet.store(true, Relaxed);
+        let names = self.servant.read().as_ref().map(|it| it.forwarding_methods()).unwrap_or_default();
+        Cap(Kind::Object(self.clone())).keep_until_dropped(crate::forward::ForwardingMethods(names));
     }
 
     #[inline(always)]

@@ -42,9 +42,9 @@ pub trait Servant: Any + Send + Sync {
         false
     }
 
-    /// Whether any of its methods may [forward](Cap::forward) its message.
-    fn is_facet(&self) -> bool {
-        false
+    /// The names of its methods that may [forward](Cap::forward) their message. If there are any, it is a facet.
+    fn forwarding_methods(&self) -> &'static [&'static str] {
+        &[]
     }
 
     /// Whether its other synchronous methods give their results to [`Responder::answer`] before they return. They then

@@ -216,12 +216,11 @@ impl Turn {
 
     /// The last moment at which a caller on this node can withdraw a call, or a facet's reference can have broken.
     #[inline]
-    fn begin(&self) -> Result<()> {
+    fn begin(&self, call: &Call) -> Result<()> {
         if let Origin::Local(_, Some(control), _) = &self.origin {
             control.begin(self.object().owner().expect("it is hosted").vat.env.instant())?;
-            self.check_forward()?;
         }
-        if self.object().has(FORWARDS) { self.check_trail() } else { Ok(()) }
+        if self.object().has(FORWARDS) { self.check_trail(&call.payload) } else { Ok(()) }
     }
 
     /// For a method that goes on after its turn. An async one is counted from here on.
@@ -266,7 +265,7 @@ pub(crate) fn start(context: &mut Option<Context>, call: Call) -> Started {
 fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method, Running)> {
     let turn = context.turn()?;
     let object = turn.object();
-    if let Err(why) = turn.begin() {
+    if let Err(why) = turn.begin(&call) {
         refuse(call, why);
         return None;
     }
@@ -283,9 +282,6 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
         turn.answer_for(kind, call);
         return None;
     };
-    if method.exclusive && object.has(FORWARDS) {
-        turn.target.note_change();
-    }
     // Before the exit is put on, where a refusal could wait for a lease while the next message starts.
     let mut running = None;
     let is_lasting = method.is_async || servant.answers_later(method.index);

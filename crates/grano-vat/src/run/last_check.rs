@@ -40,7 +40,7 @@ impl Turn {
             }
             Origin::Local(_, control, _) => {
                 let (now, commission) = (host.vat.now(), control.as_ref().and_then(|it| it.commission.get()));
-                (now, commission.is_some_and(|it| !it.mandate.admits(now)) || self.check_forward().is_err())
+                (now, commission.is_some_and(|it| !it.mandate.admits(now)))
             }
         };
         let lately = Time(now.0.saturating_sub(SLACK.as_nanos() as u64));

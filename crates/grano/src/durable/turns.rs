@@ -234,8 +234,8 @@ impl<O: Stored> Servant for Saved<O> {
         end(turn, stake, &outcome, output, has_changed);
     }
 
-    fn is_facet(&self) -> bool {
-        self.object.is_facet()
+    fn forwarding_methods(&self) -> &'static [&'static str] {
+        self.object.forwarding_methods()
     }
 
     fn is_detached(&self, method: u32) -> bool {
