@@ -19,6 +19,11 @@ pub(crate) fn moved() -> Error {
     Error::not_delivered("the peer has moved to another node")
 }
 
+/// Whether it is one of those three.
+pub(crate) fn is_departure(error: &Error) -> bool {
+    error.kind() == ErrorKind::NotDelivered && [absent(), peer_removed(), moved()].contains(error)
+}
+
 /// For a call that was cancelled in time.
 pub fn cancelled() -> Error {
     Error::new(ErrorKind::Cancelled, "the caller withdrew the call before it started")

@@ -125,6 +125,8 @@ pub struct Shutters {
     pub shut_lanes: Sorted<FacetLane, ShutLane>,
     /// The slot from which exports have yet to be looked at for the untold, and whether a chore is at it.
     pub untold_from: Option<u32>,
+    /// The sessions that it has passed over, since their forwards may yet start.
+    pub put_off: BTreeSet<SessionSlot>,
     pub is_telling: bool,
 }
 

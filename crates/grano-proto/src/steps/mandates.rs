@@ -90,6 +90,10 @@ impl<H: Host> Link<H> {
         }
     }
 
+    pub(crate) fn has_unstarted_forwards(&mut self, s: SessionSlot) -> bool {
+        self.mandates.of(self.sessions.id(s)).any(|(_, row)| row.mandate.state.lock().has_unstarted())
+    }
+
     /// Before a Flushed is written, which says nothing of forwards.
     pub(crate) fn flush_mandates_of(&mut self, s: SessionSlot) {
         let rows = self.mandates.of(self.sessions.id(s));

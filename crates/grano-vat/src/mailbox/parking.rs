@@ -64,6 +64,13 @@ impl Hold {
             let awaited = target.object().filter(|_| sender == Sender::Here).map(|it| it.id());
             let (handed, from, target) =
                 (turn.tally.came.handed, turn.tally.came.from, target.object().map(|it| it.giver()));
+            let is_in_the_way = || {
+                turn.tally.came.posted
+                    <= peer.vat.lock_at(object).host.tenant(peer.id).mailbox.gives_way_until
+            };
+            if purpose == Purpose::Call && is_in_the_way() {
+                return None;
+            }
             let mut state = peer.vat.claim(object);
             // Whoever has been handed the object since must be held too.
             state.host.open_mail();
@@ -165,23 +172,28 @@ impl Mailbox {
     /// Whether a message may pass the holds, since it is from an object that one of them waits for. If it waited too,
     /// each could be waiting for the other.
     ///
-    /// It passes none of its sender's own, and none of a giver's. Her forward is told to go on instead.
+    /// It passes none of its sender's own, and none of a giver's. Her forward is told to go on instead, and the hold
+    /// for a call gives way.
     pub fn admit_call_back(&mut self, delivery: &Delivery) -> bool {
         let Source::Local { from, .. } = delivery.source else { return false };
         let object = delivery.object().id();
         if !self.parked_at(object, Sender::Anyone).any(|it| it.target == Some(from)) {
             return false;
         }
-        let mut may_pass = true;
-        for (&(_, sender, _), it) in
-            self.parked.range_mut((object, Sender::Here, 0)..=(object, Sender::Anyone, 0))
-        {
-            let is_givers = it.purpose != Purpose::Call
-                && self.handed.followers(sender, object, it.handed).contains(&Sender::Here);
-            if is_givers && it.target == Some(from) {
-                it.purpose = Purpose::AwaitedForward;
+        let (mut may_pass, mut giving_way) = (true, Vec::new());
+        for (&key, it) in self.parked.range_mut((object, Sender::Here, 0)..=(object, Sender::Anyone, 0)) {
+            let followers = self.handed.followers(key.1, object, it.handed);
+            let is_givers = followers.iter().any(|it| matches!(it, Sender::Here | Sender::Anyone));
+            match it.purpose {
+                _ if !is_givers || it.target != Some(from) => {}
+                Purpose::Call => giving_way.push(key),
+                _ => it.purpose = Purpose::AwaitedForward,
             }
             may_pass &= !is_givers && it.from != from;
+        }
+        for key in giving_way {
+            self.parked.remove(&key);
+            self.gives_way_until = self.gives_way_until.max(delivery.number);
         }
         let is_its_own = |earlier: &Delivery| {
             earlier.has_object_of(delivery)
@@ -192,10 +204,16 @@ impl Mailbox {
 }
 
 impl Cap {
-    /// This is being passed on within its node. If it is a facet, whoever gets it may be its target.
+    /// This is being passed on within its node. Whoever gets it may be what a hold on its messages waits for.
     #[inline]
     pub(crate) fn note_passed_here(&self) {
-        if self.object().is_some_and(|object| object.has(FACET)) {
+        let Some((object, host)) = self.hosted() else { return };
+        // An object that passes itself has no giver.
+        let may_have_messages = || {
+            host.vat.common.claims.holder(object.id()).is_some()
+                && turn::with_tally(|it, _| it) != Some(object.id())
+        };
+        if object.has(FACET) || may_have_messages() {
             self.note_handed_here(Sender::Here);
         }
     }

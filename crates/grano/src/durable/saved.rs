@@ -59,7 +59,7 @@ impl Peer {
         };
         let (object, (term, space, name)) = (services.finish(creating).await?, foundation);
         build_on(&term, space, &name, &object);
-        Ok(Ref::from_cap(object))
+        Ok(Ref::from_cap(object.renewed()))
     }
 
     /// A reference to one of this peer's saved objects, or [`ErrorKind::Refused`] if there is none.

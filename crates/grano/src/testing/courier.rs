@@ -22,7 +22,7 @@ pub async fn give<T: ?Sized>(from: &Peer, reference: &Ref<T>, to: &Peer) -> Resu
     let gift = to.spawn(async move { courier.collect().await });
     // A peer with an entry point is never freed.
     let _entry_point = scopeguard::guard((), |()| from.raw().clear_root());
-    gift.await?.map(|(gift,)| gift.cast())
+    gift.await?.map(|(gift,)| Ref::from_cap(gift.into_cap().renewed()))
 }
 
 /// A peer has one entry point, so its gifts take turns.

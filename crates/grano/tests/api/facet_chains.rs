@@ -170,8 +170,9 @@ async fn a_far_recipient_does_not_pass_messages_from_the_facet_s_own_node_that_a
     let (hops, page) = (chain(&[carol.clone(), carol.clone()], &hop).await, Bytes::from(vec![0; 2 << 20]));
     let daves = give(&dave, &dave.host(Hop::default()), &carol).await.unwrap();
     let _busy = (hops[0].stay_busy(20u32), hops[1].stay_busy(10u32));
-    (0..3usize).try_for_each(|number| hops[1].oneway().pass(number, 1usize, page.clone())).unwrap();
-    daves.point_at(&hops[1]).await.unwrap();
+    let hers = give(&carol, &hops[1], &carol).await.unwrap();
+    (0..3usize).try_for_each(|number| hers.oneway().pass(number, 1usize, page.clone())).unwrap();
+    daves.point_at(&hers).await.unwrap();
     daves.pass(3usize, 2usize, Bytes::default()).await.unwrap();
     assert_eq!(*hop.arrived.lock(), [0, 1, 2, 3]);
 }

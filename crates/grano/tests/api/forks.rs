@@ -1,10 +1,10 @@
-//! A facet with several targets.
+//! A facet with several targets forwards to one at a time.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use grano::testing::{Network, give};
-use grano::{Forward, Node, Ref, Trace};
+use grano::{Bytes, ErrorKind, Forward, Node, Peer, Ref, Reply, Trace};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -23,19 +23,9 @@ impl Doc {
         sleep(Duration::from_millis(millis)).await;
     }
 
-    pub async fn consult(&mut self, author: Ref<Author>) {
-        author.advise().await.unwrap();
-    }
-}
-
-#[derive(Trace)]
-struct Author(Ref<Fork>);
-
-#[grano::object]
-impl Author {
-    pub async fn advise(&self) {
-        sleep(SECOND).await;
-        self.0.append(1usize, 2u32).await.unwrap();
+    pub fn watch(&self, line: u32) -> Reply<()> {
+        self.0.lock().push(line);
+        Reply::later(std::future::pending())
     }
 }
 
@@ -47,46 +37,158 @@ impl Fork {
     pub fn append(&self, index: usize, line: u32) -> Forward<()> {
         self.0[index].forward().append(line)
     }
+
+    pub fn watch(&self, index: usize, line: u32) -> Forward<()> {
+        self.0[index].forward().watch(line)
+    }
+
+    pub fn ping(&self) {}
+
+    /// No document has such a method.
+    pub fn take(&self, length: usize, _body: Bytes) -> Forward<()> {
+        self.0[0].clone().cast::<Fork>().forward().take(0usize, Bytes::from(vec![0; length]))
+    }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_busy_target_may_await_a_later_forward_to_another() {
-    let (network, lines) = (Network::new(), Doc::default());
-    let (alice, carol) = (network.peer().await, network.peer().await);
-    let docs = vec![carol.host(lines.clone()), carol.host(lines.clone())];
-    let fork = give(&carol, &carol.host(Fork(docs.clone())), &alice).await.unwrap();
-    let author = give(&alice, &alice.host(Author(fork.clone())), &carol).await.unwrap();
-    let consulted = docs[0].consult(author);
-    fork.oneway().append(0usize, 1u32).unwrap();
-    timeout(600 * SECOND, consulted).await.expect("a deadlock").unwrap();
-    Ref::flush(&fork).await.unwrap();
-    assert_eq!(*lines.0.lock(), [2, 1]);
+/// Stands for a document.
+#[derive(Trace)]
+struct Facet(Ref<Doc>);
+
+#[grano::object]
+impl Facet {
+    pub fn append(&self, line: u32) -> Forward<()> {
+        self.0.forward().append(line)
+    }
+
+    pub fn watch(&self, line: u32) -> Forward<()> {
+        self.0.forward().watch(line)
+    }
+
+    pub fn take(&self, _length: usize, body: Bytes) -> Forward<()> {
+        self.0.clone().cast::<Fork>().forward().take(0usize, body)
+    }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_loss_ends_its_sender_s_forwards_at_other_targets_on_the_facet_s_node_and_nobody_else_s() {
-    for is_neighbour in [false, true] {
-        let (network, lines) = (Network::new(), Doc::default());
-        let node = network.node(Node::builder()).await.unwrap();
-        let alice = if is_neighbour { node.transient_peer() } else { network.peer().await };
-        let (bob, carol) = (network.peer().await, node.transient_peer());
-        let busy = carol.host(lines.clone());
-        busy.oneway().stay_busy(30_000u64).unwrap();
+/// The nodes of the busy document, and of the facets between it and the fork, which is on node 0.
+const PLACINGS: [&[usize]; 6] = [&[0], &[1], &[0, 0], &[1, 0], &[1, 1], &[2, 1]];
+
+/// Carol's fork leads to a document that is busy for 100 s, to an idle one, and to a revoked one.
+struct Stage {
+    network: Network,
+    nodes: Vec<Node>,
+    lines: Doc,
+    carol: Peer,
+    fork: Ref<Fork>,
+}
+
+impl Stage {
+    async fn new(placing: &[usize]) -> Stage {
+        let (network, mut nodes, lines) = (Network::new(), Vec::new(), Doc::default());
+        for _ in 0..5 {
+            nodes.push(network.node(Node::builder()).await.unwrap());
+        }
+        let (mut host, carol) = (nodes[placing[0]].transient_peer(), nodes[0].transient_peer());
+        let mut busy = host.host(lines.clone());
+        busy.oneway().stay_busy(100_000u64).unwrap();
+        for next in placing[1..].iter().map(|&node| nodes[node].transient_peer()) {
+            (busy, host) = (next.host(Facet(give(&host, &busy, &next).await.unwrap())).cast(), next);
+        }
         let (revoked, revoker) = carol.host(lines.clone()).revocable().unwrap();
         revoker.revoke().await;
-        let fork = carol.host(Fork(vec![busy, revoked]));
-        let (hers, his) =
-            (give(&carol, &fork, &alice).await.unwrap(), give(&carol, &fork, &bob).await.unwrap());
-        hers.oneway().append(0usize, 1u32).unwrap();
-        let call = hers.append(0usize, 2u32);
-        his.oneway().append(0usize, 10u32).unwrap();
-        sleep(SECOND).await;
-        hers.oneway().append(1usize, 3u32).unwrap();
-        hers.broken().await;
-        let anew = give(&carol, &fork, &alice).await.unwrap();
-        anew.oneway().append(0usize, 4u32).unwrap();
-        Ref::flush(&anew).await.unwrap();
-        assert_eq!(*lines.0.lock(), [10, 4], "{is_neighbour}");
-        call.await.unwrap_err();
+        let busy = give(&host, &busy, &carol).await.unwrap();
+        let fork = carol.host(Fork(vec![busy, carol.host(lines.clone()), revoked]));
+        Stage { network, nodes, lines, carol, fork }
     }
+
+    async fn holder(&self, node: usize) -> (Peer, Ref<Fork>) {
+        let holder = self.nodes[node].transient_peer();
+        let fork = give(&self.carol, &self.fork, &holder).await.unwrap();
+        (holder, fork)
+    }
+
+    fn lines(&self) -> Vec<u32> {
+        self.lines.0.lock().clone()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forward_waits_for_its_own_caller_s_earlier_ones_to_start_and_not_to_end() {
+    for (placing, of_alice) in PLACINGS.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
+        let stage = Stage::new(placing).await;
+        let ((_alice, hers), (_bob, his)) = (stage.holder(of_alice).await, stage.holder(4).await);
+        let (_poll, second) = (hers.watch(0usize, 1u32), hers.append(1usize, 2u32));
+        sleep(SECOND).await;
+        timeout(SECOND, his.append(1usize, 10u32)).await.expect("he waits for her").unwrap();
+        timeout(110 * SECOND, second).await.expect("it waits for the poll's end").unwrap();
+        assert_eq!(stage.lines(), [10, 1, 2], "{placing:?} {of_alice}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_break_leaves_no_gap_across_targets() {
+    for (placing, is_call) in PLACINGS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let stage = Stage::new(placing).await;
+        let (alice, hers) = stage.holder(3).await;
+        let _call = if is_call {
+            Ok(Some(hers.append(0usize, 1u32)))
+        } else {
+            hers.oneway().append(0usize, 1u32).map(|()| None)
+        };
+        hers.oneway().append(1usize, 2u32).unwrap();
+        sleep(SECOND).await;
+        stage.network.isolate(&alice);
+        sleep(120 * SECOND).await;
+        assert!(stage.lines().is_empty(), "{placing:?} {is_call}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_is_told_in_its_turn_and_ends_nobody_else_s_forwards() {
+    let losses: [fn(&Ref<Fork>) -> grano::Result<()>; 2] =
+        [|fork| fork.oneway().append(2usize, 3u32), |fork| fork.oneway().take(65usize << 20, Bytes::new())];
+    for (placing, of_alice) in PLACINGS.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
+        for lose in losses {
+            let (stage, case) = (Stage::new(placing).await, format!("{placing:?} {of_alice}"));
+            let ((alice, hers), (_bob, his)) = (stage.holder(of_alice).await, stage.holder(4).await);
+            hers.oneway().append(0usize, 1u32).unwrap();
+            let _poll = hers.watch(0usize, 2u32);
+            sleep(SECOND).await;
+            lose(&hers).unwrap();
+            hers.oneway().append(1usize, 4u32).unwrap();
+            let (flush, ping) = (Ref::flush(&hers), hers.ping());
+            his.append(1usize, 10u32).await.unwrap();
+            assert_eq!(ping.await.unwrap_err().kind(), ErrorKind::Failed, "{case}");
+
+            let told = async {
+                tokio::select! { why = hers.broken() => why, flush = flush => flush.unwrap_err() }
+            };
+            assert!(timeout(110 * SECOND, told).await.expect(&case).is_broken(), "{case}");
+            assert_eq!(stage.lines(), [10, 1, 2], "{case}");
+            let anew = give(&stage.carol, &stage.fork, &alice).await.unwrap();
+            anew.oneway().append(0usize, 5u32).unwrap();
+            Ref::flush(&anew).await.unwrap();
+            assert_eq!(stage.lines(), [10, 1, 2, 5], "{case}");
+        }
+    }
+}
+
+/// The target's refusal comes when her later forwards already wait there.
+#[tokio::test(start_paused = true)]
+async fn no_forward_starts_after_the_break_that_a_refused_one_causes() {
+    let (network, lines) = (Network::new(), Doc::default());
+    let [alice, carol, dave] = [network.peer().await, network.peer().await, network.peer().await];
+    let doc = dave.host(lines.clone());
+    let fork = carol.host(Fork(vec![give(&dave, &doc, &carol).await.unwrap()]));
+    let (hers, direct) =
+        (give(&carol, &fork, &alice).await.unwrap(), give(&dave, &doc, &carol).await.unwrap());
+    hers.append(0usize, 0u32).await.unwrap();
+    doc.oneway().stay_busy(3_000u64).unwrap();
+    hers.oneway().take(0usize, Bytes::new()).unwrap();
+    sleep(SECOND).await;
+    direct.oneway().stay_busy(30_000u64).unwrap();
+    hers.oneway().append(0usize, 1u32).unwrap();
+    hers.broken().await;
+    let by_then = lines.0.lock().clone();
+    sleep(60 * SECOND).await;
+    assert_eq!(*lines.0.lock(), by_then);
 }

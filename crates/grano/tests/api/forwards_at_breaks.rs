@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano::testing::{Network, give};
-use grano::{ErrorKind, Forward, Node, Peer, Ref, Reply, Trace};
+use grano::{ErrorKind, Forward, Node, Peer, Quotas, Ref, Reply, Trace};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
+const RUNNING_METHODS: usize = 32;
 
 /// The nodes of the document and of the facets in front of it. Alice is on node 3.
 const PLACINGS: [&[usize]; 7] = [&[0, 0], &[0, 1], &[3, 1], &[0, 0, 0], &[0, 0, 1], &[0, 1, 1], &[0, 1, 2]];
@@ -66,8 +67,9 @@ struct Stage {
 impl Stage {
     async fn new(placing: &[usize]) -> Stage {
         let (network, mut nodes, lines) = (Network::new(), Vec::new(), Doc::default());
+        let quotas = Quotas { running_methods: RUNNING_METHODS, ..Quotas::default() };
         for _ in 0..5 {
-            nodes.push(network.node(Node::builder()).await.unwrap());
+            nodes.push(network.node(Node::builder().quotas(quotas.clone())).await.unwrap());
         }
         let hosts = Vec::from_iter(placing.iter().map(|&node| nodes[node].transient_peer()));
         let doc = hosts[0].host(lines.clone());
@@ -82,6 +84,14 @@ impl Stage {
         hers.append(0u32).await.unwrap();
         lines.0.lock().clear();
         Stage { network, nodes, hosts, lines, doc, alice, hers, his }
+    }
+
+    /// Has the document refuse each `watch` as overloaded, for as long as the result is kept.
+    async fn fill(&self) -> Vec<Reply<()>> {
+        let polls = Vec::from_iter((0..RUNNING_METHODS).map(|_| self.doc.watch(0u32)));
+        sleep(SECOND).await;
+        self.lines.0.lock().clear();
+        polls
     }
 
     fn lines(&self) -> Vec<u32> {
@@ -171,8 +181,9 @@ async fn no_forwarded_call_starts_after_a_stop_has_failed_it() {
 async fn no_forward_passes_a_refusal_that_its_caller_never_hears_of() {
     for placing in PLACINGS.into_iter().filter(|it| it[0] != 3) {
         let stage = Stage::new(placing).await;
+        let _polls = stage.fill().await;
         stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
-        let (first, second) = (stage.hers.print(), stage.hers.append(1u32));
+        let (first, second) = (stage.hers.watch(9u32), stage.hers.append(1u32));
         stage.hers.oneway().append(2u32).unwrap();
         sleep(SECOND).await;
         stage.his.append(10u32).await.unwrap();
@@ -187,8 +198,9 @@ async fn forwards_behind_a_refusal_go_on_in_order_once_it_is_heard() {
     for placing in PLACINGS {
         let stage = Stage::new(placing).await;
         let recipient = stage.nodes[4].transient_peer();
+        let _polls = stage.fill().await;
         stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
-        let (first, second) = (stage.hers.print(), stage.hers.append(1u32));
+        let (first, second) = (stage.hers.watch(9u32), stage.hers.append(1u32));
         stage.hers.oneway().append(2u32).unwrap();
         let last = async { give(&stage.alice, &stage.hers, &recipient).await?.append(3u32).await };
         let outage = async {
@@ -197,8 +209,35 @@ async fn forwards_behind_a_refusal_go_on_in_order_once_it_is_heard() {
             stage.network.heal();
         };
         tokio::join!(last, outage).0.unwrap();
-        assert_eq!((first.await.unwrap_err().kind(), second.await), (ErrorKind::Invalid, Ok(())));
-        assert_eq!(stage.lines(), [1, 2, 3], "{placing:?}");
+        assert_eq!(first.await.unwrap_err().kind(), ErrorKind::Overloaded);
+        // It is refused too if it was already on its way.
+        match second.await {
+            Ok(()) => assert_eq!(stage.lines(), [1, 2, 3], "{placing:?}"),
+            Err(why) => {
+                assert_eq!((why.kind(), stage.lines()), (ErrorKind::Overloaded, vec![2, 3]), "{placing:?}")
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_waits_for_a_silent_caller_to_hear_that_her_call_was_refused() {
+    for (placing, fits) in PLACINGS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let stage = Stage::new(placing).await;
+        let _polls = stage.fill().await;
+        stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
+        let first = if fits { stage.hers.watch(9u32) } else { stage.hers.print() };
+        let second = stage.hers.append(1u32);
+        // She shares a node with that document, so the facet cannot reach it either.
+        if placing[0] != 3 {
+            sleep(SECOND / 2).await;
+            timeout(SECOND / 2, stage.his.append(10u32)).await.expect("he waits for her").unwrap();
+            assert_eq!(stage.lines(), if fits { vec![10] } else { vec![1, 10] }, "{placing:?}");
+        }
+        stage.network.heal();
+        let kind = if fits { ErrorKind::Overloaded } else { ErrorKind::Failed };
+        assert_eq!(first.await.unwrap_err().kind(), kind, "{placing:?}");
+        assert_eq!(second.await.is_ok(), stage.lines().contains(&1), "{placing:?}");
     }
 }
 
@@ -225,15 +264,18 @@ async fn short_waits_for_a_caller_to_hear_of_refusals_do_not_add_up_to_a_break()
     for placing in PLACINGS.into_iter().filter(|it| it[0] != 3) {
         let stage = Stage::new(placing).await;
         let _poll = stage.hers.watch(0u32);
+        sleep(SECOND).await;
+        let _polls = stage.fill().await;
         for round in 0..12 {
             stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
-            let (refused, hers) = (stage.hers.print(), stage.hers.append(1u32));
+            let refused = stage.hers.watch(9u32);
+            stage.hers.oneway().append(1u32).unwrap();
             sleep(SECOND / 2).await;
             let his = stage.his.append(2u32);
             sleep(2 * SECOND).await;
             stage.network.heal();
-            let results = (refused.await.unwrap_err().kind(), hers.await, his.await);
-            assert_eq!(results, (ErrorKind::Invalid, Ok(()), Ok(())), "{placing:?} {round}");
+            let results = (refused.await.unwrap_err().kind(), Ref::flush(&stage.hers).await, his.await);
+            assert_eq!(results, (ErrorKind::Overloaded, Ok(()), Ok(())), "{placing:?} {round}");
             sleep(5 * SECOND).await;
         }
     }

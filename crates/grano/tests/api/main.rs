@@ -10,6 +10,7 @@ mod forks;
 mod forwarded;
 mod forwards_at_breaks;
 mod hand_offs;
+mod held_calls;
 mod identity;
 mod inspection;
 mod late_starts;

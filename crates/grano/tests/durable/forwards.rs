@@ -183,6 +183,8 @@ async fn a_tenant_that_fetches_its_own_facet_again_outlasts_each_lost_forward() 
         assert_eq!(log.notes().await?, vec!["kept"; round + 1]);
     }
     let herald = carol.create("herald", Herald).await?;
-    assert!(herald.announce(&facet).await.unwrap_err().message().contains("may have been lost"));
+    assert!(herald.announce(&facet).await.unwrap_err().message().contains("or lost"));
+    let own = carol.host(Bureau::default());
+    assert!(herald.announce(own).await.unwrap_err().message().contains("cannot break"));
     Ok(())
 }

@@ -1,11 +1,13 @@
-//! One-way messages that have passed a facet, and still wait at its target when their sender stops, moves or is removed.
+//! Messages that have passed a facet, and still wait at its target when it or their sender stops, moves or is removed.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use grano::testing::{Network, give};
 use grano::{Forward, Node, Peer, Ref, Result, Trace};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::rehoming::Estate;
 
@@ -138,6 +140,73 @@ async fn a_moved_tenants_forwards_start_though_her_homes_were_cut_off_or_she_cam
             assert_eq!(doc.lines(), Vec::from_iter(0..60), "{facets} {is_kept} {comes_back}");
             assert!(facet.is_none_or(|it| it.oneway().append(0, 0).is_err()), "her old reference has broken");
         }
+    }
+    Ok(())
+}
+
+/// Calls until it sees a break, and watches for one too. Returns what had started by then.
+async fn lines_at_break(doc: &Doc, facet: &Ref<Doc>) -> Vec<u32> {
+    let call = async {
+        sleep(SECOND).await;
+        let mut calls = FuturesUnordered::new();
+        loop {
+            calls.push(facet.append(0u32, 0u32).into_future());
+            while let Ok(Some(result)) = timeout(SECOND / 10, calls.next()).await {
+                if result.is_err_and(|why| why.is_broken()) {
+                    return;
+                }
+            }
+            sleep(SECOND / 10).await;
+        }
+    };
+    tokio::select! { () = call => {}, _ = facet.broken() => {} }
+    doc.lines()
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forward_starts_once_its_caller_has_heard_of_the_facets_stop_or_move() -> Result<()> {
+    for moves in [false, true] {
+        let (it, doc) = (Estate::new(3).await?, Doc::default());
+        let (bob, carol) = (it.nodes[0].peer("bob").await?, it.network.peer().await);
+        let facet = bob.host(Facet(give(&carol, &carol.host(doc.clone()), &bob).await?));
+        let facet = give(&bob, &facet, &it.alice).await?.cast::<Doc>();
+        let _calls = Vec::from_iter((1..10u32).map(|line| facet.append(line, 1u32)));
+        sleep(SECOND).await;
+        let leave = async {
+            if moves { it.send(&bob, 1).await.map(drop) } else { Ok(drop(it.nodes[0].shutdown().await)) }
+        };
+        let (left, by_then) = tokio::join!(leave, lines_at_break(&doc, &facet));
+        left?;
+        sleep(30 * SECOND).await;
+        assert_eq!(doc.lines(), by_then, "{moves}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forward_starts_once_its_caller_has_heard_of_her_removal_or_the_facets() -> Result<()> {
+    let each =
+        |is_beside| [(false, false), (false, true), (true, false), (true, true)].map(|it| (is_beside, it));
+    for case @ (is_beside, (is_call, removes_facet)) in [true, false].into_iter().flat_map(each) {
+        let (network, doc) = (Network::new(), Doc::default());
+        let nodes = [network.node(Node::builder()).await?, network.node(Node::builder()).await?];
+        let home = &nodes[usize::from(!is_beside)];
+        let (alice, bob, carol) = (home.transient_peer(), nodes[0].transient_peer(), network.peer().await);
+        let facet = bob.host(Facet(give(&carol, &carol.host(doc.clone()), &bob).await?));
+        let (facet, mut calls) = (give(&bob, &facet, &alice).await?, Vec::new());
+        for line in 1..5u32 {
+            if is_call { calls.push(facet.append(line, 1u32)) } else { facet.oneway().append(line, 1u32)? }
+        }
+        sleep(SECOND / 2).await;
+        let (node, leaver) = if removes_facet { (&nodes[0], &bob) } else { (home, &alice) };
+        let told = async {
+            facet.broken().await;
+            doc.lines()
+        };
+        let (removed, by_then) = tokio::join!(node.remove_transient_peer(leaver), told);
+        removed?;
+        sleep(30 * SECOND).await;
+        assert_eq!(doc.lines(), by_then, "{case:?}");
     }
     Ok(())
 }
