@@ -38,19 +38,19 @@ use crate::{Data, Result};
 /// - It does not start once her access has been revoked, her deadline has passed, or she has cancelled it. So the method
 ///   should change nothing that depends on it.
 /// - If it has started, [`caller_gone`](crate::caller_gone) tells its method when she goes.
-/// - If there is no room for it, it waits, and so do her later messages to this object.
+/// - If there is no room for it, it waits, and so do her later messages to this object. The same holds until her
+///   earlier forwards to any other target have started.
 /// - If it is one-way and is lost, her reference to this object breaks. Her [flush](crate::Ref::flush) waits for its start.
-/// - She gets its result. If it is refused as `Overloaded`, `Invalid` or `Cancelled`, she gets that error, and `Failed`
+/// - She gets its result. If it is refused as `Overloaded` or `Cancelled`, she gets that error, and `Failed`
 ///   for any other. That is [marked](crate::Error::is_lost_forward) if the facet's reference broke, so that
 ///   [`retry`](crate::retry) goes on.
 ///
 /// A forward to another node takes the caller's gates there. That costs her first one two more round trips, and again
 /// after 20 idle seconds. Nothing limits how many large replies a facet's forwards ask for at once.
 ///
-/// A peer's own reference to its facet cannot break. After a forward is lost, its one-way sends and flushes fail for
-/// good, and so do the forwards of the calls that it made before anything failed so. The facet's methods still run for
-/// every message that was accepted. Loading or opening the facet again gives a new reference, which breaks as any other
-/// holder's would. So does a saved reference, or a call that returns it. [`revocable`](crate::Ref::revocable) also makes one.
+/// The reference that a peer has made its facet with cannot break, so a one-way message to a forwarding method fails
+/// there as `Invalid`. One that the peer gets from `create`, `load`, a saved reference, a promise or a call takes such
+/// messages, and breaks as any other holder's would. Fetching the facet again then gives a new one.
 #[must_use = "a forward is sent only if its method returns it"]
 pub struct Forward<R> {
     /// Absent if the payload is the answer.

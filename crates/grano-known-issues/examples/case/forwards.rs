@@ -41,9 +41,8 @@ impl Facet {
         self.0.forward().append(line, millis)
     }
 
-    /// The document has no such method, and so refuses this.
-    pub fn print(&self) -> Forward<()> {
-        self.0.clone().cast::<Self>().forward().print()
+    pub fn compute(&self, micros: u64) -> Forward<()> {
+        self.0.forward().compute(micros)
     }
 }
 
@@ -54,16 +53,5 @@ pub struct Folder(pub Vec<Ref<Doc>>);
 impl Folder {
     pub fn get(&self, index: usize) -> Ref<Doc> {
         self.0[index].clone()
-    }
-}
-
-/// A facet with two targets.
-#[derive(Trace)]
-pub struct Fork(pub Vec<Ref<Doc>>);
-
-#[grano::object]
-impl Fork {
-    pub fn append(&self, index: usize, line: u64) -> Forward<()> {
-        self.0[index].forward().append(line, 0)
     }
 }

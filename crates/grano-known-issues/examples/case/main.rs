@@ -7,12 +7,10 @@ mod stage;
 mod cases {
     pub mod alarm_passes_closed_alarm;
     pub mod async_method_finds_undone_change;
-    pub mod break_leaves_gap_across_targets;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod endless_wrapper;
-    pub mod forward_starts_after_loss;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
@@ -21,7 +19,6 @@ mod cases {
     pub mod old_backup_hides_lost_posts;
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
-    pub mod own_facet_does_not_break;
     pub mod refused_forward_holds_others;
     pub mod rotated_log_strands_reader;
     pub mod running_methods_fill_budget;
@@ -52,10 +49,7 @@ fn main() -> Fallible<()> {
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_backup_hides_lost_posts" => finish(virtual_time()?, old_backup_hides_lost_posts::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
-        "forward_starts_after_loss" => finish(virtual_time()?, forward_starts_after_loss::run()),
-        "break_leaves_gap_across_targets" => finish(virtual_time()?, break_leaves_gap_across_targets::run()),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
-        "own_facet_does_not_break" => finish(virtual_time()?, own_facet_does_not_break::run()),
         "rotated_log_strands_reader" => finish(virtual_time()?, rotated_log_strands_reader::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
