@@ -198,8 +198,8 @@ rules! {
     FailedForwardIsLost,
     /// So is one whose answer a revoked share has withheld.
     WithheldForwardIsLost,
-    /// A forward to a tenant waits for those that went to it on another node.
-    ForwardFollowsOldHome,
+    /// A forward waits until its caller's earlier ones have started at any other target.
+    OneTargetAtATime,
     /// A forward does not start once its caller's session has ended.
     ForwardEndsWithSession,
     /// She is told of a session's break only when other nodes have stopped starting its forwards.
