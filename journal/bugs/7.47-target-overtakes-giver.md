@@ -16,3 +16,15 @@ A giver on the facet's own node had the same bug, so passing a facet in a messag
 **Cost.** One lock for each facet that is passed within a node. Such a target waits up to 2 s more.
 
 **Test.** `a_target_that_is_handed_its_facet_neither_passes_the_giver_nor_waits_for_ever`.
+
+## The rest, fixed in 0.6.0
+
+**How it showed.** A tenant sent six one-way messages to its own object, whose method calls a document with 3 MiB, and then handed that object to the document. With an inbox of 4 MiB, the document's call passed hers.
+
+**Fix.** Passing any object within a node is noted if messages may be waiting for it, which an atomic read tells. If the target has been handed it since, the hold for a call gives way, and no message ahead of the target's takes another.
+
+**Rejected.** Giving way to every call back would let a whole backlog become large calls at once. So an object that passes itself is no giver.
+
+**Cost.** One lock when a busy object is passed within its node. The giver's backlog goes on with no limit on memory.
+
+**Test.** `a_call_s_target_neither_passes_its_giver_nor_waits_for_ever`.

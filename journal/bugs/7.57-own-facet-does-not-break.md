@@ -10,6 +10,17 @@
 
 **Cost.** Calls on that reference fail too after a loss, until the facet is fetched again. A flush on the reference that the facet was made with no longer covers sends on a fetched one.
 
-**A part is open.** The reference that the facet was made with is still the object itself, and so is one that comes inside other data from its own peer, or back from another node behind messages. Breaking the first would leave a program no way to reach or mend its own object, so that was not built. Its expected failure is `grano-known-issues/examples/case/cases/own_facet_does_not_break.rs`.
+**A part is open.** The reference that the facet was made with is still the object itself, and so is one that comes inside other data from its own peer, or back from another node behind messages. Breaking the first would leave a program no way to reach or mend its own object, so that was not built.
 
 **Test.** `a_peer_s_own_facet_breaks_at_a_loss_if_it_was_fetched_or_passed_back`.
+
+## Fixed in 0.6.0
+
+That reference refuses a one-way message to a forwarding method, as `Invalid`. Its other methods take them as before. A running method may hold the servant, so the names of those methods are kept beside the object.
+`create` now returns a fetched reference, as `load` does. So does a promise, since messages may have been accepted on it before anybody knew that it leads to a facet.
+
+**Rejected.** Refusing every one-way message to a facet would break programs that only send it a new target.
+
+**Not covered.** A saved method's call on that reference whose reply is dropped becomes one-way only as it leaves. Its loss is counted, and breaks nothing.
+
+**Tests.** `the_reference_that_a_facet_was_made_with_refuses_only_one_way_messages_that_would_be_forwarded` and `a_promise_that_resolves_to_a_peer_s_own_facet_breaks_at_a_loss`.

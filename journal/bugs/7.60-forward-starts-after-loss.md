@@ -20,4 +20,8 @@
 | Break her whole session | A third node's fault would break her other references, and drop their messages. |
 | Tell her once those forwards have started | A stuck target would hide the loss for ever. |
 
-Its expected failure is `grano-known-issues/examples/case/cases/forward_starts_after_loss.rs`.
+## Fixed in 0.6.0
+
+By [one target at a time](../one-target-at-a-time.md): a loss stops further forwards at once, and breaks the reference once those that were sent have started. So a stuck target does delay the news, as it would delay a plain object's messages.
+
+**Tests.** `a_loss_is_told_in_its_turn_and_ends_nobody_else_s_forwards` and `no_forward_starts_after_the_break_that_a_refused_one_causes`.

@@ -12,4 +12,8 @@
 
 **7.55 stays fixed.** Undoing it would let forwards start after a break through every facet. This gap takes several targets, leaves each object's own messages whole, and comes with a break.
 
-Its expected failure is `grano-known-issues/examples/case/cases/break_leaves_gap_across_targets.rs`.
+## Fixed in 0.6.0
+
+The hold is back, as [one target at a time](../one-target-at-a-time.md). The test that had ruled it out asked for her second message to start before her first, so it was deleted.
+
+**Tests.** `a_break_leaves_no_gap_across_targets`, `a_forward_waits_for_its_own_caller_s_earlier_ones_to_start_and_not_to_end`, and the simulator, which now checks order and hidden refusals across targets.

@@ -13,3 +13,16 @@
 **The wait itself is open.** No fix of it was tried. Undoing 7.46 would trade a wait of one lease for a wrong answer. To let others pass, the target's node would have to know who has been handed the facet behind her messages.
 
 Its expected failure is `grano-known-issues/examples/case/cases/refused_forward_holds_others.rs`.
+
+## Narrowed in 0.6.0
+
+A target's `Invalid` is the facet's `Failed`, and holds nothing. After `Overloaded`, her calls that are on their way are refused too. The test is `nobody_waits_for_a_silent_caller_to_hear_that_her_call_was_refused`.
+
+**Still open:** a one-way message that is already behind a call which the target refuses at its quota. The expected failure now shows that.
+
+| Option | Trouble |
+|---|---|
+| Refuse it too | It is lost though nothing has failed, and the facet's session with the target breaks, for all its callers. |
+| Let it pass | She could see it succeed behind a refusal that she never hears of. |
+| Let only the others pass | One of them may have been handed the facet behind it. |
+| Keep it at the facet until her calls have started | A round trip for every one-way message that follows a call. |
