@@ -41,7 +41,10 @@ Facets on one node share the first one's loss. An inner facet's flush therefore 
 
 ## Refusals
 
-A target's `Invalid` is now the facet's `Failed`, which leaves no gap, so nothing waits for her to hear of it. After `Overloaded`, her calls that are on their way are refused too.
+A target's `Invalid` now counts as a method of the facet that has run and failed. That leaves no gap, so nothing waits for her to hear of it. After `Overloaded`, her calls that are on their way are refused too.
+
+The first version also told her `Failed` in place of `Invalid`, as the prototype did. A test of call keys failed, and the workspace example's page turned out to need `Invalid` through a facet, to learn that its position in a log has gone.
+The kind matters only to a caller who hears it, and the hold only to one who does not. So the kind stays.
 
 The prototype refused her one-way forwards as well. That loses them with no fault at all, and the facet's node takes such a refusal as a gap and breaks its whole session with the target, which other callers use. So those still wait, and that part of [9.43](bugs/9.43-refused-forward-holds-others.md) is open.
 

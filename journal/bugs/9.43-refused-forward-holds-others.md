@@ -16,7 +16,7 @@ Its expected failure is `grano-known-issues/examples/case/cases/refused_forward_
 
 ## Narrowed in 0.6.0
 
-A target's `Invalid` is the facet's `Failed`, and holds nothing. After `Overloaded`, her calls that are on their way are refused too. The test is `nobody_waits_for_a_silent_caller_to_hear_that_her_call_was_refused`.
+A target's `Invalid` counts as the facet's own failure, and holds nothing. After `Overloaded`, her calls that are on their way are refused too. The test is `nobody_waits_for_a_silent_caller_to_hear_that_her_call_was_refused`.
 
 **Still open:** a one-way message that is already behind a call which the target refuses at its quota. The expected failure now shows that.
 

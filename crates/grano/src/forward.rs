@@ -41,7 +41,7 @@ use crate::{Data, Result};
 /// - If there is no room for it, it waits, and so do her later messages to this object. The same holds until her
 ///   earlier forwards to any other target have started.
 /// - If it is one-way and is lost, her reference to this object breaks. Her [flush](crate::Ref::flush) waits for its start.
-/// - She gets its result. If it is refused as `Overloaded` or `Cancelled`, she gets that error, and `Failed`
+/// - She gets its result. If it is refused as `Overloaded`, `Invalid` or `Cancelled`, she gets that error, and `Failed`
 ///   for any other. That is [marked](crate::Error::is_lost_forward) if the facet's reference broke, so that
 ///   [`retry`](crate::retry) goes on.
 ///

@@ -235,7 +235,7 @@ async fn nobody_waits_for_a_silent_caller_to_hear_that_her_call_was_refused() {
             assert_eq!(stage.lines(), if fits { vec![10] } else { vec![1, 10] }, "{placing:?}");
         }
         stage.network.heal();
-        let kind = if fits { ErrorKind::Overloaded } else { ErrorKind::Failed };
+        let kind = if fits { ErrorKind::Overloaded } else { ErrorKind::Invalid };
         assert_eq!(first.await.unwrap_err().kind(), kind, "{placing:?}");
         assert_eq!(second.await.is_ok(), stage.lines().contains(&1), "{placing:?}");
     }
