@@ -144,16 +144,16 @@ async fn a_break_leaves_no_gap_across_targets() {
 
 #[tokio::test(start_paused = true)]
 async fn a_loss_is_told_in_its_turn_and_ends_nobody_else_s_forwards() {
-    let losses: [fn(&Ref<Fork>) -> grano::Result<()>; 2] =
-        [|fork| fork.oneway().append(2usize, 3u32), |fork| fork.oneway().take(65usize << 20, Bytes::new())];
     for (placing, of_alice) in PLACINGS.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
-        for lose in losses {
-            let (stage, case) = (Stage::new(placing).await, format!("{placing:?} {of_alice}"));
+        for is_too_large in [false, true] {
+            let (stage, case) = (Stage::new(placing).await, format!("{placing:?} {of_alice} {is_too_large}"));
             let ((alice, hers), (_bob, his)) = (stage.holder(of_alice).await, stage.holder(4).await);
             hers.oneway().append(0usize, 1u32).unwrap();
             let _poll = hers.watch(0usize, 2u32);
             sleep(SECOND).await;
-            lose(&hers).unwrap();
+            let lost = hers.oneway();
+            if is_too_large { lost.take(65usize << 20, Bytes::new()) } else { lost.append(2usize, 3u32) }
+                .unwrap();
             hers.oneway().append(1usize, 4u32).unwrap();
             let (flush, ping) = (Ref::flush(&hers), hers.ping());
             his.append(1usize, 10u32).await.unwrap();

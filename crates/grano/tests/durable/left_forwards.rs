@@ -173,7 +173,11 @@ async fn no_forward_starts_once_its_caller_has_heard_of_the_facets_stop_or_move(
         let _calls = Vec::from_iter((1..10u32).map(|line| facet.append(line, 1u32)));
         sleep(SECOND).await;
         let leave = async {
-            if moves { it.send(&bob, 1).await.map(drop) } else { Ok(drop(it.nodes[0].shutdown().await)) }
+            if moves {
+                return it.send(&bob, 1).await.map(drop);
+            }
+            it.nodes[0].shutdown().await;
+            Ok(())
         };
         let (left, by_then) = tokio::join!(leave, lines_at_break(&doc, &facet));
         left?;
