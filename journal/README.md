@@ -151,6 +151,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [The transport in the simulator](simulated-datagrams.md)
 - [Held gates in the simulator](held-gates-in-the-simulator.md)
 - [Threads in the simulator](threads-in-the-simulator.md)
+- [The ledger on the test network's clock](ledger-on-the-test-clock.md)
 - [Auditing from outside](outside-check.md)
 - [The audit overloads a host, and then kills it](audit-under-overload.md)
 - [The audit, short of cores](audit-short-of-cores.md)
