@@ -19,6 +19,11 @@ pub(crate) fn moved() -> Error {
     Error::not_delivered("the peer has moved to another node")
 }
 
+/// Whether it is one of those three.
+pub(crate) fn is_departure(error: &Error) -> bool {
+    error.kind() == ErrorKind::NotDelivered && [absent(), peer_removed(), moved()].contains(error)
+}
+
 /// For a call that was cancelled in time.
 pub fn cancelled() -> Error {
     Error::new(ErrorKind::Cancelled, "the caller withdrew the call before it started")
@@ -52,6 +57,11 @@ pub fn timed_out() -> Error {
 /// For a one-way message that would keep a stop or a move from ending.
 pub fn catching_up() -> Error {
     Error::overloaded("a stop or a move is waiting for earlier messages; `ready` waits too")
+}
+
+/// For a forwarded call that would otherwise wait, and keep others waiting, until its caller has heard of that.
+pub fn behind_refusal() -> Error {
+    Error::overloaded("the forward before this one was refused")
 }
 
 /// For a reference whose link has gone.
