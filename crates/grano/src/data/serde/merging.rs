@@ -31,9 +31,6 @@ pub(super) fn find(
     }
     let most = (MOST_BYTES_READ / sent.len()).clamp(1, MOST_SUSPECTS);
     let mut found = suspects(sent, written, None, most + 1);
-    if std::env::var_os("UNFIX").is_some() {
-        found.truncate(most)
-    } // UNFIX
     if found.is_empty() {
         return None;
     } else if found.len() > most {
