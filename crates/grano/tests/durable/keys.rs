@@ -458,10 +458,10 @@ async fn only_a_holder_of_a_facets_own_ticket_can_spell_its_guests_keys() -> Res
     let (facets, others) = (mint().await?, mint().await?);
     dave.create("satchel", Satchel(Ref::save(&dave.open(facets.ticket()).await?).await?)).await?;
     let guests = dave.mint::<Satchel>("satchel").outright().await?;
-    let hers = bank.alice.open::<Satchel>(guests.ticket()).purse().await?;
-    assert_eq!(hers.spend(CallKey::new("rent"), 1).await, Ok(1));
+    let hers = bank.alice.open::<Satchel>(guests.ticket());
+    assert_eq!(hers.spend_by_a_call(CallKey::new("rent")).await, Ok(1));
 
-    let (spelt, mallory) = (CallKey::new(hers.spell(CallKey::new("rent")).await?), bank.network.peer().await);
+    let (spelt, mallory) = (CallKey::new(format!("{}/rent", guests.id())), bank.network.peer().await);
     assert_eq!(mallory.open::<Purse>(others.ticket()).spend(&spelt, 1).await, Ok(2));
     assert_eq!(mallory.open::<Purse>(facets.ticket()).spend(&spelt, 1).await, Ok(1));
     Ok(())
