@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use crate::check::{Count, Sample};
 use crate::clock::{Nanos, SECOND, cpu_time};
 use crate::load::Run;
+use crate::trace::TraceLog;
 
 const PERIOD: Nanos = SECOND / 10;
 
@@ -35,7 +36,7 @@ fn sleeps() -> u64 {
 }
 
 /// Records the node's costs ten times a second, and its tables once, until the process ends.
-pub fn watch(run: &Run) {
+pub fn watch(run: &Run, mut trace: Option<TraceLog>) {
     let (records, end) = (run.records, run.plan.load_end());
     let (mut last_tick, mut last_cpu, mut last_totals) = (if run.life == 0 { -PERIOD } else { 0 }, 0, [0; 4]);
     let (mut last_sleeps, mut last_net) = (0, grano::NetStats::default());
@@ -48,6 +49,9 @@ pub fn watch(run: &Run) {
             records.add(Count::CpuMicros, ((cpu - last_cpu) / 1000) as u64);
         }
         if tick.div_euclid(SECOND) != last_tick.div_euclid(SECOND) {
+            if let Some(trace) = &mut trace {
+                run.must("logging the trace", trace.note(run, tick.div_euclid(SECOND) - 1));
+            }
             let (table_entries, totals) = run.runtime_counters();
             let (sleeps, net) = (sleeps(), run.node.net_stats());
             let memory = run.must("reading the memory in use", memory());

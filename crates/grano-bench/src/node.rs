@@ -13,6 +13,7 @@ use crate::check::{ClaimLog, History, Phase, Records};
 use crate::clock::{Clock, MILLISECOND, Nanos, duration, from_seconds};
 use crate::load::{Harness, Parts, Plant, Rig, Roster, Run, TokenLog, register_objects};
 use crate::plan::Plan;
+use crate::trace::TraceLog;
 
 /// What a supervisor tells the node processes that it starts.
 #[derive(Debug, clap::Args)]
@@ -108,6 +109,9 @@ impl Launch<'_> {
             report_panic(panic);
         }));
 
+        let clock = &*Box::leak(Box::new(self.clock));
+        crate::logging::start(index, clock)?;
+
         let contact = |node: usize| roster.contacts[node].clone();
         let mut builder = register_objects(Node::builder())
             .key(roster.node_key(index))
@@ -122,11 +126,13 @@ impl Launch<'_> {
         builder = builder.keeps_for((0..workload.nodes).filter(is_kept_here).map(contact));
         let (claims, tokens) = (ClaimLog::open(self.folder, records)?, TokenLog::open(self.folder, index)?);
         let history = self.history.map(|folder| History::open(folder, index)).transpose()?;
+        let keys = roster.contacts.iter().map(|contact| contact.key);
+        let trace = self.rig.trace.then(|| TraceLog::open(self.folder, index, keys)).transpose()?;
         let node = builder.listen(&self.listen).await.with_context(|| format!("starting node {index}"))?;
         let run = Run::install(Parts {
             plan,
             records,
-            clock: Box::leak(Box::new(self.clock)),
+            clock,
             claims: Box::leak(Box::new(claims)),
             tokens,
             history,
@@ -135,7 +141,7 @@ impl Launch<'_> {
             harness: Harness::new(&node, roster, index),
             node,
         });
-        std::thread::Builder::new().name("monitor".into()).spawn(|| crate::monitor::watch(run))?;
+        std::thread::Builder::new().name("monitor".into()).spawn(|| crate::monitor::watch(run, trace))?;
         Ok(run)
     }
 }

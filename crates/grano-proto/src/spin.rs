@@ -17,7 +17,14 @@ const TRIES_PER_READING: usize = 32;
 static LONG_WAITS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
-    static WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static WAITED: [Cell<Duration>; 2] = const { [const { Cell::new(Duration::ZERO) }; 2] };
+}
+
+/// What a lock guards.
+#[derive(Clone, Copy)]
+pub enum Guarded {
+    Link,
+    Worker,
 }
 
 /// A count that changes while any thread of the process has waited long.
@@ -27,17 +34,22 @@ pub fn long_waits() -> usize {
 
 /// How long this thread has waited in all.
 pub fn waited() -> Duration {
-    WAITED.get()
+    waited_for(Guarded::Link) + waited_for(Guarded::Worker)
+}
+
+/// How long this thread has waited for locks of one kind.
+pub fn waited_for(kind: Guarded) -> Duration {
+    WAITED.with(|waited| waited[kind as usize].get())
 }
 
 #[inline(always)]
-pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.try_lock().unwrap_or_else(|| wait(mutex))
+pub fn lock<T>(mutex: &Mutex<T>, kind: Guarded) -> MutexGuard<'_, T> {
+    mutex.try_lock().unwrap_or_else(|| wait(mutex, kind))
 }
 
 /// For a lock that has just been found held.
 #[cold]
-pub fn wait<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn wait<T>(mutex: &Mutex<T>, kind: Guarded) -> MutexGuard<'_, T> {
     let attempt = |_| {
         std::hint::spin_loop();
         mutex.try_lock()
@@ -55,6 +67,6 @@ pub fn wait<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
             std::thread::yield_now();
         }
     };
-    WAITED.set(WAITED.get() + began.elapsed());
+    WAITED.with(|waited| waited[kind as usize].update(|it| it + began.elapsed()));
     guard
 }

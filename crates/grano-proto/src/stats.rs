@@ -142,4 +142,10 @@ pub struct LinkStats {
     pub names: usize,
     /// Bytes of output that the other node has not acknowledged.
     pub unacknowledged_bytes: usize,
+    /// Messages that wait here for room on it.
+    pub waiting_messages: usize,
+    /// Batches and vouches that have arrived, and wait for this node to get to them.
+    pub arrears: usize,
+    /// How long it has left, unless another echo comes.
+    pub lease_left: Duration,
 }

@@ -24,6 +24,7 @@ use crate::port::Port;
 use crate::shard::Shard;
 use crate::stats::{Counters, NetStats};
 use crate::timers::Sleep;
+use crate::trace::{Trace, WorkerTrace};
 use crate::worker::Runtime;
 
 /// How long closing blocks its caller, and how long it waits for running methods to return.
@@ -111,6 +112,14 @@ impl Driver {
     /// What the driver has done so far.
     pub fn stats(&self) -> NetStats {
         self.crew.stats()
+    }
+
+    /// For benchmarks: what the node has done since the last call. The first call starts the measuring.
+    pub fn take_trace(&self) -> Trace {
+        let vat = self.vat();
+        let workers = self.crew.envs().zip(vat.queues());
+        let workers = workers.map(|(env, queues)| WorkerTrace { queues, ..env.tracer.take() }).collect();
+        Trace { workers, standstills: vat.take_standstills(), links: vat.link_stats() }
     }
 
     /// For benchmarks: from now on, each packet that is sent or received holds the node up for this long.

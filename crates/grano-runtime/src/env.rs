@@ -17,6 +17,7 @@ use crate::pool::WorkerPool;
 use crate::stats::Counters;
 use crate::timers::Timers;
 use crate::tokio_context;
+use crate::trace::Tracer;
 use crate::wakeup::Wakeup;
 
 /// One worker's.
@@ -28,12 +29,13 @@ pub(crate) struct SystemEnv {
     pub(crate) desk: Desk,
     pub(crate) counters: Arc<Counters>,
     pub(crate) overlaps: Arc<Overlaps>,
+    pub(crate) tracer: Tracer,
 }
 
 impl SystemEnv {
     pub(crate) fn new(registry: &Registry, pool: WorkerPool) -> io::Result<Self> {
         let (wakeup, counters) = (Arc::new(Wakeup::new(registry)?), pool.counters.clone());
-        let (census, desk, overlaps) = Default::default();
+        let (census, desk, overlaps, tracer) = Default::default();
         Ok(Self {
             timers: Arc::new(Timers::new(wakeup.clone())),
             wakeup,
@@ -42,6 +44,7 @@ impl SystemEnv {
             desk,
             counters,
             overlaps,
+            tracer,
         })
     }
 
@@ -54,6 +57,9 @@ impl SystemEnv {
     pub(crate) fn sibling(&self, registry: &Registry) -> io::Result<Self> {
         let sibling = Self::new(registry, self.pool.sibling()?)?;
         sibling.counters.toll.set_price(self.counters.toll.price());
+        if self.tracer.is_on() {
+            sibling.tracer.take();
+        }
         Ok(Self { overlaps: self.overlaps.clone(), ..sibling })
     }
 }

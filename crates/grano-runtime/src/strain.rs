@@ -26,17 +26,19 @@ pub(crate) struct Strain {
     hold: Duration,
     /// How long packets waited on average, up to the last review.
     queue: Duration,
-    recent: Turns,
+    pub(crate) recent: Turns,
     /// The packets up to the last review.
     packets: u64,
 }
 
 /// Sums over the turns since the last review.
 #[derive(Default)]
-struct Turns {
-    length: Duration,
-    at_sockets: Duration,
-    idle: Duration,
+pub(crate) struct Turns {
+    pub(crate) length: Duration,
+    pub(crate) at_sockets: Duration,
+    pub(crate) idle: Duration,
+    /// The longest of them, idle time apart.
+    pub(crate) longest: Duration,
     /// Each turn's queue times its length, in square seconds.
     queued: f64,
 }
@@ -56,12 +58,13 @@ impl Strain {
         recent.length += length;
         recent.at_sockets += at_sockets;
         recent.idle += idle;
+        recent.longest = recent.longest.max(length - idle);
         recent.queued += queue.as_secs_f64() * (length - idle).as_secs_f64();
     }
 
     /// Call it every [`grano_vat::TICK`].
     pub(crate) fn review(&mut self, net: &NetStats) {
-        let Turns { length, at_sockets, idle, queued } = std::mem::take(&mut self.recent);
+        let Turns { length, at_sockets, idle, queued, .. } = std::mem::take(&mut self.recent);
         self.queue = Duration::try_from_secs_f64(queued / length.as_secs_f64()).unwrap_or_default();
         let total =
             net.packets_sent + net.packets_received + (net.bytes_sent + net.bytes_received) / PACKET_BYTES;

@@ -20,6 +20,7 @@ use crate::census::Census;
 use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, ENVELOPE, HEADER, Header, TAG, split};
 use crate::handshakes::{Handshakes, Opened, Outcome};
+use crate::reading::PathReading;
 use crate::reassembly::Reassembly;
 use crate::relay::{self, Switchboard};
 use crate::route::Datagrams;
@@ -178,6 +179,12 @@ impl Transport {
             round_trip: sender.and_then(|it| it.rtt.path()).unwrap_or_default(),
             emptied: sender.map_or(Time(0), |it| it.emptied),
         }
+    }
+
+    /// One for each link that it carries.
+    pub fn readings(&self, now: Time) -> impl Iterator<Item = (LinkId, PathReading)> {
+        let reading = move |id| self.entries[id].connection.sender.reading(now);
+        self.links.iter().filter_map(move |(&link, ids)| Some((link, reading(ids.last()?))))
     }
 
     pub fn totals(&self) -> Totals {

@@ -21,6 +21,9 @@ pub struct Rig {
     /// One node has slow methods and no arrivals, so that the others overload it.
     #[arg(long)]
     pub busy_host: bool,
+    /// Log what the workers and links do in each second.
+    #[arg(long)]
+    pub trace: bool,
 }
 
 impl Rig {
@@ -28,7 +31,9 @@ impl Rig {
     pub fn arguments(self) -> impl Iterator<Item = String> {
         let plant = self.plant.map(|plant| format!("--plant={plant:?}"));
         let batch = self.impatient_batch.map(|batch| format!("--impatient-batch={batch}"));
-        [plant, batch, self.busy_host.then(|| "--busy-host".into())].into_iter().flatten()
+        [plant, batch, self.busy_host.then(|| "--busy-host".into()), self.trace.then(|| "--trace".into())]
+            .into_iter()
+            .flatten()
     }
 }
 

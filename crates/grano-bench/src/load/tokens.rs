@@ -1,20 +1,18 @@
-//! Persistent references: minting, enlivening and revoking them, and trying every one at the end.
+//! Persistent references: minting, enlivening and revoking them.
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use futures_util::StreamExt;
 use grano::{Error, ErrorKind, GrantId, Peer, Ref, Result, Ticket};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::objects::{Request, Thing};
-use super::repair::RETRY;
 use super::tenant::Tenant;
 use super::{Run, Work};
 use crate::check::{Claim, ClaimKind, Count, Kind, ObjectId, Operation, Promise, Stamp};
@@ -24,15 +22,15 @@ use crate::clock::{MILLISECOND, Nanos};
 pub struct Token {
     /// The peer on whose list it is.
     holder: u32,
-    host: u32,
+    pub(super) host: u32,
     object: ObjectId,
-    ticket: Ticket,
+    pub(super) ticket: Ticket,
     #[serde(skip)]
     revoke_sent: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Standing {
+pub(super) enum Standing {
     Listed,
     /// A revoke was sent, and not acknowledged.
     Uncertain,
@@ -70,15 +68,12 @@ impl TokenLog {
         (&self.file).write_all(format!("\n{}", serde_json::to_string(line)?).as_bytes())
     }
 
-    fn read(&self, node: usize) -> io::Result<Vec<(Arc<Token>, Standing)>> {
+    pub(super) fn read(&self, node: usize) -> io::Result<Vec<(Arc<Token>, Standing)>> {
         let (mut tokens, mut changes) = (Vec::new(), HashMap::new());
-        let file = crate::files::open_to_append(&token_log_path(&self.folder, node))?;
-        for line in BufReader::new(file).lines() {
-            match serde_json::from_str(&line?) {
-                Ok(Line::Minted(token)) => tokens.push(token),
-                Ok(Line::Changed(grant, standing)) => _ = changes.insert(grant, standing),
-                Err(torn) if torn.is_eof() => {}
-                Err(error) => return Err(error.into()),
+        for line in crate::files::read_lines(&token_log_path(&self.folder, node))? {
+            match line {
+                Line::Minted(token) => tokens.push(token),
+                Line::Changed(grant, standing) => _ = changes.insert(grant, standing),
             }
         }
         let standing =
@@ -197,7 +192,12 @@ impl Run {
         }
     }
 
-    async fn open_and_call(&'static self, peer: &Peer, token: &Token, forbidden: bool) -> Result<()> {
+    pub(super) async fn open_and_call(
+        &'static self,
+        peer: &Peer,
+        token: &Token,
+        forbidden: bool,
+    ) -> Result<()> {
         let _stall = self.stall(token.host, token.object);
         // A revoked token holds nothing.
         let _opening = (!forbidden).then(|| Opening::begin(self, token));
@@ -307,49 +307,6 @@ impl Run {
             while self.tokens.copied.load(Relaxed) < file.len() {
                 self.sleep(20 * MILLISECOND).await;
             }
-        }
-    }
-
-    /// Tries every token on the lists of `node`'s peers, until `deadline` if their hosts are away.
-    pub(super) async fn try_all_tokens(&'static self, node: usize, deadline: Nanos) {
-        let tokens = self.must("reading the token log", self.tokens.read(node)).unwrap_or_default();
-        let try_one = |(token, standing)| self.try_token(token, standing, deadline);
-        futures_util::stream::iter(tokens).for_each_concurrent(1024, try_one).await;
-    }
-
-    async fn try_token(&'static self, token: Arc<Token>, standing: Standing, deadline: Nanos) {
-        match standing {
-            Standing::Uncertain => return self.records.count(Count::TicketsUncertain),
-            Standing::Revived => return self.records.count(Count::TicketsRevived),
-            Standing::Listed | Standing::Revoked => self.records.count(Count::TicketsTried),
-        }
-        let revoked = standing == Standing::Revoked;
-        let keep_trying = async {
-            loop {
-                match self.open_and_call(&self.harness.peer, &token, revoked).await {
-                    Err(error) if !is_refusal(&error) => self.sleep(RETRY).await,
-                    result => return result,
-                }
-            }
-        };
-        let result = tokio::time::timeout_at(self.clock.instant(deadline).into(), keep_trying).await;
-        match result.unwrap_or_else(|_| Err(Error::failed("its host never answered"))) {
-            Ok(()) if revoked => self.records.count(Count::TicketsRevived),
-            Err(error) if !revoked => {
-                self.records.count(Count::TicketsLost);
-                // Silence from a host that is still cut off is no wrong answer.
-                if !is_refusal(&error) && self.plan.schedule.excuses(&[token.host], deadline, deadline) {
-                    return;
-                }
-                self.records.violation(Promise::P5, || {
-                    format!(
-                        "grant {} of peer {} is unusable at the end: {error}",
-                        token.ticket.grant_id(),
-                        token.host
-                    )
-                });
-            }
-            _ => {}
         }
     }
 }

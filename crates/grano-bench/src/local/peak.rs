@@ -276,6 +276,7 @@ impl Trial<'_> {
         );
         let (plan, start) = (Plan::new(Workload::parse(&text, &[])?, 0)?, WARM_UP_S as Nanos * SECOND);
         let rig = Rig {
+            trace: false,
             impatient_batch: Some(self.batch),
             busy_host: self.target == Target::BusyHost,
             plant: None,

@@ -77,7 +77,12 @@ impl Report {
                 own_packets: count(Count::DecrementPackets),
             },
             tickets: Tickets {
-                lost: count(Count::TicketsLost),
+                lost: count(Count::TicketsRefused)
+                    + count(Count::TicketsUnanswered)
+                    + count(Count::TicketsAway),
+                refused: count(Count::TicketsRefused),
+                unanswered: count(Count::TicketsUnanswered),
+                untried: count(Count::TicketsUntried),
                 revived: count(Count::TicketsRevived),
                 uncertain: count(Count::TicketsUncertain),
                 tried: count(Count::TicketsTried),
@@ -94,10 +99,25 @@ impl Report {
                 .into(),
             sleeps_per_s: count(Count::Sleeps) as f64 / seconds,
             seconds: (0..plan.seconds()).map(|second| merged.second(second)).collect(),
+            trace: None,
         };
         merged.add_unanswered(&mut report);
         merged.judge_validity(&mut report);
+        report.judge_silent_tickets();
         report
+    }
+
+    /// They come after every other violation, so that a stalled host's thousands hide no wrong answer.
+    fn judge_silent_tickets(&mut self) {
+        let Tickets { unanswered, untried, .. } = self.tickets;
+        if unanswered > 0 {
+            *self.violations.entry(format!("{:?}", Promise::P5)).or_default() += unanswered;
+            self.first_violations
+                .push(format!("P5: {unanswered} tickets had no answer by the end of the drain"));
+        }
+        if untried > 0 {
+            self.invalidate(format!("{untried} tickets had not been tried by the end of the drain"));
+        }
     }
 }
 

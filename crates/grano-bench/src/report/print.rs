@@ -12,6 +12,7 @@ fn figure(value: Option<f64>) -> String {
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.trace.iter().try_for_each(|trace| trace.fmt(f))?;
         writeln!(f, "{:<12}{:>12}{:>10}{:>10}{:>10}{:>10}", "ms", "count", "p50", "p99", "p99.9", "max")?;
         let spreads: [(&str, &Spread); 11] = [
             ("share", &self.share_ms),
@@ -74,8 +75,13 @@ impl Display for Report {
         )?;
         writeln!(
             f,
-            "tickets     {} tried, {} lost, {} revived",
-            tickets.tried, tickets.lost, tickets.revived
+            "tickets     {} tried, {} lost ({} refused, {} unanswered), {} untried, {} revived",
+            tickets.tried,
+            tickets.lost,
+            tickets.refused,
+            tickets.unanswered,
+            tickets.untried,
+            tickets.revived
         )?;
         if self.clock_error_ms > 0.0 {
             writeln!(f, "clocks      within {:.2} ms", self.clock_error_ms)?;

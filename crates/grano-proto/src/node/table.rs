@@ -28,7 +28,7 @@ impl<H: Host> Links<H> {
     #[inline(always)]
     pub fn lock(&self, key: LinkKey) -> MutexGuard<'_, Slot<H>> {
         touch(1);
-        crate::spin::lock(&self.slots[key.0.slot as usize])
+        crate::spin::lock(&self.slots[key.0.slot as usize], crate::spin::Guarded::Link)
     }
 
     /// A name that no link has had, for a slot that is empty.

@@ -107,6 +107,9 @@ impl<H: Host> Link<H> {
                 + self.watched.len(),
             names: self.names.len(),
             unacknowledged_bytes: self.log.backlog,
+            waiting_messages: self.lanes.waiters(),
+            arrears: self.arrears.len(),
+            lease_left: self.lease.deliver_until - now,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use grano_transport::{Address, Path, Totals, Transport};
+use grano_transport::{Address, Totals, Transport};
 use grano_vat::{LinkId, Time, Vat};
 use mio::{Events, Registry, Token};
 
@@ -99,8 +99,8 @@ impl Wires for Carrier {
         self.datagrams.deadline()
     }
 
-    fn path(&self, now: Time, link: LinkId) -> Path {
-        self.datagrams.path(now, link)
+    fn datagrams(&self) -> &Transport {
+        &self.datagrams
     }
 
     fn flush(&mut self, link: LinkId, is_urgent: bool) {

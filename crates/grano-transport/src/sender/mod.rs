@@ -21,6 +21,7 @@ use crate::noise::Key;
 use crate::outbox::{Outbox, Piece};
 use crate::parity::Group;
 use crate::queue::Queue;
+use crate::reading::PathReading;
 use crate::reassembly::Held;
 use crate::received::Received;
 use crate::rtt::Rtt;
@@ -172,6 +173,19 @@ impl Sender {
 
     pub fn header(&self) -> Header {
         self.header
+    }
+
+    pub fn reading(&self, now: Time) -> PathReading {
+        let Self { congestion, rtt, .. } = self;
+        PathReading {
+            round_trip: rtt.smoothed,
+            window: congestion.window(),
+            in_flight: congestion.in_flight,
+            is_blocked: (self.has_more || self.outbox.bytes > 0)
+                && !congestion.may_send(now, self.mtu.size, rtt),
+            cuts: congestion.cuts,
+            datagrams: self.header.number,
+        }
     }
 
     /// Starts or stops carrying the link's batches.

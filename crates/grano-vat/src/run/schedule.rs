@@ -48,7 +48,7 @@ pub(crate) struct Tenant {
 }
 
 pub(crate) const URGENT: usize = 0;
-pub(super) const ALL: usize = 1;
+pub(crate) const ALL: usize = 1;
 const FREEING: usize = 2;
 /// The node's own peer waits behind no more peers than this. It carries the ledger's heartbeats, and a round of
 /// hundreds of busy tenants can outlast those. Strangers can call it too, so it does not go first.

@@ -6,6 +6,7 @@
 
 mod claims;
 mod inbox;
+mod trace;
 mod whole;
 
 use std::cell::Cell;
@@ -20,6 +21,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 pub(crate) use self::claims::Claims;
 pub(crate) use self::inbox::{Inbox, Mail};
+pub use self::trace::{Queues, Standstills};
 pub(crate) use self::whole::Whole;
 use crate::env::Env;
 use crate::run::tasks::Tasks;
@@ -57,6 +59,8 @@ pub(crate) struct Workers {
     pub first: Worker,
     /// They are added in order, under the first one's lock.
     others: [OnceLock<Box<Worker>>; MAX_WORKERS - 1],
+    /// Present once the node is traced.
+    standstills: OnceLock<Mutex<Standstills>>,
 }
 
 impl Worker {
@@ -79,13 +83,17 @@ impl Worker {
     #[cold]
     fn wait(&self) -> MutexGuard<'_, State> {
         Interlude::Blocked.pass_if(|| true);
-        if self.is_alone.load(Relaxed) { self.state.lock() } else { spin::wait(&self.state) }
+        if self.is_alone.load(Relaxed) {
+            self.state.lock()
+        } else {
+            spin::wait(&self.state, spin::Guarded::Worker)
+        }
     }
 }
 
 impl Workers {
     pub fn new(first: State) -> Workers {
-        Workers { first: Worker::new(first), others: Default::default() }
+        Workers { first: Worker::new(first), others: Default::default(), standstills: OnceLock::new() }
     }
 
     #[inline]

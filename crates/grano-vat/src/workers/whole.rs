@@ -7,6 +7,7 @@ use grano_proto::{PeerId, effort};
 use parking_lot::MutexGuard;
 
 use super::Worker;
+use super::trace::Standstill;
 use crate::flat::Section;
 use crate::run::Tenant;
 use crate::run::commands::obey;
@@ -16,6 +17,7 @@ use crate::vat::{State, Tables, Vat};
 pub(crate) struct Whole<'a> {
     first: MutexGuard<'a, State>,
     others: Vec<MutexGuard<'a, State>>,
+    _standstill: Option<Standstill<'a>>,
     _section: Section,
 }
 
@@ -23,9 +25,10 @@ impl Vat {
     /// This stops every thread of the node, so it is for rare steps.
     pub(crate) fn lock_all(&self) -> Whole<'_> {
         effort::next_step();
+        let _standstill = self.workers.standstills.get().map(Standstill::begin);
         let (_section, first) = (Section::locked(), self.workers.first.lock());
         let others = self.workers.others().map(Worker::lock).collect();
-        let mut whole = Whole { first, others, _section };
+        let mut whole = Whole { first, others, _standstill, _section };
         whole.gather();
         whole
     }
