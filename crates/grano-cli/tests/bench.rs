@@ -94,6 +94,30 @@ fn a_calm_run_passes_and_its_history_tells_the_same_story() {
     );
 }
 
+#[test]
+fn a_trace_covers_each_nodes_workers_and_links_and_the_log_names_each_node() {
+    let folder = TempDir::new().unwrap();
+    let run = report_of(bench(folder.path(), "run", &[]).arg("--trace").env("GRANO_LOG", "info"));
+    assert_clean(&run);
+    let list = |value: &Value| value.as_array().unwrap().clone();
+    let sum =
+        |values: &[Value], field| values.iter().filter_map(|it| it.pointer(field)?.as_f64()).sum::<f64>();
+    for node in 0..3 {
+        let seconds = Vec::from_iter(list(&run.0["trace"]).into_iter().filter(|it| it["node"] == node));
+        let [workers, links] =
+            ["workers", "links"].map(|part| Vec::from_iter(seconds.iter().flat_map(|it| list(&it[part]))));
+        assert!(sum(&seconds, "/standstill_ms") > 0.0, "each tick is one");
+        assert!(sum(&workers, "/started") > 100.0 && sum(&workers, "/cpu_ms") > 0.0);
+        assert!(sum(&links, "/path/datagrams") > 100.0);
+        let others = HashSet::from_iter(links.iter().map(|link| number(&link["to"])));
+        assert_eq!(others, HashSet::from([(node + 1) % 3, (node + 2) % 3]));
+        assert!(String::from_utf8_lossy(&run.1.stderr).contains(&format!("node {node} at ")));
+    }
+    let output = bench(folder.path(), "run", &[]).env("GRANO_LOG", "warning").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("GRANO_LOG is \"warning\""));
+    assert!(!output.status.success());
+}
+
 /// Runs with a plant, and checks that the run fails and which promises it calls broken.
 fn fails_with(plant: &str, overrides: &[&str], broken: &[&str]) -> Value {
     let folder = TempDir::new().unwrap();

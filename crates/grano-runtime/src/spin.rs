@@ -2,8 +2,13 @@
 //!
 //! A call from another thread wakes four threads in turn, and each wake-up costs more than the call's own work.
 //! So in a quick conversation the owner keeps looking instead, as the kernel's halt polling does.
+//!
+//! That takes only time that a core would have spent idle, unless the process has a quota. The kernel then charges
+//! for it, and stops every thread for tens of milliseconds once the quota is spent.
 
 use std::time::Duration;
+
+use rustix::thread::sched_getaffinity;
 
 /// A wait that is shorter than this is worth spinning through, and a spin lasts no longer.
 const SHORT: Duration = Duration::from_micros(150);
@@ -12,21 +17,30 @@ const SHORTEST_STREAK: u32 = 8;
 const LONGEST_STREAK: u32 = 1024;
 
 pub(crate) struct Spin {
+    longest: Duration,
     streak: u32,
     /// It doubles when spins fail, as they do if the other end needs this very core.
     needed: u32,
 }
 
-impl Default for Spin {
-    fn default() -> Self {
-        Self { streak: 0, needed: SHORTEST_STREAK }
-    }
-}
-
 impl Spin {
+    pub(crate) fn new() -> Self {
+        let usable = std::thread::available_parallelism().map_or(1, usize::from);
+        Self::with_cores(usable, sched_getaffinity(None).map_or(usable, |cores| cores.count() as usize))
+    }
+
+    /// For a process that may run on `allowed` cores, and whose quota lets it keep `usable` of them busy.
+    fn with_cores(usable: usize, allowed: usize) -> Self {
+        Self {
+            longest: if usable < allowed { Duration::ZERO } else { SHORT },
+            streak: 0,
+            needed: SHORTEST_STREAK,
+        }
+    }
+
     /// How long the next wait should spin.
     pub(crate) fn limit(&self) -> Duration {
-        if self.streak >= self.needed { SHORT } else { Duration::ZERO }
+        if self.streak >= self.needed { self.longest } else { Duration::ZERO }
     }
 
     /// Notes how long a wait took, spin and sleep together.
@@ -49,8 +63,11 @@ mod tests {
     use super::*;
 
     /// How many of 10,000 waits spin. `wait` is told whether this one does.
-    fn spins(mut wait: impl FnMut(bool) -> Duration) -> usize {
-        let mut spin = Spin::default();
+    fn spins(wait: impl FnMut(bool) -> Duration) -> usize {
+        spins_of(Spin::with_cores(4, 4), wait)
+    }
+
+    fn spins_of(mut spin: Spin, mut wait: impl FnMut(bool) -> Duration) -> usize {
         let next = |_: &u32| {
             let spins = !spin.limit().is_zero();
             spin.record(wait(spins));
@@ -65,6 +82,11 @@ mod tests {
         assert_eq!(spins(|_| 2 * SHORT), 0);
         let at_random = |_| (2 * SHORT).mul_f64(-rand::random_range(1e-9..1.0_f64).ln());
         assert!(spins(at_random) < 20);
+    }
+
+    #[test]
+    fn a_process_with_a_cpu_quota_never_spins() {
+        assert_eq!(spins_of(Spin::with_cores(1, 4), |_| SHORT / 2), 0);
     }
 
     #[test]

@@ -2,13 +2,39 @@
 
 use std::time::Duration;
 
-/// A look can take time for each tenant, so a long wait looks less often.
+use tokio::time::{Instant, sleep};
+
+/// How many times as long as a look took it rests afterwards.
+const REST: u32 = 9;
+/// A look may only have lost its core, and a hold has seconds.
+const LONGEST_REST: Duration = Duration::from_millis(250);
+
+/// A look can hold every worker up, and takes longer under the backlog that this causes. So most of the time is
+/// theirs, and a long wait looks less often.
 pub(crate) async fn until(mut holds: impl FnMut() -> bool) {
-    let began = tokio::time::Instant::now();
+    let began = Instant::now();
+    let mut look = began;
     while !holds() {
-        tokio::time::sleep(
-            (began.elapsed() / 100).clamp(Duration::from_millis(1), Duration::from_millis(10)),
-        )
+        let least = (began.elapsed() / 100).clamp(Duration::from_millis(1), Duration::from_millis(10));
+        sleep((REST * look.elapsed()).clamp(least, LONGEST_REST)).await;
+        look = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn slow_looks_take_a_tenth_of_the_time() {
+        const LOOK: Duration = Duration::from_millis(20);
+        let (began, mut looks) = (Instant::now(), 0);
+        until(|| {
+            std::thread::sleep(LOOK);
+            looks += 1;
+            looks > 3
+        })
         .await;
+        assert!(began.elapsed() >= 3 * 10 * LOOK, "four looks came within {:?}", began.elapsed());
     }
 }

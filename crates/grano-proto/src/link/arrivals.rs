@@ -73,6 +73,11 @@ impl Arrivals {
         self.beyond.first().filter(|run| run.first == self.through + 1).map_or(self.through, |run| run.last)
     }
 
+    /// The stamp of the latest batch that waits only for this node, since it and all before it are here.
+    pub fn latest_waiting(&self) -> Option<Heard> {
+        self.early.get(&self.accepted()).map(|early| early.stamp)
+    }
+
     pub fn has_room_for(&self, number: u64) -> bool {
         let adjoins = |run: &Run| run.last + 1 == number || run.first - 1 == number;
         number < u64::MAX && (self.beyond.len() < MAX_RUNS || self.beyond.iter().any(adjoins))

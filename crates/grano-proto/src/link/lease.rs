@@ -99,8 +99,9 @@ impl Lease {
         }
     }
 
+    /// A stamp to echo, since the batches have got further. It dates no certificate.
     #[inline]
-    fn earn(&mut self, heard: Heard) {
+    pub fn earn(&mut self, heard: Heard) {
         if heard.stamp > self.earned.stamp {
             self.earned = heard;
             self.unechoed_since.get_or_insert(heard.at);

@@ -31,6 +31,8 @@ impl<H: Host> Link<H> {
     /// Does the next. A vouch is returned instead, and [`Self::vouch_checked`] must follow.
     pub(crate) fn next_arrears(&mut self) -> Option<(PublicKey, Signature)> {
         let next = self.is_open().then(|| self.arrears.pop_front())??;
+        // A crowd's vouches can take a busy node longer than a lease. One that gets nowhere still lets it lapse.
+        self.arrivals.latest_waiting().into_iter().for_each(|stamp| self.lease.earn(stamp));
         // While a vouch is being checked, another thread would only put its batch off again and again.
         if !matches!(next, Arrears::Vouch(..)) {
             self.list_arrears();

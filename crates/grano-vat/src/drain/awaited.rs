@@ -18,7 +18,7 @@ impl Drain {
     /// Whether a tenant that stays has work that `is_meant`.
     fn neighbours_have(&self, state: &Whole<'_>, is_meant: impl Fn(Count) -> bool) -> bool {
         let has = |account: &Account| !self.extent.has(account.peer) && account.tokens.count(&is_meant) > 0;
-        has(&state.host.owed) || tenants(state).any(|peer| has(&peer.owed))
+        has(&state.host.owed) || debtors(state).any(|peer| has(&peer.owed))
     }
 
     /// Whether one has a one-way message on a promise, of these rounds.
@@ -26,17 +26,16 @@ impl Drain {
         self.neighbours_have(state, |it| self.extent.needs_lull_in(it.reach) && rounds.contains(&it.round))
     }
 
-    /// The tenants that stay.
+    /// The tenants that stay, and have owed work or a message at a facet.
     pub(super) fn neighbours(&self, state: &Whole<'_>) -> Vec<Arc<Account>> {
-        tenants(state).filter(|it| !self.extent.has(Some(it.id))).map(|it| it.owed.clone()).collect()
+        debtors(state).filter(|it| !self.extent.has(Some(it.id))).map(|it| it.owed.clone()).collect()
     }
 
     pub(super) fn is_lull(&self, state: &Whole<'_>) -> bool {
-        let is_awaited = |it: &Peer| it.owed.tokens.rounds.awaited_hosts.lock().contains_key(&it.key());
         // In this order, since a facet that is running may forward on a promise. Nothing can reach a facet meanwhile.
         self.neighbours(state).iter().all(|it| self.busy_facets.is_lull_at(it))
             && !self.has_promised(state, 0..u32::MAX)
-            && (self.extent.is_stop() || !tenants(state).any(|it| is_awaited(&it)))
+            && (self.extent.is_stop() || !has_awaited_host(state))
     }
 
     /// The work of earlier rounds than this that keeps a tenant behind.
@@ -73,7 +72,7 @@ impl Drain {
             let messages = messages + at_facets;
             (messages > 0).then_some(Behind { peer, messages })
         };
-        tenants(state).map(Some).chain([None]).filter_map(of).collect()
+        debtors(state).map(Some).chain([None]).filter_map(of).collect()
     }
 
     /// Whether there is work that somebody waits for: calls, saves, and for a stop's first moment tasks.
@@ -104,7 +103,19 @@ impl Drain {
     }
 }
 
-/// Without the node's own peer.
-fn tenants(state: &Whole<'_>) -> impl Iterator<Item = Arc<Peer>> {
-    state.host.peers().filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer)
+/// The node's own peer is none.
+fn is_tenant(state: &Whole<'_>, peer: &Peer) -> bool {
+    !peer.is_removed() && Some(peer.id) != state.host.own_peer
+}
+
+/// The tenants that have owed work or a message at a facet. Each question needs a fresh list, since methods run meanwhile.
+fn debtors(state: &Whole<'_>) -> impl Iterator<Item = Arc<Peer>> {
+    let debtors = state.host.owed.tokens.rounds.debtors(|id| state.host.live_peer(id));
+    debtors.into_iter().filter(|peer| is_tenant(state, peer))
+}
+
+/// Whether a tenant is the host of a promise on which a one-way message waits.
+fn has_awaited_host(state: &Whole<'_>) -> bool {
+    let hosts = Vec::from_iter(state.host.owed.tokens.rounds.awaited_hosts.lock().keys().copied());
+    hosts.iter().filter_map(|key| state.host.live_peer(state.peer(key)?)).any(|peer| is_tenant(state, &peer))
 }

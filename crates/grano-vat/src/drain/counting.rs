@@ -43,7 +43,7 @@ impl Account {
             has_had_facet,
             next_asking,
             holds,
-            tokens: Tokens::new(rounds),
+            tokens: Tokens::new(rounds, peer),
             promised_sends_resume: 0.into(),
         })
     }

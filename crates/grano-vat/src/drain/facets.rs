@@ -69,7 +69,7 @@ pub(super) struct ShutFeed(Arc<Account>, Feed, u8);
 impl Unforwarded {
     pub fn new(host: &Arc<Account>, sender: Option<&Arc<Session>>, facet: ObjectId) -> Unforwarded {
         let feed = (sender.map(|it| it.id), facet);
-        *host.unforwarded.lock().entry(feed).or_default() += 1;
+        host.add_unforwarded(feed);
         Unforwarded(Box::new(Waiting { host: host.clone(), feed, is_for_promise: None, unsent: None }))
     }
 

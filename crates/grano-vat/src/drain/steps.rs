@@ -1,6 +1,6 @@
 //! The four steps of a drain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -238,20 +238,22 @@ impl Drain {
         }
         let gated: Vec<_> = self.sends.sessions().filter_map(|it| Some((state.owner_of(it)?, 1))).collect();
         let unsent = self.senders.iter().map(|it| (it.host, it.unsent.unwrap_or(1) as usize));
+        let mut places = BTreeMap::from_iter(behind.iter().map(Behind::id).zip(0_usize..));
+        let mut add = |more: Behind| match places.get(&more.id()) {
+            Some(&place) => behind[place].messages += more.messages,
+            None => {
+                places.insert(more.id(), behind.len());
+                behind.push(more);
+            }
+        };
         for (peer, messages) in gated.into_iter().chain(unsent) {
             let Some(peer) = state.host.live_peer(peer) else { continue };
-            match behind.iter_mut().find(|it| it.id() == Some(peer.id)) {
-                Some(known) => known.messages += messages,
-                None => behind.push(Behind { peer: Some(peer), messages }),
-            }
+            add(Behind { peer: Some(peer), messages });
         }
         // A move that has given up hears no more from them.
         for holder in self.holders.iter().filter(|_| self.extent.is_stop()) {
             let peer = holder.sharer.and_then(|key| state.host.live_peer(state.peer(&key)?));
-            match behind.iter_mut().find(|it| it.id() == peer.as_ref().map(|peer| peer.id)) {
-                Some(known) => known.messages += 1,
-                None => behind.push(Behind { peer, messages: 1 }),
-            }
+            add(Behind { peer, messages: 1 });
         }
         if self.extent.is_stop() && self.outcome.is_some() {
             self.vat.rounds.is_counted.store(true, SeqCst);

@@ -3,16 +3,18 @@
 //! Each holds a [`Token`] while it is queued, running, held for a save or waiting on a promise. Calls that somebody
 //! waits for hold none, and so cost nothing here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
+use grano_proto::effort::touch;
 use grano_proto::{PeerId, SessionId};
 use grano_wire::{ObjectId, PublicKey};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::gate::tenure::Tenure;
+use crate::peer::Peer;
 use crate::vat::Vat;
 
 /// One sender's messages to one facet. Those on this node count as one.
@@ -83,7 +85,15 @@ pub(crate) enum Reach {
 /// One tenant's tokens.
 pub(crate) struct Tokens {
     pub rounds: Arc<Rounds>,
-    counts: Mutex<Vec<Arc<Count>>>,
+    peer: Option<PeerId>,
+    counts: Mutex<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    all: Vec<Arc<Count>>,
+    /// Their tenant is among [`Rounds::debtors`].
+    is_listed: bool,
 }
 
 /// What a node's tenants share.
@@ -102,6 +112,8 @@ pub(crate) struct Rounds {
     pub wide_lulls: Arc<()>,
     /// How many promises with such messages each peer is the host of, hand-offs aside.
     pub awaited_hosts: Mutex<BTreeMap<PublicKey, usize>>,
+    /// Each tenant that has a token or a message at a facet, and those that have had one since a drain last looked.
+    debtors: Mutex<BTreeSet<PeerId>>,
     /// Each [`Promised`] has a copy.
     promised: Arc<()>,
 }
@@ -139,9 +151,39 @@ impl Reach {
     }
 }
 
+impl Account {
+    /// Counts one more message in [`Self::unforwarded`].
+    pub fn add_unforwarded(&self, feed: Feed) {
+        let _listed = self.tokens.listed();
+        *self.unforwarded.lock().entry(feed).or_default() += 1;
+    }
+
+    /// Whether it has any work. If not, it leaves the debtors.
+    fn stays_listed(&self, peer: PeerId) -> bool {
+        let mut counts = self.tokens.counts.lock();
+        // In this order, since a message that leaves a facet has its token by then.
+        counts.is_listed =
+            !self.unforwarded.lock().is_empty() || counts.all.iter().any(|it| Arc::strong_count(it) > 1);
+        if !counts.is_listed {
+            self.tokens.rounds.debtors.lock().remove(&peer);
+        }
+        counts.is_listed
+    }
+}
+
 impl Tokens {
-    pub fn new(rounds: Arc<Rounds>) -> Tokens {
-        Tokens { rounds, counts: Mutex::default() }
+    pub fn new(rounds: Arc<Rounds>, peer: Option<PeerId>) -> Tokens {
+        Tokens { rounds, peer, counts: Mutex::default() }
+    }
+
+    /// The counts, whose tenant stays among the debtors at least until they are unlocked.
+    #[inline]
+    fn listed(&self) -> MutexGuard<'_, Counts> {
+        let mut counts = self.counts.lock();
+        if !std::mem::replace(&mut counts.is_listed, true) {
+            self.rounds.debtors.lock().extend(self.peer);
+        }
+        counts
     }
 
     #[inline]
@@ -149,7 +191,7 @@ impl Tokens {
         // Between two drains nothing is inherited, so that every old round ends.
         let inherited = cause.filter(|_| self.rounds.drains.load(Relaxed) > 0).map(|cause| cause.round);
         let wanted = Count { round: inherited.unwrap_or_else(|| self.rounds.current.load(SeqCst)), reach };
-        let mut counts = self.counts.lock();
+        let counts = &mut self.listed().all;
         let count = counts.iter().find(|count| ***count == wanted).cloned().unwrap_or_else(|| {
             counts.retain(|count| Arc::strong_count(count) > 1);
             counts.push_mut(Arc::new(wanted)).clone()
@@ -159,7 +201,7 @@ impl Tokens {
 
     /// How many tokens there are of those that `is_meant`.
     pub fn count(&self, is_meant: impl Fn(Count) -> bool) -> usize {
-        self.counts.lock().iter().filter(|it| is_meant(***it)).map(|it| Arc::strong_count(it) - 1).sum()
+        self.counts.lock().all.iter().filter(|it| is_meant(***it)).map(|it| Arc::strong_count(it) - 1).sum()
     }
 
     pub fn promised(&self) -> Promised {
@@ -171,6 +213,20 @@ impl Rounds {
     /// Begins the next, and returns it.
     pub fn begin(&self) -> u32 {
         self.current.fetch_add(1, SeqCst) + 1
+    }
+
+    /// The tenants that have a token or a message at a facet, in order. So a drain need not visit the others.
+    pub fn debtors(&self, find: impl Fn(PeerId) -> Option<Arc<Peer>>) -> Vec<Arc<Peer>> {
+        let listed = Vec::from_iter(self.debtors.lock().iter().copied());
+        touch(listed.len());
+        let debtor = |id| match find(id) {
+            Some(peer) => peer.owed.stays_listed(id).then_some(peer),
+            None => {
+                self.debtors.lock().remove(&id);
+                None
+            }
+        };
+        listed.into_iter().filter_map(debtor).collect()
     }
 
     pub fn is_forcing_lull(&self) -> bool {

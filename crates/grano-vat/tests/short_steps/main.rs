@@ -1,9 +1,11 @@
 //! No hold of a node's lock grows with a table. These tests count rows, which only a debug build does.
 #![cfg(debug_assertions)]
 
+mod arrears;
 mod beside;
 mod bulk;
 mod doc;
+mod drains;
 mod floods;
 mod net;
 #[path = "../strangers/node.rs"]

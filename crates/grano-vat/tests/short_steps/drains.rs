@@ -1,0 +1,54 @@
+//! A drain's poll holds every worker's lock, so it visits only the tenants and senders that it has news of.
+
+use grano_vat::{Cap, Payload, Progress, Tenure};
+
+use crate::doc::keep;
+use crate::net::{GATEWAY, HOST, Net};
+use crate::{has_grown, longest_step};
+
+#[test]
+fn a_poll_costs_the_same_however_many_tenants_have_no_work() {
+    let [few, many] = [200, 2000].map(|count| {
+        let mut net = Net::new();
+        let (moving, staying) = (net.peers(HOST, count), net.peers(HOST, count));
+        let vat = net.nodes[HOST].vat.clone();
+        let roots =
+            [&moving[..], &staying].concat().into_iter().map(|it| it.root_of(&vat.contact(), it.key()));
+        let roots: Vec<Cap> = roots.collect();
+        // Each has had work, and one still has.
+        roots.iter().for_each(|root| root.send(Payload::call("ping")).unwrap());
+        roots[0].send(keep(&roots[0])).unwrap();
+        net.flow();
+        let pause = net.shelf(HOST).references.pop().unwrap().pause();
+        roots[0].send(Payload::call("ping")).unwrap();
+
+        let mut drain = vat.begin_move(Tenure::new(), &moving);
+        assert_eq!(drain.poll(), Progress::Working);
+        let longest = longest_step(|| assert_eq!(drain.poll(), Progress::Working));
+        assert_eq!(Vec::from_iter(drain.behind().iter().map(|it| it.messages)), [1]);
+        drop(pause);
+        net.flow();
+        assert_eq!(drain.poll(), Progress::Done);
+        longest
+    });
+    assert!(!has_grown(few, many), "a poll went from {few} rows to {many}");
+}
+
+#[test]
+fn a_poll_costs_the_same_however_many_senders_have_yet_to_answer() {
+    let [few, many] = [1000, 4000].map(|count| {
+        let mut net = Net::new();
+        let (users, tenant) = (net.peers(GATEWAY, count), net.peer(HOST));
+        let _docs = net.ask_each(&users, &tenant, "new");
+        let mut drain = net.nodes[HOST].vat.begin_move(Tenure::new(), &[tenant]);
+        assert_eq!(drain.poll(), Progress::Working);
+        let longest = longest_step(|| assert_eq!(drain.poll(), Progress::Working));
+        let mut is_done = || {
+            net.flow();
+            drain.poll() == Progress::Done
+        };
+        assert!((0..5).any(|_| is_done()), "answers that had come were left for later polls");
+        longest
+    });
+    assert!(!has_grown(few, many), "a poll went from {few} rows to {many}");
+}
