@@ -158,6 +158,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A checker that fails when it should](checker-sabotage.md)
 - [Delay, loss and cuts on one machine](network-conditions.md)
 - [A fair measure of overload](fair-overload.md)
+- [Tracing workers and links](tracing-a-peak.md)
 - [Timing a bystander beside a stress](timing-bystanders.md)
 - [The load generator sleeps until something is due](generator-sleeps.md)
 

@@ -41,3 +41,26 @@ The fourth had 1,992 needless failures, 10 frees after up to 71 s or more, and 4
 
 **Tried again for 0.5.0.** The expected failure, which is eight nodes on one core, broke no reference in one run. The audit on swamped cores still lost ledgers to keepers. No fix was built.
 A node that does not run for a lease cannot be told from a dead one, so that part has none. Whether these homes ran often enough is not known.
+
+## Two ways in which a node that ran was taken for dead
+
+**A link's lease waited behind its vouches.** A batch's stamp counts only once the vouches that it brings have been checked, one signature at a time, as slow work. After a restart in `many-tenants`, links were up to 8.6 s behind, of a 10 s lease.
+Now each step through a link's arrears earns the stamp of the latest batch that has arrived with all before it, as the progress of a long batch [earns a pulse](../pulses.md). That stamp dates no certificate.
+A node that checks nothing, or lacks its next batch, still lets the link lapse. Checking vouches in batches would only have moved the limit.
+The test is `a_link_lasts_while_its_vouches_are_being_checked_and_lapses_once_none_is`, whose link lapsed without the fix.
+
+**A ledger's heartbeats waited behind searches.** Each open that waits for a host asks a member's own peer, at the root that also took the ledger's messages. An object takes its calls in order, and nobody is rationed there, and a keeper got 10,000 a second.
+Other nodes' own peers now call a second root, so they get their turn among the senders, and a light sender goes first. Fetching a second object by a call would itself have waited at the root, and holding one would have kept every such link from going idle.
+The test is `a_heartbeat_passes_thousands_of_searches`, which runs both ways. No real run has been seen to lose a ledger by this.
+
+**Overloads that broke nothing.** These ran before either fix, once each, without LTO and with no fault. None lost a link or a ledger, or broke a promise. All were invalid, since their generators fell behind too.
+
+| Workload | Cores | Part of the arrivals issued | Refused or failed |
+|---|---|---|---|
+| `storm` with 300,000 objects, 15 nodes | 2 | 23% | 108,092 |
+| `many-tenants` with 20,000 peers, at 300,000 messages a second for 25 s | 2 | 45% | 0 |
+| `hot-flood` at 400,000 a second for 25 s, its hot node on one core | 4 | 69% | 1,900,993 |
+
+In the first, members took long enough over writes to be warned about 72 times. With the first fix, four nodes of one core got 160,000 messages a second for 12 s, and fell 1.9 s behind. Two seconds after that their share p99 excess was under 2 ms again.
+
+**It stays open.** The broken references of `storm` with its faults were not traced, nor the audit's lost ledgers. Nothing bounds a node's backlog yet, and a hand-back still waits for a pause in the load.

@@ -65,6 +65,7 @@ pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<Groups>) {
     let host =
         |bulk| system.host(Box::new(NodeBootstrap { ledger: ledger.clone(), groups: groups.clone(), bulk }));
     system.set_root(host(Some(host(None))));
+    system.set_root_for_nodes(host(Some(host(None))));
 }
 
 /// Asks a node where it dials a member of its ledgers. Replies a `Vec<String>`.
