@@ -65,7 +65,7 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
         seed,
         nodes: arguments.nodes,
         rate: arguments.rate,
-        retries_moves: false,
+        is_patient: false,
         strangers: arguments.strangers,
         calm: Duration::from_secs(arguments.calm),
         short_outage: Duration::from_secs(4),

@@ -12,7 +12,7 @@ fn main() -> Result<()> {
         seed: 1,
         nodes: 4,
         rate: support::rate(5),
-        retries_moves: !support::judges_deadlines(),
+        is_patient: !support::judges_deadlines(),
         strangers: 4,
         calm: Duration::from_secs(5),
         short_outage: Duration::from_secs(1),

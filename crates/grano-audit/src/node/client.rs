@@ -107,6 +107,9 @@ pub fn is_settled(peer: &Peer) -> bool {
 }
 
 pub fn any_counter() -> Option<Counter> {
+    if spec().is_patient && has_reached(Phase::Lull) {
+        return None;
+    }
     let counters = client().counters.lock();
     let open = counters.iter().flatten().filter(|counter| Ref::failure(&counter.desk).is_none());
     open.choose(&mut *client().dice.lock()).cloned()

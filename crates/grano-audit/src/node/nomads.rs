@@ -25,7 +25,7 @@ pub async fn run(node: &Node, spec: &Spec) -> Result<()> {
         let outcome = node.move_peer(&peer, key(to).public()).await.map_err(Into::into);
         let has_moved = outcome.is_ok();
         log(Event::Moved { tenant, outcome });
-        if is_healed && !spec.retries_moves && !has_moved && !spec.folder.has_reached(Phase::Moved) {
+        if is_healed && !spec.is_patient && !has_moved && !spec.folder.has_reached(Phase::Moved) {
             log(Event::Mishap { what: "no move succeeded in the storm, nor did the first after it".into() });
         }
         has_moved.then(|| spec.folder.enter(Phase::Moved))
