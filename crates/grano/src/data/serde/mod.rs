@@ -2,6 +2,7 @@
 //!
 //! Locks, atomics and references have no `==`, and so cannot get in this way.
 
+mod buffered;
 mod decoder;
 mod encoder;
 mod entries;
@@ -15,8 +16,11 @@ use ref_cast::RefCast;
 use serde::de::DeserializeOwned;
 pub use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::buffered::Buffered;
+pub(crate) use self::buffered::Buffering;
 pub use self::decoder::Decoder;
 pub use self::encoder::Encoder;
+pub(crate) use self::merging::Survey;
 use super::shape::Shape;
 use super::{Data, Fault, Head, Mode, Read, Reader, Result, Writer};
 
@@ -120,7 +124,11 @@ impl<T: Comparable> With<T> {
             }
             from.input = start;
         }
-        let value = (self.deserialize)(Decoder::new(from))?;
+        let value = (self.deserialize)(Decoder::new(from));
+        if std::mem::replace(&mut from.buffering, Buffering::Forbidden) == Buffering::Refused {
+            return Err(buffered::refusal());
+        }
+        let value = value?;
         let bytes = from.since(start);
         let written = |value: &T| {
             let mut again = Vec::new();
@@ -130,6 +138,11 @@ impl<T: Comparable> With<T> {
         let rewrite = |other: &[u8]| {
             let from = &mut Reader { is_compact: from.is_compact, ..Reader::new(other, from.mode) };
             written(&(self.deserialize)(Decoder::new(from))?)
+        };
+        let survey = || {
+            let from = &mut Reader { survey: Some(Box::default()), ..Reader::new(bytes, from.mode) };
+            let _ = (self.deserialize)(Decoder::new(from));
+            *from.survey.take().unwrap_or_default()
         };
         if !from.converts() {
             let again = again()?;
@@ -147,9 +160,10 @@ impl<T: Comparable> With<T> {
         } else if from.mode == Mode::Call
             && heads(bytes).any(|head| matches!(head, Head::List(2..) | Head::Map(2..)))
             && let Ok(again) = again()
-            && merging::has_merged(bytes, &again, |other| unordered(&mut &rewrite(other).ok()?[..]).ok())
+            && let Some(fault) =
+                merging::find(bytes, &again, |other| unordered(&mut &rewrite(other).ok()?[..]).ok(), survey)
         {
-            return Err(Fault::new("its `Deserialize` takes two of its keys for one"));
+            return Err(fault);
         } else if let wide @ 1.. = count(bytes, is_too_wide) {
             // Serde narrows what it has buffered by a cast, out of the decoder's sight.
             let again = again()?;
