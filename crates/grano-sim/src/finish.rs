@@ -98,6 +98,7 @@ impl World {
         self.cooperate_until(Duration::from_secs(300), |world| world.unfinished().is_none());
         let stuck = self.unfinished();
         self.shared.shadow.lock().require(stuck.is_none(), "P3", format_args!("{stuck:?} never ended"));
+        self.require_nothing_shut();
 
         // One-way messages may still be travelling, and bring more references.
         let end = self.now() + lease * 5 / 4 + ttl + Duration::from_secs(2);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use grano_vat::{Drain, Error, Tenure};
 
 use crate::actions::Run;
+use crate::world::World;
 use crate::{HandleId, Op, Tenant};
 
 /// A move that ends no reference, so every message that it parks must still start in its turn.
@@ -17,6 +18,17 @@ struct Move {
 impl Drop for Move {
     fn drop(&mut self) {
         self.tenure.end(Error::not_delivered("the ledger has moved"));
+    }
+}
+
+impl World {
+    /// For when all is quiet. A saved reference would wait for good behind one that a stop or a move has left shut.
+    pub(crate) fn require_nothing_shut(&self) {
+        let handles =
+            Vec::from_iter(self.shared.hands.lock().handles.iter().map(|(id, cap)| (*id, cap.clone())));
+        let shut = handles.iter().find(|(_, cap)| cap.failure().is_none() && cap.if_leaving().is_some());
+        let shut = shut.map(|(id, _)| id);
+        self.shared.shadow.lock().require(shut.is_none(), "P3", format_args!("{shut:?} is still shut"));
     }
 }
 
