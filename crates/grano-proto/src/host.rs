@@ -27,6 +27,9 @@ pub trait Host: Gatekeeper + Sized {
     type Packed;
     /// Whoever waits for one result. The endpoint gives each to [`Host::complete`], or back to its sender.
     type Caller;
+    /// A one-way message in its sender's count. The endpoint gives each to [`Host::settle`] or back to its sender, or
+    /// drops it if nobody can tell whether it started.
+    type Counted;
     /// The host's own record of a session, which keeps the local peer from being forgotten.
     type Session: Clone;
     /// Work that [`Host::watch`] or [`Host::follow`] started. Dropping it stops that.
@@ -185,6 +188,8 @@ pub trait Host: Gatekeeper + Sized {
     fn has_party(&self, party: PartyId) -> bool;
     /// Runs `lend`, if this is a forward that has yet to start, and its caller is on another node.
     fn with_forward(caller: &Self::Caller, lend: impl FnOnce(&mut Unstarted) -> PartyId) -> Option<PartyId>;
+    /// A one-way message has started, or is lost. It may have started all the same if the outcome is unknown.
+    fn settle(counted: Self::Counted, loss: Option<&Error>);
     /// A result. `declined` is present if the other side ran nothing that was piped on it.
     fn complete(
         &mut self,
@@ -268,6 +273,8 @@ pub struct Message<H: Host> {
     pub payload: Payload<H::Cap>,
     /// Absent for a one-way message.
     pub caller: Option<H::Caller>,
+    /// Present for a one-way message that its sender counts.
+    pub counted: Option<H::Counted>,
     /// Messages may be piped on the answer.
     pub pipelined: bool,
     pub duty: Duty,

@@ -5,7 +5,7 @@ use grano_wire::{CallOptions, GuardId, ObjectId, PartyId, Time};
 use crate::duty::Stake;
 use crate::ids::{PeerId, SessionId};
 
-/// The endpoint's hold on a queued message. It goes back through [`Endpoint::start`](crate::Endpoint::start) or `consume`.
+/// The endpoint's hold on a queued message. It goes back through [`Endpoint::start`](crate::Endpoint::start) or `refuse_arrival`.
 #[derive(Debug)]
 pub struct Receipt {
     pub session: SessionId,
@@ -67,6 +67,8 @@ pub struct Start {
     pub(crate) flush: u32,
     pub(crate) guard: Option<GuardId>,
     pub(crate) party: Option<PartyId>,
+    /// The number of a one-way message, which the end of its turn shows to have started.
+    pub(crate) one_way: Option<u64>,
 }
 
 impl Start {
@@ -77,6 +79,18 @@ impl Start {
             flush: receipt.flush,
             party: receipt.party(),
             guard: receipt.guard(),
+            one_way: (!receipt.is_call).then_some(receipt.number),
         }
+    }
+
+    #[inline]
+    pub fn one_way(&self) -> Option<u64> {
+        self.one_way
+    }
+
+    /// For a one-way message that [`Endpoint::decide`](crate::Endpoint::decide) is told of instead.
+    #[inline]
+    pub fn undecided(self) -> Start {
+        Start { one_way: None, ..self }
     }
 }

@@ -206,6 +206,12 @@ rules! {
     BreakAwaitsForwards,
     /// A forward waits until its caller has heard that an earlier one was refused.
     ForwardAwaitsRefusal,
+    /// A break does not say that the rest did not start while a one-way message is starting, or is being forwarded.
+    UndecidedIsInexact,
+    /// Nor does a Goodbye, to a node that lacks a batch with word of one.
+    GoodbyeAwaitsWords,
+    /// A reply does not pass word that a one-way message of its session was lost.
+    ReplyFollowsLoss,
 }
 
 #[cfg(feature = "sabotage")]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano_wire::PublicKey;
+use grano_wire::{Lost, PublicKey};
 
 /// The upper bounds of the buckets in which waits are counted, in microseconds.
 const WAIT_BOUNDS: [u64; 18] = [
@@ -80,6 +80,10 @@ pub struct Stats {
     pub meetings_slow: usize,
     /// Sessions that broke on a healthy link.
     pub sessions_broken: usize,
+    /// One-way messages that this node's peers sent and lost, on references that were dropped before anybody was told.
+    pub one_way_lost: Lost,
+    /// One-way messages to this node's objects that fitted no method.
+    pub one_way_invalid: u64,
     /// Certificates for this node's objects that were redeemed.
     pub certificates_redeemed: usize,
     /// Certificates received here whose host, on another node, refused them or never answered.

@@ -8,7 +8,7 @@ use grano_vat::rules::{self, Rule};
 const SEEDS: u64 = 50_000;
 
 /// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
-const STAGED: [Rule; 10] = [
+const STAGED: [Rule; 13] = [
     // Random worlds do, but some then wait for an object that a held-up thread is in.
     Rule::ClaimObjects,
     Rule::LastCheck,
@@ -20,6 +20,10 @@ const STAGED: [Rule; 10] = [
     Rule::AwaitClearedTurns,
     Rule::RemovalAwaitsTurns,
     Rule::NeighboursGoOn,
+    Rule::UndecidedIsInexact,
+    // These two are in `tests/races`.
+    Rule::GoodbyeAwaitsWords,
+    Rule::ReplyFollowsLoss,
 ];
 
 /// These are needed where threads are held up.

@@ -125,6 +125,7 @@ impl World {
         );
 
         self.shared.shadow.lock().on_quiet();
+        self.shared.shadow.lock().judge_fates();
 
         for machine in self.living() {
             let mut links = machine.vat.links();

@@ -201,7 +201,7 @@ pub fn last_check() -> Result<()> {
             _ => stop(Interlude::Unlocked),
         }
     }
-    Err(Error::not_delivered("the node was killed"))
+    Err(Error::not_delivered("the node was killed")).inspect_err(grano_vat::refuse_start)
 }
 
 /// The judges allow no lapse at all, so a thread waits out one that its node would excuse.

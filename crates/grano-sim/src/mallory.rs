@@ -290,8 +290,8 @@ impl Mallory {
             12 => Frame::Watch { export },
             13 => Frame::Gone { session, export, object, fault: LIE },
             14 => Frame::Forget { name: rng.u32(..=self.names) },
-            15 => Frame::Break { session, seen: u64::MAX, has_moved: false, reason: "spite" },
-            16 => Frame::Broken { session },
+            15 => Frame::Break { session, seen: u64::MAX, has_moved: false, is_exact: true, reason: "spite" },
+            16 => Frame::Broken { session, is_exact: true },
             17 => Frame::Leaving,
             18 => Frame::Drained,
             19 | 20 => Frame::Open {

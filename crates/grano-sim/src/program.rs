@@ -5,10 +5,10 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use grano_vat::turn::{self, Options};
-use grano_vat::{Cap, Env, Error, ErrorKind, Gate, GateSpec, Payload, Responder, probe};
+use grano_vat::{Cap, Env, Error, ErrorKind, Gate, GateSpec, Lost, Payload, Responder, probe};
 
 use crate::machine::key;
-use crate::shadow::{self, GateId, HandleId, Meaning, MessageId, Passed, Tenant};
+use crate::shadow::{self, GateId, HandleId, Meaning, MessageId, Passed, Shadow, Tenant};
 use crate::thing::{Op, Thing, is_padding};
 use crate::world::World;
 
@@ -134,11 +134,12 @@ impl World {
     /// Has its holder wait for a handle to break.
     pub fn watch(&mut self, handle: HandleId) {
         let Some(peer) = self.peer(self.holder(handle)) else { return };
-        let (failure, shared) = (self.cap(handle).when_broken(), self.shared.clone());
+        let (failure, shared) = (self.cap(handle).report_break(), self.shared.clone());
         let task = peer.spawn(async move {
             let (error, mut shadow) = (failure.await, shared.shadow.lock());
             shadow.log(format_args!("{handle:?} is heard to break: {error}"));
             shadow.on_failure(handle, &error);
+            shadow.on_counts(handle, error.lost());
         });
         let _earlier = self.shared.hands.lock().watches.insert(handle, task);
     }
@@ -177,7 +178,16 @@ impl World {
         };
         let send = || {
             match wants {
-                Wants::Nothing => _ = target.send(payload).map_err(|error| on_outcome(Err(error))),
+                Wants::Nothing => {
+                    let sent = match Shadow::is_counted_apart(id) {
+                        true => probe::send_apart(&target, payload).map(Some),
+                        false => target.send(payload).map(|()| None),
+                    };
+                    match sent {
+                        Ok(fate) => self.shared.shadow.lock().on_accepted(id, fate),
+                        Err(error) => on_outcome(Err(error)),
+                    }
+                }
                 Wants::Reply => target.deliver(payload, Responder::callback(on_outcome)),
                 Wants::Promise => return Some(target.call_for_cap(payload)),
             }
@@ -195,6 +205,17 @@ impl World {
     /// Sends a one-way message.
     pub fn send(&mut self, on: HandleId, op: Op, with: &[HandleId], padding: usize) -> MessageId {
         self.post(on, op, with, Manner { wants: Wants::Nothing, padding, ..Manner::default() }).0
+    }
+
+    /// Sends a one-way message whose own [fate](World::fate) can be seen.
+    pub fn send_apart(&mut self, on: HandleId) -> MessageId {
+        let id = self.send(on, Op::Echo, &[], 0);
+        if Shadow::is_counted_apart(id) { id } else { self.send(on, Op::Echo, &[], 0) }
+    }
+
+    /// What its sender counts of it as lost, unless she is still waiting to hear.
+    pub fn fate(&self, message: MessageId) -> Option<Lost> {
+        self.shared.shadow.lock().fate(message)
     }
 
     /// Makes a small call.

@@ -5,12 +5,14 @@
 use std::sync::Arc;
 
 use grano_proto::{Change, LinkId, Outward};
-use grano_wire::{Error, ErrorKind, ExportId, GateName, Note, ObjectId, PublicKey, Result};
+use grano_wire::{Error, ErrorKind, ExportId, GateName, Lost, Note, ObjectId, PublicKey, Result};
 
+use crate::call::{Payload, Recipient, Responder};
 use crate::cap::{Cap, Kind, Remote};
 pub use crate::flat::holds_one_lock;
 use crate::gate::{Gate, GateSpec};
 use crate::peer::Peer;
+use crate::sends::{Counted, Sends};
 use crate::turn::{Context, Late};
 
 fn remote(cap: &Cap) -> Result<&Remote> {
@@ -30,6 +32,23 @@ pub fn as_object<R>(peer: &Arc<Peer>, object: Option<ObjectId>, work: impl FnOnc
     let Some(object) = object else { return as_peer(peer, work) };
     let (gates, tally, caller) = Default::default();
     Context::Late(Late { peer: peer.clone(), object, giver: object, gates, tally, caller }).enter(work)
+}
+
+/// One one-way message's own counts.
+pub struct Fate(Arc<Sends>);
+
+impl Fate {
+    /// What is known to be lost, once it has started or been counted.
+    pub fn settled(&self) -> Option<Lost> {
+        self.0.settled()
+    }
+}
+
+/// Sends a one-way message that is counted apart from its reference's others.
+pub fn send_apart(cap: &Cap, payload: Payload) -> Result<Fate> {
+    let sends = Arc::<Sends>::default();
+    cap.post_own(payload, Responder(Recipient::Sending(Counted::of(sends.clone()))))?;
+    Ok(Fate(sends))
 }
 
 /// The number by which this reference is known on the wire.
@@ -52,7 +71,7 @@ pub fn forge(sibling: &Cap, id: u64) -> Cap {
     remote(sibling).map_or_else(Cap::broken, |sibling| {
         // No object has this number, so the handle matches no row.
         let (session, object) = (sibling.session.clone(), ObjectId(1));
-        Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export: ExportId(id), object })))
+        Remote::cap(session, ExportId(id), object)
     })
 }
 

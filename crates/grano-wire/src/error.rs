@@ -40,6 +40,42 @@ impl ErrorKind {
     };
 }
 
+/// How many of a reference's one-way messages are not known to have started. See [`Error::lost`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lost {
+    /// These have not started, and never will.
+    pub not_started: u64,
+    /// These may or may not have.
+    pub unconfirmed: u64,
+}
+
+impl Lost {
+    /// Those of both kinds.
+    pub fn total(self) -> u64 {
+        self.not_started + self.unconfirmed
+    }
+}
+
+impl std::ops::AddAssign for Lost {
+    fn add_assign(&mut self, other: Lost) {
+        self.not_started += other.not_started;
+        self.unconfirmed += other.unconfirmed;
+    }
+}
+
+impl fmt::Display for Lost {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let noun = |count| if count == 1 { "one-way message" } else { "one-way messages" };
+        match (self.not_started, self.unconfirmed) {
+            (sure, 0) => write!(f, "{sure} {} did not start", noun(sure)),
+            (0, unsure) => write!(f, "{unsure} {} may not have started", noun(unsure)),
+            (sure, unsure) => {
+                write!(f, "{sure} {} did not start, and {unsure} more may not have", noun(sure))
+            }
+        }
+    }
+}
+
 /// A kind and an explanation. Cheap to clone.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Error(Arc<Details>);
@@ -49,19 +85,26 @@ struct Details {
     kind: ErrorKind,
     is_lost_forward: bool,
     message: Box<str>,
+    lost: Lost,
 }
 
 impl Error {
     /// An error of any kind.
     pub fn new(kind: ErrorKind, message: impl fmt::Display) -> Error {
-        Error(Arc::new(Details { kind, is_lost_forward: false, message: message.to_string().into() }))
+        let message = message.to_string().into();
+        Error(Arc::new(Details { kind, is_lost_forward: false, message, lost: Lost::default() }))
     }
 
     /// See [`Error::is_lost_forward`].
     #[doc(hidden)]
     pub fn lost_forward(message: impl fmt::Display) -> Error {
         let message = message.to_string().into();
-        Error(Arc::new(Details { kind: ErrorKind::Failed, is_lost_forward: true, message }))
+        Error(Arc::new(Details {
+            kind: ErrorKind::Failed,
+            is_lost_forward: true,
+            message,
+            lost: Lost::default(),
+        }))
     }
 
     /// An error for a method to return.
@@ -77,6 +120,23 @@ impl Error {
     /// The explanation as it was written, perhaps by another node. `Display` escapes its control characters.
     pub fn message(&self) -> &str {
         &self.0.message
+    }
+
+    /// The one-way messages that the reference has accepted and lost, in an error from its `broken`, its `flush`, or a
+    /// one-way send after its break. All its others have started. Any other error has zeros.
+    ///
+    /// The counts are totals for the reference and its clones, so of two errors take the later, and do not add them.
+    pub fn lost(&self) -> Lost {
+        self.0.lost
+    }
+
+    /// See [`Error::lost`].
+    #[doc(hidden)]
+    pub fn with_lost(self, lost: Lost) -> Error {
+        if lost == self.lost() {
+            return self;
+        }
+        Error(Arc::new(Details { lost, message: self.0.message.clone(), ..*self.0 }))
     }
 
     /// Whether both are copies of one error, and do not merely say the same.
@@ -155,13 +215,15 @@ impl fmt::Display for Error {
         })?;
         self.message().chars().try_for_each(|c| {
             if c.is_control() { write!(f, "{}", c.escape_default()) } else { f.write_char(c) }
-        })
+        })?;
+        if self.lost().total() > 0 { write!(f, " ({})", self.lost()) } else { Ok(()) }
     }
 }
 
 impl fmt::Debug for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}({:?})", self.kind(), self.message())
+        write!(f, "{:?}({:?})", self.kind(), self.message())?;
+        if self.lost().total() > 0 { write!(f, " ({})", self.lost()) } else { Ok(()) }
     }
 }
 

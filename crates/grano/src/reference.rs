@@ -56,8 +56,10 @@ impl<T: ?Sized> Ref<T> {
     }
 
     /// Waits until this reference breaks, and says why. Watching does not keep the object alive.
+    ///
+    /// The error also says how many of the reference's one-way messages were [lost](Error::lost).
     pub fn broken(&self) -> impl Future<Output = Error> + Send + use<T> {
-        self.cap.when_broken()
+        self.cap.report_break()
     }
 
     /// Waits until there is room to send, so that a fast sender is slowed down instead of refused.
@@ -67,11 +69,11 @@ impl<T: ?Sized> Ref<T> {
 
     /// Confirms that every message which was sent on the reference before has started.
     ///
-    /// A one-way message has no reply, so this is how its sender learns that it was not lost in a break. After an error,
-    /// the last of them may not have started. It is sent at once, like a call, and runs no method.
+    /// A one-way message has no reply, so this is how its sender learns that it was not [lost](Error::lost): in a
+    /// break, or because it fits no method. A reference that still works tells of each loss once, and later flushes
+    /// cover the other messages. It is sent at once, like a call, and runs no method.
     pub fn flush(this: &Self) -> impl Future<Output = Result<()>> + Send + use<T> {
-        let reply = this.cap.flush();
-        async move { reply.await.map(drop) }
+        this.cap.report_flush()
     }
 
     /// Waits until a promised object is known. Any other reference gives itself.

@@ -32,6 +32,7 @@ pub mod ring;
 pub mod rounds;
 pub mod rows;
 pub mod shutters;
+pub mod starts;
 pub mod state;
 pub mod suspensions;
 pub mod sweeps;

@@ -38,6 +38,7 @@ use crate::link::replies::Replies;
 use crate::link::ring::Ring;
 use crate::link::rows::Rows;
 use crate::link::shutters::Shutters;
+use crate::link::starts::{Sent, Words};
 use crate::link::suspensions::Suspensions;
 use crate::link::sweeps::Sweeps;
 use crate::link::turns::{Lanes, Lap};
@@ -138,6 +139,9 @@ pub(crate) struct Link<H: Host> {
     // Our messages.
     pub next_number: u64,
     pub questions: Ring<Question<H>>,
+    pub sent: Ring<Sent<H>>,
+    /// Its Goodbye has said that none of those started.
+    pub has_heard_all: bool,
     order: Order,
     pub lanes: Lanes<H>,
     /// Which session's turn it is, after the link has been congested.
@@ -151,6 +155,7 @@ pub(crate) struct Link<H: Host> {
 
     // Their messages.
     pub answers: Ring<Answer<H>>,
+    pub words: Words,
     pub parked: Lines<H>,
     pub backlogs: Backlogs,
     pub replies: Replies,
@@ -239,6 +244,8 @@ impl<H: Host> Link<H> {
             breaks: Breaks::new(hasher),
             next_number: 0,
             questions: Ring::new(hasher),
+            sent: Ring::new(hasher),
+            has_heard_all: false,
             order: Order::new(hasher),
             lanes: Lanes::new(),
             lap: Lap::default(),
@@ -247,6 +254,7 @@ impl<H: Host> Link<H> {
             warnings: Warnings::default(),
             shutters: Shutters::default(),
             answers: Ring::new(hasher),
+            words: Words::default(),
             parked: Lines::new(hasher),
             backlogs: Backlogs::default(),
             replies: Replies::new(hasher),
@@ -380,6 +388,7 @@ impl<H: Host> Link<H> {
         self.later.shrink_to(8);
         self.order.trim(self.log.acknowledged);
         self.questions.trim();
+        self.sent.trim();
         self.answers.trim();
         self.promises.trim();
         self.watching.trim();

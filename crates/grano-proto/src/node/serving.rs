@@ -37,7 +37,13 @@ impl<H: Host> Endpoint<H> {
     /// [`Self::end_start`], so as not to report a break before the method's first line.
     #[inline]
     pub fn start(&mut self, receipt: Receipt) -> (Start, Option<Box<CallOptions>>) {
-        if self.on(receipt.session.link, |link| link.begin_start(&receipt)).is_none() {
+        let begun = self.on(receipt.session.link, |link| {
+            link.begin_start(&receipt);
+            if !receipt.is_call {
+                link.begin_deciding(receipt.session);
+            }
+        });
+        if begun.is_none() {
             self.refund(&receipt);
         }
         (Start::of(&receipt), receipt.options)
@@ -49,10 +55,15 @@ impl<H: Host> Endpoint<H> {
         self.on(start.session.link, |link| link.end_start(start));
     }
 
-    /// A message will never start.
+    /// Says what became of a one-way message whose turn has left it [undecided](Start::undecided).
+    pub fn decide(&mut self, session: SessionId, number: u64, loss: Option<&Error>) {
+        self.on(session.link, |link| link.decide(session, number, loss));
+    }
+
+    /// A message will never start. Its sender is told `error`, unless the endpoint itself has dropped it.
     #[inline]
-    pub fn consume(&mut self, receipt: Receipt) {
-        if self.on(receipt.session.link, |link| link.consume(&receipt)).is_none() {
+    pub fn refuse_arrival(&mut self, receipt: Receipt, error: Option<Error>) {
+        if self.on(receipt.session.link, |link| link.refuse(&receipt, error)).is_none() {
             self.refund(&receipt);
         }
     }

@@ -40,6 +40,7 @@ pub enum State {
 #[derive(Default)]
 pub struct Lists {
     pub(crate) questions: List,
+    pub(crate) sent: List,
     pub(crate) answers: List,
     pub(crate) promises: List,
     pub(crate) watches: List,
@@ -101,6 +102,12 @@ pub struct Session<S> {
     pub last_reply: u64,
     /// No call of ours in a later batch can have started, once the other side has broken it.
     pub last_seen: u64,
+    /// Our one-way messages that the other side has yet to name, and whether it has said that none of those started.
+    pub sent: u32,
+    pub has_heard_all: bool,
+    /// Their one-way messages that have had their turn and no word, and whether any has been lost.
+    pub undecided: u32,
+    pub has_had_loss: bool,
     /// Their messages that have arrived and not been delivered.
     pub undelivered: usize,
     /// Credit that we have yet to send.
@@ -164,6 +171,10 @@ impl<S> Session<S> {
             unsent_replies: 0,
             last_reply: 0,
             last_seen: u64::MAX,
+            sent: 0,
+            has_heard_all: false,
+            undecided: 0,
+            has_had_loss: false,
             undelivered: 0,
             owed: 0,
             running: Running::default(),

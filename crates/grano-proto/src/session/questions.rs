@@ -66,8 +66,8 @@ pub struct Piped<H: Host> {
     pub options: CallOptions,
     pub stake: Stake,
     pub from: Option<ObjectId>,
-    /// Absent for a one-way message.
-    pub question: Option<u64>,
+    pub number: u64,
+    pub is_call: bool,
 }
 
 pub struct ImportedPromise<H: Host> {

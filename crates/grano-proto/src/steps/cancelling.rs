@@ -65,12 +65,18 @@ impl<H: Host> Link<H> {
 
     /// Whether a call that was piped on this one, which has been given up, has yet to be answered.
     fn has_piped_calls(&mut self, number: u64) -> bool {
-        let questions = &mut self.questions;
-        while let Some(last) = questions.get(number).and_then(|it| it.pipe.as_ref()?.messages.last()) {
-            if last.question.is_some_and(|call| questions.get(call).is_some()) {
+        while let Some(last) = self.questions.get(number).and_then(|it| it.pipe.as_ref()?.messages.last()) {
+            if self.questions.get(last.number).is_some() {
                 return true;
             }
-            questions.get_mut(number).and_then(|it| it.pipe.as_mut()).expect("just found").messages.pop();
+            // Nothing will say whether a one-way message was declined.
+            self.remove_sent(last.number);
+            self.questions
+                .get_mut(number)
+                .and_then(|it| it.pipe.as_mut())
+                .expect("just found")
+                .messages
+                .pop();
         }
         false
     }

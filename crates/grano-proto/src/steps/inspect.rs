@@ -94,6 +94,7 @@ impl<H: Host> Link<H> {
             imports: self.imports.len() + self.promises.len(),
             questions: self.questions.len(),
             other_entries: self.answers.len()
+                + self.sent.len()
                 + self.pins.len()
                 + self.spent.len()
                 + self.gates.len()

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | A plain call | `send` on the caller's side, and `serve` on the host's |
 //! | Other calls | `piping`, `cancelling`, `lines`, `refusing`, `relayed` |
+//! | One-way messages | `started` |
 //! | Forwards | `mandates` towards their caller, and `loans` towards their target |
 //! | References | `references`, `promises`, `watch`, `cut_export` |
 //! | Hand-offs | `giving` and `certified`, then `redeeming`, then `honouring` |
@@ -58,6 +59,7 @@ mod shutting_census;
 pub mod shutting_gates;
 mod shutting_gifts;
 pub mod shutting_lanes;
+mod started;
 mod stuck;
 mod suspending;
 pub mod transmit;

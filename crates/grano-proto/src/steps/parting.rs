@@ -80,7 +80,7 @@ impl<H: Host> Link<H> {
         self.cadence.take_prompted(u64::MAX);
         self.lease = Lease::new(self.host.now(), self.node.config.lease);
         self.meeting = Meeting::default();
-        (self.mandates, self.far_forwards) = Default::default();
+        (self.mandates, self.far_forwards, self.words, self.has_heard_all) = Default::default();
         self.names.unlearn_all(&self.node.hasher, self.last_tick);
         self.log.begin_again();
         self.lanes.set_upload_window(0);

@@ -69,7 +69,7 @@ impl<H: Host> Link<H> {
         let asked = self.questions.get_mut(question);
         let pipe = asked.and_then(|asked| asked.pipe.as_mut()).expect("just found");
         pipe.last = last;
-        pipe.messages.push(Piped { payload, options, stake, from, question: is_call.then_some(number) });
+        pipe.messages.push(Piped { payload, options, stake, from, number, is_call });
         Ok(number)
     }
 
@@ -90,17 +90,18 @@ impl<H: Host> Link<H> {
     pub(crate) fn take_back(&mut self, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
         let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));
         while let Some((parent, messages)) = pipes.pop_front() {
-            for Piped { payload, options, stake, from, question } in messages {
+            for Piped { payload, options, stake, from, number, is_call } in messages {
                 mark("a piped message was declined");
-                let (caller, pipe) = match question.map(|number| self.remove_question(number)) {
-                    None => (None, None),
-                    Some(Some(question)) => (Some(question.caller), question.pipe),
-                    // The host refused it on arrival.
-                    Some(None) => continue,
+                let row = match is_call {
+                    true => self.remove_question(number).map(|it| (Some(it.caller), it.pipe, None)),
+                    false => self.remove_sent(number).map(|it| (None, None, it.counted)),
                 };
+                // The host refused it on arrival.
+                let Some((caller, pipe, counted)) = row else { continue };
                 let message = Message {
                     payload,
                     caller,
+                    counted,
                     pipelined: pipe.is_some(),
                     duty: Duty::accepted(stake),
                     options,

@@ -53,7 +53,8 @@ impl<H: Host> Link<H> {
     pub(crate) fn receive(&mut self, packet: &[u8]) -> Result<()> {
         let outcome = Packet::decode(packet).and_then(|decoded| match decoded {
             Packet::Batch(batch) => self.on_batch(&batch, packet),
-            Packet::Goodbye { reason } => {
+            Packet::Goodbye { reason, last_words } => {
+                last_words.into_iter().try_for_each(|words| self.on_last_words(words))?;
                 self.on_goodbye(clip(reason));
                 Ok(())
             }
@@ -369,10 +370,12 @@ impl<H: Host> Link<H> {
                 }
             }
             Frame::Forget { name } => self.names.unlearn(name, self.last_tick),
-            Frame::Break { session, seen, has_moved, reason } => {
-                self.on_break(parties(session)?, seen, has_moved, clip(reason))
+            Frame::Break { session, seen, has_moved, is_exact, reason } => {
+                self.on_break(parties(session)?, seen, has_moved, is_exact, clip(reason))
             }
-            Frame::Broken { session } => self.on_broken(parties(session)?)?,
+            Frame::Broken { session, is_exact } => self.on_broken(parties(session)?, is_exact)?,
+            Frame::Started { numbers } => self.on_word(numbers, None),
+            Frame::Lost { numbers, fault } => self.on_word(numbers, Some(&fault.into())),
             Frame::Leaving => self.note_drained(),
             Frame::Drained => self.on_drained(),
             Frame::Hold { hold, gate } => self.on_hold(hold, gate)?,

@@ -66,7 +66,8 @@ impl<H: Host> Link<H> {
                 self.break_one(s, &format!("a one-way message was turned away: {}", error.message()));
                 return Ok(());
             }
-            (None, _) => {}
+            (None, _) if matches!(call.target, Target::Answer(_)) => {}
+            (None, _) => self.add_word(call.number, Some(error)),
         }
         let (cost, urgency) =
             (cost(bytes, Descriptor::each(content.references).count()), Some(Urgency::Normal));

@@ -28,6 +28,7 @@ use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::session::answers::{Answer, Progress};
 use crate::session::running::Activity;
+use crate::steps::cancelling::caller_cut_off;
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
 use crate::steps::recalling::recalled;
 use crate::steps::references::{Behind, may_lead_elsewhere};
@@ -283,11 +284,7 @@ impl<H: Host> Link<H> {
         let target = target.expect("a message in an object's line has its target");
         let queued = self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
         if let Err((receipt, error)) = queued {
-            let question = receipt.is_call.then_some(receipt.number);
-            self.consume(&receipt);
-            if let Some(question) = question.filter(|_| self.sessions[s].is_live()) {
-                self.reply(question, Err(error));
-            }
+            self.refuse(&receipt, Some(error));
         }
     }
 }
@@ -404,7 +401,10 @@ impl<H: Host> Link<H> {
     }
 
     #[inline(always)]
-    pub(crate) fn end_start(&mut self, Start { session, flush, party, guard }: Start) {
+    pub(crate) fn end_start(&mut self, Start { session, flush, party, guard, one_way }: Start) {
+        if let Some(number) = one_way {
+            self.decide(session, number, None);
+        }
         self.count_notice(guard, |it| it.starting -= 1);
         let Some(s) = self.sessions.find(session) else { return };
         if let Some(party) = party {
@@ -419,7 +419,18 @@ impl<H: Host> Link<H> {
 
     pub(crate) fn consume(&mut self, receipt: &Receipt) {
         self.begin_start(receipt);
-        self.end_start(Start::of(receipt));
+        self.end_start(Start::of(receipt).undecided());
+    }
+
+    /// With no `error`, a caller has been told already, or has gone.
+    pub(crate) fn refuse(&mut self, receipt: &Receipt, error: Option<Error>) {
+        if !receipt.is_call {
+            let dropped = || if self.is_recalled(receipt) { recalled() } else { caller_cut_off() };
+            self.say_lost(receipt.session, receipt.number, &error.unwrap_or_else(dropped));
+            return self.consume(receipt);
+        }
+        self.consume(receipt);
+        error.into_iter().for_each(|error| self.answer(receipt.session, receipt.number, Err(error)));
     }
 }
 
@@ -530,12 +541,14 @@ impl<H: Host> Link<H> {
         }
         self.leaving.note_message(self.log.open_number());
         self.sessions[s].last_reply = self.log.open_number();
-        let early = self.early_batch(s, payload, After::Nothing).filter(|_| upload.is_none());
+        let follows_loss = self.follows_loss(s);
+        let early =
+            self.early_batch(s, payload, After::Nothing).filter(|_| upload.is_none() && !follows_loss);
         // Its references may belong to the session, so it follows a break as a call would.
         let follows_break = !payload.caps.is_empty() && self.follows_break(s);
         let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
         let content = Content { references: described.bytes[..].into(), body };
-        let is_ordered = follows_break || described.is_ordered || upload.is_some();
+        let is_ordered = follows_break || follows_loss || described.is_ordered || upload.is_some();
         self.write_in(early, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
         let has_sends = has_uncounted || self.sessions[s].piped_sends > 0;
         if let Some(host) = host.filter(|&host| has_unread || has_sends && host != self.sessions[s].peer) {

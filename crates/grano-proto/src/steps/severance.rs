@@ -72,8 +72,14 @@ impl<H: Host> Link<H> {
         self.end_session(s, Error::not_delivered(why));
         self.totals.sessions_broken += 1;
         self.breaks.await_confirmation(parties, s);
-        let seen = self.arrivals.highest;
-        self.write_break(parties, |session| Frame::Break { session, seen, has_moved, reason: clip(why) });
+        let (seen, is_exact) = (self.arrivals.highest, self.close_words(Some(s)));
+        self.write_break(parties, |session| Frame::Break {
+            session,
+            seen,
+            has_moved,
+            is_exact,
+            reason: clip(why),
+        });
         if !Rule::ConfirmSessionBreak.holds() {
             self.report(s);
         }
@@ -99,7 +105,7 @@ impl<H: Host> Link<H> {
 
     fn begin_winding_down(&mut self, s: SessionSlot) {
         let session = &mut self.sessions[s];
-        if session.rows > session.exports + session.imports
+        if (session.rows > session.exports + session.imports || session.sent > 0)
             && !std::mem::replace(&mut session.is_winding_down, true)
         {
             self.winding_down += 1;
@@ -116,8 +122,17 @@ impl<H: Host> Link<H> {
         }
     }
 
-    pub(crate) fn on_break(&mut self, parties: Parties, seen: u64, has_moved: bool, reason: &str) {
-        if let Some(s) = self.sessions.between(parties) {
+    pub(crate) fn on_break(
+        &mut self,
+        parties: Parties,
+        seen: u64,
+        has_moved: bool,
+        is_exact: bool,
+        reason: &str,
+    ) {
+        let session = self.sessions.between(parties);
+        if let Some(s) = session {
+            self.sessions[s].has_heard_all = self.may_believe(is_exact);
             self.end_mandates_of(s, has_moved);
             if !has_moved {
                 self.count_forwarded(s);
@@ -130,11 +145,15 @@ impl<H: Host> Link<H> {
             self.totals.sessions_broken += 1;
             self.report(s);
         }
-        self.write_break(parties, |session| Frame::Broken { session });
+        let is_exact = self.close_words(session);
+        self.write_break(parties, |session| Frame::Broken { session, is_exact });
     }
 
-    pub(crate) fn on_broken(&mut self, parties: Parties) -> Result<(), Malformed> {
+    pub(crate) fn on_broken(&mut self, parties: Parties, is_exact: bool) -> Result<(), Malformed> {
         let s = self.breaks.confirm(parties).ok_or(Malformed("confirmed a break that was not made"))?;
+        if self.sessions.get(s).is_some() {
+            self.sessions[s].has_heard_all = self.may_believe(is_exact);
+        }
         self.report(s);
         Ok(())
     }
@@ -149,6 +168,8 @@ impl<H: Host> Link<H> {
         } else if self.awaits_flight() {
             return self.meeting.flight.as_mut().expect("just seen").unreported.push(self.sessions.id(s));
         }
+        // Until the rest of them have been, they count as unconfirmed.
+        let _ = self.fail_sent(s, &error, &mut Slice::new());
         let linger_until = if Rule::Linger.holds() { self.latest_expiry() } else { Time(0) };
         let session = &mut self.sessions[s];
         let earlier = session.earlier.take().map(|earlier| earlier.shared).unwrap_or_default();
@@ -226,6 +247,7 @@ impl<H: Host> Link<H> {
     }
 
     fn fail_waiters(&mut self, s: SessionSlot, error: &Error, slice: &mut Slice) -> Result<(), Unfinished> {
+        self.fail_sent(s, error, slice)?;
         let unknown = Error::new(ErrorKind::OutcomeUnknown, error.message());
         while let Some(number) = self.questions.first(s, &mut self.sessions) {
             slice.waiter()?;

@@ -2,11 +2,13 @@
 
 mod identity;
 mod judge;
+mod starts;
 
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::time::Duration;
 
+use grano_vat::probe::Fate;
 use grano_vat::{Error, Identity, Time};
 
 pub use self::judge::DEADLINE_SLACK;
@@ -111,6 +113,9 @@ pub struct Shadow {
     pub handles: Vec<Handle>,
     pub messages: Vec<Message>,
     pub gates: Vec<Gate>,
+    /// The one-way messages that were accepted: those that are counted apart, and the rest. See `starts`.
+    pub fates: BTreeMap<MessageId, Fate>,
+    pub counted: Vec<MessageId>,
     /// For each node, the handles that its peers hold, oldest first.
     pub in_hand: Vec<Vec<HandleId>>,
     /// Messages that had neither been delivered nor failed when the latest was sent.

@@ -9,9 +9,12 @@ mod hand_offs;
 mod identity;
 mod idle_links;
 mod links;
+#[path = "../threads/needs.rs"]
+mod needs;
 mod promises;
 mod rounds;
 mod slow_paths;
+mod starts;
 mod stops;
 mod tables;
 

@@ -91,3 +91,16 @@ fn neighbours_a_method_that_blocks_keeps_none_of_its_batchs_messages_or_replies(
         });
     });
 }
+
+#[test]
+fn breaks_a_one_way_message_that_is_starting_is_not_counted_as_not_started() {
+    needs(&[Rule::UndecidedIsInexact], || {
+        at_every_interlude(CAROL, World::send_apart, |world, _, message| {
+            as_worker(SECOND, || world.remove_peer(ALICE));
+            world.read_on(CAROL.0, SECOND);
+            world.advance(secs(1.0));
+            release(world, CAROL);
+            assert!(!(world.fate(message).unwrap().not_started == 1 && world.delivered(message)));
+        });
+    });
+}

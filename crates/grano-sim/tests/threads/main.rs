@@ -3,6 +3,7 @@
 //! Each names the rules that it depends on. With `--features sabotage` it must fail without each of those.
 
 mod endings;
+mod needs;
 mod order;
 mod shares;
 mod tables;
@@ -13,6 +14,8 @@ use grano_sim::{HandleId, Manner, MessageId, Op, Setup, Tenant, World};
 use grano_vat::ErrorKind;
 use grano_vat::rules::Rule;
 use grano_vat::{WorkerId, as_worker};
+
+use crate::needs::needs;
 
 const ALICE: Tenant = Tenant(0, 0);
 const BOB: Tenant = Tenant(1, 0);
@@ -25,19 +28,6 @@ const TRIP: Duration = Duration::from_millis(50);
 
 fn secs(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
-}
-
-/// Runs `race` with every rule, and then without each of `rules` if they can be taken out.
-fn needs(rules: &[Rule], race: impl Fn()) {
-    race();
-    assert!(rules.iter().all(|rule| rule.holds()));
-    #[cfg(feature = "sabotage")]
-    for &rule in rules {
-        grano_vat::rules::remove(Some(rule));
-        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(&race));
-        grano_vat::rules::remove(None);
-        assert!(outcome.is_err(), "nothing went wrong without {rule:?}");
-    }
 }
 
 /// Each node has two workers, and Alice holds one of Carol's objects. Afterwards everything must end and be freed.

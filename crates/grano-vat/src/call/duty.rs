@@ -92,7 +92,8 @@ impl Message {
 
     /// Its sender has been told that it is queued.
     #[inline]
-    pub fn accept(self) -> Message {
+    pub fn accept(mut self) -> Message {
+        self.responder.accept();
         Message { duty: Duty::accepted(self.duty.stake), ..self }
     }
 }
@@ -144,8 +145,8 @@ impl Drop for InboxRoom {
 
 impl Message {
     /// For one that has been held for a save, and is leaving. The change stays, whatever becomes of it.
-    pub fn note_dropped_reply(&mut self) {
-        if self.responder.forget_dropped_reply() {
+    pub fn note_dropped_reply(&mut self, target: &Cap) {
+        if self.responder.forget_dropped_reply(target) {
             self.duty.stake = Stake::Send;
         }
     }
@@ -168,15 +169,15 @@ impl Responder {
         }
     }
 
-    fn forget_dropped_reply(&mut self) -> bool {
+    fn forget_dropped_reply(&mut self, target: &Cap) -> bool {
         match &mut self.0 {
-            Recipient::Serving(serving) => return serving.1.forget_dropped_reply(),
-            Recipient::PassedOn(passed) => return passed.1.forget_dropped_reply(),
+            Recipient::Serving(serving) => return serving.1.forget_dropped_reply(target),
+            Recipient::PassedOn(passed) => return passed.1.forget_dropped_reply(target),
             _ => {}
         }
         let is_dropped = self.is_dropped(1);
         if is_dropped {
-            *self = Responder(Recipient::Gone);
+            *self = Responder(Recipient::Gone(target.count_send()));
         }
         is_dropped
     }

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use crate::call::held::{self, Held};
 use crate::call::{Message, Payload};
+use crate::cap::once_arc::OnceArc;
 use crate::cap::{Cap, Kind, Session};
 use crate::drain::{KnownHost, UnsentSend};
 use crate::flat::{self, Section};
@@ -25,6 +26,7 @@ use crate::membrane::{Borrowing, Membrane, Offer};
 use crate::owed::{Account, Promised};
 use crate::peer::Peer;
 use crate::run::Command;
+use crate::sends::Sends;
 use crate::wait::{notify_all, until};
 
 pub(crate) struct Promise {
@@ -46,6 +48,7 @@ pub(crate) struct Promise {
     /// It has resolved, its label has risen, or a message has come to wait on it.
     pub changed: Event,
     pub pending: Mutex<Pending>,
+    pub sends: OnceArc<Sends>,
 }
 
 pub(crate) enum Awaits {
@@ -139,6 +142,7 @@ impl Promise {
             is_shut: false.into(),
             changed: Event::new(),
             pending: Mutex::default(),
+            sends: OnceArc::default(),
         })
     }
 
@@ -213,6 +217,7 @@ impl Promise {
         }
         pending.count(&message, token);
         message.duty.is_accepted = true;
+        message.responder.accept();
         if pending.parked.is_empty() {
             // Most promises never park a message, and so need no queue.
             pending.pipe_one(self, message);
@@ -306,7 +311,7 @@ impl Promise {
             let mut pending = self.pending.lock();
             let held = pending.rare.as_mut().map(|rare| std::mem::take(&mut rare.held)).unwrap_or_default();
             if pending.parked.is_empty() && held.is_empty() && !cyclic {
-                let _ = self.resolution.set(end);
+                self.settle_on(end);
                 let account = std::mem::take(&mut pending.account);
                 let done = std::mem::take(&mut *pending);
                 // Piped messages may yet come back.

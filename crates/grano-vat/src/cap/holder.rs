@@ -143,7 +143,13 @@ impl Cap {
             (Some(object), Some(holder)) => {
                 *holder.owed.holds.lock().entry(object.adopt(holder).id).or_default() += 1;
                 let (object, gates, past) = (object.clone(), self.gates().clone(), self.past().clone());
-                let reference = Arc::new(Gated { object, gates, past, holder: Some(holder.clone()) });
+                let reference = Arc::new(Gated {
+                    object,
+                    gates,
+                    past,
+                    holder: Some(holder.clone()),
+                    sends: Default::default(),
+                });
                 if !reference.gates.is_empty() {
                     holder.vat.books.lock().neighbourly.add(&reference);
                 }

@@ -106,6 +106,19 @@ impl Object {
         if self.has(KEEPSAKES) { self.owner()?.keepsake(self.id()) } else { None }
     }
 
+    /// The same, which `new` makes if it has none. Absent if it has no host.
+    pub fn keepsake_or<T: Any + Clone + Send>(&self, new: impl FnOnce(&Peer) -> T) -> Option<T> {
+        let host = self.owner()?;
+        let mut all = host.keepsakes.lock();
+        let own = all.entry(self.id()).or_default();
+        self.set(KEEPSAKES, true);
+        own.iter().find_map(|it| it.downcast_ref()).cloned().or_else(|| {
+            let value = new(host);
+            own.push(Box::new(value.clone()));
+            Some(value)
+        })
+    }
+
     /// Where the servant is, as a hint for the cache.
     #[inline]
     pub fn state_address(&self) -> Option<*const ()> {

@@ -8,11 +8,13 @@ use grano_proto::{Import, prefetch};
 use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
 
 use crate::call::{Awaits, Promise, Resolver};
+use crate::cap::once_arc::OnceArc;
 use crate::cap::{Object, Servant, Session};
 use crate::gate::{Gate, Gates};
 use crate::membrane::{Membrane, Past};
 use crate::peer::Peer;
 use crate::run::Command;
+use crate::sends::Sends;
 use crate::turn;
 
 /// A reference to an object: local, remote, promised or broken. Dropping the last copy releases it.
@@ -42,6 +44,7 @@ pub(crate) struct Gated {
     pub past: Past,
     /// The neighbour of its host that it was passed to. See `holder`.
     pub holder: Option<Arc<Peer>>,
+    pub sends: OnceArc<Sends>,
 }
 
 /// A reference with something that only its holder takes notice of.
@@ -64,6 +67,7 @@ pub(crate) struct Remote {
     pub session: Arc<Session>,
     pub export: ExportId,
     pub object: ObjectId,
+    pub sends: OnceArc<Sends>,
 }
 
 impl Cap {
@@ -291,7 +295,13 @@ impl Cap {
     pub(crate) fn behind(object: &Arc<Object>, past: Past, gates: Gates) -> Cap {
         match gates.is_empty() {
             true => Cap(Kind::Object(object.clone())),
-            false => Cap(Kind::Gated(Arc::new(Gated { object: object.clone(), gates, past, holder: None }))),
+            false => Cap(Kind::Gated(Arc::new(Gated {
+                object: object.clone(),
+                gates,
+                past,
+                holder: None,
+                sends: OnceArc::default(),
+            }))),
         }
     }
 
@@ -347,6 +357,10 @@ impl fmt::Debug for Cap {
 }
 
 impl Remote {
+    pub fn cap(session: Arc<Session>, export: ExportId, object: ObjectId) -> Cap {
+        Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export, object, sends: OnceArc::default() })))
+    }
+
     fn failure(&self) -> Option<Error> {
         let Session { failure, has_broken_import, vat, .. } = &*self.session;
         let own = || has_broken_import.load(Acquire).then(|| vat.lock().import_failure(self.import()))?;

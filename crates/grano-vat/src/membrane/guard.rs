@@ -102,7 +102,7 @@ impl Membrane {
         }
         // A message that could not be piped comes by again.
         match &mut message.responder.0 {
-            Recipient::Nobody => {}
+            Recipient::Nobody | Recipient::Sending(_) | Recipient::Sent(_) => {}
             Recipient::Inside(inside) if let Ok(both) = inside.0.and(&crossed) => inside.0 = both,
             _ => message.responder = Responder(Recipient::Inside(Box::new((crossed, message.responder)))),
         }

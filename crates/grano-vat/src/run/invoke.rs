@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use grano_proto::{Duty, PeerId, Reason, Resource, Stake, Start, WorkerId};
+use grano_proto::{Duty, PeerId, Reason, Resource, Start, WorkerId};
 use grano_wire::{CallOptions, Error, ErrorKind, ObjectId, Result};
 
 use crate::call::{Recipient, Responder, Upstream};
@@ -19,6 +19,7 @@ use crate::membrane::recall::{Notice, Starting};
 use crate::peer::Peer;
 use crate::relay::party::Slip;
 use crate::run::Command;
+use crate::sends::{self, Counted, OneWay};
 use crate::turn::{Came, Context, Origin, Provenance, Tally, Turn};
 use crate::vat::{Links, State};
 
@@ -138,7 +139,7 @@ pub(crate) fn open<'a>(
             origin = Origin::Remote(session, question, Default::default());
         }
         Source::Local {
-            responder: its,
+            responder: mut its,
             relay,
             trace,
             is_for_share: flag,
@@ -151,6 +152,7 @@ pub(crate) fn open<'a>(
         } => {
             state.accounts.sub(peer, Resource::InboxBytes, cost);
             state.host.tenant(peer).mailbox.from_here -= 1;
+            let counted = its.take_counted();
             (responder, stake, is_for_share, from) = (its, duty.stake, flag, sender);
             let caller =
                 if let Recipient::Peer(caller) = &responder.0 { Some(caller.0.clone()) } else { None };
@@ -161,7 +163,7 @@ pub(crate) fn open<'a>(
             options = trace.map(|it| Box::new(CallOptions { trace: Some(*it), ..CallOptions::default() }));
             (origin, underway) = (
                 Origin::Local(caller, control, relay),
-                Underway::Local(on_its_way, notice.map(Notice::start)),
+                Underway::Local(on_its_way, notice.map(Notice::start), counted),
             );
         }
     }
@@ -191,16 +193,33 @@ impl Provenance {
 /// What keeps a turn's sender from hearing of a break until its synchronous part has run.
 pub(crate) enum Underway {
     Remote(Start),
-    Local(OnItsWay, Option<Starting>),
+    Local(OnItsWay, Option<Starting>, Option<Counted>),
 }
 
 impl Underway {
+    /// [`start`], which also decides whether a one-way message has started.
+    #[inline(always)]
+    pub fn start(&mut self, context: &mut Option<Context>, call: Call) -> Started {
+        let one_way = match self {
+            Underway::Remote(start) => start.one_way().map(OneWay::Remote),
+            Underway::Local(.., counted) => counted.take().map(OneWay::Local),
+        };
+        let outer = one_way.map(sends::begin_turn);
+        let target = start(context, call);
+        if outer.is_some_and(|outer| !sends::end_turn(outer))
+            && let Underway::Remote(start) = self
+        {
+            *start = start.undecided();
+        }
+        target
+    }
+
     /// Returns what must be ended under a worker's lock.
     #[inline]
     pub fn end(self) -> Option<Start> {
         match self {
             Underway::Remote(start) => Some(start),
-            Underway::Local(_on_its_way, _notice) => None,
+            Underway::Local(_on_its_way, _notice, _) => None,
         }
     }
 }
@@ -235,23 +254,26 @@ impl Turn {
 
     /// For a message that names none of the methods of a servant of this type.
     #[cold]
-    fn answer_for(&self, kind: &str, Call { payload, responder, .. }: Call) {
-        contain_panic(|| match payload.split_call().map_or("", |(name, _)| name) {
-            WITNESS => self.flush(responder),
-            name => responder
-                .reply(Err(Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}")))),
-        });
+    fn answer_for(&self, kind: &str, call: Call) {
+        match call.payload.split_call().map_or("", |(name, _)| name) {
+            WITNESS => contain_panic(|| self.flush(call.responder)),
+            name => {
+                let why = Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"));
+                self.refuse(call, why);
+            }
+        }
     }
-}
 
-#[cold]
-fn refuse(call: Call, why: Error) {
-    contain_panic(|| call.responder.reply(Err(why)));
+    #[cold]
+    fn refuse(&self, call: Call, why: Error) {
+        self.refuse_start(&why);
+        contain_panic(|| call.responder.reply(Err(why)));
+    }
 }
 
 /// Runs a turn, without a worker's lock.
 #[inline(always)]
-pub(crate) fn start(context: &mut Option<Context>, call: Call) -> Started {
+fn start(context: &mut Option<Context>, call: Call) -> Started {
     if let Some((call, method, running)) = start_unless_async(context.as_ref()?, call) {
         let object = context.as_ref()?.turn()?.object().clone();
         contain_panic(|| start_async(context, &object, method, call, running));
@@ -267,7 +289,7 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
     let turn = context.turn()?;
     let object = turn.object();
     if let Err(why) = turn.begin() {
-        refuse(call, why);
+        turn.refuse(call, why);
         return None;
     }
     // Nothing else holds the lock for long, except async `&self` methods.
@@ -294,7 +316,7 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
             Ok(admitted) => running = admitted,
             Err(why) => {
                 drop((writer, reader));
-                refuse(call, why);
+                turn.refuse(call, why);
                 return None;
             }
         }
@@ -304,7 +326,7 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
     if turn.has_exit() {
         turn.admit(&mut call, !is_lasting && servant.answers_in_turn());
     }
-    if turn.tally.came.stake == Stake::ForwardedSend {
+    if turn.tally.came.stake.is_one_way() && turn.tally.came.wants_reply {
         call.responder.tell_only_of_start();
     }
     if let Some(running) = running {

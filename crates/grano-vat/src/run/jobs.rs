@@ -162,7 +162,7 @@ impl Vat {
         peer: PeerId,
         context: &mut Option<Context>,
         call: Call,
-        (entered, underway): (Entered, Underway),
+        (entered, mut underway): (Entered, Underway),
     ) {
         let now = state.host.last_seen;
         let tenant = state.host.tenant(peer);
@@ -175,7 +175,7 @@ impl Vat {
             peer,
             #[inline(always)]
             || {
-                let target = invoke::start(context, call);
+                let target = underway.start(context, call);
                 drop(entered);
                 (target, underway.end())
             },

@@ -17,9 +17,13 @@ use crate::turn::{self, Origin, Turn};
 const SLACK: Duration = Duration::from_millis(20);
 
 /// Whether the running turn may call its method. It is pending while that depends on a ledger's lease.
+///
+/// After an error the method must not be called: a one-way message has been counted as not started.
 #[inline]
 pub fn last_check() -> Poll<Result<()>> {
-    turn::with_turn(|turn| Rule::LastCheck.holds().then(|| turn.last_check())).unwrap_or(Poll::Ready(Ok(())))
+    let check =
+        |turn: &Turn| turn.last_check().map(|verdict| verdict.inspect_err(|why| turn.refuse_start(why)));
+    turn::with_turn(|turn| Rule::LastCheck.holds().then(|| check(turn))).unwrap_or(Poll::Ready(Ok(())))
 }
 
 impl Turn {

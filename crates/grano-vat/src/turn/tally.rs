@@ -32,7 +32,7 @@ pub(crate) struct Tally {
     /// Its responder gets its exit only if the result needs one. See `exit`.
     pub owes_exit: AtomicBool,
     /// Its synchronous part is over.
-    pub(super) is_late: AtomicBool,
+    pub is_late: AtomicBool,
     /// Present if it is owed work. See `drain`.
     pub token: Option<Token>,
     pub streak: Streak,

@@ -88,7 +88,13 @@ fn break_beside(calls: usize) -> usize {
     assert!(stranger.send(&node));
     for from in names {
         stranger.write(
-            &Frame::Break { session: Pair { from, ..FIRST }, seen: u64::MAX, has_moved: false, reason: "" },
+            &Frame::Break {
+                session: Pair { from, ..FIRST },
+                seen: u64::MAX,
+                has_moved: false,
+                is_exact: false,
+                reason: "",
+            },
             true,
         );
     }
@@ -119,6 +125,7 @@ fn breaks_that_are_never_acknowledged_are_charged() {
                         session: Pair { from, to },
                         seen: u64::MAX,
                         has_moved: false,
+                        is_exact: false,
                         reason: "",
                     },
                     true,

@@ -104,7 +104,7 @@ fn a_link_that_has_ended_is_waited_for_until_its_goodbye_or_its_fence() {
         node.wait(term);
         assert!(!revocation.has_returned());
         match says_goodbye {
-            true => holder.deliver(&node, &encode(&Packet::Goodbye { reason: "over" })),
+            true => holder.deliver(&node, &encode(&Packet::Goodbye { reason: "over", last_words: None })),
             false => node.wait(term / 50),
         }
         assert!(revocation.has_returned());

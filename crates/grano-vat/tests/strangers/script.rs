@@ -9,8 +9,8 @@ use arbitrary::Arbitrary;
 use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
     After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
-    ExportId, Fault, Frame, GateName, GuardId, Marks, Note, ObjectId, Packet, Pair, PartyId, Ration, Target,
-    Unsent, encode,
+    ExportId, Fault, Frame, GateName, GuardId, Marks, Note, Numbers, ObjectId, Packet, Pair, PartyId, Ration,
+    Target, Unsent, encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
@@ -185,6 +185,8 @@ pub enum Step<'a> {
     Suspend(Session, bool),
     Recall(bool, bool),
     Recalled(u8),
+    /// Names one-way messages, as lost or as started.
+    Word(u8, u64, bool),
     Shut(Session, u8, bool),
     Sent(Session, u8, Option<u32>),
     Chunk {
@@ -646,6 +648,13 @@ impl Play<'_> {
             },
             Step::Recall(drops, is_last) => Frame::Recall { guard: GuardId(1), number: 0, drops, is_last },
             Step::Recalled(number) => Frame::Recalled { guard: GuardId(1), number: number.into() },
+            Step::Word(first, bits, is_lost) => match (Numbers { first: first.into(), bits }, is_lost) {
+                (numbers, false) => Frame::Started { numbers },
+                (numbers, true) => {
+                    let fault = Fault { kind: ErrorKind::Invalid, is_lost_forward: false, text: "no" };
+                    Frame::Lost { numbers, fault }
+                }
+            },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Waiting(session, own, messages) => Frame::Waiting {
@@ -666,11 +675,15 @@ impl Play<'_> {
             },
             Step::Name(name) => side.stranger.name(u32::from(name % 16), u32::from(name % 4)),
             Step::Forget(name) => Frame::Forget { name: u32::from(name % 16) },
-            Step::Break(session) => {
-                Frame::Break { session: session.pair(), seen: u64::MAX, has_moved: false, reason: "over" }
-            }
+            Step::Break(session) => Frame::Break {
+                session: session.pair(),
+                seen: u64::MAX,
+                has_moved: false,
+                is_exact: false,
+                reason: "over",
+            },
             Step::Broken => match side.stranger.heard.breaks.pop() {
-                Some(session) => Frame::Broken { session },
+                Some(session) => Frame::Broken { session, is_exact: false },
                 None => return,
             },
             Step::Leaving => Frame::Leaving,
@@ -746,8 +759,10 @@ impl Play<'_> {
                 [call("give", None), Step::Send, call("echo", None)]
                     .into_iter()
                     .for_each(|step| self.take(step));
-                for frame in [Frame::Leaving, Frame::Break { session, seen: u64::MAX, has_moved, reason: "" }]
-                {
+                for frame in [
+                    Frame::Leaving,
+                    Frame::Break { session, seen: u64::MAX, has_moved, is_exact: false, reason: "" },
+                ] {
                     pause().into_iter().for_each(|step| self.take(step));
                     self.write(&frame, true);
                 }
@@ -800,7 +815,9 @@ impl Play<'_> {
                 return frames.iter_mut().chain(ordered).nth(at).into_iter().for_each(|byte| *byte ^= bits);
             }
             Step::Goodbye => {
-                return side.stranger.deliver(node, &encode(&Packet::Goodbye { reason: "over" }));
+                return side
+                    .stranger
+                    .deliver(node, &encode(&Packet::Goodbye { reason: "over", last_words: None }));
             }
             Step::Send => return self.send(),
             Step::Lose => {

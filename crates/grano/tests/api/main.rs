@@ -19,6 +19,7 @@ mod lost_forwards;
 mod membranes;
 mod misuse;
 mod neighbours;
+mod one_way;
 mod peers;
 mod readiness;
 mod reconnecting;

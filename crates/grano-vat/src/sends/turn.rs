@@ -1,0 +1,120 @@
+//! A one-way message has started when its turn ends, unless the turn has refused it or forwarded it.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use grano_wire::{Error, ErrorKind, Result};
+
+use super::Counted;
+use crate::cap::Session;
+use crate::flat;
+use crate::turn::{self, Origin, Turn};
+
+/// A one-way message from this node, or the number of another node's.
+pub(crate) enum OneWay {
+    Local(Counted),
+    Remote(u64),
+}
+
+thread_local! {
+    /// The one whose turn this thread is starting.
+    static STARTING: Cell<Option<OneWay>> = const { Cell::new(None) };
+}
+
+/// Returns what [`end_turn`] puts back, since a simulation runs one turn inside another.
+#[inline(always)]
+pub(crate) fn begin_turn(message: OneWay) -> Option<OneWay> {
+    STARTING.replace(Some(message))
+}
+
+/// Returns whether it has started. Another node is told that by the endpoint.
+#[inline(always)]
+pub(crate) fn end_turn(outer: Option<OneWay>) -> bool {
+    match STARTING.replace(outer) {
+        Some(OneWay::Local(counted)) => counted.clear(),
+        Some(OneWay::Remote(_)) => {}
+        None => return false,
+    }
+    true
+}
+
+/// The right to say what became of a one-way message. Dropping it leaves that unconfirmed.
+pub(crate) struct Undecided(Option<Sender>);
+
+enum Sender {
+    Local(Counted),
+    Remote(Arc<Session>, u64),
+}
+
+impl Undecided {
+    /// For one that was forwarded as a call.
+    pub fn answered<T>(mut self, result: &Result<T>) {
+        self.decide(result.as_ref().err().map(loss_of_call));
+    }
+
+    fn decide(&mut self, loss: Option<Error>) {
+        match self.0.take() {
+            Some(Sender::Local(counted)) => counted.settle(loss.as_ref()),
+            Some(Sender::Remote(session, number)) => {
+                flat::run(move || session.vat.lock().decide(session.id, number, loss.as_ref()));
+            }
+            None => {}
+        }
+    }
+}
+
+impl Drop for Undecided {
+    fn drop(&mut self) {
+        if self.0.is_some() {
+            self.decide(Some(Error::new(ErrorKind::OutcomeUnknown, "its facet has stopped")));
+        }
+    }
+}
+
+/// For a call that stands for a one-way message, and whose answer only says whether it started.
+fn loss_of_call(error: &Error) -> Error {
+    if error.did_not_run() { error.clone() } else { Error::new(ErrorKind::OutcomeUnknown, error.message()) }
+}
+
+impl Counted {
+    pub(crate) fn answered<T>(self, result: &Result<T>) {
+        self.settle(result.as_ref().err().map(loss_of_call).as_ref());
+    }
+}
+
+impl Turn {
+    /// Present if its message is one-way, and its end is no longer to show that this has started.
+    pub(crate) fn take_undecided(&self) -> Option<Undecided> {
+        (!self.tally.came.wants_reply && !self.tally.is_late.load(Relaxed)).then_some(())?;
+        let sender = match (STARTING.take()?, &self.origin) {
+            (OneWay::Local(counted), _) => Sender::Local(counted),
+            (OneWay::Remote(number), Origin::Remote(session, ..)) => Sender::Remote(session.clone(), number),
+            // This turn is inside another, and its own sender keeps no count.
+            (outer, _) => {
+                STARTING.set(Some(outer));
+                return None;
+            }
+        };
+        Some(Undecided(Some(sender)))
+    }
+
+    /// Its method will not be called. A caller is told that by its responder.
+    #[cold]
+    pub(crate) fn refuse_start(&self, why: &Error) {
+        if why.kind() == ErrorKind::Invalid && self.tally.came.stake.is_one_way() {
+            self.target.hosted().into_iter().for_each(|(_, host)| super::report::invalid(host, why));
+        }
+        self.take_undecided().into_iter().for_each(|mut it| it.decide(Some(why.for_unsent())));
+    }
+}
+
+/// Says that the running turn will not call its method, as when the arguments do not fit. The sender of a one-way
+/// message then counts it as not started.
+#[cold]
+pub fn refuse_start(why: &Error) {
+    turn::with_turn(|turn| {
+        turn.refuse_start(why);
+        Some(())
+    });
+}
