@@ -20,6 +20,12 @@ pub(crate) struct Sends {
     rare: OnceArc<Mutex<Rare>>,
 }
 
+// SAFETY: the compiler checks the fields, below. They lead to all of a node's tables, and a program that had to follow
+// them there would reach the compiler's recursion limit.
+unsafe impl Send for Sends {}
+unsafe impl Sync for Sends {}
+const _: fn(&Sends) -> [&(dyn Send + Sync); 3] = |Sends { pending, sender, rare }| [pending, sender, rare];
+
 #[derive(Default)]
 struct Rare {
     lost: Lost,

@@ -191,12 +191,12 @@ async fn a_promise_counts_what_was_sent_on_it_and_passes_that_to_its_object() ->
 #[tokio::test(start_paused = true)]
 async fn a_promise_that_settles_after_the_cut_counts_all_that_waited() -> Result<()> {
     let it = scene(false).await?;
-    let (promise, resolver) = Promise::<Log>::pair();
+    let (promise, resolver) = Promise::<Log>::pending();
     let broken = promise.broken();
     clog(&promise).await?;
     it.carols.remove_transient_peer(&it.carol).await?;
     it.held.broken().await;
-    resolver.resolve(it.held);
+    resolver.resolve(Ok(it.held));
     assert_eq!((broken.await.lost(), it.log.started()), (lost(6, 0), 0));
     Ok(())
 }
