@@ -6,6 +6,7 @@ export {
   Failed,
   GranoError,
   Invalid,
+  type Lost,
   NotDelivered,
   OutcomeUnknown,
   Overloaded,

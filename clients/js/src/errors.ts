@@ -1,9 +1,20 @@
+/** How many of a reference's one-way messages are not known to have started. All its others have. */
+export interface Lost {
+  /** These have not started, and never will. */
+  readonly notStarted: number;
+  /** These may or may not have. */
+  readonly unconfirmed: number;
+}
+
 /** What is known about a call that failed. Each kind is a subclass. */
 export abstract class GranoError extends Error {
   abstract override readonly name: ErrorKind;
 
   /** Whether a facet has forwarded the call on a reference that broke. It may have run, and a repeat may work. */
   isLostForward = false;
+
+  /** The reference's totals, in an error from `broken`, `flush` or a one-way send after a break. Otherwise zeros. */
+  lost: Lost = { notStarted: 0, unconfirmed: 0 };
 
   /** Whether the method has not started, and never will. */
   get didNotRun(): boolean {
@@ -67,7 +78,12 @@ export type ErrorKind =
   | 'Cancelled'
   | 'TimedOut';
 
-export type Failure = [kind: ErrorKind, message: string, isLostForward?: boolean];
+export type Failure = [
+  kind: ErrorKind,
+  message: string,
+  isLostForward?: boolean,
+  lost?: [notStarted: number, unconfirmed: number],
+];
 
 const KINDS = {
   NotDelivered,
@@ -81,6 +97,7 @@ const KINDS = {
   TimedOut,
 };
 
-export function toError([kind, message, isLostForward = false]: Failure): GranoError {
-  return Object.assign(new KINDS[kind](message), { isLostForward });
+export function toError([kind, message, isLostForward = false, lost = [0, 0]]: Failure): GranoError {
+  const [notStarted, unconfirmed] = lost;
+  return Object.assign(new KINDS[kind](message), { isLostForward, lost: { notStarted, unconfirmed } });
 }

@@ -83,7 +83,7 @@ export function ready(reference: Reference): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, untilSureMs())).then(() => ready(reference));
 }
 
-/** Confirms that every message which was sent on the reference before has started. */
+/** Confirms that every message which was sent on the reference before has started. See `GranoError.lost`. */
 export function flush(reference: Reference): Promise<void> {
   return ask<void>('Flush', reference);
 }

@@ -234,6 +234,26 @@ export const checks: Record<string, (me: Client, site: Site) => Promise<void>> =
     await fails((async () => desk.finally())(), grano.Invalid, 'use call');
   },
 
+  async 'a one-way message that fits no method fails the next flush'(me, site) {
+    const lostBy = (reference: Reference) => grano.flush(reference).catch((why: grano.GranoError) => why.lost);
+    for (const target of [await me.open<Desk>(site.carol).new_log(), me.host({ append(_line: number) {} })]) {
+      const sender = grano.oneway(target) as unknown as { append(...lines: number[]): void };
+      for (const line of upTo(3)) sender.append(line, line);
+      sender.append(3);
+      same(await lostBy(target), { notStarted: 3, unconfirmed: 0 });
+      await grano.flush(target);
+    }
+  },
+
+  async 'a break says how many one-way messages were lost'(me) {
+    const [shared, revoker] = grano.revocable(me.host({ append(_line: number) {} }));
+    for (const line of upTo(3)) grano.oneway(shared).append(line);
+    await revoker.revoke();
+    const { lost } = await grano.broken(shared);
+    same(lost.notStarted + lost.unconfirmed, 3);
+    await fails((async () => grano.oneway(shared).append(3))(), grano.Revoked, '3 one-way messages');
+  },
+
   async 'it gives a reference, behind its earlier messages'(me, site) {
     using log = await me.open<Desk>(site.carol).new_log();
     for (const line of upTo(200)) grano.oneway(log).append(line);

@@ -1,4 +1,15 @@
-from typing import ClassVar
+from collections.abc import Sequence
+from typing import ClassVar, NamedTuple
+
+
+class Lost(NamedTuple):
+    """How many of a reference's one-way messages are not known to have started. All its others have."""
+
+    not_started: int = 0
+    """These have not started, and never will."""
+
+    unconfirmed: int = 0
+    """These may or may not have."""
 
 
 class Error(Exception):
@@ -9,6 +20,9 @@ class Error(Exception):
 
     is_lost_forward: bool = False
     """Whether a facet has forwarded the call on a reference that broke. A repeat may work."""
+
+    lost: Lost = Lost()
+    """The reference's totals, in an error from `broken`, `flush` or a one-way send after a break."""
 
 
 class NotDelivered(Error):
@@ -56,7 +70,7 @@ class TimedOut(Error):
 _KINDS = {kind.__name__: kind for kind in Error.__subclasses__()}
 
 
-def to_error(kind: str, message: str, is_lost_forward: bool) -> Error:
+def to_error(kind: str, message: str, is_lost_forward: bool, lost: Sequence[int] = ()) -> Error:
     error = _KINDS[kind](message)
-    error.is_lost_forward = is_lost_forward
+    error.is_lost_forward, error.lost = is_lost_forward, Lost(*lost)
     return error

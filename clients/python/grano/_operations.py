@@ -117,7 +117,7 @@ def ready(reference: Ref) -> Reply[None]:
 
 
 def flush(reference: Ref) -> Reply[None]:
-    """Confirms that every message which was sent on the reference before has started."""
+    """Confirms that every message which was sent on the reference before has started. See `Error.lost`."""
     return ask("Flush", _bare(reference))
 
 

@@ -168,7 +168,15 @@ impl Client {
         result.iter().try_for_each(Payload::check_size)?;
         match self.tables.take_call(call)? {
             (responder, Some(late)) => late.scope.enter(|| responder.reply(result)),
-            (responder, None) => responder.reply(result),
+            (responder, None) => {
+                result
+                    .as_ref()
+                    .err()
+                    .filter(|why| why.did_not_run())
+                    .into_iter()
+                    .for_each(grano_vat::refuse_start);
+                responder.reply(result);
+            }
         }
         Ok(())
     }

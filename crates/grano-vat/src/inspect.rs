@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::{LinkId, LinkStats, Resource, Stats};
+use grano_wire::Lost;
 
 use crate::cap::{Cap, Kind};
 use crate::peer::Peer;
@@ -36,6 +37,8 @@ pub struct PeerStats {
     pub waiting_bytes: usize,
     /// Messages delivered to it so far.
     pub delivered: u64,
+    /// One-way messages that it had sent from an earlier host, and that were lost after it left.
+    pub one_way_lost_elsewhere: Lost,
 }
 
 /// What a local object is, and what it keeps alive.
@@ -96,6 +99,7 @@ impl Peer {
             inbox_bytes: used(Resource::InboxBytes),
             waiting_bytes: used(Resource::WaitingBytes),
             delivered,
+            one_way_lost_elsewhere: *self.owed.lost_elsewhere.lock(),
         }
     }
 }

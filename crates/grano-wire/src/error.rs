@@ -52,14 +52,14 @@ pub struct Lost {
 impl Lost {
     /// Those of both kinds.
     pub fn total(self) -> u64 {
-        self.not_started + self.unconfirmed
+        self.not_started.saturating_add(self.unconfirmed)
     }
 }
 
 impl std::ops::AddAssign for Lost {
     fn add_assign(&mut self, other: Lost) {
-        self.not_started += other.not_started;
-        self.unconfirmed += other.unconfirmed;
+        self.not_started = self.not_started.saturating_add(other.not_started);
+        self.unconfirmed = self.unconfirmed.saturating_add(other.unconfirmed);
     }
 }
 

@@ -40,6 +40,15 @@ const NODE: &[Measure<Status>] = &[
     ("meetings_slow_total", "New links whose hand-off waited for it.", |node| node.counters.meetings_slow),
     ("links_closed_total", "Links that ended, cleanly or not.", |node| node.counters.links_broken),
     ("sessions_broken_total", "Sessions that broke on a healthy link.", |node| node.counters.sessions_broken),
+    ("one_way_not_started_total", "One-way messages sent and lost, with nobody left to tell.", |node| {
+        node.counters.one_way_not_started
+    }),
+    ("one_way_unconfirmed_total", "The same for those that may have started.", |node| {
+        node.counters.one_way_unconfirmed
+    }),
+    ("one_way_invalid_total", "One-way messages received that fitted no method.", |node| {
+        node.counters.one_way_invalid
+    }),
     ("relay_guests", "Nodes for which this one is a relay.", |node| node.relay_guests),
     ("relay_bytes_total", "Bytes forwarded for them.", |node| node.counters.relay_bytes),
     ("relay_drops_total", "Datagrams not forwarded, as for a quota.", |node| node.counters.relay_drops),

@@ -40,6 +40,10 @@ pub(crate) struct Counters {
     pub meetings_slow: u64,
     pub links_broken: u64,
     pub sessions_broken: u64,
+    /// See [`grano::Stats::one_way_lost`].
+    pub one_way_not_started: u64,
+    pub one_way_unconfirmed: u64,
+    pub one_way_invalid: u64,
     pub relay_bytes: u64,
     pub relay_drops: u64,
 }

@@ -43,6 +43,8 @@ impl Account {
             has_had_facet,
             next_asking,
             holds,
+            lost_sends: Default::default(),
+            lost_elsewhere: Default::default(),
             tokens: Tokens::new(rounds),
             promised_sends_resume: 0.into(),
         })

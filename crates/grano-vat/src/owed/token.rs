@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use grano_proto::{PeerId, SessionId};
-use grano_wire::{ObjectId, PublicKey};
+use grano_wire::{Lost, ObjectId, PublicKey};
 use parking_lot::Mutex;
 
 use crate::gate::tenure::Tenure;
@@ -37,6 +37,9 @@ pub(crate) struct Account {
     pub next_asking: Mutex<Option<Arc<AtomicBool>>>,
     /// How many references it holds to each neighbour's objects.
     pub holds: Mutex<BTreeMap<PeerId, usize>>,
+    /// All the one-way messages that it has sent from this node and lost, and those that earlier hosts have told of.
+    pub lost_sends: Mutex<Lost>,
+    pub lost_elsewhere: Mutex<Lost>,
 }
 
 /// One piece of owed work, until it is dropped.

@@ -87,8 +87,10 @@ impl Counted {
             Some(Place::Own(object)) => (object.sends(), 0),
             None => return,
         };
+        let lost = Lost { not_started: is_certain.into(), unconfirmed: (!is_certain).into() };
+        sends.sender.get().into_iter().for_each(|sender| *sender.lost_sends.lock() += lost);
         let mut rare = sends.rare();
-        rare.lost += Lost { not_started: is_certain.into(), unconfirmed: (!is_certain).into() };
+        rare.lost += lost;
         rare.why = why.cloned().or(rare.why.take());
         // Under the lock, so that nobody counts it twice or not at all.
         sends.pending.fetch_sub(pending, Release);

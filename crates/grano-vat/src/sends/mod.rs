@@ -10,6 +10,7 @@ mod turn;
 
 pub use self::count::Counted;
 pub(crate) use self::count::Sends;
+pub use self::report::LaterLosses;
 pub(crate) use self::report::Reports;
 pub use self::turn::refuse_start;
 pub(crate) use self::turn::{OneWay, begin_turn, end_turn};

@@ -57,3 +57,32 @@ pub(super) fn invalid(host: &Peer, why: &Error) {
         tracing::warn!(peer = ?host.key, why = ?why.message(), "a one-way message fits no method");
     }
 }
+
+/// See [`Peer::later_losses`].
+pub struct LaterLosses {
+    sender: Arc<Account>,
+    before: Lost,
+}
+
+impl LaterLosses {
+    /// Those so far, whether or not anybody has been told.
+    pub fn count(&self) -> Lost {
+        let (now, before) = (*self.sender.lost_sends.lock(), self.before);
+        Lost {
+            not_started: now.not_started - before.not_started,
+            unconfirmed: now.unconfirmed - before.unconfirmed,
+        }
+    }
+}
+
+impl Peer {
+    /// Counts the one-way messages of this peer's that are lost from now on. It does not keep the peer.
+    pub fn later_losses(&self) -> LaterLosses {
+        LaterLosses { sender: self.owed.clone(), before: *self.owed.lost_sends.lock() }
+    }
+
+    /// A node that it has left has lost these.
+    pub fn note_lost_elsewhere(&self, lost: Lost) {
+        *self.owed.lost_elsewhere.lock() += lost;
+    }
+}

@@ -17,6 +17,7 @@ use super::fleet::requests::{self, FLEET};
 use super::fleet::seeds::{self, ANNOUNCE};
 use super::group::{Group, Groups};
 use super::hand_over::{PUT_OFF, hear_put_off};
+use super::moves::{LOST, hear_of_losses};
 use super::quorum::OUTLOOK;
 use super::records::Space;
 use super::{contact, disk, grants, peers, records, removal, stays, within};
@@ -33,7 +34,7 @@ const FOLLOW: &str = "follow";
 const RENEW: &str = "renew";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 18] = [
+const METHODS: [&str; 19] = [
     FLEET,
     GREET,
     ANNOUNCE,
@@ -52,6 +53,7 @@ const METHODS: [&str; 18] = [
     ROOM,
     PUT_OFF,
     OUTLOOK,
+    LOST,
 ];
 
 /// A longer message goes to a second object. Messages to one object keep their order,
@@ -276,6 +278,7 @@ impl Servant for NodeBootstrap {
                 FOLLOW => self.follow(&call.payload),
                 RENEW => self.renew(from, &call.payload),
                 PUT_OFF => self.put_off(from, &call.payload),
+                LOST => hear_of_losses(&self.own().services.core, from, &call.payload),
                 OUTLOOK => self.outlook(from),
                 IS_CHANGING_HANDS => self.is_changing_hands(&call.payload),
                 ADDRESSES => self.addresses(&call.payload),

@@ -23,6 +23,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, tim
 
 use super::group::Group;
 use super::loans::longest_loan;
+use super::moves::report_losses;
 use super::node_bootstrap::{follow_call, forget_call, renew_call};
 use super::records::Space;
 use super::term::LeaderTerm;
@@ -51,7 +52,7 @@ fn members(group: &Group) -> impl Iterator<Item = Contact> {
     status(group).into_iter().flat_map(|status| status.members).map(contact)
 }
 
-fn other_members(group: &Group) -> Vec<Contact> {
+pub(super) fn other_members(group: &Group) -> Vec<Contact> {
     members(group).filter(|member| member.key != group.services.key).collect()
 }
 
@@ -112,6 +113,9 @@ pub(super) fn keep_leased(
     expiry: Time,
     elsewhere: Option<Notice>,
 ) {
+    if elsewhere.is_none() {
+        report_losses(group, &peers);
+    }
     group.later_hosts.lock().extend(elsewhere.iter().flat_map(|it| &*it.address.nodes).map(|node| node.key));
     group.services.runtime.spawn(keep_renewing(group.clone(), peers, expiry, elsewhere));
 }

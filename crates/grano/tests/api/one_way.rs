@@ -76,7 +76,7 @@ async fn scene(is_neighbour: bool) -> Result<Scene> {
 
 /// One starts and keeps the object, and five wait behind it.
 async fn clog(log: &Ref<Log>) -> Result<()> {
-    (0..6).try_for_each(|_| log.oneway().add(1000u32))?;
+    (0..6).try_for_each(|_| log.oneway().add(100u32))?;
     sleep(SECOND / 2).await;
     Ok(())
 }
@@ -146,7 +146,8 @@ async fn the_senders_node_counts_what_nobody_is_left_to_hear() -> Result<()> {
         clog(&it.held).await?;
         drop(it.held);
         it.carols.remove_transient_peer(&it.carol).await?;
-        sleep(SECOND).await;
+        // A neighbour's method that is running has her very reference.
+        sleep(if is_neighbour { 100 } else { 1 } * SECOND).await;
         assert_eq!(it.hers.stats().one_way_lost, lost(5, 0));
     }
     Ok(())

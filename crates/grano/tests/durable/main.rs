@@ -19,6 +19,7 @@ mod keys;
 mod left_forwards;
 mod loans;
 mod logs;
+mod lost_sends;
 mod membranes;
 mod moves;
 mod names;

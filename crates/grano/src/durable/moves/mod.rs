@@ -16,6 +16,7 @@ mod departure;
 mod fitness;
 mod forcing;
 mod lines;
+mod losses;
 mod neighbours;
 mod outdated;
 mod rehearsal;
@@ -41,6 +42,7 @@ pub(super) use self::arriving::{attend, forget_old_loans, take_offer, take_page,
 pub(super) use self::copying::Page;
 pub(super) use self::departure::{move_tenant, outcome};
 pub(super) use self::fitness::Offer;
+pub(super) use self::losses::{LOST, hear_of_losses, report_losses};
 pub use self::restoring::PeerRestore;
 pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
 pub(super) use self::rows::{Arrival, Away, Gone, Tail};

@@ -1,0 +1,130 @@
+//! A one-way message that comes too late for a move fails at its sender, and is counted.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use grano::testing::give;
+use grano::{Bytes, Lost, Node, Peer, Ref, Result, Trace};
+use tokio::time::sleep;
+
+use crate::rehoming::Estate;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const ONE_NOT_STARTED: Lost = Lost { not_started: 1, unconfirmed: 0 };
+
+#[derive(Clone, Default)]
+struct Doc(Arc<AtomicU64>);
+
+#[grano::object]
+impl Doc {
+    fn started(&self) -> u64 {
+        self.0.load(SeqCst)
+    }
+
+    pub async fn append(&mut self, millis: u32, _body: Option<Bytes>) {
+        self.0.fetch_add(1, SeqCst);
+        sleep(millis * MILLISECOND).await;
+    }
+}
+
+#[derive(Default, grano::Data)]
+struct Teller(u64);
+
+#[grano::object]
+impl Teller {
+    pub fn tell(&mut self, doc: Ref<Doc>) {
+        self.0 += 1;
+        drop(doc.append(0u32, None::<Bytes>));
+    }
+}
+
+#[derive(Trace)]
+struct Finder(Ref<Doc>);
+
+#[grano::object]
+impl Finder {
+    pub async fn find(&self, millis: u32) -> Ref<Doc> {
+        sleep(millis * MILLISECOND).await;
+        self.0.clone()
+    }
+}
+
+async fn offer(host: &Peer, doc: &Doc, holder: &Peer) -> Result<Ref<Doc>> {
+    give(host, &host.host(doc.clone()), holder).await
+}
+
+/// Bob's teller makes a call during Carol's hold, and the cut comes while it is on its way. Returns what his reference
+/// says was lost if he asks, and what his node counts.
+async fn dropped_reply(asks: bool) -> Result<(Option<Lost>, Lost)> {
+    let (it, doc) = (Estate::new(2).await?, Doc::default());
+    let bobs = it.network.node(Node::builder().temporary().saved::<Teller>()).await?;
+    let (carol, bob) = (it.nodes[0].peer("carol").await?, bobs.peer("bob").await?);
+    let (teller, held) = (bob.create("teller", Teller::default()).await?, offer(&carol, &doc, &bob).await?);
+    let _keeps_hold = offer(&carol, &Doc::default(), &bob).await?.append(3_000u32, None::<Bytes>);
+    sleep(200 * MILLISECOND).await;
+    let (moved, told) = tokio::join!(it.send(&carol, 1), async {
+        sleep(1_500 * MILLISECOND).await;
+        it.network.mute(&bob, &carol);
+        teller.tell(&held).await
+    });
+    it.network.heal();
+    moved.and(told)?;
+    sleep(5_000 * MILLISECOND).await;
+    let heard = if asks { Some(held.broken().await.lost()) } else { None };
+    drop(held);
+    sleep(5_000 * MILLISECOND).await;
+    assert_eq!(doc.started(), 0);
+    Ok((heard, bobs.stats().one_way_lost))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_whose_reply_was_dropped_counts_as_one_way() -> Result<()> {
+    assert_eq!(dropped_reply(true).await?, (Some(ONE_NOT_STARTED), Lost::default()));
+    assert_eq!(dropped_reply(false).await?, (None, ONE_NOT_STARTED));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_home_counts_what_it_could_not_deliver_and_tells_the_new_one() -> Result<()> {
+    let (it, doc) = (Estate::new(2).await?, Doc::default());
+    let (carol, bob) = (it.nodes[0].peer("carol").await?, it.network.peer().await);
+    let held = offer(&it.alice, &doc, &carol).await?;
+    held.oneway().append(12_000u32, None::<Bytes>)?;
+    held.oneway().append(0u32, None::<Bytes>)?;
+    // He must not pass them, nor wait for long.
+    let _bobs = give(&carol, &held, &bob).await?;
+    drop(held);
+    let carol = it.send(&carol, 1).await?;
+    it.network.cut(&it.nodes[0], &it.nodes[1]);
+    sleep(30_000 * MILLISECOND).await;
+    assert_eq!((doc.started(), it.nodes[0].stats().one_way_lost), (1, ONE_NOT_STARTED));
+    it.network.heal();
+    sleep(30_000 * MILLISECOND).await;
+    assert_eq!((doc.started(), carol.stats().one_way_lost_elsewhere), (1, ONE_NOT_STARTED));
+    Ok(())
+}
+
+/// They cannot be piped, so they wait at their sender until the answer comes.
+#[tokio::test(start_paused = true)]
+async fn large_messages_on_a_neighbours_answer_start_or_are_counted() -> Result<()> {
+    for (millis, is_dead) in
+        [0u32, 50, 150, 400, 2_000, 6_000, 12_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (it, doc) = (Estate::new(2).await?, Doc::default());
+        let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].peer("dave").await?);
+        let finder = give(&dave, &dave.host(Finder(offer(&carol, &doc, &dave).await?)), &it.alice).await?;
+        let promise = finder.find(millis);
+        (0..3).try_for_each(|_| promise.oneway().append(0u32, Some(Bytes::from(vec![0; 100_000]))))?;
+        if is_dead {
+            it.network.mute(&it.alice, &carol);
+        }
+        it.send(&carol, 1).await?;
+        it.network.heal();
+        let lost = promise.broken().await.lost();
+        eprintln!("TRACE {millis} {is_dead} {} {lost:?}", doc.started());
+        assert_eq!(doc.started() + lost.total(), 3, "{millis}");
+    }
+    Ok(())
+}
