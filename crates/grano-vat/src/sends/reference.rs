@@ -1,12 +1,13 @@
 //! Where a reference keeps its counts, and how its holder is told of them.
 
-use std::future::pending;
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
+use std::task::{Context, Poll};
 
-use grano_wire::{Error, Result};
+use grano_wire::{Error, ErrorKind, Result};
+use pin_project_lite::pin_project;
 
 use super::{Counted, Sends};
 use crate::call::{Payload, Promise, Recipient, Responder};
@@ -15,7 +16,6 @@ use crate::cap::{Cap, Kind, Object};
 use crate::flat::Section;
 use crate::owed::Account;
 use crate::turn;
-use crate::wait::either;
 
 fn new_sends(sender: Option<&Arc<Account>>) -> Arc<Sends> {
     let sends = Sends::default();
@@ -169,32 +169,45 @@ impl Cap {
             (result, None) => result.map(drop),
             (Ok(_), Some(sends)) => sends.check(told),
             (Err(error), Some(sends)) => {
-                let has_broken = error.is_broken() || error.kind() == grano_wire::ErrorKind::Revoked;
+                let has_broken = error.is_broken() || error.kind() == ErrorKind::Revoked;
                 Err(sends.tell(error, has_broken))
             }
         })
     }
 
+    fn with_sends<F: Future, R, T>(&self, outcome: F, tell: T) -> WithSends<F, T>
+    where
+        T: Fn(F::Output, Option<&Arc<Sends>>) -> R,
+    {
+        let promise = self.is_pending().then(|| self.clone());
+        WithSends { outcome, sends: promise.is_none().then(|| self.sends()).flatten(), promise, tell }
+    }
+}
+
+pin_project! {
     /// Gives `tell` an outcome, and the counts as they are then. It keeps a promise until that settles, but no object.
-    fn with_sends<F: Future + Send, R, T: FnOnce(F::Output, Option<Arc<Sends>>) -> R + Send>(
-        &self,
+    ///
+    /// A holder may watch millions of references, and an async block would be twice the size.
+    struct WithSends<F, T> {
+        #[pin]
         outcome: F,
+        promise: Option<Cap>,
+        sends: Option<Arc<Sends>>,
         tell: T,
-    ) -> impl Future<Output = R> + Send + use<F, R, T> {
-        let mut promise = self.is_pending().then(|| self.clone());
-        let mut sends = promise.is_none().then(|| self.sends()).flatten();
-        async move {
-            let settle = async {
-                if let Some(cap) = &promise {
-                    let _ = cap.settled().await;
-                    sends = cap.sends();
-                }
-                promise = None;
-                pending().await
-            };
-            let outcome = either(pin!(outcome), settle).await;
-            tell(outcome, sends.or_else(|| promise?.known_sends()))
+    }
+}
+
+impl<F: Future, R, T: Fn(F::Output, Option<&Arc<Sends>>) -> R> Future for WithSends<F, T> {
+    type Output = R;
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<R> {
+        let this = self.project();
+        // A watch on a promise is woken when that settles.
+        let outcome = this.outcome.poll(cx);
+        if let Some(promise) = this.promise.take_if(|it| outcome.is_ready() || !it.is_pending()) {
+            *this.sends = promise.sends();
         }
+        outcome.map(|outcome| (this.tell)(outcome, this.sends.as_ref()))
     }
 }
 
