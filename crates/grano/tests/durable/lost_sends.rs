@@ -123,7 +123,6 @@ async fn large_messages_on_a_neighbours_answer_start_or_are_counted() -> Result<
         it.send(&carol, 1).await?;
         it.network.heal();
         let lost = promise.broken().await.lost();
-        eprintln!("TRACE {millis} {is_dead} {} {lost:?}", doc.started());
         assert_eq!(doc.started() + lost.total(), 3, "{millis}");
     }
     Ok(())
