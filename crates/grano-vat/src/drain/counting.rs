@@ -45,7 +45,7 @@ impl Account {
             holds,
             lost_sends: Default::default(),
             lost_elsewhere: Default::default(),
-            tokens: Tokens::new(rounds),
+            tokens: Tokens::new(rounds, peer),
             promised_sends_resume: 0.into(),
         })
     }
