@@ -382,7 +382,7 @@ pub(crate) enum TicketCommand {
         /// That object's name
         name: Option<String>,
     },
-    /// Show who re-shared to whom: each grant, and below it those in its ledger that were minted under it
+    /// Show who re-shared to whom: each grant, and below it those that were minted under it
     Tree {
         tenant: String,
         /// Start at this grant: its id, its ticket, or a file that holds that [default: every grant]

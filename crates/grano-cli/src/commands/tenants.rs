@@ -155,11 +155,7 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
                 [&depth.to_string(), &id, tenant, &grant.kind, &grant.name, &grant.label].map(String::from)
             };
             let heading = ["DEPTH", "GRANT", "TENANT", "KIND", "NAME", "LABEL"];
-            output.show_pages(heading, row, async || Ok(rows.next().await?)).await?;
-            note(
-                "These are the grants in this fleet. Re-shares on other nodes are not listed, but end with them too.",
-            );
-            Ok(())
+            output.show_pages(heading, row, async || Ok(rows.next().await?)).await
         }
         TicketCommand::Revoke { tenant, grant } => {
             let id = grant_id(&grant).await?;

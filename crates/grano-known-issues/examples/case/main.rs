@@ -15,7 +15,6 @@ mod cases {
     pub mod forward_starts_after_loss;
     pub mod late_answers_pass_budget;
     pub mod late_free;
-    pub mod listener_hears_late;
     pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
     pub mod old_backup_hides_lost_posts;
@@ -46,7 +45,6 @@ fn main() -> Fallible<()> {
         "endless_wrapper" => finish(virtual_time()?, endless_wrapper::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
-        "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),

@@ -19,6 +19,10 @@ use crate::wait::{any, either};
 /// With less than this to go, an expiry is not sent again. The holder is then early by a fiftieth of a second.
 const LAST_NOTICE: Duration = Duration::from_secs(2);
 
+pub(crate) fn lost_keepers() -> Error {
+    Error::not_delivered("the node that shared this reference has lost touch with its keepers")
+}
+
 /// The leaderships that other nodes may hold gates of.
 #[derive(Default)]
 pub(crate) struct Lenders {
@@ -130,9 +134,7 @@ impl Vat {
             // No loan of the node's is renewed until this one has closed, and a ledger that is stuck will not close it.
             let long_lapse = tenures().map(|tenure| tenure.long_lapse()).min().unwrap_or(Time::NEVER);
             if now >= long_lapse {
-                return Error::not_delivered(
-                    "the node that shared this reference has lost touch with its keepers",
-                );
+                return lost_keepers();
             }
             let expiry = gates.expiry();
             let is_far = expiry != Time::NEVER && expiry - now > LAST_NOTICE;

@@ -14,6 +14,7 @@ use grano_wire::{Error, Result, Time};
 use parking_lot::Mutex;
 
 use crate::Peer;
+use crate::flat;
 use crate::forward::Succession;
 use crate::wait::{notify_all, until};
 
@@ -39,6 +40,9 @@ pub struct Tenure {
     pub(crate) changed: Event,
     loans: Mutex<Loans>,
     pub(crate) loans_changed: Event,
+    /// Notices wait until the ledger has recorded that there may be some, and one has asked for that.
+    holds_notices: AtomicBool,
+    has_notices: AtomicBool,
     /// Other nodes may have been told of one of its gates.
     has_named_gates: AtomicBool,
     /// Another tenant's object has been exported behind one of its gates, and this many moves have shut those.
@@ -48,7 +52,7 @@ pub struct Tenure {
     has_stopped_work: AtomicBool,
     /// Each [`Errand`] is a copy.
     errands: Arc<()>,
-    /// So is each loan, until its holder can start nothing through it.
+    /// So is each loan, until its holder can start nothing through it, and each flow of notices until none can start.
     pub(crate) holders: Arc<()>,
     /// Without one, nothing that is saved can depend on its gates.
     pub notary: OnceLock<Box<dyn Notary>>,
@@ -206,7 +210,7 @@ impl Tenure {
         self.part_of.iter().for_each(|(whole, _)| whole.close_loan(link, now));
     }
 
-    /// Whether another node may start anything through one of its gates, open or closed.
+    /// Whether another node, or a listener, may start anything through one of its gates, open or closed.
     pub fn has_holders(&self) -> bool {
         self.has_loans()
             || Arc::strong_count(&self.holders) > 1
@@ -244,5 +248,36 @@ impl Tenure {
     /// When it will have lapsed for too long, unless it is extended.
     pub(crate) fn long_lapse(&self) -> Time {
         Time(self.until.load(SeqCst)) + LONGEST_LAPSE
+    }
+}
+
+/// So do notices that have yet to start. See `membrane::recall`.
+impl Tenure {
+    /// Has messages on the references that it guards wait for [`allow_notices`](Self::allow_notices).
+    pub fn hold_notices(&self) {
+        self.holds_notices.store(true, SeqCst);
+    }
+
+    /// Completes once such a message has waited.
+    pub async fn wants_notices(&self) {
+        until(&self.loans_changed, || self.has_notices.load(SeqCst)).await;
+    }
+
+    /// Lets those go.
+    pub fn allow_notices(&self) {
+        self.holds_notices.store(false, SeqCst);
+        notify_all(&self.loans_changed);
+    }
+
+    /// Whether a notice must wait for that. If so, this asks for it.
+    #[inline]
+    pub(crate) fn keeps_notice_waiting(self: &Arc<Self>) -> bool {
+        let whole = self.whole();
+        let is_held = whole.holds_notices.load(SeqCst);
+        if is_held && !whole.has_notices.swap(true, SeqCst) {
+            let whole = whole.clone();
+            flat::run(move || notify_all(&whole.loans_changed));
+        }
+        is_held
     }
 }

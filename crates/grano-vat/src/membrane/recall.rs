@@ -2,23 +2,31 @@
 //!
 //! The guard's revocation waits for them, so that a farewell arrives. Those that take too long are dropped, since
 //! their host may be the one who is revoked.
+//!
+//! A revocation at a tenant's next home cannot know of them. So they count as loans of their ledger, which that home
+//! outlasts, and those that are left soon after its term has ended are dropped too.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 use std::time::Duration;
 
 use event_listener::Event;
 use grano_proto::rules::mark;
 use grano_proto::{SessionId, TICK, recalled};
-use grano_wire::{ErrorKind, GuardId, Result};
+use grano_wire::{Error, ErrorKind, GuardId, Result, Time};
 
 use crate::cap::Session;
 use crate::flat;
+use crate::gate::lending::lost_keepers;
+use crate::gate::tenure::LONGEST_LAPSE;
 use crate::gate::{Entered, Gate, GateSpec, Gates, Lent};
 use crate::vat::Vat;
 use crate::wait::{any, either, notify_all, until};
+
+/// How long notices may take once their guard has broken. With a link's lease, it is less than a successor waits.
+const GRACE: Duration = LONGEST_LAPSE.saturating_sub(Duration::from_secs(2));
 
 /// By their guard's serial, and their session if they have left this node.
 #[derive(Default)]
@@ -31,7 +39,8 @@ pub(crate) struct Flows {
 struct Flow {
     id: GuardId,
     is_used: AtomicBool,
-    is_dropped: AtomicBool,
+    /// Why those that are left are dropped.
+    dropped: OnceLock<Error>,
     /// Those that are on this node, and those of them whose turns are starting.
     here: AtomicUsize,
     starting: AtomicUsize,
@@ -60,7 +69,7 @@ impl Notice {
 
     /// Ask under a worker's lock, and [start](Self::start) it before that is let go.
     pub fn check(&self) -> Result<()> {
-        if self.0.is_dropped.load(SeqCst) { Err(recalled()) } else { Ok(()) }
+        self.0.dropped.get().cloned().map_or(Ok(()), Err)
     }
 
     pub fn start(self) -> Starting {
@@ -94,11 +103,14 @@ impl Vat {
     }
 
     fn count_notice(self: &Arc<Self>, guard: &Gates, to: Option<&Arc<Session>>) -> Result<Notice> {
+        let holders = || guard.tenures().map(|tenure| tenure.holders.clone()).collect();
         let (_entered, key) = (Entered::new(guard), (guard.serial(), to.map(|session| session.id)));
         let mut flows = self.flows.lock();
         // Under the lock, so that its keeper either finds it counted or has no more to expect.
-        if guard.failure(self.now()).is_some_and(|why| why.kind() == ErrorKind::Revoked) {
-            return Err(recalled());
+        match guard.failure(self.now()) {
+            Some(why) if why.kind() == ErrorKind::Revoked => return Err(recalled()),
+            Some(why) if guard.tenures().any(|it| it.is_ended()) => return Err(why),
+            _ => {}
         }
         if let Some(flow) = flows.all.get(&key) {
             flow.is_used.store(true, SeqCst);
@@ -106,8 +118,8 @@ impl Vat {
             return Ok(Notice(flow.clone()));
         }
         flows.last += 1;
-        let (is_used, is_dropped, starting) = Default::default();
-        let flow = Arc::new(Flow { id: GuardId(flows.last), is_used, is_dropped, here: 1.into(), starting });
+        let (is_used, dropped, starting) = Default::default();
+        let flow = Arc::new(Flow { id: GuardId(flows.last), is_used, dropped, here: 1.into(), starting });
         flows.all.insert(key, flow.clone());
         drop(flows);
         let unlisted = Arc::new(Event::new());
@@ -117,6 +129,7 @@ impl Vat {
             vat: self.clone(),
             guard: guard.clone(),
             _awaited: Lent::new(guard),
+            _holders: holders(),
             flow: flow.clone(),
             to: to.map(|session| (session.id, Arc::downgrade(session))),
         };
@@ -138,27 +151,34 @@ struct Keeper {
     vat: Arc<Vat>,
     guard: Gates,
     _awaited: Lent,
+    _holders: Vec<Arc<()>>,
     flow: Arc<Flow>,
     to: Option<(SessionId, Weak<Session>)>,
 }
 
 impl Keeper {
     async fn run(self) {
-        // A guard that ends in another way, as by a move, takes nothing back.
-        if !either(self.is_revoked(), self.outlast_notices()).await {
-            return;
+        let outlasted = async {
+            self.outlast_notices().await;
+            None
+        };
+        match either(async { Some(self.ended().await) }, outlasted).await {
+            Some((why, _)) if why.kind() == ErrorKind::Revoked => self.recall().await,
+            Some((why, limit)) => self.cut_off(why, limit).await,
+            None => {}
         }
+    }
+
+    async fn recall(self) {
         mark("a revocation waited for notices");
         let (vat, lease) = (self.vat.clone(), self.vat.config.lease);
         let limit = vat.now() + lease.mul_f64(1.01);
         // Whoever found the guard open has been counted.
         drop(vat.flows.lock());
-        if self.within(lease / 4, self.settle(false)).await {
+        if self.settles_before(self.ticks(lease / 4)).await {
             return;
         }
-        self.flow.is_dropped.store(true, SeqCst);
-        // So has each turn that was cleared before this.
-        vat.workers.iter().for_each(|worker| drop(worker.lock()));
+        self.drop_rest(recalled());
         // By then a silent host's lease has run out. A method that blocks has begun.
         either(self.settle(true), vat.timers.until(limit)).await;
         let Some(((session, _), guard)) = self.to.clone().zip(Some(self.flow.id)) else { return };
@@ -169,45 +189,73 @@ impl Keeper {
         }
     }
 
-    /// Completes when the guard ends.
-    async fn is_revoked(&self) -> bool {
+    /// Lets notices start until `limit`. Nobody has been revoked, so a listener who then loses any is told of a break.
+    async fn cut_off(self, why: Error, limit: Time) {
+        let vat = &self.vat;
+        drop(vat.flows.lock());
+        if self.settles_before(async { _ = vat.timers.until(limit).await }).await {
+            return;
+        }
+        mark("notices were cut off with their guard");
+        self.drop_rest(why.clone());
+        if let Some((session, _)) = self.to {
+            vat.lock().break_session(session, why.message());
+        }
+        self.settle(self.to.is_none()).await;
+    }
+
+    fn drop_rest(&self, why: Error) {
+        self.flow.dropped.get_or_init(|| why);
+        // Each turn that was cleared before this has been counted.
+        self.vat.workers.iter().for_each(|worker| drop(worker.lock()));
+    }
+
+    /// Completes when the guard ends, or its ledger may have another leader. Says until when notices may still start.
+    async fn ended(&self) -> (Error, Time) {
         loop {
-            let mut changes = Vec::from_iter(self.guard.changes());
-            if let Some(why) = self.guard.failure(self.vat.now()) {
-                return why.kind() == ErrorKind::Revoked;
+            let (mut changes, now) = (Vec::from_iter(self.guard.changes()), self.vat.now());
+            let long_lapse = self.guard.tenures().map(|it| it.long_lapse()).min().unwrap_or(Time::NEVER);
+            if let Some(why) = self.guard.failure(now) {
+                return (why, long_lapse.min(now + GRACE));
+            } else if now >= long_lapse {
+                return (lost_keepers(), now);
             }
-            let expiry = self.guard.expiry().max(self.vat.now() + TICK);
+            let expiry = self.guard.expiry().min(long_lapse).max(now + TICK);
             either(any(&mut changes), self.vat.timers.until(expiry)).await;
         }
     }
 
-    /// Completes, with false, once all have started and the flow can get no more.
-    async fn outlast_notices(&self) -> bool {
+    /// Completes once all have started and the flow can get no more.
+    async fn outlast_notices(&self) {
         loop {
             // Their host is not asked while they keep coming.
-            let rest = if self.to.is_some() { self.vat.config.lease / 2 } else { TICK };
+            let rest = if self.to.is_some() { GRACE.min(self.vat.config.lease / 2) } else { TICK };
             self.vat.timers.until(self.vat.now() + rest).await;
-            if !self.flow.is_used.swap(false, SeqCst) {
+            if !self.flow.is_used.swap(false, SeqCst) || self.guard.awaits_lease(self.vat.now()) {
                 self.settle(false).await;
                 let mut flows = self.vat.flows.lock();
                 if !self.flow.is_used.load(SeqCst) {
                     flows.all.remove(&self.key());
-                    return false;
+                    return;
                 }
             }
         }
     }
 
     /// In ticks, so that a pause of the whole process does not count.
-    async fn within(&self, span: Duration, work: impl Future<Output = ()>) -> bool {
+    async fn ticks(&self, span: Duration) {
+        for _ in 0..span.as_nanos() / TICK.as_nanos() {
+            self.vat.ticked.listen().await;
+        }
+    }
+
+    async fn settles_before(&self, limit: impl Future<Output = ()>) -> bool {
         let done = async {
-            work.await;
+            self.settle(false).await;
             true
         };
         let late = async {
-            for _ in 0..span.as_nanos() / TICK.as_nanos() {
-                self.vat.ticked.listen().await;
-            }
+            limit.await;
             false
         };
         either(done, late).await
@@ -246,7 +294,7 @@ impl Drop for Keeper {
         drop(flows);
         let Some(session) = self.to.as_ref().and_then(|(_, session)| session.upgrade()) else { return };
         let mut guards = session.guards.lock();
-        match self.flow.is_dropped.load(SeqCst) {
+        match self.flow.dropped.get().is_some() {
             // Some that were piped may yet come back.
             true => guards.get_mut(&self.flow.id).into_iter().for_each(|it| it.0 = REVOKED.clone()),
             false => drop(guards.remove(&self.flow.id)),

@@ -3,7 +3,8 @@
 //! Such gates outlive their leadership by a little. The next leader serves at once, but acknowledges no revocation
 //! until they must have closed. If another node lent them, its facets' forwards wait too.
 //! The mark is cleared when nothing has been lent for a while, so most never wait.
-//! Another mark does the same for the peers that a keeper hosted, since their ungated objects need no lease.
+//! A second mark does the same for notices, which may be waiting at a busy listener. It holds up no forward.
+//! A third does it for the peers that a keeper hosted, since their ungated objects need no lease.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -39,7 +40,7 @@ pub(super) fn longest_loan(lease: Duration) -> Duration {
 impl LeaderTerm {
     fn old_loans_end(&self) -> Option<Instant> {
         let brought = self.tenancy.as_ref().and_then(|it| it.old_loans_end());
-        self.old_lease.map(|lease| self.began + longest_loan(lease)).max(brought)
+        self.old_lease.max(self.old_notices).map(|lease| self.began + longest_loan(lease)).max(brought)
     }
 
     /// Whether an earlier leader or home may still run anything for a peer, or another node through its gates.
@@ -94,18 +95,19 @@ impl LeaderTerm {
 
     pub fn longest_lease(&self, core: &Vat) -> Duration {
         let brought = self.tenancy.as_ref().and_then(|it| it.arrival.lent);
-        core.config().lease.max(self.old_lease.max(brought).unwrap_or_default())
+        core.config().lease.max(self.old_lease.max(self.old_notices).max(brought).unwrap_or_default())
     }
 
     /// Ends the term's gates before a hand-over or a stop. If their holders confirm that at once, the next leader need
     /// not wait for them.
     pub async fn close_loans(&self) {
-        let is_marked = matches!(self.read::<Duration>(records::LENT), Ok(Some(_)));
+        let marks = [records::LENT, records::NOTIFIED];
+        let is_marked = marks.iter().any(|it| matches!(self.read::<Duration>(it), Ok(Some(_))));
         if is_marked && self.old_loans_end().is_none_or(|end| end <= Instant::now()) {
             self.tenure.end(moved());
             if timeout(FOR_HOLDERS, until(|| !self.tenure.has_holders())).await.is_ok() {
                 let mut batch = Batch::new();
-                batch.delete(records::LENT);
+                marks.iter().for_each(|it| batch.delete(it));
                 // If it is lost, the mark only costs time.
                 let _ = timeout(FOR_HOLDERS, async { self.write(batch)?.await }).await;
             }
@@ -133,7 +135,28 @@ impl LeaderTerm {
         Ok(())
     }
 
-    /// Keeps the marks in the ledger for as long as they are needed. It returns only if a write fails.
+    /// Makes the mark before the term's first notice, and leaves it until the term's end.
+    pub async fn mark_notices(&self, core: &Vat) -> Result<()> {
+        if self.old_notices.is_some() {
+            let is_unwanted = tokio::select! {
+                () = self.outlast_old_loans() => true,
+                () = self.tenure.wants_notices() => false,
+            };
+            if is_unwanted {
+                let mut batch = Batch::new();
+                batch.delete(records::NOTIFIED);
+                self.write(batch)?.await?;
+            }
+        }
+        self.tenure.wants_notices().await;
+        let mut batch = Batch::new();
+        batch.put(records::NOTIFIED, &records::to_bytes(&self.longest_lease(core)));
+        self.write(batch)?.await?;
+        self.tenure.allow_notices();
+        Ok(())
+    }
+
+    /// Keeps the other marks in the ledger for as long as they are needed. It returns only if a write fails.
     pub async fn mark_loans(&self, core: &Vat) -> Result<()> {
         let lease = self.longest_lease(core);
         let mut is_marked = self.old_lease.is_some();

@@ -7,6 +7,7 @@
 //! | `d` peer `i` type `\0` key `\xff` grant id | nothing: that grant is for that object |
 //! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
+//! | `d` peer `S` grant id, a tenant's public key | where to ask that tenant, outside the fleet, what she has minted under it |
 //! | `d` peer `C` | its latest [`Closing`](super::closings::Closing) |
 //! | `d` peer `h` id | a [saved reference](super::saved_refs) that the peer holds |
 //! | `d` peer `z` id | the ticket of one that is dropped, and whose host has yet to hear of that |
@@ -24,6 +25,7 @@
 //! | `f` peer's public key, [`ObjectName`] | nothing: that object was deleted, and its facets' grants are yet to be revoked |
 //! | `i` | `None` once every grant is indexed, and until then the key of the last that is |
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
+//! | `L` | the same for the links over which its tenants' notices may be waiting at listeners |
 //! | `k` | nothing: a keeper may still host the peers |
 //! | `K` | nothing: so may one that is no longer a member |
 //! | `W` any tenant's public key | at a seed, or where it was removed: that tenant's signed address |
@@ -49,6 +51,7 @@ pub(super) const TRASH: &[u8] = b"x";
 pub(super) const DELETIONS: &[u8] = b"f";
 pub(super) const INDEXED: &[u8] = b"i";
 pub(super) const LENT: &[u8] = b"l";
+pub(super) const NOTIFIED: &[u8] = b"L";
 pub(super) const KEPT: &[u8] = b"k";
 pub(super) const DROPPED: &[u8] = b"K";
 pub(super) const NOTICES: &[u8] = b"W";
@@ -153,6 +156,14 @@ impl Space {
 
     pub fn children_of(&self, parent: GrantId) -> Vec<u8> {
         [self.all(), b"c", &parent.0].concat()
+    }
+
+    pub fn stubs(&self) -> Vec<u8> {
+        [self.all(), b"S"].concat()
+    }
+
+    pub fn stubs_of(&self, parent: GrantId) -> Vec<u8> {
+        [&self.stubs()[..], &parent.0].concat()
     }
 
     pub fn descendants_of(&self, root: &Root) -> Vec<u8> {

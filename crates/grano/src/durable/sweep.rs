@@ -51,7 +51,8 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
         delete_dead_grants(group, term).await
     });
     let loans = async {
-        while let Err(error) = term.mark_loans(&group.services.core).await {
+        let core = &group.services.core;
+        while let Err(error) = tokio::try_join!(term.mark_loans(core), term.mark_notices(core)) {
             tracing::warn!(%error, "could not record that other nodes hold the ledger's gates");
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
@@ -127,6 +128,7 @@ async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()>
             if batch.is_empty() { Ok(()) } else { term.write(batch)?.await }
         };
         tenant.for_dead_grants(term, delete).await?;
+        tenant.delete_dead_stubs(term).await?;
         posts::spared::tidy(&tenant, term).await?;
     }
     Ok(())

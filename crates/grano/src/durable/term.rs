@@ -71,6 +71,8 @@ pub(super) struct Common {
     pub began: Instant,
     /// Present if other nodes may hold gates of an earlier leadership, over links with this lease.
     pub old_lease: Option<Duration>,
+    /// The same for its notices that may be waiting at listeners.
+    pub old_notices: Option<Duration>,
     /// A keeper has led lately, or does now.
     pub was_kept: bool,
     /// The ledger has that mark now.
@@ -154,6 +156,7 @@ impl LeaderTerm {
             core: core.clone(),
             began: Instant::now(),
             old_lease: None,
+            old_notices: None,
             was_kept: false,
             is_marked_kept: false.into(),
             has_dropped: false,
@@ -196,7 +199,10 @@ impl LeaderTerm {
             batch.clear_stale();
             term.write(batch)?.await?;
         }
+        let old_notices = term.read(records::NOTIFIED)?;
+        term.tenure.hold_notices();
         let it = Arc::get_mut(&mut term.common).expect("it has no tenant yet");
+        it.old_notices = old_notices;
         (it.old_lease, it.was_kept, it.has_dropped) = (old_lease, was_kept, has_dropped);
         it.is_marked_kept = was_kept.into();
         Ok(term)

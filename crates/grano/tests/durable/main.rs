@@ -23,6 +23,7 @@ mod membranes;
 mod moves;
 mod names;
 mod newcomers;
+mod notices;
 mod objects;
 mod outages;
 mod output;

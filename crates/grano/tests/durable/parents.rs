@@ -435,3 +435,39 @@ async fn a_first_contact_gate_is_no_parent_once_its_reference_is_saved_either() 
     assert!(saved.get().write().await.is_err());
     alice.open::<Sheet>(&minted).write().await
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tree_has_the_reshares_outside_the_fleet_or_ends_with_an_error() -> Result<()> {
+    let network = Network::new();
+    let ((_a, carol), (_b, dave)) = (lone(&network, "carol").await?, lone(&network, "dave").await?);
+    let (node, alice) = (register(Node::builder()).temporary().show_holders::<Sheet>(), network.peer().await);
+    let node = network.node(node).await?;
+    let erin = node.peer("erin").await?;
+    // Carol's clip holds Dave's, which holds Erin's sheet.
+    let daves = clip(&dave, sheet_of(&erin).await?.1.ticket()).await?;
+    let root = clip(&carol, daves.ticket()).await?;
+    let child = alice.open::<Clip>(root.ticket()).clip().share().await?;
+    let grandchild = alice.open::<Clip>(&child).share().await?;
+    let far = alice.open::<Clip>(&grandchild).sheet().share().await?;
+    let revoked = alice.open::<Clip>(root.ticket()).clip().share().await?;
+    dave.revoke(revoked.grant_id()).await?;
+
+    let mut tree = carol.grant_tree(Some(root.id())).await?;
+    let shown = [tree.next_page(2).await?, tree.next_page(9).await?, tree.next_page(9).await?].concat();
+    let ids = [root.id(), child.grant_id(), grandchild.grant_id(), far.grant_id()];
+    assert_eq!(
+        Vec::from_iter(shown.iter().map(|it| (it.depth, it.grant.id))),
+        Vec::from_iter(ids.into_iter().enumerate())
+    );
+    assert_eq!((shown[1].host, shown[3].host), (dave.key(), erin.key()));
+    // Dave shows no holders, and passes none on.
+    assert!(shown[1..].iter().all(|it| it.grant.key.is_empty() && it.grant.type_name.is_empty()));
+    let daves_tree = dave.grant_tree(Some(grandchild.grant_id())).await?.next_page(9).await?;
+    assert_eq!((&*daves_tree[1].grant.type_name, &*daves_tree[1].grant.key), ("Sheet", ""));
+
+    network.isolate(&dave);
+    let mut tree = carol.grant_tree(Some(root.id())).await?;
+    assert_eq!(tree.next_page(9).await?.len(), 1);
+    assert!(tree.next_page(9).await.unwrap_err().message().contains(&dave.key().to_string()));
+    Ok(())
+}

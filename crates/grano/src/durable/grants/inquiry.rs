@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use grano_vat::{Cap, Error, ErrorKind, Payload, PublicKey, Result};
+use grano_vat::{Cap, Error, ErrorKind, Payload, PublicKey, Result, turn};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::open::unknown;
+use super::remote::RemoteParent;
 use super::{OneMethod, Stored, has_ended};
 use crate::data;
 use crate::durable::group::Tenant;
@@ -55,12 +57,16 @@ pub struct Share {
 
 crate::data::serde::trusted!(Share: "share", MAP;);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Question {
     /// The secret is a remote parent's.
     Ancestors,
     /// The secret names a saved reference's row.
     Holders,
+    /// The secret is a remote parent's, under which the asker is about to mint. See [`stubs`](super::stubs).
+    KeepStub(RemoteParent),
+    /// The secret is a stub's.
+    Reshares,
 }
 
 /// A grant in this ledger, or one that it names in another.
@@ -118,6 +124,10 @@ impl Tenant {
 
     /// The answer is `None` if that tenant keeps it to itself. [`ErrorKind::Refused`] says that the route has ended.
     pub(super) async fn inquire(&self, question: Question, route: Route) -> Result<Option<Vec<Entry>>> {
+        self.ask(question, route).await
+    }
+
+    pub(super) async fn ask<T: DeserializeOwned>(&self, question: Question, route: Route) -> Result<T> {
         if route.further.len() >= LONGEST_ROUTE {
             return Err(Error::overloaded(format_args!("it is over {LONGEST_ROUTE} steps away")));
         }
@@ -145,7 +155,15 @@ impl Tenant {
     ) -> Result<Payload> {
         let [argument] = arguments(&call)?;
         let (question, route): (Question, Vec<GrantId>) = records::from_bytes(argument)?;
-        let findings = match question {
+        let findings = match &question {
+            Question::KeepStub(stub) => {
+                let caller = turn::caller().map(|it| it.peer);
+                return encode(&self.keep_stub(&term, GrantId(subject), stub.clone(), caller).await?);
+            }
+            Question::Reshares => {
+                let entries = self.tell_reshares(&term, subject).await?;
+                return if self.group.is_leased(&term) { encode(&entries) } else { Err(moved()) };
+            }
             Question::Ancestors => {
                 Some(self.ancestors(&term, vec![self.grant_key(GrantId(subject))], None).await?)
             }
@@ -161,8 +179,12 @@ impl Tenant {
                     .await?
             }
         };
-        data::encode(&Bytes::from(records::to_bytes(&answer)))
+        encode(&answer)
     }
+}
+
+fn encode(answer: &impl Serialize) -> Result<Payload> {
+    data::encode(&Bytes::from(records::to_bytes(answer)))
 }
 
 /// For a question about a grant that a call came through.

@@ -215,11 +215,16 @@ impl Tenant {
                 .transpose()
         };
         let mut listing = Listing::new(self.clone(), term.clone(), next);
+        let mut parents = HashSet::new();
         loop {
             let page = listing.next(PAGE).await?;
             if page.is_empty() {
+                self.renew_stubs(term, parents).await;
                 return Ok(());
             }
+            let tickets =
+                page.iter().filter(|(((_, it), here), elsewhere)| *here && *elsewhere && it.hidden.is_none());
+            parents.extend(tickets.flat_map(|(((_, it), _), _)| it.remote_parents.iter().cloned()));
             let dead = page.into_iter().filter(|((_, here), elsewhere)| !(*here && *elsewhere));
             delete(dead.map(|((grant, _), _)| grant).collect()).await?;
         }

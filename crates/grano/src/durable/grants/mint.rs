@@ -12,6 +12,7 @@ use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Gates, Result, turn};
 
 use super::Access;
+use super::inquiry::ended_meanwhile;
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
 use crate::durable::kinds::Kind;
@@ -200,6 +201,9 @@ impl Request {
             gates = gates.union(live.gates())?;
         }
         let parents = tenant.parents_among(&term, &gates).await?;
+        for parent in &parents.remote {
+            tenant.leave_stub(&term, parent).await.map_err(no_stub)?;
+        }
         let place = match parents.is_empty() {
             true => None,
             false => Some(tenant.place(&term, &parents, &object).await?),
@@ -232,6 +236,16 @@ impl Request {
             .await?;
 
         Ok(Grant { id, ticket: Ticket::at(tenant.services().address(&term)?, tenant.key, secret) })
+    }
+}
+
+fn no_stub(error: Error) -> Error {
+    match ended_meanwhile(error) {
+        error if matches!(error.kind(), ErrorKind::Revoked | ErrorKind::Overloaded) => error,
+        error => Error::not_delivered(format_args!(
+            "this access came through a share of another node, which did not note the re-share: {}",
+            error.message()
+        )),
     }
 }
 

@@ -19,6 +19,7 @@ mod remote;
 mod reopen;
 mod reshares;
 mod revoke;
+mod stubs;
 mod survey;
 mod tree;
 mod upgrade;

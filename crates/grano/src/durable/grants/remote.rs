@@ -56,6 +56,10 @@ impl RemoteParent {
         GrantKey { host: self.host, id: self.id() }
     }
 
+    pub fn has_node(&self, node: PublicKey) -> bool {
+        self.address.nodes.iter().any(|it| it.key == node)
+    }
+
     /// It opens nothing. It only lets the search for a ticket's host find this one's.
     pub fn ticket(&self) -> Ticket {
         let secret = Secret([self.id, self.seal].as_flattened().try_into().expect("two halves"));
@@ -221,7 +225,7 @@ impl Tenant {
         Ok(self.voucher(term, GrantId(id))?.ticket())
     }
 
-    fn voucher(&self, term: &LeaderTerm, id: GrantId) -> Result<RemoteParent> {
+    pub(super) fn voucher(&self, term: &LeaderTerm, id: GrantId) -> Result<RemoteParent> {
         Ok(Signet::of(&self.secret).vouch(self.grant_key(id), self.services().address(term)?))
     }
 

@@ -1,14 +1,14 @@
 //! The parts of a [tree](super::tree) that hang under a grant in another ledger.
 //!
-//! A parent's ledger has no record of such a child, so every ledger of the fleet is asked.
+//! A parent's ledger has no record of such a child, so every ledger of the fleet is asked. Others leave [stubs](super::stubs).
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use grano_vat::{Error, PublicKey, Result};
 
-use super::listing::{GrantInfo, Stored};
-use super::tree::{self, GrantTreeEntry};
+use super::listing::Stored;
+use super::tree::{GrantTreeEntry, Part};
 use crate::GrantId;
 use crate::durable::PATIENCE;
 use crate::durable::fleet::census::{Answer, Canvass, Need};
@@ -20,19 +20,22 @@ use crate::durable::term::PAGE;
 /// The most grants in one ledger's answer.
 const MOST: usize = 20_000;
 
-/// Whole subtrees, one after another: each grant's depth in its own, its host, and itself.
-type Branches = Vec<(usize, PublicKey, GrantInfo)>;
+/// Whole subtrees, one after another, each from depth 0.
+type Branches = Vec<GrantTreeEntry>;
+
+/// A ledger's branches, and why it may have more.
+type Finding = (Branches, Option<String>);
 
 /// For each ledger that this node serves: what it has under the grants that these tenants have in others.
 pub(in crate::durable) async fn reshares(
     groups: &Groups,
     hosts: HashSet<PublicKey>,
-) -> Result<Answer<Result<Branches, String>>> {
+) -> Result<Answer<Finding>> {
     let (hosts, mut findings) = (Arc::new(hosts), Vec::new());
     for group in groups.values() {
         let Some(ledgers) = group.leased() else { continue };
         // In this order, so that no tenant arrives unseen.
-        let (arriving, mut branches) = (ledgers.moving_here()?, Branches::new());
+        let (arriving, mut branches, mut gap) = (ledgers.moving_here()?, Branches::new(), None);
         for tenant in Vec::from_iter(tenants(&group)) {
             let (term, hosts) = (tenant.term_in(&ledgers)?, hosts.clone());
             let is_under = move |grant: &Result<Stored>| {
@@ -41,15 +44,16 @@ pub(in crate::durable) async fn reshares(
                     .map_or(true, |(_, it)| it.remote_parents.iter().any(|it| hosts.contains(&it.key().host)))
             };
             let roots = Box::new(tenant.all_grants(&term, None, PAGE).filter(is_under));
-            let page = tree::whole_trees(tenant, term, roots).page(MOST + 1 - branches.len()).await?;
-            branches.extend(page.into_iter().map(|it| (it.depth, it.host, it.grant)));
+            let mut part = Part::new(tenant, term, roots, true);
+            branches.extend(part.page(MOST + 1 - branches.len()).await?);
+            gap = gap.or(part.gap);
         }
         let finding = match arriving {
-            Some(name) => Err(format!("{name:?} is arriving there")),
+            Some(name) => (Vec::new(), Some(format!("{name:?} is arriving there"))),
             None if branches.len() > MOST => {
-                Err(format!("it has over {MOST} that are under these tenants' grants"))
+                (Vec::new(), Some(format!("it has over {MOST} that are under these tenants' grants")))
             }
-            None => Ok(branches),
+            None => (branches, gap),
         };
         findings.extend(group.is_leased(&ledgers).then_some((group.home, finding)));
     }
@@ -60,7 +64,7 @@ pub(in crate::durable) async fn reshares(
 pub(super) struct Grafter {
     tenant: Arc<Tenant>,
     /// The entries that come next.
-    pub waiting: VecDeque<GrantTreeEntry>,
+    waiting: VecDeque<GrantTreeEntry>,
     asked: HashSet<PublicKey>,
     /// By each parent of their first grants.
     branches: HashMap<GrantId, Branches>,
@@ -69,7 +73,7 @@ pub(super) struct Grafter {
     /// The depth of one that has been, while its descendants pass.
     repeated: Option<usize>,
     /// Why the tree may not be whole.
-    pub gap: Option<Error>,
+    pub gap: Option<String>,
 }
 
 impl Grafter {
@@ -87,32 +91,51 @@ impl Grafter {
         })
     }
 
+    pub async fn page(&mut self, own: &mut Part, limit: usize) -> Result<Vec<GrantTreeEntry>> {
+        let mut page = Vec::new();
+        while page.len() < limit {
+            if let Some(entry) = self.next().await? {
+                page.push(entry);
+                continue;
+            }
+            self.waiting.extend(own.page(limit - page.len()).await?);
+            if self.waiting.is_empty() {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
     /// `None` if it needs more of this ledger's entries.
-    pub async fn next(&mut self) -> Result<Option<GrantTreeEntry>> {
+    async fn next(&mut self) -> Result<Option<GrantTreeEntry>> {
         loop {
-            if self.waiting.front().is_some_and(|it| !self.asked.contains(&it.host)) {
+            if self.waiting.front().is_some_and(|it| !it.is_outside && !self.asked.contains(&it.host)) {
                 self.ask().await?;
             }
             let Some(entry) = self.waiting.pop_front() else { return Ok(None) };
             self.repeated = self.repeated.filter(|&depth| depth < entry.depth);
             if self.repeated.is_some() {
                 continue;
+            } else if entry.is_outside {
+                // Whatever id a stranger claims, it hides no other entry.
+                return Ok(Some(entry));
             } else if !entry.grant.parents.is_empty() && !self.shown.insert(entry.grant.id) {
                 self.repeated = Some(entry.depth);
                 continue;
             }
-            for (depth, host, grant) in self.branches.remove(&entry.grant.id).into_iter().flatten().rev() {
-                self.waiting.push_front(GrantTreeEntry { depth: entry.depth + 1 + depth, host, grant });
+            for it in self.branches.remove(&entry.grant.id).into_iter().flatten().rev() {
+                self.waiting.push_front(GrantTreeEntry { depth: entry.depth + 1 + it.depth, ..it });
             }
             return Ok(Some(entry));
         }
     }
 
     async fn ask(&mut self) -> Result<()> {
-        let hosts = &HashSet::from_iter(self.waiting.iter().map(|it| it.host)) - &self.asked;
+        let hosts = &HashSet::from_iter(self.waiting.iter().filter(|it| !it.is_outside).map(|it| it.host))
+            - &self.asked;
         let (services, question) = (self.tenant.services(), hosts.clone());
         let stopped = || Error::not_delivered("the node has stopped, or left its fleet");
-        let mut canvass = Canvass::<Result<Branches, String>>::of(services).ok_or_else(stopped)?;
+        let mut canvass = Canvass::<Finding>::of(services).ok_or_else(stopped)?;
         let asking = async move {
             let census =
                 canvass.round(|| Request::Reshares(question.clone()), PATIENCE, |_| Need::Answer).await;
@@ -122,18 +145,14 @@ impl Grafter {
             })
         };
         let (findings, mut gap) = services.spawn(asking).await?;
-        for (node, finding) in findings {
-            let all = finding
-                .inspect_err(|why| gap = Some(format!("node {node} says that {why}")))
-                .unwrap_or_default();
-            for branch in all.chunk_by(|_, (depth, ..)| *depth > 0) {
-                for &parent in &branch[0].2.parents {
+        for (node, (all, why)) in findings {
+            gap = why.map(|why| format!("node {node} says that {why}")).or(gap);
+            for branch in all.chunk_by(|_, it| it.depth > 0) {
+                for &parent in &branch[0].grant.parents {
                     self.branches.entry(parent).or_default().extend_from_slice(branch);
                 }
             }
         }
-        let gap =
-            gap.map(|why| Error::not_delivered(format_args!("the tree may have more re-shares: {why}")));
         self.gap = self.gap.take().or(gap);
         self.asked.extend(hosts);
         Ok(())

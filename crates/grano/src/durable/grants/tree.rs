@@ -1,12 +1,17 @@
 //! The tree of who re-shared to whom.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
+use futures_util::{StreamExt, stream};
 use grano_vat::{Error, PublicKey, Result};
+use serde::{Deserialize, Serialize};
 
+use super::inquiry::AT_ONCE;
 use super::listing::{self, GrantInfo, Listing, Standing, Stored, Unchecked};
+use super::remote::RemoteParent;
 use super::reshares::Grafter;
+use super::stubs::stubs_of;
 use crate::durable::grant_record::GrantKey;
 use crate::durable::group::Tenant;
 use crate::durable::records;
@@ -15,7 +20,7 @@ use crate::peer::Peer;
 use crate::tickets::GrantId;
 
 /// One line of a [`GrantTree`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct GrantTreeEntry {
     /// 0 for a root. Any other was minted under the last entry before it that is one less deep.
@@ -24,16 +29,20 @@ pub struct GrantTreeEntry {
     pub host: PublicKey,
     /// The grant.
     pub grant: GrantInfo,
+    /// It is only the word of a node outside the fleet. Its key is empty, and so are its type and label unless that node
+    /// [shows](crate::NodeBuilder::show_holders) that type's holders.
+    pub is_outside: bool,
 }
 
 /// A walk through grants and their descendants, from [`Peer::grant_tree`].
-pub struct GrantTree(Listing<GrantTreeEntry>, Option<Grafter>);
+pub struct GrantTree(Part, Option<Grafter>);
 
 impl Peer {
     /// A grant and all that were minted under it, each followed by its own. With no `root`, every grant of this peer.
     ///
     /// A grant with several parents is shown under one of them. A root that does not stand gives an empty tree.
-    /// Every node of the [fleet](crate::NodeBuilder::fleet) reads its grants for it.
+    /// Every node of the [fleet](crate::NodeBuilder::fleet) reads its grants for it, and so does each other node
+    /// that has minted under one of them.
     pub async fn grant_tree(&self, root: Option<GrantId>) -> Result<GrantTree> {
         let tenant = Tenant::of(self)?;
         let term = tenant.serving().await?;
@@ -43,42 +52,72 @@ impl Peer {
             Some(id) => Box::new(listing::read(&term, tenant.grant_key(id))?.into_iter().map(Ok)),
             None => Box::new(tenant.all_grants(&term, None, PAGE).filter(is_root)),
         };
-        let mut walk =
-            Walk { term: term.clone(), levels: vec![roots], shown: HashSet::new(), repeats: false };
-        let grafter = Grafter::new(tenant.clone());
-        Ok(GrantTree(Listing::new(tenant, term, move |standing| walk.next(standing)), grafter))
+        Ok(GrantTree::of(tenant, term, roots))
     }
 }
 
 impl GrantTree {
+    pub(super) fn of(tenant: Arc<Tenant>, term: Arc<LeaderTerm>, roots: Level) -> Self {
+        Self(Part::new(tenant.clone(), term, roots, false), Grafter::new(tenant))
+    }
+
     /// Up to `limit` more entries, or none at the end. Mints and revocations go on between pages.
     ///
-    /// If a ledger of the fleet has not answered, it ends with an error in place of the empty page.
+    /// If a node that it asks has not answered, it ends with an error in place of the empty page.
     pub async fn next_page(&mut self, limit: usize) -> Result<Vec<GrantTreeEntry>> {
-        let Self(own, Some(grafter)) = self else { return self.0.page(limit).await };
-        let mut page = Vec::new();
-        while page.len() < limit {
-            if let Some(entry) = grafter.next().await? {
-                page.push(entry);
-                continue;
+        let Self(own, grafter) = self;
+        let page = match grafter {
+            Some(grafter) => grafter.page(own, limit).await?,
+            None => own.page(limit).await?,
+        };
+        match own.gap.as_ref().or(grafter.as_ref().and_then(|it| it.gap.as_ref())) {
+            Some(why) if page.is_empty() && limit > 0 => {
+                Err(Error::not_delivered(format_args!("the tree may have more re-shares: {why}")))
             }
-            grafter.waiting.extend(own.page(limit - page.len()).await?);
-            if grafter.waiting.is_empty() {
-                return grafter.gap.clone().filter(|_| page.is_empty()).map_or(Ok(page), Err);
-            }
+            _ => Ok(page),
         }
-        Ok(page)
     }
 }
 
-/// This ledger's part of the tree of each of these grants, whatever an earlier one has shown.
-pub(super) fn whole_trees(
+/// One ledger's part of a tree, with the branches that its [stubs](super::stubs) lead to.
+pub(super) struct Part {
     tenant: Arc<Tenant>,
-    term: Arc<LeaderTerm>,
-    roots: Level,
-) -> Listing<GrantTreeEntry> {
-    let mut walk = Walk { term: term.clone(), levels: vec![roots], shown: HashSet::new(), repeats: true };
-    Listing::new(tenant, term, move |standing| walk.next(standing))
+    listing: Listing<(GrantTreeEntry, Vec<RemoteParent>)>,
+    waiting: VecDeque<GrantTreeEntry>,
+    /// The first grant of each of those branches, with who told of it.
+    heard: HashSet<(PublicKey, GrantId)>,
+    /// Why it may not be whole.
+    pub gap: Option<String>,
+}
+
+impl Part {
+    /// With `repeats`, each root has its whole tree, whatever an earlier one has shown.
+    pub fn new(tenant: Arc<Tenant>, term: Arc<LeaderTerm>, roots: Level, repeats: bool) -> Self {
+        let mut walk = Walk { term: term.clone(), levels: vec![roots], shown: HashSet::new(), repeats };
+        let listing = Listing::new(tenant.clone(), term, move |standing| walk.next(standing));
+        Self { tenant, listing, waiting: VecDeque::new(), heard: HashSet::new(), gap: None }
+    }
+
+    pub async fn page(&mut self, limit: usize) -> Result<Vec<GrantTreeEntry>> {
+        let own = self.listing.page(limit.saturating_sub(self.waiting.len())).await?;
+        let (stubs, tenant) = (Vec::from_iter(own.iter().flat_map(|(_, it)| it).cloned()), &self.tenant);
+        let mut answers = stream::iter(stubs).map(|stub| tenant.ask_reshares(stub)).buffered(AT_ONCE);
+        for (entry, stubs) in own {
+            let below = entry.depth + 1;
+            self.waiting.push_back(entry);
+            for stub in stubs {
+                let answer = answers.next().await.expect("each stub has one");
+                let told =
+                    answer.inspect_err(|why| self.gap = Some(why.message().into())).unwrap_or_default();
+                let branches = told.chunk_by(|_, it| it.depth > 0);
+                let new = branches.filter(|it| self.heard.insert((stub.key().host, it[0].grant.id)));
+                let graft =
+                    |it: GrantTreeEntry| GrantTreeEntry { depth: below + it.depth, is_outside: true, ..it };
+                self.waiting.extend(new.flatten().cloned().map(graft));
+            }
+        }
+        Ok(self.waiting.drain(..limit.min(self.waiting.len())).collect())
+    }
 }
 
 /// The grants at one depth that are yet to be shown.
@@ -94,7 +133,10 @@ struct Walk {
 }
 
 impl Walk {
-    fn next(&mut self, standing: &mut Standing) -> Result<Option<Unchecked<GrantTreeEntry>>> {
+    fn next(
+        &mut self,
+        standing: &mut Standing,
+    ) -> Result<Option<Unchecked<(GrantTreeEntry, Vec<RemoteParent>)>>> {
         while let Some(level) = self.levels.last_mut() {
             let Some((key, record)) = level.next().transpose()? else {
                 self.levels.pop();
@@ -109,7 +151,8 @@ impl Walk {
             {
                 let depth = self.levels.len() - 1;
                 self.levels.push(children(self.term.clone(), key));
-                return Ok(Some((GrantTreeEntry { depth, host: key.host, grant }, remote)));
+                let entry = GrantTreeEntry { depth, host: key.host, grant, is_outside: false };
+                return Ok(Some(((entry, stubs_of(&self.term, key)?), remote)));
             }
         }
         Ok(None)

@@ -1,0 +1,121 @@
+//! A notice that waits at a busy listener while its sender goes to another home, which then revokes her.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use grano::testing::Network;
+use grano::{Fleet, Grant, Node, Peer, Ref, Result, Trace};
+use tokio::time::{Instant, sleep};
+
+use crate::sites::Cluster;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Listener(Arc<AtomicUsize>);
+
+#[grano::object]
+impl Listener {
+    pub async fn stay_busy(&mut self, seconds: u32) {
+        sleep(seconds * SECOND).await;
+    }
+
+    pub fn hear(&mut self) {
+        self.0.fetch_add(1, SeqCst);
+    }
+}
+
+#[derive(Default, Trace)]
+struct Feed(Vec<Ref<Listener>>);
+
+#[grano::object]
+impl Feed {
+    pub fn subscribe(&mut self, listener: Ref<Listener>) {
+        self.0.push(listener);
+    }
+
+    pub fn publish(&self) -> Result<()> {
+        self.0.iter().try_for_each(|listener| listener.oneway().hear())
+    }
+}
+
+/// One notice from Carol, at a listener of Alice's.
+struct Notice {
+    grant: Grant,
+    heard: Arc<AtomicUsize>,
+    _feed: Ref<Feed>,
+}
+
+impl Notice {
+    async fn send(carol: &Peer, alice: &Peer, busy_for: u32) -> Result<Self> {
+        let (own, heard) = (carol.host(Feed::default()), Arc::<AtomicUsize>::default());
+        let grant = carol.mint_for(&own, "news").outright().await?;
+        let (feed, listener) =
+            (alice.open::<Feed>(grant.ticket()).await?, alice.host(Listener(heard.clone())));
+        feed.subscribe(&listener).await?;
+        listener.oneway().stay_busy(busy_for)?;
+        feed.publish().await?;
+        sleep(SECOND / 4).await;
+        Ok(Self { grant, heard, _feed: feed })
+    }
+
+    /// Returns how long that took, and whether the notice has started. It may not afterwards.
+    async fn revoke_at(&self, carol: &Peer) -> Result<(Duration, bool)> {
+        let began = Instant::now();
+        carol.revoke(self.grant.id()).await?;
+        let (took, heard) = (began.elapsed(), self.heard.load(SeqCst));
+        sleep(60 * SECOND).await;
+        assert_eq!(self.heard.load(SeqCst), heard, "a notice started after the revocation");
+        Ok((took, heard > 0))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_move_a_notice_starts_before_a_revocation_or_never() -> Result<()> {
+    for (busy_for, is_near) in [(0, false), (4, false), (50, false), (0, true), (4, true), (50, true)] {
+        let network = Network::new();
+        let start = || network.node(Node::builder().temporary().restore(|_| Ok(Feed::default())));
+        let nodes = [start().await?, start().await?];
+        let fleet = Fleet { seeds: nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
+        nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+        let alice = if is_near { nodes[0].transient_peer() } else { network.peer().await };
+        let carol = nodes[0].peer("carol").await?;
+        let notice = Notice::send(&carol, &alice, busy_for).await?;
+
+        nodes[0].move_peer(&carol, nodes[1].key()).await?;
+        let (took, is_heard) = notice.revoke_at(&nodes[1].peer("carol").await?).await?;
+        assert!(is_heard || busy_for > 6, "{busy_for} s, {is_near}");
+        assert!(took < SECOND || busy_for > 0, "an idle listener cost {took:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_after_a_hand_over() -> Result<()> {
+    for busy_for in [0, 4, 50] {
+        let cluster = Cluster::in_memory(true).await;
+        let notice = Notice::send(&cluster.carol().await, &cluster.alice, busy_for).await?;
+        cluster.node(0).drain().await?;
+        let (took, is_heard) = notice.revoke_at(&cluster.await_takeover().await).await?;
+        assert!(is_heard || busy_for > 6, "{busy_for} s");
+        assert!(took < SECOND || busy_for > 0, "an idle listener cost {took:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_after_a_takeover() -> Result<()> {
+    for (busy_for, still_reaches_alice) in [(7, false), (7, true), (50, true)] {
+        let cluster = Cluster::in_memory(true).await;
+        let notice = Notice::send(&cluster.carol().await, &cluster.alice, busy_for).await?;
+        match still_reaches_alice {
+            true => {
+                [1, 2].into_iter().for_each(|it| cluster.network().cut(cluster.node(0), cluster.node(it)))
+            }
+            false => cluster.network().isolate(cluster.node(0)),
+        }
+        notice.revoke_at(&cluster.await_takeover().await).await?;
+    }
+    Ok(())
+}
