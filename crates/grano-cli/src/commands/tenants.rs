@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::admin::{Admin, GrantRow, ObjectRow, PostRow, TenantRow, TreeRow};
 use crate::args::{GrantOptions, ObjectCommand, ObjectName, TenantCommand, TicketCommand};
 use crate::failure::{Exit, Failure, Outcome};
-use crate::output::{Output, note, progress, short, table};
+use crate::output::{Output, progress, short, table};
 use crate::secrets::PrivateFile;
 use crate::shell::ticket;
 

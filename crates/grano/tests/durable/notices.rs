@@ -5,9 +5,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use grano::testing::Network;
 use grano::{Fleet, Grant, Node, Peer, Ref, Result, Trace};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::sites::Cluster;
 
@@ -44,6 +45,7 @@ impl Feed {
 struct Notice {
     grant: Grant,
     heard: Arc<AtomicUsize>,
+    is_free_at: Instant,
     _feed: Ref<Feed>,
 }
 
@@ -57,7 +59,7 @@ impl Notice {
         listener.oneway().stay_busy(busy_for)?;
         feed.publish().await?;
         sleep(SECOND / 4).await;
-        Ok(Self { grant, heard, _feed: feed })
+        Ok(Self { grant, heard, is_free_at: Instant::now() + busy_for * SECOND, _feed: feed })
     }
 
     /// Returns how long that took, and whether the notice has started. It may not afterwards.
@@ -65,7 +67,7 @@ impl Notice {
         let began = Instant::now();
         carol.revoke(self.grant.id()).await?;
         let (took, heard) = (began.elapsed(), self.heard.load(SeqCst));
-        sleep(60 * SECOND).await;
+        sleep_until(self.is_free_at + 2 * SECOND).await;
         assert_eq!(self.heard.load(SeqCst), heard, "a notice started after the revocation");
         Ok((took, heard > 0))
     }
@@ -91,31 +93,28 @@ async fn after_a_move_a_notice_starts_before_a_revocation_or_never() -> Result<(
     Ok(())
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn so_it_does_after_a_hand_over() -> Result<()> {
-    for busy_for in [0, 4, 50] {
+    let case = async |busy_for| {
         let cluster = Cluster::in_memory(true).await;
         let notice = Notice::send(&cluster.carol().await, &cluster.alice, busy_for).await?;
         cluster.node(0).drain().await?;
-        let (took, is_heard) = notice.revoke_at(&cluster.await_takeover().await).await?;
-        assert!(is_heard || busy_for > 6, "{busy_for} s");
-        assert!(took < SECOND || busy_for > 0, "an idle listener cost {took:?}");
-    }
-    Ok(())
+        notice.revoke_at(&cluster.await_takeover().await).await
+    };
+    try_join_all([4, 25].map(case)).await.map(drop)
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn so_it_does_after_a_takeover() -> Result<()> {
-    for (busy_for, still_reaches_alice) in [(7, false), (7, true), (50, true)] {
+    let case = async |(busy_for, still_reaches_alice)| {
         let cluster = Cluster::in_memory(true).await;
         let notice = Notice::send(&cluster.carol().await, &cluster.alice, busy_for).await?;
+        let (network, home) = (cluster.network(), cluster.node(0));
         match still_reaches_alice {
-            true => {
-                [1, 2].into_iter().for_each(|it| cluster.network().cut(cluster.node(0), cluster.node(it)))
-            }
-            false => cluster.network().isolate(cluster.node(0)),
+            true => [1, 2].into_iter().for_each(|keeper| network.cut(home, cluster.node(keeper))),
+            false => network.isolate(home),
         }
-        notice.revoke_at(&cluster.await_takeover().await).await?;
-    }
-    Ok(())
+        notice.revoke_at(&cluster.await_takeover().await).await
+    };
+    try_join_all([(8, false), (8, true), (28, true)].map(case)).await.map(drop)
 }

@@ -454,20 +454,20 @@ async fn a_tree_has_the_reshares_outside_the_fleet_or_ends_with_an_error() -> Re
 
     let mut tree = carol.grant_tree(Some(root.id())).await?;
     let shown = [tree.next_page(2).await?, tree.next_page(9).await?, tree.next_page(9).await?].concat();
-    let ids = [root.id(), child.grant_id(), grandchild.grant_id(), far.grant_id()];
-    assert_eq!(
-        Vec::from_iter(shown.iter().map(|it| (it.depth, it.grant.id))),
-        Vec::from_iter(ids.into_iter().enumerate())
-    );
-    assert_eq!((shown[1].host, shown[3].host), (dave.key(), erin.key()));
-    // Dave shows no holders, and passes none on.
-    assert!(shown[1..].iter().all(|it| it.grant.key.is_empty() && it.grant.type_name.is_empty()));
+    let find = |id| shown.iter().find(|it| it.grant.id == id).map(|it| (it.depth, it.host)).unwrap();
+    assert_eq!(shown.len(), 4);
+    assert_eq!([find(child.grant_id()), find(grandchild.grant_id())], [(1, dave.key()), (2, dave.key())]);
+    // Erin's has both Carol's grant and Dave's for parents.
+    assert!([(1, erin.key()), (3, erin.key())].contains(&find(far.grant_id())));
+    // Only Erin shows her holders.
+    assert!(shown[1..].iter().all(|it| it.is_outside && it.grant.key.is_empty()));
+    assert!(shown.iter().all(|it| it.host != dave.key() || it.grant.type_name.is_empty()));
     let daves_tree = dave.grant_tree(Some(grandchild.grant_id())).await?.next_page(9).await?;
     assert_eq!((&*daves_tree[1].grant.type_name, &*daves_tree[1].grant.key), ("Sheet", ""));
 
     network.isolate(&dave);
     let mut tree = carol.grant_tree(Some(root.id())).await?;
-    assert_eq!(tree.next_page(9).await?.len(), 1);
+    assert!(tree.next_page(9).await?.iter().all(|it| it.host != dave.key()));
     assert!(tree.next_page(9).await.unwrap_err().message().contains(&dave.key().to_string()));
     Ok(())
 }

@@ -16,4 +16,5 @@ mod moves;
 mod notices;
 mod objects;
 mod passing_on;
+mod placements;
 mod plain_tasks;

@@ -84,8 +84,8 @@ pub(super) struct Part {
     tenant: Arc<Tenant>,
     listing: Listing<(GrantTreeEntry, Vec<RemoteParent>)>,
     waiting: VecDeque<GrantTreeEntry>,
-    /// The first grant of each of those branches, with who told of it.
-    heard: HashSet<(PublicKey, GrantId)>,
+    /// The grants in those branches.
+    heard: HashSet<GrantKey>,
     /// Why it may not be whole.
     pub gap: Option<String>,
 }
@@ -105,19 +105,37 @@ impl Part {
         for (entry, stubs) in own {
             let below = entry.depth + 1;
             self.waiting.push_back(entry);
-            for stub in stubs {
-                let answer = answers.next().await.expect("each stub has one");
-                let told =
-                    answer.inspect_err(|why| self.gap = Some(why.message().into())).unwrap_or_default();
-                let branches = told.chunk_by(|_, it| it.depth > 0);
-                let new = branches.filter(|it| self.heard.insert((stub.key().host, it[0].grant.id)));
-                let graft =
-                    |it: GrantTreeEntry| GrantTreeEntry { depth: below + it.depth, is_outside: true, ..it };
-                self.waiting.extend(new.flatten().cloned().map(graft));
+            for _ in stubs {
+                match answers.next().await.expect("each stub has one") {
+                    Ok(told) => {
+                        let graft = |it: GrantTreeEntry| GrantTreeEntry {
+                            depth: below + it.depth,
+                            is_outside: true,
+                            ..it
+                        };
+                        self.waiting.extend(unheard(&told, &mut self.heard).into_iter().map(graft));
+                    }
+                    Err(why) => self.gap = Some(why.message().into()),
+                }
             }
         }
         Ok(self.waiting.drain(..limit.min(self.waiting.len())).collect())
     }
+}
+
+/// A stranger's branches without repeats. Only a whole subtree is one, so that naming a grant hides nothing under it.
+fn unheard(mut told: &[GrantTreeEntry], heard: &mut HashSet<GrantKey>) -> Vec<GrantTreeEntry> {
+    let (key, mut new) = (|it: &GrantTreeEntry| GrantKey { host: it.host, id: it.grant.id }, Vec::new());
+    while let [first, rest @ ..] = told {
+        let below = || rest.iter().take_while(|it| it.depth > first.depth);
+        if heard.insert(key(first)) || below().any(|it| !heard.contains(&key(it))) {
+            new.push(first.clone());
+            told = rest;
+        } else {
+            told = &rest[below().count()..];
+        }
+    }
+    new
 }
 
 /// The grants at one depth that are yet to be shown.
