@@ -40,8 +40,7 @@ pub struct Tenure {
     pub(crate) changed: Event,
     loans: Mutex<Loans>,
     pub(crate) loans_changed: Event,
-    /// Notices wait until the ledger has recorded that there may be some, and one has asked for that.
-    holds_notices: AtomicBool,
+    /// A message has been sent on a reference that it guards.
     has_notices: AtomicBool,
     /// Other nodes may have been told of one of its gates.
     has_named_gates: AtomicBool,
@@ -253,31 +252,15 @@ impl Tenure {
 
 /// So do notices that have yet to start. See `membrane::recall`.
 impl Tenure {
-    /// Has messages on the references that it guards wait for [`allow_notices`](Self::allow_notices).
-    pub fn hold_notices(&self) {
-        self.holds_notices.store(true, SeqCst);
-    }
-
-    /// Completes once such a message has waited.
-    pub async fn wants_notices(&self) {
+    /// Completes once a message has been sent on a reference that it guards.
+    pub async fn first_notice(&self) {
         until(&self.loans_changed, || self.has_notices.load(SeqCst)).await;
     }
 
-    /// Lets those go.
-    pub fn allow_notices(&self) {
-        self.holds_notices.store(false, SeqCst);
-        notify_all(&self.loans_changed);
-    }
-
-    /// Whether a notice must wait for that. If so, this asks for it.
-    #[inline]
-    pub(crate) fn keeps_notice_waiting(self: &Arc<Self>) -> bool {
-        let whole = self.whole();
-        let is_held = whole.holds_notices.load(SeqCst);
-        if is_held && !whole.has_notices.swap(true, SeqCst) {
-            let whole = whole.clone();
+    pub(crate) fn note_notice(self: &Arc<Self>) {
+        if !self.whole().has_notices.swap(true, SeqCst) {
+            let whole = self.whole().clone();
             flat::run(move || notify_all(&whole.loans_changed));
         }
-        is_held
     }
 }

@@ -135,12 +135,12 @@ impl LeaderTerm {
         Ok(())
     }
 
-    /// Makes the mark before the term's first notice, and leaves it until the term's end.
+    /// Makes the mark at the term's first notice, and leaves it until the term's end.
     pub async fn mark_notices(&self, core: &Vat) -> Result<()> {
         if self.old_notices.is_some() {
             let is_unwanted = tokio::select! {
                 () = self.outlast_old_loans() => true,
-                () = self.tenure.wants_notices() => false,
+                () = self.tenure.first_notice() => false,
             };
             if is_unwanted {
                 let mut batch = Batch::new();
@@ -148,12 +148,10 @@ impl LeaderTerm {
                 self.write(batch)?.await?;
             }
         }
-        self.tenure.wants_notices().await;
+        self.tenure.first_notice().await;
         let mut batch = Batch::new();
         batch.put(records::NOTIFIED, &records::to_bytes(&self.longest_lease(core)));
-        self.write(batch)?.await?;
-        self.tenure.allow_notices();
-        Ok(())
+        self.write(batch)?.await
     }
 
     /// Keeps the other marks in the ledger for as long as they are needed. It returns only if a write fails.
