@@ -8,7 +8,16 @@
 
 **Fix.** A forward to a neighbour's object makes the same record.
 
-**Not traced.** Of 589 random programs, two others still differed between one node and three. In one, a reference was borrowed only on one node, after two such forwards. In the other, `path()` named one more first-contact grant on three.
+**Two forwards, still open.** Of 589 random programs, two others still differed between one node and three. In one, a reference was borrowed only on one node, after two such forwards. In the other, `path()` named one more first-contact grant on three.
+Those programs were not kept. So `sharing/placements.rs` runs every chain of three shelves: 5 ways to share them among tenants, 8 mixes of first-contact tickets, and 12 uses of `this()`.
+
+| Sighting | Result, of 480 uses |
+|---|---|
+| `path()` differs | None. Whenever both placements answered, they named the same grants. |
+| Borrowed in one placement | 12, all for a `this()` from two forwards away that was given to a facet. Ten are borrowed only on one node, and two only on three. |
+
+So no gate is lost, and the difference is a loud error. Borrowing compares the call's membranes with the reference's latest crossing, and our guess is that two forwards record that differently within a node and between nodes. That is not confirmed.
+The expected failure is `grano-known-issues/examples/case/cases/borrowing_depends_on_place.rs`.
 
 **Cost.** One allocation and a hash for each forward through a share to a neighbour.
 

@@ -7,6 +7,7 @@ mod stage;
 mod cases {
     pub mod alarm_passes_closed_alarm;
     pub mod async_method_finds_undone_change;
+    pub mod borrowing_depends_on_place;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
@@ -32,6 +33,7 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
+        "borrowing_depends_on_place" => finish(virtual_time()?, borrowing_depends_on_place::run()),
         "alarm_passes_closed_alarm" => finish(virtual_time()?, alarm_passes_closed_alarm::run()),
         "async_method_finds_undone_change" => {
             finish(virtual_time()?, async_method_finds_undone_change::run())

@@ -82,7 +82,7 @@ impl GrantTree {
 /// One ledger's part of a tree, with the branches that its [stubs](super::stubs) lead to.
 pub(super) struct Part {
     tenant: Arc<Tenant>,
-    listing: Listing<(GrantTreeEntry, Vec<RemoteParent>)>,
+    listing: Listing<WithStubs>,
     waiting: VecDeque<GrantTreeEntry>,
     /// The grants in those branches.
     heard: HashSet<GrantKey>,
@@ -138,6 +138,8 @@ fn unheard(mut told: &[GrantTreeEntry], heard: &mut HashSet<GrantKey>) -> Vec<Gr
     new
 }
 
+type WithStubs = (GrantTreeEntry, Vec<RemoteParent>);
+
 /// The grants at one depth that are yet to be shown.
 pub(super) type Level = Box<dyn Iterator<Item = Result<Stored>> + Send>;
 
@@ -151,10 +153,7 @@ struct Walk {
 }
 
 impl Walk {
-    fn next(
-        &mut self,
-        standing: &mut Standing,
-    ) -> Result<Option<Unchecked<(GrantTreeEntry, Vec<RemoteParent>)>>> {
+    fn next(&mut self, standing: &mut Standing) -> Result<Option<Unchecked<WithStubs>>> {
         while let Some(level) = self.levels.last_mut() {
             let Some((key, record)) = level.next().transpose()? else {
                 self.levels.pop();
