@@ -93,7 +93,7 @@ async fn after_a_move_a_notice_starts_before_a_revocation_or_never() -> Result<(
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[tokio::test(start_paused = true)]
 async fn so_it_does_after_a_hand_over() -> Result<()> {
     let case = async |busy_for| {
         let cluster = Cluster::in_memory(true).await;
@@ -104,7 +104,7 @@ async fn so_it_does_after_a_hand_over() -> Result<()> {
     try_join_all([4, 25].map(case)).await.map(drop)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[tokio::test(start_paused = true)]
 async fn so_it_does_after_a_takeover() -> Result<()> {
     let case = async |(busy_for, still_reaches_alice)| {
         let cluster = Cluster::in_memory(true).await;
