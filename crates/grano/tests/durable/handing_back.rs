@@ -109,7 +109,7 @@ impl Town {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn calls_that_had_not_started_still_do() -> Result<()> {
     let mut town = Town::new().await?;
     town.visit(|till| {
@@ -123,7 +123,7 @@ async fn calls_that_had_not_started_still_do() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_peer_that_is_back_sends_behind_its_old_messages_and_may_leave_again() -> Result<()> {
     let mut town = Town::new().await?;
     // Either keeper may take her next, so one has her twice.
@@ -138,7 +138,7 @@ async fn a_peer_that_is_back_sends_behind_its_old_messages_and_may_leave_again()
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_removal_at_home_ends_what_the_keeper_still_delivers() -> Result<()> {
     let mut town = Town::new().await?;
     town.visit(|till| till.oneway().credit()).await?;
@@ -149,7 +149,7 @@ async fn a_removal_at_home_ends_what_the_keeper_still_delivers() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_removal_outlasts_a_keeper_that_is_cut_off_and_a_lease_outlasts_a_slow_receiver() -> Result<()> {
     let takings = async |is_removed: bool| -> Result<u32> {
         let mut town = Town::new().await?;
@@ -175,7 +175,7 @@ async fn a_removal_outlasts_a_keeper_that_is_cut_off_and_a_lease_outlasts_a_slow
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn what_a_guest_sent_starts_though_its_keeper_was_cut_off_for_longer_than_any_lease() -> Result<()> {
     let mut town = Town::new().await?;
     town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
@@ -192,7 +192,7 @@ async fn what_a_guest_sent_starts_though_its_keeper_was_cut_off_for_longer_than_
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_home_removes_the_guest_whose_stuck_send_keeps_its_ledger_away() -> Result<()> {
     let remove = async |is_local: bool| -> Result<()> {
         let mut town = Town::new().await?;
@@ -215,7 +215,7 @@ async fn a_home_removes_the_guest_whose_stuck_send_keeps_its_ledger_away() -> Re
     tokio::try_join!(remove(false), remove(true)).map(drop)
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_removal_at_one_keeper_ends_what_the_other_still_delivers() -> Result<()> {
     let mut town = Town::new().await?;
     town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
@@ -233,7 +233,7 @@ async fn a_removal_at_one_keeper_ends_what_the_other_still_delivers() -> Result<
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_removal_outlasts_a_keeper_that_is_stopping_and_cut_off() -> Result<()> {
     let mut town = Town::new().await?;
     town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
@@ -249,7 +249,7 @@ async fn a_removal_outlasts_a_keeper_that_is_stopping_and_cut_off() -> Result<()
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_keeper_delivers_for_a_guest_while_the_whole_cluster_stops() -> Result<()> {
     let deliver = async |has_left: bool| -> Result<()> {
         let mut town = Town::new().await?;
@@ -284,7 +284,7 @@ async fn desert(town: &mut Town) -> Result<(usize, JoinHandle<Vec<Unfinished>>)>
     Ok((first, stopping))
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_removal_outlasts_a_keeper_that_takes_the_others_for_stopped() -> Result<()> {
     let mut town = Town::new().await?;
     let (first, stopping) = desert(&mut town).await?;
@@ -300,7 +300,7 @@ async fn a_removal_outlasts_a_keeper_that_takes_the_others_for_stopped() -> Resu
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_removal_outlasts_such_a_keeper_though_it_is_replaced_and_another_serves() -> Result<()> {
     let mut town = Town::new().await?;
     let (first, stopping) = desert(&mut town).await?;
@@ -320,7 +320,7 @@ async fn a_removal_outlasts_such_a_keeper_though_it_is_replaced_and_another_serv
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_removal_outlasts_such_a_keeper_though_it_is_forced_out() -> Result<()> {
     let mut town = Town::new().await?;
     let (first, stopping) = desert(&mut town).await?;
@@ -336,7 +336,7 @@ async fn a_removal_outlasts_such_a_keeper_though_it_is_forced_out() -> Result<()
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_keeper_that_is_stopping_delivers_for_a_guest_until_she_is_removed() -> Result<()> {
     let takings = async |is_removed: bool, has_left: bool| -> Result<u32> {
         let mut town = Town::new().await?;
