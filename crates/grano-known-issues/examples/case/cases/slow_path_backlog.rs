@@ -1,19 +1,28 @@
 //! On a slow path, one tenant's backlog of small messages does not hold up a neighbour's call of 16 kB.
 
+use std::time::Instant;
+
 use grano::Fallible;
-use grano_sim::{Manner, Op, Tenant};
 
-use crate::slow_path::{slow_down, world, write};
-use crate::stage::{check, is_control, secs};
+use crate::stage::{check, is_control, offer, pause, secs, shell, site};
 
-pub fn run() -> Fallible<()> {
-    let mut world = world();
-    let [disk, other] = [0, 1].map(|peer| world.open(Tenant(0, peer), Tenant(1, peer)));
-    slow_down(&mut world, 125_000.0, 0.2);
-    (0..if is_control() { 1 } else { 100 }).for_each(|_| write(&mut world, disk, 10_000));
-    world.advance(secs(1));
-    let (call, _) = world.post(other, Op::Echo, &[], Manner { padding: 16_000, ..Manner::default() });
-    world.advance(secs(2));
-    check!(world.delivered(call), "a neighbour's call took over 2 s");
+struct Disk;
+
+#[grano::object]
+impl Disk {
+    pub fn write(&self, _part: &[u8]) {}
+}
+
+pub async fn run() -> Fallible<()> {
+    let ((a, alice), (c, carol)) = (site().await?, site().await?);
+    let disk = offer(&carol, Disk, &alice).await?;
+    let other = offer(&c.transient_peer(), Disk, &a.transient_peer()).await?;
+    shell("tc qdisc add dev lo root tbf rate 1mbit burst 70k latency 200ms");
+    let part = vec![7u8; 10_000];
+    (0..if is_control() { 1 } else { 100 }).try_for_each(|_| disk.oneway().write(&part[..]))?;
+    pause(1000).await;
+    let asked = Instant::now();
+    other.write(vec![7u8; 16_000]).await?;
+    check!(asked.elapsed() < secs(2), "a neighbour's call took {:.1?}", asked.elapsed());
     Ok(())
 }
