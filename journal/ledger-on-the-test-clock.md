@@ -49,6 +49,7 @@ The two seeds gave different keys but the same times, since the ledger's timing 
 |---|---|
 | 2.77, 9.40 | Strict, on the test network in place of real processes. |
 | 4.71 | Strict, and unchanged. |
-| 9.13, 10.1, 10.4 | Strict, in the simulator in place of `tc`. Their causes are in the link and the transport, and the test network has no narrow paths. |
+| 10.1, 10.4 | Strict, in the simulator in place of `tc`. Their causes are in the link and the transport, and the test network has no narrow paths. |
 | 10.31 | Strict. It searches up to 5,000 seeds, since a fixed thousand, with two hits, could lose both to any change. |
+| 9.13 | Still a race. In the simulator the neighbour's call was quick enough, at 125 and at 20 kB/s. My first version seemed to show it, but awaited the reply to a one-way message, which its control gave away. |
 | 8.1, 10.8, 10.34 | Still races. The first needs a ledger over the real transport, and the others the kernel's TCP. |

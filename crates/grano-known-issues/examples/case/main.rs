@@ -46,7 +46,7 @@ fn main() -> Fallible<()> {
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
-        "slow_path_backlog" => slow_path_backlog::run(),
+        "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),

@@ -46,7 +46,11 @@ pub fn shell(command: &str) {
     assert!(Command::new("sh").args(["-ec", command]).status().unwrap().success(), "{command}");
 }
 
-/// A node on loopback, and a tenant on it.
+/// A node on loopback with the default settings, and a tenant on it.
+pub async fn site() -> Result<(Node, Peer)> {
+    site_with(Node::builder()).await
+}
+
 pub async fn site_with(builder: NodeBuilder) -> Result<(Node, Peer)> {
     let node = builder.threads(2).listen("127.0.0.1:0").await?;
     let peer = node.transient_peer();
