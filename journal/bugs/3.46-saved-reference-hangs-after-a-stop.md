@@ -17,3 +17,4 @@ A second hang was of the same kind. A facet's node shut a lane, and dropped its 
 **A wrong guess** was that export numbers are reused.
 
 **Tests.** `cases/sharers_stop.rs` and `cases/reopened_in_a_stop.rs`. Those four failed in 10 of 10 runs of 0.5.0.
+The simulator now requires that no working reference is shut once all is quiet. That has not been seen to fail, and may not reach either hang.

@@ -18,4 +18,4 @@ So it is now dropped like any other, once its tenant has been away and it is ope
 A deletion could go by `facet_of` and restore nothing. But that goes by names: a facet `a/b/c` of the object `a/b` would lose its tickets for good when `a` is deleted, and so would one that can do without its object. It was not built.
 
 **Test.** `a_long_poll_keeps_no_instance_beside_the_next_when_its_tenant_comes_back`.
-Also `an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_back`.
+Also `an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_back`, `so_it_is_after_a_takeover_and_its_reference_says_so`.

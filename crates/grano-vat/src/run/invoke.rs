@@ -251,13 +251,20 @@ impl Turn {
         Ok(method.is_async.then(|| peer.count_method(&mut state, self.tally.came.cost as usize, held)))
     }
 
-    /// For a message that names none of the methods of a servant of this type.
+    /// For a message that names none of the methods of a servant of this type, or whose object has been emptied.
     #[cold]
-    fn answer_for(&self, kind: &str, call: Call) {
+    fn answer_for(&self, kind: Option<&str>, call: Call) {
         match call.payload.split_call().map_or("", |(name, _)| name) {
             WITNESS => contain_panic(|| self.flush(call.responder)),
             name => {
-                let why = Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"));
+                let why = match kind {
+                    Some(kind) => {
+                        Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"))
+                    }
+                    None => Error::not_delivered(
+                        "this instance was dropped, as when its tenant has been away: open its ticket again",
+                    ),
+                };
                 self.refuse(call, why);
             }
         }
@@ -299,7 +306,7 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
     let name = call.payload.split_call().map(|(name, _)| name).filter(|&name| name != WITNESS);
     let Some((servant, method)) = servant.zip(name).and_then(|(it, name)| Some((it, it.method(name)?)))
     else {
-        let kind = servant.map_or("the object", |it| it.type_name());
+        let kind = servant.map(|it| it.type_name());
         drop((writer, reader));
         turn.answer_for(kind, call);
         return None;

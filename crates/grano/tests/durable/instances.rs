@@ -251,7 +251,28 @@ async fn an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_bac
     nodes[0].move_peer(&nodes[0].peer("carol").await?, nodes[1].key()).await?;
     nodes[1].move_peer(&nodes[1].peer("carol").await?, nodes[0].key()).await?;
     assert_eq!(cluster.peer().await.open::<Tracked>(&ticket).instances().await?, 1);
-    let error = held.instances().await.unwrap_err();
-    assert!(error.did_not_run(), "{error}");
+    assert!(held.instances().await.unwrap_err().is_broken());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_is_after_a_takeover_and_its_reference_says_so() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let carol = cluster.carol().await;
+    let held = carol.host(Note::load("plan")?);
+    let grant = carol.mint_for(&held, "plan").outright().await?;
+    cluster.node(0).drain().await?;
+    cluster.await_takeover().await;
+    cluster.node(0).undrain();
+    cluster.await_home().await;
+    cluster.alice.open::<Note>(grant.ticket()).key().await?;
+
+    let error = held.key().await.unwrap_err();
+    assert!(error.is_broken() && error.message().contains("open its ticket again"), "{error}");
+    let sent = async {
+        held.oneway().push(1)?;
+        grano::Ref::flush(&held).await
+    };
+    assert!(sent.await.is_err(), "a message was lost in silence");
     Ok(())
 }

@@ -29,7 +29,7 @@ pub struct Note {
 
 #[grano::object]
 impl Note {
-    fn load(key: &str) -> Result<Self> {
+    pub(crate) fn load(key: &str) -> Result<Self> {
         match key {
             "missing" => Err(grano::Error::failed("no such note")),
             _ => Ok(Self { key: key.to_owned(), lines: Vec::new() }),
