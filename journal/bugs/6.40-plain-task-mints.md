@@ -31,7 +31,7 @@ A subscriber whose listener only hears from shared methods has served no share.
 | One flag for each node | The expected failure uses a second node of the process. |
 | **One flag for the process** | Chosen. A method can reach every peer of its process, and no other. |
 
-It costs a `spawn_own` in a program that is both a sharer and a client. The audit was one. The OCapN endpoint's sessions already run as their peer.
+It costs a `spawn_own` in a program that is both a sharer and a client. The audit was one, and the bench's `watchers` stress another, which failed without it. The OCapN endpoint's sessions already run as their peer.
 Code that starts a node, or another process, is a client of its own. So a shared method that starts one, and hands it an outright ticket, has made a gift.
 
 **Tests.** `a_task_of_a_shared_call_has_no_access_of_its_own`, `a_clients_and_a_sharers_own_work_still_have_access`, and `sharing/plain_tasks.rs`.

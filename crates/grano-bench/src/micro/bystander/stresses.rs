@@ -218,7 +218,9 @@ async fn cancel(scene: &Scene) -> Result<()> {
 }
 
 async fn watchers(scene: &Scene) -> Result<()> {
-    let desk = scene.peer.open(&scene.desk.share_for_a_day().await?).await?;
+    let owners = scene.desk.clone();
+    let ticket = scene.peer.spawn_own(async move { owners.share_for_a_day().await }).await??;
+    let desk = scene.peer.open(&ticket).await?;
     let watched = Watched::fetch(&desk, scene.brief.size).await?;
     sleep(Duration::from_secs(2)).await;
     scene.timed(sleep(Duration::from_secs(1)).map(Ok)).await?;
