@@ -39,6 +39,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 ### The API and values
 
+- [Defaults that are safe](safe-defaults.md)
 - [Arguments and results are declared](declared-values.md)
 - [A codec of our own](codec.md)
 - [How a program puts a deadline on a call](call-options.md)

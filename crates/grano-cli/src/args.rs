@@ -118,8 +118,14 @@ pub(crate) enum Command {
     /// Put a backup in the data folder of a stopped node
     Restore {
         /// A file written by `grano backup`
-        #[arg(required_unless_present = "empty")]
+        #[arg(required_unless_present = "empty", requires = "purpose")]
         file: Option<PathBuf>,
+        /// Take the place of the node that was backed up, and send the posts that it had waiting
+        #[arg(long, group = "purpose", conflicts_with = "empty")]
+        live: bool,
+        /// Only try the backup out: the node will dial nobody
+        #[arg(long, group = "purpose", conflicts_with = "empty")]
+        drill: bool,
         /// Let a node whose data is lost start with none, and so with no tenants
         #[arg(long, conflicts_with = "file")]
         empty: bool,

@@ -102,9 +102,15 @@ struct Started {
     restarts: mpsc::Receiver<FormerFile>,
 }
 
-async fn start(config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<String>) -> Outcome<Started> {
+async fn start(mut config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<String>) -> Outcome<Started> {
     crate::stock::limit_objects_to(config.object_bytes);
     check_data_is_there(&config)?;
+    // The node sees to its own links, but OCapN dials by itself.
+    if grano::Purpose::of(&config.data_dir).map_err(|error| Failure::new(Exit::Io, error))?
+        == grano::Purpose::Drill
+    {
+        config.dial = grano::DialPolicy::Nobody;
+    }
     let key = node_key(&config)?;
     check_the_rest_can_start(&config)?;
     let builder = config.relay_tickets()?.iter().fold(builder(&config, key.clone()), NodeBuilder::relay);
@@ -295,7 +301,7 @@ fn check_data_is_there(config: &NodeConfig) -> Outcome {
     let (data_dir, path) = (config.data_dir.display(), shell_word(&config.path));
     let message = format!(
         "{data_dir} is missing or empty, but this node has run before and has no keepers to get its data from.\n\
-         Fix: mount it or put it back, or `grano restore FILE`. To go on with no tenants: \
+         Fix: mount it or put it back, or `grano restore --live FILE`. To go on with no tenants: \
          grano restore --empty --config {path}"
     );
     Err(Failure::new(Exit::Io, message))

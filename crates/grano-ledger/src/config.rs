@@ -67,13 +67,24 @@ pub struct Config {
     /// A file outside the data folder, by which the node notices that the folder was lost or rolled
     /// back. See [`Provenance`](crate::Provenance).
     pub witness: Option<PathBuf>,
+    /// Whether the witness may be lost while the folder stays, so that its absence says nothing.
+    pub witness_may_vanish: bool,
 }
 
 impl Config {
     /// A node with no keepers, which keeps for nobody.
     pub fn new(me: Member) -> Self {
         let (keepers, spares, keeps_for) = Default::default();
-        Self { me, keepers, spares, spare_after: SPARE_AFTER, keeps_for, takeover: true, witness: None }
+        Self {
+            me,
+            keepers,
+            spares,
+            spare_after: SPARE_AFTER,
+            keeps_for,
+            takeover: true,
+            witness: None,
+            witness_may_vanish: false,
+        }
     }
 
     pub(crate) fn validate(&self) -> Result<()> {

@@ -29,6 +29,8 @@ pub(crate) const STORE: &str = "ledger";
 const STICKY: u32 = 0o1000;
 /// Present from the start of a restore to its end.
 pub(crate) const RESTORING: &str = "ledger.restoring";
+/// Present in a folder that was restored for a drill.
+pub(crate) const DRILL: &str = "DRILL";
 
 /// A node's data folder: private to its owner, of a known format, and locked until dropped.
 ///

@@ -50,7 +50,7 @@ mod store;
 mod time;
 mod wire;
 
-pub use backup::{Backup, BackupFile, restore};
+pub use backup::{Backup, BackupFile, Purpose, restore};
 pub use batch::{BULK, Batch, MAX_BATCH, MAX_KEY, has_bulk};
 pub use config::{BoxFuture, Config, Member, MemberId, Transport};
 pub use error::{Error, Result};

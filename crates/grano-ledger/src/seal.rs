@@ -67,7 +67,7 @@ struct Stamp {
     /// The witness's token when this one was made, in case a crash comes between the two files.
     previous: Option<u64>,
     stopped: bool,
-    /// A witness existed when it was made. Format 2 does not say.
+    /// A witness that must stay existed when it was made. Format 2 does not say.
     #[serde(default)]
     witnessed: Option<bool>,
     /// The histories that the node's own group has gone on from. Keepers that were forced out still hold one.
@@ -127,6 +127,7 @@ fn birth(file: &Metadata) -> u64 {
 pub(crate) struct Seals {
     seal: PathBuf,
     witness: Option<PathBuf>,
+    must_witness_stay: bool,
     tally: Option<Tally>,
     provenance: Provenance,
     /// The token and the time of birth of the seal that this run made.
@@ -145,6 +146,7 @@ impl Seals {
         Ok(Self {
             seal: folder.join(SEAL),
             witness: config.witness.clone(),
+            must_witness_stay: config.witness.is_some() && !config.witness_may_vanish,
             tally,
             provenance,
             made: None,
@@ -218,7 +220,7 @@ impl Seals {
 
     fn renew(&self, count: &Count, stopped: bool) -> Result<()> {
         let last = Found::read(self.witness.as_ref().unwrap_or(&self.seal))?;
-        let witnessed = last.as_ref().is_some_and(|last| self.witness.is_some() || last.is_witnessed());
+        let witnessed = last.as_ref().is_some_and(|last| self.must_witness_stay || last.is_witnessed());
         let previous = last.and_then(|last| last.stamp).map(|stamp| stamp.token);
         // A tool that opens the folder without its witness must not set the two apart.
         let token = previous.filter(|_| self.witness.is_none()).unwrap_or_else(|| fastrand::u64(..));

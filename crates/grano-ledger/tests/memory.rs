@@ -34,7 +34,7 @@ async fn a_slow_backup_keeps_its_instant_but_not_the_later_writes() {
 
     backup.save(&cluster.path("backup")).unwrap();
     cluster.wipe(0).await;
-    restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
+    restore(&cluster.path("backup"), &cluster.path(0), grano_ledger::Purpose::Live).unwrap();
     cluster.start(0);
     assert_eq!(get(&cluster.leadership(0).await, "grant").unwrap(), "open");
 }

@@ -7,7 +7,8 @@ pub fn absent() -> Error {
     Error::not_delivered("the peer is not on that node")
 }
 
-pub(crate) const REMOVED: &str = "the peer was removed";
+/// A move takes a peer off its node as a removal does, and most who report that cannot tell which it was.
+pub(crate) const REMOVED: &str = "the peer has moved, or was removed";
 
 /// For the references into a peer that was there.
 pub fn peer_removed() -> Error {

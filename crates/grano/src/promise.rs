@@ -122,6 +122,9 @@ data::serde::never!([T: ?Sized] Promise<T>);
 /// A promise travels as a [`Ref`] does.
 impl<T: ?Sized> Data for Promise<T> {
     const SHAPE: &'static Shape = Ref::<T>::SHAPE;
+    fn refuse_plain_refs<Saved>() {
+        <Ref<T> as Data>::refuse_plain_refs::<Saved>();
+    }
 
     #[inline]
     fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {

@@ -143,6 +143,14 @@ data::serde::never!([T: ?Sized] Ref<T>);
 
 impl<T: ?Sized> Data for Ref<T> {
     const SHAPE: &'static Shape = &Shape::new("reference", REFERENCE, &[]);
+    fn refuse_plain_refs<Saved>() {
+        const {
+            panic!(
+                "a plain `Ref` or `Promise` in saved state would come back broken after a restart: hold a \
+                 `SavedRef`, or if that is fine, wrap the field's type in `grano::UntilRestart`"
+            )
+        }
+    }
 
     #[inline]
     fn write(this: &Self, to: &mut Writer<'_>) -> data::Result<()> {

@@ -120,12 +120,15 @@ impl Member {
         let data = self.spec.folder.data(self.spec.process.node);
         if matches!(fault, Fault::OldDisk | Fault::EmptyDisk | Fault::Restore) {
             fs::remove_dir_all(&data)?;
+            // It was on the same disk.
+            fs::remove_file(data.with_extension("data.witness"))?;
         }
         if fault == Fault::OldDisk {
             copy(&data.with_extension("old"), &data).await?;
         } else if fault == Fault::Restore {
             let backup = self.spec.folder.backup();
-            tokio::task::spawn_blocking(|| grano::restore_backup(backup, data)).await??;
+            tokio::task::spawn_blocking(|| grano::restore_backup(backup, data, grano::Purpose::Live))
+                .await??;
         }
         Ok(())
     }

@@ -92,20 +92,9 @@ impl Host {
 
     pub(super) async fn add_tenant(&self, name: &str) -> Outcome<Peer> {
         self.check_not_away()?;
-        self.check_not_taken_over(super::checked_name(name)?).await?;
-        let peer = self.node.peer(name).await?;
+        let peer = self.node.peer(super::checked_name(name)?).await?;
         tracing::info!(tenant = ?name, "tenant added");
         Ok(peer)
-    }
-
-    /// A new tenant with the name of one that was taken over would be taken for it.
-    async fn check_not_taken_over(&self, name: &str) -> Outcome {
-        if self.node.find_peer(name).await?.is_some() {
-            return Ok(());
-        }
-        let mut namesakes = self.node.hosted_peers().into_iter().filter(|peer| peer.name() == Some(name));
-        let Some(home) = namesakes.find_map(|peer| self.other_home(&peer)) else { return Ok(()) };
-        Err(bad_input(format!("`{name}` is here already: this node serves it while its home {home} is away")))
     }
 
     async fn own_tenant(&self, name: &str) -> Outcome<Peer> {

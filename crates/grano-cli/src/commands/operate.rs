@@ -141,13 +141,21 @@ pub(super) async fn backup(
     })
 }
 
-pub(super) async fn restore(config: &NodeConfig, file: &Path, output: Output) -> Outcome {
+pub(super) async fn restore(
+    config: &NodeConfig,
+    file: &Path,
+    purpose: grano::Purpose,
+    output: Output,
+) -> Outcome {
     let (backup, data_dir) = (file.to_owned(), config.data_dir.clone());
-    let restoring = tokio::task::spawn_blocking(move || grano::restore_backup(&backup, &data_dir));
+    let restoring = tokio::task::spawn_blocking(move || grano::restore_backup(&backup, &data_dir, purpose));
     progress("Restoring", restoring).await.map_err(|error| Failure::new(Exit::Failed, error))??;
     let data_dir = config.data_dir.display().to_string();
     output.show(&json!({ "data_dir": data_dir }), |_| {
-        let next = if config.keepers.is_empty() {
+        let next = if purpose == grano::Purpose::Drill {
+            "It is a drill, so the node will dial nobody, and must have no keepers, fleet or relays.\n\
+             If the backup is of a node with keepers, it serves only after `grano keeper force --accept-loss`."
+        } else if config.keepers.is_empty() {
             "A ticket may have been revoked since, so every grant is closed until `grano ticket reopen`.\n\
              If the backup is of a node with keepers, this one leaves them alone, and serves only after \
              `grano keeper force --accept-loss`."

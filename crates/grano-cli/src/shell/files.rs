@@ -24,7 +24,7 @@ pub(super) async fn upload(share: &Ref<Share>, name: String, path: &Path, output
     let bar = bar("Uploading: {bytes} of {total_bytes} at {bytes_per_sec} {wide_bar} {eta}");
     bar.set_length(file.metadata().await?.len());
     let counting = bar.clone();
-    let bytes = Stream::from_reader(file).inspect_ok(move |bytes| counting.inc(bytes.len() as u64));
+    let bytes = Stream::from_file(file).inspect_ok(move |bytes| counting.inc(bytes.len() as u64));
     let size = share.upload(name, Stream::new(bytes)).await.map(|()| bar.position());
     bar.finish_and_clear();
     output.show(&json!({ "bytes": size? }), |it| format!("Stored {} bytes.", it["bytes"]))

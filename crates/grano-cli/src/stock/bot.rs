@@ -1,11 +1,11 @@
-use grano::{Error, Ref, Reply, Result, Trace};
+use grano::{Error, Ref, Reply, Result, Trace, UntilRestart};
 
 use super::{Document, Share};
 
 /// Works on the documents and shares that it is handed, and can reach nothing else.
 #[derive(Default, grano::Data, Trace)]
 pub struct Bot {
-    kept: Option<Ref<Document>>,
+    kept: UntilRestart<Option<Ref<Document>>>,
 }
 
 /// Works on the documents and shares that it is handed, and can reach nothing else.
@@ -39,11 +39,11 @@ impl Bot {
 
     /// Holds on to a document, in place of any held before. With none, lets go.
     pub fn keep(&mut self, document: Option<Ref<Document>>) {
-        self.kept = document.as_ref().map(Ref::while_shared);
+        self.kept.0 = document.as_ref().map(Ref::while_shared);
     }
 
     /// Reviews the document that it holds.
     pub fn review_kept(&self) -> Result<Reply<String>> {
-        Ok(self.review(self.kept.clone().ok_or_else(|| Error::failed("the bot holds no document"))?))
+        Ok(self.review(self.kept.0.clone().ok_or_else(|| Error::failed("the bot holds no document"))?))
     }
 }

@@ -37,7 +37,7 @@ fn write_fleet(site: &Site, node: usize, listed: &[usize]) {
 fn restore(site: &mut Site) {
     site.stop(0, Signal::KILL);
     site.sh("rm -r node0/data node0/admin.*");
-    site.run("restore node0.backup").text();
+    site.run("restore --live node0.backup").text();
 }
 
 /// Waits until node 0 has asked the fleet, and returns why it is not ready.

@@ -47,7 +47,7 @@ fn a_restore_drill_leaves_the_real_keepers_alone() {
     // It advertises the real node and holds its admin secret, but commands about it go nowhere else.
     site.run("-c node3 tenant remove carol --force").fails(69, &site.address(3));
 
-    site.run("-c node3 restore drill.backup").text();
+    site.run("-c node3 restore --live drill.backup").text();
     site.start(3);
     eventually("the drill says what it needs", || {
         get(&site.metrics_address(3), "/readyz").is_some_and(|page| page.1.contains("not configured"))
@@ -77,6 +77,19 @@ pub fn run_the_manuals_drill(site: &Site, had_keepers: bool, then: &str) -> Stri
 }
 
 #[test]
+fn a_restore_must_say_what_it_is_for_and_a_drill_joins_nobody() {
+    let mut site = Site::running(3);
+    site.run("backup FILE").text();
+    copy_of_node_0(&site);
+    site.run("-c node3 restore FILE").fails(2, "--live|--drill");
+    site.run("-c node3 restore --live --drill FILE").fails(2, "cannot be used with");
+    assert!(!site.path("node3/data").exists());
+    site.run("-c node3 restore --drill FILE").text();
+    site.start(3);
+    site.await_exit(3).fails(65, "restored for a drill");
+}
+
+#[test]
 fn the_manuals_drill_runs_as_it_is_written() {
     let site = Site::running(3);
     site.run("tenant add carol").text();
@@ -91,7 +104,7 @@ fn a_second_node_with_the_key_of_a_running_one_is_refused() {
     site.run("call plan.ticket append before").text();
     site.run("backup drill.backup").text();
     let elsewhere = format!("[\"{}\"]", site.address(3));
-    let restore = |site: &Site| drop(site.run("-c node3 restore drill.backup").text());
+    let restore = |site: &Site| drop(site.run("-c node3 restore --live drill.backup").text());
     let mistakes: [&dyn Fn(&Site); 5] = [
         &|_| (),
         &|site| site.sh("cp -a node0/data node3"),
@@ -229,7 +242,7 @@ fn a_backup_takes_no_room_in_the_data_folder_and_leaves_nothing_when_killed() {
 
     site.stop(0, Signal::KILL);
     site.sh("rm -r node0/data");
-    site.run("restore out/whole").text();
+    site.run("restore --live out/whole").text();
     site.start(0);
     site.await_closed_grants(0);
     site.run("ticket reopen --all").text();

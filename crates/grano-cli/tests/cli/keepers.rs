@@ -162,7 +162,7 @@ fn a_backup_beside_members_that_started_empty_is_kept_when_it_gives_way() {
     site.run("tenant add dave").text();
     site.stop(0, Signal::KILL);
     site.sh("rm -r node0/data");
-    site.run("restore old.backup").text();
+    site.run("restore --live old.backup").text();
     site.start(0);
     eventually("it says what is wrong", || {
         get(&site.metrics_address(0), "/readyz").is_some_and(|page| page.1.contains("different histories"))
@@ -173,7 +173,8 @@ fn a_backup_beside_members_that_started_empty_is_kept_when_it_gives_way() {
     site.sh("mkdir node3 && cp -p node0/node.key node3");
     fs::write(site.path("node3/grano.toml"), format!("listen = \"{}\"\nmetrics = false", site.address(3)))
         .unwrap();
-    site.run(&format!("-c node3 restore node0/data/ledger.superseded.{}.1", &id(&site, 0)[..12])).text();
+    site.run(&format!("-c node3 restore --live node0/data/ledger.superseded.{}.1", &id(&site, 0)[..12]))
+        .text();
     site.start(3);
     eventually("it may be forced", || site.run("-c node3 keeper force --accept-loss").code == 0);
     assert_eq!(site.run("-c node3 object list carol --json").json()[0]["name"], "plan");
@@ -189,7 +190,7 @@ fn a_backup_holds_large_files_of_the_data_folder_and_no_secret_of_the_node() {
     site.start(0);
     site.await_ready(0);
     site.run("backup all.backup").text();
-    grano::restore_backup(site.path("all.backup"), site.path("restored")).unwrap();
+    grano::restore_backup(site.path("all.backup"), site.path("restored"), grano::Purpose::Live).unwrap();
     site.sh("cmp node0/data/large restored/large && [ -z \"$(ls restored | grep -e node.key -e admin)\" ]");
 }
 

@@ -170,10 +170,10 @@ fn go_back_in_time(site: &mut Site, await_serving: fn(&Site, usize)) {
     site.run("backup old.backup").text();
     site.run("ticket revoke carol revoked.ticket").text();
     site.run("call plan.ticket append after").text();
-    site.run("restore old.backup").fails(1, "not empty");
+    site.run("restore --live old.backup").fails(1, "not empty");
     site.stop(0, Signal::KILL);
     fs::remove_dir_all(site.path("node0/data")).unwrap();
-    site.run("restore old.backup").text();
+    site.run("restore --live old.backup").text();
     site.start(0);
     await_serving(site, 0);
     site.run("call revoked.ticket read").fails(77, "");

@@ -114,7 +114,7 @@ async fn open_whole(commit: &str, check_more: fn(&Site)) {
 
     (0..3).for_each(|index| site.stop(index, Signal::KILL));
     std::fs::remove_dir_all(site.path("node0/data")).unwrap();
-    site.run("restore node0.backup").text();
+    site.run("restore --live node0.backup").text();
     start(&mut site);
     check(&site, &format!("{text}{review}"));
     check_more(&site);

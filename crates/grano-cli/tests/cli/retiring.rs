@@ -102,7 +102,7 @@ fn a_retired_node_that_has_come_back_must_answer_before_its_tenant_is_restored()
     // Carol's new home is lost, so the operator brings her old one back.
     (0..3).for_each(|node| site.stop(node, Signal::INT));
     site.sh("rm -r node0/data node0/admin.* node2/data node2/admin.*");
-    site.run("restore node0.backup").text();
+    site.run("restore --live node0.backup").text();
     for node in 0..3 {
         std::fs::write(site.path(&format!("node{node}/fleet.toml")), &listing).unwrap();
         site.start(node);

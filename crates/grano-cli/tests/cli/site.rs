@@ -179,7 +179,11 @@ impl Site {
     pub fn with_library(&self, builder: NodeBuilder, work: impl AsyncFnOnce(&Node) -> grano::Result<()>) {
         let seed = hex::decode(self.read("node0/node.key").trim()).unwrap();
         let key = SecretKey::from_seed(seed.try_into().unwrap());
-        let builder = builder.threads(2).key(key).data_dir(self.path("node0/data"));
+        let builder = builder
+            .threads(2)
+            .key(key)
+            .data_dir(self.path("node0/data"))
+            .witness(self.path("node0/admin.witness"));
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let node = builder.listen(self.address(0)).await.unwrap();
             work(&node).await.unwrap();

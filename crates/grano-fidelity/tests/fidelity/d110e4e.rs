@@ -33,7 +33,7 @@ runs!(carried_new, Carried {
     tags: Vec<String>,
     #[serde(default)]
     comments: Table<u8, String>,
-    listener: Option<Ref<Listener>>,
+    listener: grano::UntilRestart<Option<Ref<Listener>>>,
 });
 
 #[tokio::test]

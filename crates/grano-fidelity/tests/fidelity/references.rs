@@ -17,8 +17,8 @@ impl Listener {
 
 #[derive(Default, Data)]
 struct Room {
-    listeners: HashMap<u8, Ref<Listener>>,
-    rows: Table<u8, Ref<Listener>>,
+    listeners: grano::UntilRestart<HashMap<u8, Ref<Listener>>>,
+    rows: grano::UntilRestart<Table<u8, Ref<Listener>>>,
 }
 
 #[grano::object]
@@ -42,7 +42,8 @@ impl Room {
     }
 
     pub async fn count_in_place(this: &This<Self>) -> Result<usize> {
-        let all = |room: &Self| Vec::from_iter(room.listeners.clone().into_iter().chain(room.rows.clone()));
+        let all =
+            |room: &Self| Vec::from_iter(room.listeners.0.clone().into_iter().chain(room.rows.0.clone()));
         let mut in_place = 0;
         for (key, listener) in this.read(all).await? {
             in_place += usize::from(listener.number().await == Ok(key));

@@ -66,7 +66,7 @@ runs!(commented, Doc {
     #[serde(default)]
     comments: Table<u64, String>,
     owner: Option<String>,
-    listener: Option<Ref<Listener>>,
+    listener: grano::UntilRestart<Option<Ref<Listener>>>,
 });
 runs!(with_properties, #[derive(PartialEq, serde::Serialize, serde::Deserialize)] #[data(serde)] Doc {
     title: String,
@@ -78,7 +78,7 @@ async fn commented() -> Result<Disk> {
     let mut disk = Disk::new();
     disk.create(titled::Doc { title: "Plan".into() }).await?;
     let edit = |it: &mut commented::Doc| {
-        (it.owner, it.listener) = (Some("ann".into()), Some(Ref::new(Listener(1))));
+        (it.owner, *it.listener) = (Some("ann".into()), Some(Ref::new(Listener(1))));
         it.comments.insert(1, "Ship it.".into());
     };
     disk.with(edit).await.map(|()| disk)

@@ -191,7 +191,7 @@ async fn the_second_of_two_variants_that_serde_writes_alike_is_refused_wherever_
 async fn adding_up_a_table_across_awaits_costs_the_same_whether_or_not_it_is_saved() -> Result<()> {
     #[derive(Data)]
     struct Folder {
-        docs: Table<usize, Ref<Listener>>,
+        docs: grano::UntilRestart<Table<usize, Ref<Listener>>>,
     }
     #[grano::object]
     impl Folder {
@@ -206,7 +206,9 @@ async fn adding_up_a_table_across_awaits_costs_the_same_whether_or_not_it_is_sav
     }
     let node = Node::builder().temporary().saved::<Folder>().start().await?;
     let carol = node.peer("carol").await?;
-    let folder = || Folder { docs: (0..10_000).map(|name| (name, carol.host(Listener(1)))).collect() };
+    let folder = || Folder {
+        docs: grano::UntilRestart((0..10_000).map(|name| (name, carol.host(Listener(1)))).collect()),
+    };
     let mut times = Vec::new();
     for folder in [carol.host(folder()), carol.create("folder", folder()).await?] {
         let began = Instant::now();

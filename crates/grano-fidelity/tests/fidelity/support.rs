@@ -21,7 +21,7 @@ impl Disk {
         let disk = Self::new();
         let file = disk.folder.path().join("backup");
         std::fs::write(&file, backup)?;
-        grano::restore_backup(&file, disk.folder.path().join("data"))?;
+        grano::restore_backup(&file, disk.folder.path().join("data"), grano::Purpose::Live)?;
         // Several tests restore one backup at once.
         let _ = std::fs::remove_file(disk.folder.path().join("data/node.port"));
         Ok(disk)

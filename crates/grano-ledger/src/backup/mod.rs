@@ -178,11 +178,39 @@ fn unwritable(path: &Path, error: io::Error) -> Error {
     Error::Folder(format!("cannot write the backup {}: {error}", path.display()))
 }
 
+/// What a backup is restored for. The data folder remembers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// To take the place of the node that was backed up. It sends the posts that were waiting, and rings the alarms.
+    Live,
+    /// To try the backup out. The node dials nobody, so it repeats nothing that the real one has sent.
+    Drill,
+}
+
+impl Purpose {
+    /// That of a data folder, which need not exist. One that was never restored is live.
+    pub fn of(folder: &Path) -> Result<Self> {
+        let is_drill = folder.join(folder::DRILL).try_exists();
+        let unreadable = |error| Error::Folder(format!("cannot read {}: {error}", folder.display()));
+        Ok(if is_drill.map_err(unreadable)? { Self::Drill } else { Self::Live })
+    }
+
+    /// A drill's own backup has the mark too.
+    fn record(self, folder: &Path) -> io::Result<()> {
+        let mark = folder.join(folder::DRILL);
+        match self {
+            Self::Drill => folder::write_atomically(&mark, |_| Ok(())),
+            Self::Live if mark.try_exists()? => fs::remove_file(mark),
+            Self::Live => Ok(()),
+        }
+    }
+}
+
 /// Fills a new or empty data folder from a backup.
 ///
 /// The node then catches up from its keepers. If none can vouch for the records, its next
 /// leadership says that they [may be stale](crate::Leadership::may_be_stale).
-pub fn restore(backup: &Path, folder: &Path) -> Result<()> {
+pub fn restore(backup: &Path, folder: &Path, purpose: Purpose) -> Result<()> {
     let failed = |error: io::Error| {
         Error::Folder(format!("cannot restore {} into {}: {error}", backup.display(), folder.display()))
     };
@@ -225,7 +253,8 @@ pub fn restore(backup: &Path, folder: &Path) -> Result<()> {
     });
     store.close();
     filled
-        .and_then(|_| fs::remove_file(&unfinished))
+        .and_then(|_| purpose.record(folder.path()))
+        .and_then(|()| fs::remove_file(&unfinished))
         .and_then(|()| folder::sync_parent(&unfinished))
         .map_err(failed)
 }

@@ -59,10 +59,13 @@ async fn a_restore_with_no_keepers_is_stale_until_that_is_dealt_with() {
     leadership.write(put("grant", "open")).await.unwrap();
     ledger.backup(&cluster.path("backup")).unwrap();
     leadership.write(put("grant", "revoked")).await.unwrap();
-    assert!(refusal(restore(&cluster.path("backup"), &cluster.path(0))).contains("not empty"));
+    assert!(
+        refusal(restore(&cluster.path("backup"), &cluster.path(0), grano_ledger::Purpose::Live))
+            .contains("not empty")
+    );
     cluster.wipe(0).await;
 
-    restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
+    restore(&cluster.path("backup"), &cluster.path(0), grano_ledger::Purpose::Live).unwrap();
     assert_eq!(fs::read(cluster.path(0).join("node.key")).unwrap(), b"secret");
     for (clear, expect_stale) in [(false, true), (true, true), (false, false)] {
         cluster.start(0);
@@ -93,7 +96,10 @@ async fn a_damaged_backup_is_refused_before_anything_is_written() {
         [(&flipped[..], "damaged"), (&good[..good.len() - 1], "cut short"), (b"hello", "not a grano")]
     {
         fs::write(cluster.path("bad"), bytes).unwrap();
-        assert!(refusal(restore(&cluster.path("bad"), &cluster.path("new"))).contains(cause));
+        assert!(
+            refusal(restore(&cluster.path("bad"), &cluster.path("new"), grano_ledger::Purpose::Live))
+                .contains(cause)
+        );
         assert!(!cluster.path("new").exists());
     }
 }
@@ -108,7 +114,7 @@ async fn a_restore_from_a_pipe_is_refused_before_it_touches_the_folder() {
     writer.write_all(&fs::read(cluster.path("backup")).unwrap()).unwrap();
     drop(writer);
     let pipe = format!("/dev/fd/{}", reader.as_raw_fd());
-    let why = refusal(restore(pipe.as_ref(), &cluster.path("new")));
+    let why = refusal(restore(pipe.as_ref(), &cluster.path("new"), grano_ledger::Purpose::Live));
     assert!(!cluster.path("new").exists() && why.contains("a pipe"), "{why}");
 }
 
@@ -133,7 +139,7 @@ async fn a_backup_in_parts_is_of_one_instant_and_needs_no_room_in_the_folder() {
 
     cluster.wipe(0).await;
     fs::create_dir_all(cluster.path(0).join("lost+found")).unwrap();
-    restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
+    restore(&cluster.path("backup"), &cluster.path(0), grano_ledger::Purpose::Live).unwrap();
     cluster.start(0);
     let leadership = cluster.leadership(0).await;
     assert!(["a", "b", "c"].iter().all(|key| get(&leadership, key) == Some("1".repeat(1 << 20))));

@@ -23,7 +23,7 @@ async fn keepers_bring_a_restored_home_up_to_date() {
     cluster.ledger(0).backup(&cluster.path("backup")).unwrap();
     leadership.write(put("grant", "revoked")).await.unwrap();
     cluster.wipe(0).await;
-    restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
+    restore(&cluster.path("backup"), &cluster.path(0), grano_ledger::Purpose::Live).unwrap();
     cluster.start(0);
     let leadership = cluster.leadership(0).await;
     assert_eq!((get(&leadership, "grant").unwrap(), leadership.may_be_stale()), ("revoked".into(), false));
@@ -43,7 +43,7 @@ async fn a_value_that_a_backup_of_format_5_left_out_comes_back_from_the_keepers(
     leadership.write(arrival).await.unwrap();
 
     cluster.wipe(0).await;
-    restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
+    restore(&cluster.path("backup"), &cluster.path(0), grano_ledger::Purpose::Live).unwrap();
     cluster.start(0);
     let leadership = cluster.leadership(0).await;
     assert_eq!(

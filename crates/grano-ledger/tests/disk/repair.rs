@@ -202,7 +202,7 @@ async fn a_salvaged_node_can_be_backed_up() {
     );
 
     cluster.wipe(0).await;
-    grano_ledger::restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
+    grano_ledger::restore(&cluster.path("backup"), &cluster.path(0), grano_ledger::Purpose::Live).unwrap();
     cluster.start(0);
     let leadership = cluster.leadership(0).await;
     assert_eq!((lost_rows(&leadership), get(&leadership, "since").unwrap()), (vec![42], "kept".into()));

@@ -157,7 +157,7 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
         }
     };
     let (show, unwritten) = references::show(&it, input, options.serde)?;
-    let tracer = references::tracer();
+    let (tracer, refusals) = (references::tracer(), references::refuse_plain(&it, options.serde)?);
     let no_serde = (!options.serde && !options.ignore_serde).then(|| refuse_serde(input));
     let versions = versions(options);
     // A generic type's shape is checked where it is used.
@@ -189,6 +189,7 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
                     #write
                 }
                 fn show_references(this: &Self, #tracer: &mut ::grano::Tracer<'_>) { #show }
+                fn refuse_plain_refs<__Saved>() { #refusals }
             }
             #[automatically_derived]
             impl #reading __g::Read<'__de> for #read_as {

@@ -51,6 +51,22 @@ pub fn show(it: &Container, input: &DeriveInput, is_serde: bool) -> Result<(Toke
     ))
 }
 
+/// The body of `refuse_plain_refs`.
+pub fn refuse_plain(it: &Container, is_serde: bool) -> Result<TokenStream> {
+    let fields: Vec<&Field> = match &it.data {
+        _ if is_serde => Vec::new(),
+        ast::Data::Struct(_, fields) => fields.iter().collect(),
+        ast::Data::Enum(all) => {
+            all.iter().filter(|variant| !variants::is_skipped(variant)).flat_map(|it| &it.fields).collect()
+        }
+    };
+    let check = |field @ Field { ty, .. }: &Field| {
+        let is_written = matches!(Kind::of(field)?, Kind::Data | Kind::Flattened);
+        Ok(is_written.then(|| code_at!(ty.span()=> <#ty as __g::Data>::refuse_plain_refs::<__Saved>();)))
+    };
+    fields.into_iter().map(check).filter_map(Result::transpose).collect()
+}
+
 /// An expression that says whether a field that is not data may hold references.
 pub fn in_unwritten(fields: &[Field]) -> Result<TokenStream> {
     let mut walk = Walk::default();

@@ -36,6 +36,8 @@ impl<H: Host> Link<H> {
         let has_sent = session.has_sent_one_way || session.awaits_flushed || session.questions > 0;
         if (has_sent || self.is_unsettled(s)) && self.node.peers.has_moved(session.peer) {
             self.begin_flush(s);
+        } else if self.node.peers.has_moved(session.peer) {
+            self.break_one(s, crate::errors::moved().message());
         } else {
             self.break_one(s, REMOVED);
         }

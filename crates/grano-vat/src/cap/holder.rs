@@ -26,7 +26,7 @@ pub(crate) fn sender_removed() -> Error {
 
 impl Peer {
     pub(crate) fn end_presence(&self) {
-        let why = Error::not_delivered("the peer that held this reference was removed");
+        let why = Error::not_delivered("the peer that held this reference has moved, or was removed");
         self.presence.iter().for_each(|gate| gate.close(why.clone()));
     }
 

@@ -69,6 +69,9 @@ macro_rules! lists {
     ($([$($params:tt)*] $ty:ty, $form:literal $(, [$($bounds:tt)*])?;)*) => {$(
         impl<T: Data, $($params)*> Data for $ty {
             const SHAPE: &'static Shape = &Shape::new($form, LIST, &[Part::of::<T>("item")]);
+            fn refuse_plain_refs<Saved>() {
+                T::refuse_plain_refs::<Saved>();
+            }
             const HAS_BLANK: bool = true;
             fn is_blank(this: &Self) -> bool {
                 this.is_empty()
@@ -124,6 +127,10 @@ macro_rules! maps {
     ($([$($params:tt)*] $ty:ty, [$($bounds:tt)*];)*) => {$(
         impl<K: Data, V: Data, $($params)*> Data for $ty {
             const SHAPE: &'static Shape = &Shape::new("map", MAP, &[Part::of::<K>("key"), Part::of::<V>("value")]);
+            fn refuse_plain_refs<Saved>() {
+                K::refuse_plain_refs::<Saved>();
+                V::refuse_plain_refs::<Saved>();
+            }
             const HAS_BLANK: bool = true;
             fn is_blank(this: &Self) -> bool {
                 this.is_empty()
@@ -187,6 +194,9 @@ impl<const N: usize> Array<N> {
 
 impl<T: Data, const N: usize> Data for [T; N] {
     const SHAPE: &'static Shape = &Shape::new(Array::<N>::FORM, LIST, &[Part::of::<T>("item")]);
+    fn refuse_plain_refs<Saved>() {
+        T::refuse_plain_refs::<Saved>();
+    }
 
     fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
         Data::write(&this[..], to)

@@ -86,6 +86,9 @@ macro_rules! ranges {
     ($($ty:ident as $form:ident, |$it:ident| $written:expr, |$read:pat_param| $made:expr $(, $check:ident)?;)*) => {$(
         impl<T: Data> Data for $ty<T> {
             const SHAPE: &'static Shape = $form::<T>::SHAPE;
+            fn refuse_plain_refs<Saved>() {
+                T::refuse_plain_refs::<Saved>();
+            }
             fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
                 $($check(this)?;)?
                 let $it = this;

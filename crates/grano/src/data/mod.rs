@@ -38,7 +38,7 @@ use grano_vat::Payload;
 pub use self::fault::Fault;
 pub use self::head::Head;
 pub use self::reader::{Mode, Reader};
-pub use self::saved::{Removed, Rest, Unsaved};
+pub use self::saved::{Removed, Rest, Unsaved, UntilRestart};
 use self::shape::Shape;
 pub use self::writer::Writer;
 use crate::Tracer;
@@ -88,6 +88,13 @@ pub trait Data {
     /// As [`Trace::trace`](crate::Trace::trace).
     #[doc(hidden)]
     fn show_references(_: &Self, _: &mut Tracer<'_>) {}
+
+    /// Does not compile if a save would write a plain `Ref`. It names its parts' own, and is never run.
+    ///
+    /// A constant or a bound would be a cycle, for a type that holds itself. `Saved` keeps it from being compiled for
+    /// types that are only sent, and puts the saved type in the error.
+    #[doc(hidden)]
+    fn refuse_plain_refs<Saved>() {}
 }
 
 /// Data that can also be read, perhaps by borrowing.

@@ -1,10 +1,12 @@
 //! Fields that mean something only in saved state.
 
+use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 
 use super::shape::Shape;
-use super::{Fault, Mode, Read, Reader, Result, Writer};
+use super::{Data, Fault, Mode, Read, Reader, Result, Writer};
+use crate::{Trace, Tracer};
 
 /// The fields that a newer program saved in this struct. They move, and are cloned and dropped, with it.
 ///
@@ -60,6 +62,104 @@ impl<T> Deref for Unsaved<T> {
 impl<T> DerefMut for Unsaved<T> {
     fn deref_mut(&mut self) -> &mut T {
         &mut self.0
+    }
+}
+
+/// A saved field whose plain references may come back broken, as they do after a restart or a takeover.
+///
+/// It is saved and sent exactly as `T` is, so wrapping a field needs no migration.
+///
+/// ```
+/// use grano::{Node, Ref, UntilRestart};
+///
+/// #[derive(grano::Data)]
+/// struct Room {
+///     guests: UntilRestart<Vec<Ref<Room>>>,
+///     annexes: Vec<Room>,
+/// }
+/// # #[grano::object]
+/// # impl Room { pub fn enter(&self) {} }
+/// let builder = Node::builder().saved::<Room>();
+/// ```
+///
+/// Without it such a type does not build, however deep the reference lies. To keep access, hold a `SavedRef`.
+///
+/// ```compile_fail,E0080
+/// use grano::{Node, Ref};
+///
+/// #[derive(grano::Data)]
+/// enum Guest {
+///     Present(Option<Ref<Room>>),
+/// }
+///
+/// #[derive(grano::Data)]
+/// struct Room {
+///     guests: grano::Table<u64, Vec<(String, Guest)>>,
+/// }
+/// # #[grano::object]
+/// # impl Room { pub fn enter(&self) {} }
+/// let builder = Node::builder().saved::<Room>();
+/// ```
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct UntilRestart<T>(pub T);
+
+impl<T: fmt::Debug> fmt::Debug for UntilRestart<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl<T: Trace> Trace for UntilRestart<T> {
+    const PLAIN: bool = T::PLAIN;
+
+    fn holds_references() -> bool {
+        T::holds_references()
+    }
+
+    fn trace(&self, tracer: &mut Tracer<'_>) {
+        self.0.trace(tracer);
+    }
+}
+
+impl<T> Deref for UntilRestart<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T> DerefMut for UntilRestart<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0
+    }
+}
+
+impl<T: Data> Data for UntilRestart<T> {
+    const SHAPE: &'static Shape = T::SHAPE;
+    const HAS_BLANK: bool = T::HAS_BLANK;
+    const IS_OPTION: bool = T::IS_OPTION;
+
+    fn is_blank(this: &Self) -> bool {
+        T::is_blank(&this.0)
+    }
+
+    fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
+        T::write(&this.0, to)
+    }
+
+    fn show_references(this: &Self, tracer: &mut Tracer<'_>) {
+        T::show_references(&this.0, tracer);
+    }
+}
+
+impl<'de, T: Read<'de>> Read<'de> for UntilRestart<T> {
+    fn read(from: &mut Reader<'de>) -> Result<Self> {
+        T::read(from).map(Self)
+    }
+
+    fn absent() -> Option<Self> {
+        T::absent().map(Self)
     }
 }
 

@@ -191,6 +191,9 @@ macro_rules! newtypes {
     ($($ty:ident)*) => {$(
         impl<T: Data> Data for $ty<T> {
             const SHAPE: &'static Shape = T::SHAPE;
+            fn refuse_plain_refs<Saved>() {
+                T::refuse_plain_refs::<Saved>();
+            }
             fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
                 Data::write(&this.0, to)
             }

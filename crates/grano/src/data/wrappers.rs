@@ -15,6 +15,9 @@ macro_rules! pointers {
             const SHAPE: &'static Shape = T::SHAPE;
             const HAS_BLANK: bool = T::HAS_BLANK;
             const IS_OPTION: bool = T::IS_OPTION;
+            fn refuse_plain_refs<Saved>() {
+                T::refuse_plain_refs::<Saved>();
+            }
             fn is_blank(this: &Self) -> bool {
                 let _inside = places::matters::<T>().then(|| places::enter_item::<_, T>(this, &[], this));
                 T::is_blank(this)
@@ -98,6 +101,9 @@ impl<T: Data> Data for Option<T> {
     const SHAPE: &'static Shape = &Shape::new("option", NIL | T::SHAPE.heads, &[Part::of::<T>("some")]);
     const IS_OPTION: bool = true;
     const HAS_BLANK: bool = true;
+    fn refuse_plain_refs<Saved>() {
+        T::refuse_plain_refs::<Saved>();
+    }
 
     fn is_blank(this: &Self) -> bool {
         this.is_none()
@@ -155,6 +161,10 @@ impl<'de> Reader<'de> {
 
 impl<T: Data, E: Data> Data for Result<T, E> {
     const SHAPE: &'static Shape = &Shape::new("result", MAP, &[Part::of::<T>("Ok"), Part::of::<E>("Err")]);
+    fn refuse_plain_refs<Saved>() {
+        T::refuse_plain_refs::<Saved>();
+        E::refuse_plain_refs::<Saved>();
+    }
 
     fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
         to.within(Head::Map(1), |to| match this {
@@ -193,6 +203,10 @@ macro_rules! tuples {
                 LIST,
                 &[$(Part::of::<$ty>(stringify!($at)),)* Part::of::<$last>(stringify!($last_at))],
             );
+            fn refuse_plain_refs<Saved>() {
+                $($ty::refuse_plain_refs::<Saved>();)*
+                $last::refuse_plain_refs::<Saved>();
+            }
             #[inline]
             fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
                 to.within(Head::List($last_at + 1), |to| {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use grano_ledger::Purpose;
 use grano_vat::Result;
 
 use super::{Durable, ledger_error, records};
@@ -63,6 +64,6 @@ impl BackupFile {
 ///
 /// A node that starts on it catches up from its keepers. If it has none, it cannot know what was
 /// revoked since the backup, so it closes every grant until they are [reopened](crate::Peer::reopen).
-pub fn restore_backup(file: impl AsRef<Path>, data_dir: impl AsRef<Path>) -> Result<()> {
-    grano_ledger::restore(file.as_ref(), data_dir.as_ref()).map_err(ledger_error)
+pub fn restore_backup(file: impl AsRef<Path>, data_dir: impl AsRef<Path>, purpose: Purpose) -> Result<()> {
+    grano_ledger::restore(file.as_ref(), data_dir.as_ref(), purpose).map_err(ledger_error)
 }

@@ -1,14 +1,14 @@
-//! The data folder, and the node key inside it.
+//! The data folder, and the node's key.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use data_encoding::HEXLOWER_PERMISSIVE;
 use grano_ledger::{Lock, Provenance};
 use grano_vat::wire::Process;
-use grano_vat::{Error, Result, SecretKey, Time};
+use grano_vat::{Error, ErrorKind, Result, SecretKey, Time};
 
 use super::{Settings, ledger_error};
 
@@ -18,7 +18,17 @@ const KEY_FILE: &str = "node.key";
 pub(crate) struct Folder(Option<grano_ledger::Folder>);
 
 impl Folder {
-    pub fn open(settings: &Settings) -> Result<Self> {
+    /// Also returns the node's key, which is the `given` one if there is that.
+    pub fn open(settings: &Settings, given: Option<SecretKey>) -> Result<(Self, SecretKey)> {
+        if given.is_none() {
+            settings.check_key_outlasts_folder()?;
+        }
+        let folder = Self::claim(settings)?;
+        let key = given.map_or_else(|| folder.node_key(settings), Ok)?;
+        Ok((folder, key))
+    }
+
+    fn claim(settings: &Settings) -> Result<Self> {
         let Some(path) = settings.data_dir() else { return Ok(Self(None)) };
         if let Some(witness) = &settings.witness
             && settings.keepers.is_empty()
@@ -32,17 +42,16 @@ impl Folder {
         grano_ledger::Folder::open(path).map(|folder| Self(Some(folder))).map_err(ledger_error)
     }
 
-    /// The key saved in the folder, made on first use. Without a folder, a new key.
-    pub fn node_key(&self) -> Result<SecretKey> {
-        let Some(folder) = &self.0 else {
+    /// The saved key, which a new node makes. With nowhere to save it, a new key.
+    fn node_key(&self, settings: &Settings) -> Result<SecretKey> {
+        let Some(path) = settings.key_path() else {
             return Ok(SecretKey::from_seed(rand::random()));
         };
-        let path = folder.path().join(KEY_FILE);
-        let is_new = Provenance::of(folder.path(), None).map_err(ledger_error)? == Provenance::New;
+        let provenance = self.0.as_ref().map(|folder| settings.provenance(folder.path())).transpose()?;
         let seed = match fs::read_to_string(&path) {
             Ok(text) => parse_seed(&text),
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            Err(_) if is_new => create_seed(&path),
+            Err(_) if provenance.is_none_or(|it| it == Provenance::New) => create_seed(&path),
             Err(_) => Err(io::Error::other("it is missing; put it back, or give the key with `.key(..)`")),
         };
         seed.map(SecretKey::from_seed).map_err(|error| Error::failed(format!("node key {path:?}: {error}")))
@@ -66,12 +75,32 @@ impl Settings {
     pub fn provenance(&self, data_dir: &Path) -> Result<Provenance> {
         Provenance::of(data_dir, self.witness.as_deref()).map_err(ledger_error)
     }
-}
 
-/// The key in a folder that is not open yet. Opening it says what is wrong with one that is damaged.
-pub(crate) fn saved_key(folder: &Path) -> Option<SecretKey> {
-    let seed = fs::read_to_string(folder.join(KEY_FILE)).and_then(|text| parse_seed(&text));
-    seed.ok().map(SecretKey::from_seed)
+    /// The key of a node that has not started yet. Starting says what is wrong with one that is damaged.
+    pub fn saved_key(&self) -> Option<SecretKey> {
+        let seed = fs::read_to_string(self.key_path()?).and_then(|text| parse_seed(&text));
+        seed.ok().map(SecretKey::from_seed)
+    }
+
+    fn key_path(&self) -> Option<PathBuf> {
+        let path = self.key_file.clone().or_else(|| Some(self.data_dir()?.join(KEY_FILE)))?;
+        Some(std::path::absolute(&path).unwrap_or(path))
+    }
+
+    /// Keepers are for the loss of the folder, and would not know the node without its key.
+    fn check_key_outlasts_folder(&self) -> Result<()> {
+        let Some(folder) = self.data_dir().filter(|_| !self.keepers.is_empty()) else { return Ok(()) };
+        let folder = std::path::absolute(folder).map_err(Error::failed)?;
+        if self.key_path().is_some_and(|path| !path.starts_with(&folder)) {
+            return Ok(());
+        }
+        let why = format!(
+            "a node with keepers must keep its key outside its data folder: give `.key_file(path)` or `.key(..)`. \
+             If it has run before, first move {:?} to that path",
+            folder.join(KEY_FILE)
+        );
+        Err(Error::new(ErrorKind::Invalid, why))
+    }
 }
 
 fn parse_seed(text: &str) -> io::Result<[u8; 32]> {
@@ -86,7 +115,7 @@ fn create_seed(path: &Path) -> io::Result<[u8; 32]> {
 }
 
 pub(crate) fn write_line(path: &Path, line: impl std::fmt::Display) -> io::Result<()> {
-    let folder = path.parent().expect("it is in the data folder");
+    let folder = path.parent().expect("it is in a folder");
     // A temporary file is private from the start, and a crash leaves no half-written line.
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
     writeln!(file, "{line}")?;

@@ -270,6 +270,9 @@ async fn item<T>(shown: &mut watch::Receiver<Shown<T>>, number: u64, moves: u64)
 
 impl<T: Data> Data for Log<T> {
     const SHAPE: &'static Shape = Table::<u64, T>::SHAPE;
+    fn refuse_plain_refs<Saved>() {
+        T::refuse_plain_refs::<Saved>();
+    }
     const HAS_BLANK: bool = true;
 
     fn is_blank(this: &Self) -> bool {

@@ -4,10 +4,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use grano_ledger::Batch;
-use grano_vat::{PublicKey, Result, SecretKey};
+use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use tokio::sync::mpsc;
 
-use super::group::Tenant;
+use super::group::{Group, Tenant};
 use super::records;
 use super::term::LeaderTerm;
 use super::{Durable, Services, ledger_error};
@@ -21,6 +21,9 @@ impl Durable {
         }
         records::check_name("the peer's name", name)?;
         let term = group.serving().await?;
+        if group.peer(name).is_none() {
+            self.check_not_taken_over(name)?;
+        }
         let (group, name) = (group.clone(), name.to_owned());
         let creating = async move {
             let _name = group.names.lock(name.clone()).await;
@@ -37,6 +40,17 @@ impl Durable {
             group.adopt(&term, name, SecretKey::from_seed(seed))
         };
         self.services.finish(creating).await
+    }
+
+    /// A new peer with the name of one that this node serves as a keeper would be taken for it.
+    fn check_not_taken_over(&self, name: &str) -> Result<()> {
+        let is_its_ledger = |group: &Arc<Group>| group.home != self.own.home && group.peer(name).is_some();
+        let Some(group) = self.groups.values().find(is_its_ledger) else { return Ok(()) };
+        let why = format!(
+            "peer {name:?} is here already: this node serves it while its home {} is away",
+            group.home
+        );
+        Err(Error::new(ErrorKind::Invalid, why))
     }
 
     pub async fn find_peer(&self, name: &str) -> Result<Option<Peer>> {

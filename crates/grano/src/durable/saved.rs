@@ -26,7 +26,7 @@ impl Peer {
     /// has committed. Put large collections in a [`Table`](crate::Table).
     ///
     /// - A method that panics is undone. One that returns an error is saved.
-    /// - A [`Ref`] in the state comes back broken after a restart. Hold a [`SavedRef`](crate::SavedRef) instead.
+    /// - A plain [`Ref`] in the state does not build. Hold a [`SavedRef`](crate::SavedRef), or say [`UntilRestart`](crate::UntilRestart).
     /// - An `async` method changes the state through [`This::update`](crate::This::update).
     /// - Late answers, what they send, and the promises that a method resolves wait as replies do.
     pub async fn create<O: Object + OwnedData>(&self, key: &str, object: O) -> Result<Ref<O::Interface>> {

@@ -94,6 +94,10 @@ impl<K: Ord + Clone, V> Table<K, V> {
 impl<K: OwnedData + Ord + Clone, V: Data> Data for Table<K, V> {
     const SHAPE: &'static Shape =
         &Shape::new("table", MAP | OTHER, &[Part::of::<K>("key"), Part::of::<V>("value")]);
+    fn refuse_plain_refs<Saved>() {
+        K::refuse_plain_refs::<Saved>();
+        V::refuse_plain_refs::<Saved>();
+    }
     const HAS_BLANK: bool = true;
 
     fn is_blank(this: &Self) -> bool {

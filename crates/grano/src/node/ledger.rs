@@ -12,7 +12,8 @@ impl Node {
     /// The peer of this name, which is created on first use and has the same key ever after.
     ///
     /// A node with keepers can answer only once they are up. This waits up to 30 s for them.
-    /// It fails for a peer that has [moved](Self::moved_to), so that no namesake takes its place.
+    /// So that no namesake takes a peer's place, it fails for one that has [moved](Self::moved_to), and for one that
+    /// this node is serving as a keeper. [`hosted_peers`](Self::hosted_peers) has those.
     pub async fn peer(&self, name: &str) -> Result<Peer> {
         self.durable().peer(name).await
     }

@@ -1,6 +1,8 @@
 //! Starting and stopping a node.
 
 #[cfg(feature = "ledger")]
+mod drill;
+#[cfg(feature = "ledger")]
 mod ledger;
 #[cfg(feature = "ledger")]
 mod port;
@@ -12,6 +14,8 @@ mod stop;
 mod storage;
 #[cfg(feature = "ledger")]
 mod twin;
+#[cfg(feature = "ledger")]
+mod witness;
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -101,6 +105,7 @@ pub struct NodeBuilder {
 
 impl NodeBuilder {
     /// Sets the node's identity. By default it is kept in the data folder, or is random without one.
+    /// A node with keepers needs this or a key file.
     pub fn key(mut self, key: SecretKey) -> Self {
         self.key = Some(key);
         self
@@ -197,6 +202,8 @@ impl NodeBuilder {
     /// It listens on a free loopback port. The nodes that it dials can call its objects over the same link,
     /// and others can if it has a [relay](Self::relay).
     pub async fn start(mut self) -> Result<Node> {
+        #[cfg(feature = "ledger")]
+        self.isolate_if_drill()?;
         self.relaying.apply(&mut self.net)?;
         #[cfg(feature = "ledger")]
         self.durable.refuse_twin(self.key.as_ref(), &self.net).await?;
@@ -224,9 +231,9 @@ impl NodeBuilder {
         transport: impl FnOnce(NetConfig, Config, SecretKey) -> Result<Transport>,
     ) -> Result<Node> {
         #[cfg(feature = "ledger")]
-        let folder = Folder::open(&self.durable)?;
+        let settings = self.durable.with_a_witness();
         #[cfg(feature = "ledger")]
-        let key = self.key.map_or_else(|| folder.node_key(), Ok)?;
+        let (folder, key) = Folder::open(&settings, self.key)?;
         #[cfg(not(feature = "ledger"))]
         let key = self.key.unwrap_or_else(random_key);
         #[cfg(feature = "ledger")]
@@ -234,7 +241,7 @@ impl NodeBuilder {
         #[cfg(not(feature = "ledger"))]
         let process = None;
         #[cfg(feature = "ledger")]
-        let settings = self.durable.advertising(&self.net.advertise);
+        let settings = settings.advertising(&self.net.advertise);
         let transport = transport(self.net, Config { process, ..self.config }, key.clone())?;
         #[cfg(feature = "ledger")]
         let settings = match &transport {

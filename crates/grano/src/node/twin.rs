@@ -14,7 +14,7 @@ use tokio::sync::OnceCell;
 
 use super::{Node, scout};
 use crate::NetConfig;
-use crate::durable::{Settings, saved_key};
+use crate::durable::Settings;
 
 /// How long a silent address may hold up an ordinary restart.
 const GLANCE: Duration = Duration::from_millis(500);
@@ -26,7 +26,7 @@ impl Settings {
     /// Looks for this node at its own addresses, and wherever the members of its ledgers know it.
     pub(super) async fn refuse_twin(&self, key: Option<&SecretKey>, net: &NetConfig) -> Result<()> {
         let Some(data_dir) = self.data_dir() else { return Ok(()) };
-        let Some(key) = key.cloned().or_else(|| saved_key(data_dir)) else { return Ok(()) };
+        let Some(key) = key.cloned().or_else(|| self.saved_key()) else { return Ok(()) };
         let neighbours = self.neighbours(key.public());
         if neighbours.is_empty() {
             return Ok(());
@@ -41,8 +41,7 @@ impl Settings {
         let Ok(Some(address)) = found else { return Ok(()) };
         Err(Error::failed(format!(
             "this node is already running at {address:?}, and a second would take its tenants. Stop that \
-             one first. To try out a backup or a copy, give it `dial = \"nobody\"`, and no `keepers`, \
-             `keeps_for` or `fleet`"
+             one first. To try out a backup, restore it with `--drill`"
         )))
     }
 }

@@ -610,6 +610,6 @@ async fn a_facet_s_holders_are_told_of_its_host_s_removal_on_any_node() {
         let (host, holder) = (it.node.transient_peer(), peer(&it.network, &it.node, &it.carol, place).await);
         let role = give(&host, &host.host(Role::default()), &holder).await.unwrap();
         it.node.remove_transient_peer(&host).await.unwrap();
-        assert_eq!(role.broken().await.message(), "the peer was removed", "{place:?}");
+        assert_eq!(role.broken().await.message(), "the peer has moved, or was removed", "{place:?}");
     }
 }

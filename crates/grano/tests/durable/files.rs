@@ -30,7 +30,7 @@ async fn hang(owner: &Peer, size: usize) -> Result<Vec<u8>> {
     let mut picture = vec![0; size];
     blake3::Hasher::new().finalize_xof().fill(&mut picture);
     let frame = owner.create("frame", Frame::default()).await?;
-    frame.put(Stream::from_reader(std::io::Cursor::new(picture.clone()))).await.map(|()| picture)
+    frame.put(Stream::from_file(std::io::Cursor::new(picture.clone()))).await.map(|()| picture)
 }
 
 async fn look(owner: &Peer) -> Result<Vec<u8>> {
@@ -68,7 +68,7 @@ async fn a_file_moves_with_its_tenant_and_is_in_both_kinds_of_backup() -> Result
     assert!(look(&carol).await? == picture);
 
     nodes[1].backup(&whole).await?;
-    grano::restore_backup(&whole, sites[2].data())?;
+    grano::restore_backup(&whole, sites[2].data(), grano::Purpose::Live)?;
     let (apart, elsewhere) = (Network::new(), Network::new());
     let restored = apart.node(sites[2].builder().key(sites[1].key())).await?;
     assert!(look(&restored.peer("carol").await?).await? == picture);
@@ -96,5 +96,18 @@ async fn a_revocation_ends_a_download() -> Result<()> {
         assert_eq!(bytes.write_to(&mut more).await.unwrap_err().kind(), ErrorKind::Revoked);
         assert!(more.len() <= 2 << 20);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_dead_producer_s_pipe_does_not_pass_for_a_file() -> Result<()> {
+    let half_written = || {
+        let (output, mut input) = std::io::pipe().unwrap();
+        std::io::Write::write_all(&mut input, b"half").unwrap();
+        tokio::fs::File::from_std(std::os::fd::OwnedFd::from(output).into())
+    };
+    let refusal = Stream::from_file(half_written()).write_to(tokio::io::sink()).await.unwrap_err();
+    assert!(refusal.message().contains("pipe"), "{refusal}");
+    assert_eq!(Stream::from_reader_trusting_its_end(half_written()).write_to(tokio::io::sink()).await?, 4);
     Ok(())
 }

@@ -1,18 +1,18 @@
 //! Saved objects that nobody uses.
 
-use grano::{Data, Node, Ref, Reply, Result, Table, Unsaved};
+use grano::{Data, Node, Ref, Reply, Result, Table, Unsaved, UntilRestart};
 use tokio::sync::watch;
 
 use crate::objects::{Tally, eventually};
 
 #[derive(Default, Data)]
 struct Desk {
-    field: Option<Ref<Tally>>,
-    rows: Table<u32, Ref<Tally>>,
+    field: UntilRestart<Option<Ref<Tally>>>,
+    rows: UntilRestart<Table<u32, Ref<Tally>>>,
     unsaved: Unsaved<Option<Ref<Tally>>>,
     #[trace(skip)]
-    untraced: Option<Ref<Tally>>,
-    owner: Option<Ref<Desk>>,
+    untraced: UntilRestart<Option<Ref<Tally>>>,
+    owner: UntilRestart<Option<Ref<Desk>>>,
     #[trace(skip)]
     bell: Unsaved<watch::Sender<()>>,
 }
@@ -21,7 +21,7 @@ struct Desk {
 impl Desk {
     pub fn add(&self) -> Reply<u64> {
         let mut held =
-            self.field.iter().chain(self.rows.values()).chain(&*self.unsaved).chain(&self.untraced);
+            self.field.iter().chain(self.rows.values()).chain(&*self.unsaved).chain(&*self.untraced);
         Reply::later(held.next().expect("it holds a tally").add())
     }
 
@@ -35,7 +35,7 @@ impl Desk {
     }
 
     pub fn own_itself(&mut self) {
-        self.owner = Some(grano::this());
+        *self.owner = Some(grano::this());
     }
 
     pub fn is_its_own(&self) -> bool {
@@ -48,16 +48,16 @@ async fn references_and_late_answers_outlast_idling() -> Result<()> {
     let node = Node::builder().threads(2).temporary().saved::<Desk>().start().await?;
     let (carol, dave) = (node.peer("carol").await?, node.peer("dave").await?);
     let tally = || Some(carol.host(Tally::default()));
-    carol.create("field", Desk { field: tally(), ..Desk::default() }).await?;
-    carol.create("row", Desk { rows: (0..).zip(tally()).collect(), ..Desk::default() }).await?;
+    carol.create("field", Desk { field: UntilRestart(tally()), ..Desk::default() }).await?;
+    carol.create("row", Desk { rows: UntilRestart((0..).zip(tally()).collect()), ..Desk::default() }).await?;
     carol.create("unsaved", Desk { unsaved: Unsaved(tally()), ..Desk::default() }).await?;
-    carol.create("untraced", Desk { untraced: tally(), ..Desk::default() }).await?;
+    carol.create("untraced", Desk { untraced: UntilRestart(tally()), ..Desk::default() }).await?;
     carol.create("cycle", Desk::default()).await?.own_itself().await?;
     let heard = carol.create("awaited", Desk::default()).await?.listen();
 
     // This one is used last, and a broken reference is no reason to stay.
     let (lent, revoker) = carol.host(Tally::default()).revocable()?;
-    dave.create("broken", Desk { field: Some(lent), ..Desk::default() }).await?;
+    dave.create("broken", Desk { field: UntilRestart(Some(lent)), ..Desk::default() }).await?;
     revoker.revoke().await;
     eventually("an idle object leaves memory", async || dave.loaded_objects().is_empty()).await;
 

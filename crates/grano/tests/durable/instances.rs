@@ -142,7 +142,9 @@ async fn a_broken_reference_keeps_no_instance_from_before_a_takeover() -> Result
     let cluster = Cluster::in_memory(true).await;
     let (carol, tally) = (cluster.carol().await, Tally::default());
     let (count, tally) = (Arc::downgrade(&tally.0), carol.host(tally));
-    let broken = carol.create("shelf", Shelf { held: vec![tally.cast()], ..Shelf::default() }).await?;
+    let broken = carol
+        .create("shelf", Shelf { held: grano::UntilRestart(vec![tally.cast()]), ..Shelf::default() })
+        .await?;
     cluster.node(0).drain().await?;
     cluster.await_takeover().await;
     cluster.node(0).undrain();

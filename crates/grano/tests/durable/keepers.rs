@@ -61,7 +61,7 @@ async fn an_old_copy_of_the_home_revives_nothing() -> Result<()> {
             cluster.sites[0].put_copy_back();
         } else {
             cluster.sites[0].wipe();
-            grano::restore_backup(&backup, cluster.sites[0].data())?;
+            grano::restore_backup(&backup, cluster.sites[0].data(), grano::Purpose::Live)?;
         }
         cluster.start(0).await;
         assert_refused(&cluster.alice, doomed.ticket()).await;
@@ -239,7 +239,7 @@ async fn a_member_that_may_lack_writes_is_not_in_step_and_gives_no_backup() -> R
         cluster.close(index).await;
         cluster.sites[index].wipe();
     }
-    grano::restore_backup(&backup, cluster.sites[0].data())?;
+    grano::restore_backup(&backup, cluster.sites[0].data(), grano::Purpose::Live)?;
     for index in 0..3 {
         cluster.start(index).await;
     }

@@ -337,7 +337,7 @@ async fn after_a_restore_only_a_reader_whose_last_item_was_lost_fails() -> Resul
     node.close().await;
 
     site.wipe();
-    grano::restore_backup(&backup, site.data())?;
+    grano::restore_backup(&backup, site.data(), grano::Purpose::Live)?;
     let (_node, _, chat) = start(&network, &site).await?;
     try_join_all(["second", "third"].map(|line| chat.say(line))).await?;
     assert_hears(&mut chat.follow(heard[0].0).await?, 2, "second").await;

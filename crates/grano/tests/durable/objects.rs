@@ -119,7 +119,7 @@ impl Tally {
 pub struct Shelf {
     pub count: u32,
     pub files: Table<String, String>,
-    pub held: Vec<Ref<Note>>,
+    pub held: grano::UntilRestart<Vec<Ref<Note>>>,
     pub ticket: Option<Ticket>,
 }
 

@@ -142,8 +142,8 @@ async fn so_does_a_readers_panic() -> Result<()> {
 
 #[derive(Default, grano::Data, grano::Trace)]
 struct Holder {
-    field: Option<Ref<Tally>>,
-    rows: Table<u32, Ref<Tally>>,
+    field: grano::UntilRestart<Option<Ref<Tally>>>,
+    rows: grano::UntilRestart<Table<u32, Ref<Tally>>>,
 }
 
 #[grano::object]

@@ -44,18 +44,18 @@ enum Event {
 #[derive(Default, grano::Data, Trace)]
 struct Account {
     balance: i64,
-    payee: Option<Ref<Account>>,
+    payee: grano::UntilRestart<Option<Ref<Account>>>,
     is_slow: bool,
 }
 
 #[grano::object]
 impl Account {
     pub fn set_payee(&mut self, payee: Ref<Account>) {
-        self.payee = Some(payee);
+        self.payee.0 = Some(payee);
     }
 
     pub fn payee(&self) -> Option<Ref<Account>> {
-        self.payee.clone()
+        self.payee.0.clone()
     }
 
     pub fn pay(
@@ -64,7 +64,7 @@ impl Account {
         payee: Option<Ref<Account>>,
         directory: Option<Ref<Directory>>,
     ) -> Result<()> {
-        let payee = payee.or_else(|| self.payee.clone()).expect("it has a payee");
+        let payee = payee.or_else(|| self.payee.0.clone()).expect("it has a payee");
         let payee: Promise<Account> = match directory {
             Some(directory) => directory.find(payee),
             None => payee.into(),

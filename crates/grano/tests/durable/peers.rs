@@ -95,7 +95,35 @@ async fn a_node_on_port_0_comes_back_where_its_tickets_look() -> Result<()> {
     assert_eq!(client.transient_peer().open::<Note>(grant.ticket()).key().await?, "plan");
 
     let drill = site.scratch.path().join("drill");
-    grano::restore_backup(&backup, &drill)?;
+    grano::restore_backup(&backup, &drill, grano::Purpose::Live)?;
     assert_ne!(site.builder().data_dir(drill).listen(&any_port).await?.local_addr(), host.local_addr());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_keeper_makes_no_namesake_of_a_peer_that_it_serves() -> Result<()> {
+    let cluster = crate::sites::Cluster::in_memory(true).await;
+    let grant = cluster.carol().await.mint::<Note>("plan").outright().await?;
+    cluster.node(0).drain().await?;
+    cluster.alice.open::<Note>(grant.ticket()).await?;
+    let mut keepers = [1, 2].map(|index| cluster.node(index)).into_iter();
+    let keeper = keepers.find(|node| !node.hosted_peers().is_empty()).expect("one serves her");
+    let refusal = keeper.peer("carol").await.unwrap_err();
+    assert!(refusal.message().contains("is here already"), "{refusal}");
+    assert!(keeper.peers().await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_holders_of_a_peer_that_changes_nodes_are_told_that_it_has_moved() -> Result<()> {
+    let cluster = crate::sites::Cluster::in_memory(true).await;
+    let grant = cluster.carol().await.mint::<Note>("plan").outright().await?;
+    let note = cluster.alice.open::<Note>(grant.ticket()).await?;
+    let plain = cluster.carol().await.host(Shelf::default());
+    let plain = grano::testing::give(&cluster.carol().await, &plain, &cluster.alice).await?;
+    cluster.node(0).drain().await?;
+    for why in [grano::Ref::broken(&note).await, grano::Ref::broken(&plain).await] {
+        assert!(why.message().contains("moved") && !why.message().contains("removed"), "{why}");
+    }
     Ok(())
 }

@@ -70,7 +70,7 @@ impl Estate {
         let site = &self.sites[index];
         self.nodes[index].close().await;
         site.wipe();
-        grano::restore_backup(site.scratch.path().join("backup"), site.data())?;
+        grano::restore_backup(site.scratch.path().join("backup"), site.data(), grano::Purpose::Live)?;
         self.nodes[index] = self.network.node(site.builder().fleet(self.fleet())).await?;
         Ok(())
     }

@@ -43,7 +43,8 @@ async fn saved_references_come_back_broken_and_tickets_usable() -> Result<()> {
     let (site, [host, _client], carol, _) = pair().await?;
     let ticket = carol.mint::<Note>("plan").outright().await?.into_ticket();
     let note = carol.open::<Note>(&ticket).await?;
-    let state = Shelf { held: vec![note; 50_000], ticket: Some(ticket), ..Shelf::default() };
+    let state =
+        Shelf { held: grano::UntilRestart(vec![note; 50_000]), ticket: Some(ticket), ..Shelf::default() };
     assert_eq!(carol.create("shelf", state).await?.count_broken().await?, (0, 50_000));
     host.shutdown().await;
 

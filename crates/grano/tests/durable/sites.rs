@@ -1,6 +1,5 @@
 //! Nodes that a test can stop, damage and start again.
 
-use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
@@ -51,8 +50,9 @@ impl Site {
         self.builder().listen(&self.address).await.unwrap()
     }
 
+    /// Loses its disk.
     pub fn wipe(&self) {
-        fs::remove_dir_all(self.data()).unwrap();
+        self.shell("rm -r data data.witness");
     }
 
     /// Copies the folder of a stopped node, as someone would by hand.
@@ -70,7 +70,9 @@ impl Site {
         self.shell("cp -a data content && cp -al data files");
     }
 
+    /// The node has no witness from then on, so that only its keepers can tell.
     pub fn put_snapshot_back(&self) {
+        self.shell("chmod +t .");
         self.shell("find data -type f -delete && cp -al files/. data && cp -r content/. data");
     }
 

@@ -20,13 +20,13 @@ use crate::sites::Site;
 #[derive(Default, grano::Data, Trace)]
 pub struct Account {
     paid: u32,
-    payee: Option<Ref<Wallet>>,
+    payee: grano::UntilRestart<Option<Ref<Wallet>>>,
 }
 
 #[grano::object]
 impl Account {
     pub fn set_payee(&mut self, payee: Ref<Wallet>) {
-        self.payee = Some(payee);
+        self.payee.0 = Some(payee);
     }
 
     pub fn pay(&mut self, bytes: usize) -> Result<()> {
@@ -49,7 +49,7 @@ impl Account {
     }
 
     pub fn payee(&self) -> Option<Ref<Wallet>> {
-        self.payee.clone()
+        self.payee.0.clone()
     }
 
     pub fn count(&mut self) {
@@ -650,7 +650,9 @@ async fn an_object_that_stays_does_not_hold_up_a_move_by_passing_other_nodes_cal
     let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
     let ((guest, finish_work), resident) = (guest_of(&node), node.transient_peer());
     let payee = give(&guest, &guest.host(wallet.clone()), &resident).await?;
-    let account = give(&resident, &resident.host(Account { paid: 0, payee: Some(payee) }), &alice).await?;
+    let account =
+        give(&resident, &resident.host(Account { paid: 0, payee: grano::UntilRestart(Some(payee)) }), &alice)
+            .await?;
     join_all((0..100).map(|_| account.pay(1))).await;
     let paying = async {
         while account.pay(1).await.is_ok() {
@@ -866,7 +868,8 @@ async fn a_stop_or_a_move_waits_for_a_promise_that_comes_to_wait_for_an_answer()
         let directory = give(&carol, &carol.host(Account::default()), &neighbour).await?;
         let payee = give(&carol, &carol.host(wallet.clone()), &neighbour).await?;
         let (promise, resolver) = Promise::<Wallet>::pending();
-        let account = neighbour.host(Account { paid: 0, payee: Some(promise.into_ref()) });
+        let account =
+            neighbour.host(Account { paid: 0, payee: grano::UntilRestart(Some(promise.into_ref())) });
         let copy = guest.raw().enter(|| account.payee()).await?.expect("it is set");
         // One step further, the send is on the result of a call that waits on the copy.
         guest.raw().enter(|| match is_piped {

@@ -210,7 +210,7 @@ async fn a_restore_without_keepers_closes_every_grant_until_it_is_reopened() -> 
     carol.revoke(revoked.id()).await?;
     host.shutdown().await;
     site.wipe();
-    grano::restore_backup(&backup, site.data())?;
+    grano::restore_backup(&backup, site.data(), grano::Purpose::Live)?;
 
     let host = site.start().await;
     let carol = host.peer("carol").await?;
@@ -289,7 +289,7 @@ pub async fn restore(site: &Site, host: Node) -> Result<Node> {
     host.backup(&backup).await?;
     host.shutdown().await;
     site.wipe();
-    grano::restore_backup(&backup, site.data())?;
+    grano::restore_backup(&backup, site.data(), grano::Purpose::Live)?;
     let host = site.start().await;
     host.peers().await?;
     Ok(host)

@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use grano::{Contact, ErrorKind, Node, NodeBuilder, Result, SecretKey};
+use grano::{Contact, ErrorKind, Node, NodeBuilder, Purpose, Result, SecretKey};
 use tempfile::TempDir;
 
 struct Note;
@@ -85,6 +85,7 @@ async fn a_node_that_lost_its_folder_does_not_say_that_its_peers_were_removed() 
     let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
     node.shutdown().await;
     fs::rename(site.path("data"), site.path("away")).unwrap();
+    fs::remove_file(site.path("data.witness")).unwrap();
 
     let node = site.start(|it| it).await?;
     node.peers().await?;
@@ -96,6 +97,7 @@ async fn a_node_that_lost_its_folder_does_not_say_that_its_peers_were_removed() 
     }
     node.shutdown().await;
     fs::remove_dir_all(site.path("data")).unwrap();
+    fs::remove_file(site.path("data.witness")).unwrap();
     fs::rename(site.path("away"), site.path("data")).unwrap();
     let _node = site.start(|it| it).await?;
     alice.open::<Note>(grant.ticket()).read().await
@@ -111,6 +113,96 @@ async fn a_witness_keeps_a_node_from_starting_without_its_folder() -> Result<()>
     assert!(refusal.contains("holds no ledger") && !site.path("data").exists(), "{refusal}");
     fs::remove_file(site.path("witness")).unwrap();
     assert!(start().await?.peers().await?.is_empty());
+    Ok(())
+}
+
+fn shell(site: &Site, script: &str) {
+    assert!(Command::new("sh").args(["-c", script]).current_dir(&site.scratch).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_folder_that_was_rolled_back_to_a_snapshot_revives_no_ticket() -> Result<()> {
+    let site = Site::new();
+    let node = site.start(|it| it).await?;
+    let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
+    node.shutdown().await;
+    // A snapshot keeps each file as well as its content.
+    shell(&site, "cp -a data content && cp -al data files");
+    let node = site.start(|it| it).await?;
+    node.peer("carol").await?.revoke(grant.id()).await?;
+    node.shutdown().await;
+    shell(&site, "find data -type f -delete && cp -al files/. data && cp -r content/. data");
+
+    let node = site.start(|it| it).await?;
+    let opened = node.transient_peer().open::<Note>(grant.ticket()).await;
+    assert_eq!(opened.unwrap_err().kind(), ErrorKind::Refused);
+    Ok(())
+}
+
+/// As in a container that keeps only the folder, or after an earlier release, which kept no witness.
+#[tokio::test]
+async fn a_folder_takes_a_new_default_witness_and_keeps_its_grants() -> Result<()> {
+    let site = Site::new();
+    let node = site.start(|it| it).await?;
+    let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
+    node.shutdown().await;
+    for _ in 0..2 {
+        fs::remove_file(site.path("data.witness")).unwrap();
+        let node = site.start(|it| it).await?;
+        node.transient_peer().open::<Note>(grant.ticket()).read().await?;
+        node.shutdown().await;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_witness_is_left_in_a_shared_place() -> Result<()> {
+    let site = Site::new();
+    shell(&site, "chmod +t .");
+    site.start(|it| it).await?.shutdown().await;
+    assert_eq!(fs::read_dir(&site.scratch).unwrap().count(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_with_keepers_must_keep_its_key_outside_its_folder() -> Result<()> {
+    let (site, keepers) = (Site::new(), [Site::new().contact(), Site::new().contact()]);
+    let alone = site.keyless().listen(&site.address).await?;
+    let key = alone.key();
+    alone.shutdown().await;
+    let with_keepers = || site.keyless().keepers(keepers.clone());
+    for builder in [with_keepers(), with_keepers().key_file(site.path("data/node.key"))] {
+        let refusal = builder.listen(&site.address).await.unwrap_err().to_string();
+        assert!(refusal.contains("key_file") && refusal.contains("node.key"), "{refusal}");
+    }
+    let start = || with_keepers().key_file(site.path("node.key")).listen(&site.address);
+    assert!(start().await.unwrap_err().to_string().contains("missing"));
+    shell(&site, "mv data/node.key . && rm -r data");
+    assert_eq!(start().await?.key(), key);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_drill_dials_nobody_at_any_start() -> Result<()> {
+    let (site, other) = (Site::new(), Site::new());
+    let host = other.start(|it| it).await?;
+    let grant = host.peer("carol").await?.mint::<Note>("plan").outright().await?;
+    let mut node = site.start(|it| it).await?;
+    for (round, purpose) in [Purpose::Drill, Purpose::Live].into_iter().enumerate() {
+        let backup = site.path(&format!("backup{round}"));
+        node.peer("dave").await?;
+        node.backup(&backup).await?;
+        node.shutdown().await;
+        fs::remove_dir_all(site.path("data")).unwrap();
+        grano::restore_backup(&backup, site.path("data"), purpose)?;
+        site.start(|it| it).await?.shutdown().await;
+        node = site.start(|it| it).await?;
+        let read = node.transient_peer().open::<Note>(grant.ticket()).read().await;
+        match purpose {
+            Purpose::Drill => assert!(read.unwrap_err().message().contains("dial policy")),
+            Purpose::Live => read?,
+        }
+    }
     Ok(())
 }
 

@@ -112,7 +112,7 @@ impl Release {
 
     fn restore_backup_as(&self, data: &str) -> Result<()> {
         fs::remove_dir_all(self.path().join(data)).unwrap();
-        grano::restore_backup(self.path().join("backup"), self.path().join(data))
+        grano::restore_backup(self.path().join("backup"), self.path().join(data), grano::Purpose::Live)
     }
 
     fn open<T: ?Sized>(&self, name: &str) -> grano::Promise<T> {

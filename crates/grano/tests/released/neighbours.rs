@@ -16,7 +16,7 @@ pub async fn start(folder: &Path) -> Result<Node> {
 /// Starts it from the file `backup` in that folder.
 pub async fn start_restored(folder: &Path) -> Result<Node> {
     fs::remove_dir_all(folder.join("data")).unwrap();
-    grano::restore_backup(folder.join("backup"), folder.join("data"))?;
+    grano::restore_backup(folder.join("backup"), folder.join("data"), grano::Purpose::Live)?;
     start(folder).await
 }
 

@@ -341,8 +341,8 @@ pub struct Keyring {
     #[trace(skip)]
     pub grant: GrantId,
     pub tickets: Table<String, Ticket>,
-    pub note: Option<Ref<Note>>,
-    pub notes: Table<u8, Ref<Note>>,
+    pub note: grano::UntilRestart<Option<Ref<Note>>>,
+    pub notes: grano::UntilRestart<Table<u8, Ref<Note>>>,
     pub anything: Value,
     pub padding: Bytes,
 }

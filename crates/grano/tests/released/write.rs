@@ -42,7 +42,7 @@ async fn write_lone(archive: &Path) -> Result<()> {
     node.backup(earlier.path()).await?;
     node.shutdown().await;
     fs::remove_dir_all(folder.join("data"))?;
-    grano::restore_backup(earlier.path(), folder.join("data"))?;
+    grano::restore_backup(earlier.path(), folder.join("data"), grano::Purpose::Live)?;
 
     let node = sites::start_lone(folder).await?;
     node.peer("carol").await?.reopen(reopened.id()).await?;
@@ -149,8 +149,8 @@ async fn furnish(node: &Node, folder: &Path, mut tickets: BTreeMap<&str, Ticket>
         grant: note.grant_id(),
         ticket: note,
         tickets: [("dave".to_owned(), daves)].into_iter().collect(),
-        note: Some(in_hand.clone()),
-        notes: [(1, in_hand.clone()), (2, in_hand)].into_iter().collect(),
+        note: grano::UntilRestart(Some(in_hand.clone())),
+        notes: grano::UntilRestart([(1, in_hand.clone()), (2, in_hand)].into_iter().collect()),
         anything: anything(),
         padding: Bytes::new(),
     };

@@ -95,7 +95,10 @@ impl Estate {
         for &(index, backup) in disks {
             self.nodes[index].close().await;
             std::fs::remove_dir_all(self.data(index)).unwrap();
-            backup.map(|file| grano::restore_backup(file, self.data(index))).transpose()?;
+            std::fs::remove_file(self.data(index).with_extension("witness")).unwrap();
+            backup
+                .map(|file| grano::restore_backup(file, self.data(index), grano::Purpose::Live))
+                .transpose()?;
         }
         for &(index, _) in disks {
             self.nodes[index] = self.start(index).await?;

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 #[derive(Default, Data)]
 pub struct Doc {
     lines: Vec<String>,
-    listeners: Vec<Ref<Doc>>,
+    listeners: grano::UntilRestart<Vec<Ref<Doc>>>,
     #[trace(skip)]
     latest: Unsaved<watch::Sender<String>>,
     #[trace(skip)]
@@ -86,8 +86,8 @@ impl Doc {
 
 #[derive(Default, grano::Data, Trace)]
 pub struct Folder {
-    docs: BTreeMap<String, Ref<Doc>>,
-    folders: BTreeMap<String, Ref<Folder>>,
+    docs: grano::UntilRestart<BTreeMap<String, Ref<Doc>>>,
+    folders: grano::UntilRestart<BTreeMap<String, Ref<Folder>>>,
     stamps: u64,
 }
 
@@ -173,7 +173,7 @@ impl Folder {
 
     pub async fn name_of(this: &This<Self>, doc: Ref<Doc>) -> Result<Option<String>> {
         let doc = Ref::identity(&doc).await?;
-        for (name, each) in &this.read(|folder| folder.docs.clone()).await? {
+        for (name, each) in &this.read(|folder| folder.docs.0.clone()).await? {
             if Ref::identity(each).await? == doc {
                 return Ok(Some(name.clone()));
             }

@@ -16,7 +16,7 @@ pub async fn run() -> Fallible<()> {
     node.backup("backup").await?;
     node.shutdown().await;
     shell("rm -r data");
-    grano::restore_backup("backup", "data")?;
+    grano::restore_backup("backup", "data", grano::Purpose::Live)?;
 
     let node = network.node(builder().data_dir("data")).await?;
     let dave = node.peer("dave").await?;

@@ -33,7 +33,7 @@ pub async fn run() -> Fallible<()> {
 
     payees.shutdown().await;
     shell("rm -r payee");
-    grano::restore_backup(if is_control() { "backup" } else { "older" }, "payee")?;
+    grano::restore_backup(if is_control() { "backup" } else { "older" }, "payee", grano::Purpose::Live)?;
     let _payees = start("payee").await?;
     pause(300_000).await;
     check!(!carol.failed_posts(None, 1).await?.is_empty(), "the lost post is listed nowhere");

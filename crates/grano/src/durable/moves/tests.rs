@@ -126,7 +126,7 @@ impl Scene {
         let folder = self.sites[index].1.path();
         self.crash(index);
         std::fs::remove_dir_all(folder.join("data")).unwrap();
-        crate::restore_backup(folder.join("backup"), folder.join("data"))?;
+        crate::restore_backup(folder.join("backup"), folder.join("data"), crate::Purpose::Live)?;
         self.start(index).await;
         Ok(())
     }
@@ -367,6 +367,7 @@ async fn a_copy_whose_source_has_lost_the_tenant_is_kept_and_can_be_forced_with_
     let _halted = it.move_until(ReadyHeard).await?;
     it.crash(SOURCE);
     std::fs::remove_dir_all(it.sites[SOURCE].1.path().join("data")).unwrap();
+    std::fs::remove_file(it.sites[SOURCE].1.path().join("data.witness")).unwrap();
     it.start(SOURCE).await;
     let (source, destination) = (it.node(SOURCE), it.node(DESTINATION));
     assert!(source.peers().await?.is_empty());

@@ -6,6 +6,7 @@ impl Scene {
     pub(super) async fn wipe(&self, index: usize) {
         self.crash(index);
         std::fs::remove_dir_all(self.sites[index].1.path().join("data")).unwrap();
+        std::fs::remove_file(self.sites[index].1.path().join("data.witness")).unwrap();
         self.start(index).await;
         self.node(index).peers().await.unwrap();
     }
