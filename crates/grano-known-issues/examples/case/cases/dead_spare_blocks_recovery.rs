@@ -14,6 +14,7 @@ pub async fn run() -> Fallible<()> {
     }
     drop((emptied, home, sound));
     std::fs::remove_dir_all("2")?;
+    std::fs::remove_file("2.witness")?;
     let (_emptied, _sound, home) = (group.start(2).await?, group.start(1).await?, group.start(0).await?);
     let serves = eventually(secs(40), || home.ledger_status()[0].is_serving).await;
     check!(serves, "nothing has been served for 40 s: {}", home.ledger_status()[0].phase);
