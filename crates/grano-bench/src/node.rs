@@ -112,6 +112,8 @@ impl Launch<'_> {
         let mut builder = register_objects(Node::builder())
             .key(roster.node_key(index))
             .advertise(&roster.contacts[index].hints[0])
+            // Inside, since a run empties or replaces the folder to stand for a whole disk.
+            .witness(self.data.join("witness"))
             .data_dir(self.data)
             .cert_ttl(duration(from_seconds(workload.cert_ttl_s)));
         if let Some(keepers) = workload.keepers_of(index) {
