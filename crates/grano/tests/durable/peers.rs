@@ -100,7 +100,7 @@ async fn a_node_on_port_0_comes_back_where_its_tickets_look() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_keeper_makes_no_namesake_of_a_peer_that_it_serves() -> Result<()> {
     let cluster = crate::sites::Cluster::in_memory(true).await;
     let grant = cluster.carol().await.mint::<Note>("plan").outright().await?;
@@ -114,16 +114,15 @@ async fn a_keeper_makes_no_namesake_of_a_peer_that_it_serves() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_holders_of_a_peer_that_changes_nodes_are_told_that_it_has_moved() -> Result<()> {
     let cluster = crate::sites::Cluster::in_memory(true).await;
     let grant = cluster.carol().await.mint::<Note>("plan").outright().await?;
-    let note = cluster.alice.open::<Note>(grant.ticket()).await?;
-    let plain = cluster.carol().await.host(Shelf::default());
-    let plain = grano::testing::give(&cluster.carol().await, &plain, &cluster.alice).await?;
     cluster.node(0).drain().await?;
-    for why in [grano::Ref::broken(&note).await, grano::Ref::broken(&plain).await] {
-        assert!(why.message().contains("moved") && !why.message().contains("removed"), "{why}");
-    }
+    cluster.alice.open::<Note>(grant.ticket()).await?;
+    let guest = [1, 2].into_iter().find_map(|index| cluster.node(index).hosted_peers().pop()).unwrap();
+    let shelf = grano::testing::give(&guest, &guest.host(Shelf::default()), &cluster.alice).await?;
+    cluster.node(0).undrain();
+    assert_eq!(grano::Ref::broken(&shelf).await.message(), "the peer has moved to another node");
     Ok(())
 }

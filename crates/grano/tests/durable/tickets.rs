@@ -279,7 +279,7 @@ async fn a_key_that_anyone_can_sign_for_names_no_keeper_and_no_home() {
     let weak = grano::Contact { key: grano::PublicKey([0; 32]), hints: Vec::new() };
     let site = Site::new();
     for builder in [builder().keepers([Site::new().contact(), weak.clone()]), builder().keeps_for([weak])] {
-        let error = builder.data_dir(site.data()).start().await.unwrap_err();
+        let error = builder.key(site.key()).data_dir(site.data()).start().await.unwrap_err();
         assert!(error.message().contains("anyone can sign"), "{error}");
     }
 }
