@@ -56,3 +56,8 @@ The prototype refused her one-way forwards as well. That loses them with no faul
 - After a takeover, a caller with an unanswered call at the old home waits up to a lease, as one with one-way messages did.
 
 Only the memory was measured.
+
+## Checks
+
+Each fix was switched off in turn, and its test then failed. The simulator's facets kept every promise in 4,000 seeds, with order now checked across targets. Without the rule, seed 42 fails.
+The script of [7.63](bugs/7.63-forward-starts-after-cut.md) held on real processes, three times with a stop and three with a move.
