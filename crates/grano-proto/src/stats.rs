@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano_wire::PublicKey;
+use grano_wire::{Lost, PublicKey};
 
 /// The upper bounds of the buckets in which waits are counted, in microseconds.
 const WAIT_BOUNDS: [u64; 18] = [
@@ -80,6 +80,10 @@ pub struct Stats {
     pub meetings_slow: usize,
     /// Sessions that broke on a healthy link.
     pub sessions_broken: usize,
+    /// One-way messages that this node's peers sent and lost, on references that were dropped before anybody was told.
+    pub one_way_lost: Lost,
+    /// One-way messages to this node's objects that fitted no method.
+    pub one_way_invalid: u64,
     /// Certificates for this node's objects that were redeemed.
     pub certificates_redeemed: usize,
     /// Certificates received here whose host, on another node, refused them or never answered.
@@ -142,4 +146,10 @@ pub struct LinkStats {
     pub names: usize,
     /// Bytes of output that the other node has not acknowledged.
     pub unacknowledged_bytes: usize,
+    /// Messages that wait here for room on it.
+    pub waiting_messages: usize,
+    /// Batches and vouches that have arrived, and wait for this node to get to them.
+    pub arrears: usize,
+    /// How long it has left, unless another echo comes.
+    pub lease_left: Duration,
 }

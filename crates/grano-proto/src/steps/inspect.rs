@@ -94,6 +94,7 @@ impl<H: Host> Link<H> {
             imports: self.imports.len() + self.promises.len(),
             questions: self.questions.len(),
             other_entries: self.answers.len()
+                + self.sent.len()
                 + self.pins.len()
                 + self.spent.len()
                 + self.gates.len()
@@ -107,6 +108,9 @@ impl<H: Host> Link<H> {
                 + self.watched.len(),
             names: self.names.len(),
             unacknowledged_bytes: self.log.backlog,
+            waiting_messages: self.lanes.waiters(),
+            arrears: self.arrears.len(),
+            lease_left: self.lease.deliver_until - now,
         }
     }
 }

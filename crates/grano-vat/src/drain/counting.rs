@@ -43,7 +43,9 @@ impl Account {
             has_had_facet,
             next_asking,
             holds,
-            tokens: Tokens::new(rounds),
+            lost_sends: Default::default(),
+            lost_elsewhere: Default::default(),
+            tokens: Tokens::new(rounds, peer),
             promised_sends_resume: 0.into(),
         })
     }
