@@ -7,6 +7,7 @@ mod slow_path;
 mod stage;
 
 mod cases {
+    pub mod borrowing_depends_on_place;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
@@ -14,7 +15,6 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
-    pub mod listener_hears_late;
     pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
     pub mod old_home_drops_sends;
@@ -32,6 +32,7 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
+        "borrowing_depends_on_place" => finish(virtual_time()?, borrowing_depends_on_place::run()),
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
@@ -39,14 +40,13 @@ fn main() -> Fallible<()> {
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
-        "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
-        "slow_path_backlog" => slow_path_backlog::run(),
+        "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),

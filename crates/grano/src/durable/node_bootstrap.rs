@@ -17,6 +17,7 @@ use super::fleet::requests::{self, FLEET};
 use super::fleet::seeds::{self, ANNOUNCE};
 use super::group::{Group, Groups};
 use super::hand_over::{PUT_OFF, hear_put_off};
+use super::moves::{LOST, hear_of_losses};
 use super::quorum::OUTLOOK;
 use super::records::Space;
 use super::{contact, disk, grants, peers, records, removal, stays, within};
@@ -34,7 +35,7 @@ const RENEW: &str = "renew";
 const LACKS_TENANT: &str = "lacks_tenant";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 19] = [
+const METHODS: [&str; 20] = [
     FLEET,
     GREET,
     ANNOUNCE,
@@ -53,6 +54,7 @@ const METHODS: [&str; 19] = [
     ROOM,
     PUT_OFF,
     OUTLOOK,
+    LOST,
     LACKS_TENANT,
 ];
 
@@ -297,6 +299,7 @@ impl Servant for NodeBootstrap {
                 FOLLOW => self.follow(&call.payload),
                 RENEW => self.renew(from, &call.payload),
                 PUT_OFF => self.put_off(from, &call.payload),
+                LOST => hear_of_losses(&self.own().services.core, from, &call.payload),
                 OUTLOOK => self.outlook(from),
                 IS_CHANGING_HANDS => self.is_changing_hands(&call.payload),
                 LACKS_TENANT => self.lacks_tenant(&call.payload),
