@@ -52,6 +52,8 @@ These ran on cores that low-priority builds shared, on a machine with a load of 
 | As many as there are cores | 4 | 3 of 3, with no violation | |
 | The same | 2 | 1 of 2 | The same hand-back. It ended 6 s after the load did. |
 | The same, with a lull | 2 | 2 of 2, with no violation. Both needed the lull, for 2 and 12 s. | |
+| The same | 4 | 1 of 1 | |
+| The plan of CI, with its deadlines | 4 | 0 of 1 | The hand-back, and 69 refusals |
 
 So outside CI the rate is cut, and a recovery that takes over 20 s gets a lull in the load. That a hand-back needs one is still a bug, 10.2.
 The lighter load makes the rarer events rare, 8 to 12 in a run for a moved document, so one share's life is now staged before the first fault.
