@@ -127,6 +127,9 @@ impl<T> Deref for Watch<T> {
 
 impl<T: Data> Data for Watch<T> {
     const SHAPE: &'static Shape = T::SHAPE;
+    fn refuse_plain_refs<Saved>() {
+        T::refuse_plain_refs::<Saved>();
+    }
     const HAS_BLANK: bool = T::HAS_BLANK;
     const IS_OPTION: bool = T::IS_OPTION;
 
