@@ -138,7 +138,9 @@ pub(crate) struct Seals {
 impl Seals {
     /// Call this before the store is opened, which creates one where there was none.
     pub(crate) fn inspect(folder: &Path, config: &Config) -> Result<Self> {
-        let provenance = Provenance::of(folder, config.witness.as_deref())?;
+        // A witness that may vanish says nothing by its absence, whatever the seal seems to remember of one.
+        let heeded = config.witness.as_deref().filter(|path| !config.witness_may_vanish || path.exists());
+        let provenance = Provenance::of(folder, heeded)?;
         let witness = config.witness.as_deref().map(Found::read).transpose()?.flatten();
         let left = witness.and_then(|found| found.stamp).map_or_else(Vec::new, |stamp| stamp.left);
         // A machine may have no place for it, which is no worse than a reboot.

@@ -231,7 +231,7 @@ impl NodeBuilder {
         transport: impl FnOnce(NetConfig, Config, SecretKey) -> Result<Transport>,
     ) -> Result<Node> {
         #[cfg(feature = "ledger")]
-        let settings = self.durable.with_a_witness();
+        let settings = self.durable.with_a_witness()?;
         #[cfg(feature = "ledger")]
         let (folder, key) = Folder::open(&settings, self.key)?;
         #[cfg(not(feature = "ledger"))]

@@ -1,34 +1,43 @@
 //! The witness of a node whose program names none.
 
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{env, fs};
 
+use grano_vat::{Error, ErrorKind, Result};
 use rustix::fs::{Access, Mode};
 
 use crate::durable::Settings;
 
 impl Settings {
     /// It is not required, since a container may forget all but its data folder at each start.
-    pub(super) fn with_a_witness(mut self) -> Self {
-        let Some(folder) = self.data_dir().filter(|_| self.witness.is_none()) else { return self };
-        let witness = beside(folder);
-        if witness.is_none() {
-            tracing::warn!(
-                ?folder,
-                "the node has no place of its own beside its data folder, so it cannot notice a rollback of that: \
-                 give it `.witness(path)`"
+    pub(super) fn with_a_witness(mut self) -> Result<Self> {
+        let Some(folder) = self.data_dir().filter(|_| self.witness.is_none()) else { return Ok(self) };
+        let folder = real_path(folder)?;
+        let witness = beside(&folder);
+        // Keepers show a rollback too, and a temporary folder is not meant to last.
+        if witness.is_none()
+            && self.keepers.is_empty()
+            && folder.parent() != Some(&real_path(&env::temp_dir())?)
+        {
+            let why = format!(
+                "the node has no place of its own beside {folder:?} for the file by which it notices a rollback of that \
+                 folder: give it `.witness(path)`, with a path outside the folder that lasts as long"
             );
+            return Err(Error::new(ErrorKind::Invalid, why));
         }
         (self.witness, self.witness_may_vanish) = (witness, true);
-        self
+        Ok(self)
     }
+}
+
+/// One folder has one witness, by whichever link it is reached.
+fn real_path(folder: &Path) -> Result<PathBuf> {
+    fs::canonicalize(folder).or_else(|_| std::path::absolute(folder)).map_err(Error::failed)
 }
 
 /// `None` if the node cannot write there, or if anybody can, as in `/tmp`.
 fn beside(folder: &Path) -> Option<PathBuf> {
-    // One folder has one witness, by whichever link it is reached.
-    let folder = fs::canonicalize(folder).or_else(|_| std::path::absolute(folder)).ok()?;
     let (parent, mut name) = (folder.parent()?, folder.file_name()?.to_owned());
     if let Ok(found) = fs::metadata(parent) {
         let is_shared = Mode::from_raw_mode(found.mode()).contains(Mode::SVTX);

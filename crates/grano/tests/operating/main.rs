@@ -156,12 +156,24 @@ async fn a_folder_takes_a_new_default_witness_and_keeps_its_grants() -> Result<(
 }
 
 #[tokio::test]
-async fn no_witness_is_left_in_a_shared_place() -> Result<()> {
-    let site = Site::new();
+async fn a_node_with_no_place_for_its_witness_must_be_given_one() -> Result<()> {
+    let (site, elsewhere) = (Site::new(), Site::new());
     shell(&site, "chmod +t .");
-    site.start(|it| it).await?.shutdown().await;
+    let refusal = site.start(|it| it).await.unwrap_err().to_string();
+    assert!(refusal.contains(".witness(path)"), "{refusal}");
+    site.start(|it| it.witness(elsewhere.path("witness"))).await?.shutdown().await;
     assert_eq!(fs::read_dir(&site.scratch).unwrap().count(), 1);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_folder_that_had_a_named_witness_takes_the_default_and_keeps_its_grants() -> Result<()> {
+    let site = Site::new();
+    let node = site.start(|it| it.witness(site.path("named"))).await?;
+    let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
+    node.shutdown().await;
+    let node = site.start(|it| it).await?;
+    node.transient_peer().open::<Note>(grant.ticket()).read().await
 }
 
 #[tokio::test]
