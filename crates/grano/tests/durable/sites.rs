@@ -70,9 +70,12 @@ impl Site {
         self.shell("cp -a data content && cp -al data files");
     }
 
-    /// The node has no witness from then on, so that only its keepers can tell.
+    /// In a new machine, which has neither the witness nor the count in memory, so the node cannot tell.
     pub fn put_snapshot_back(&self) {
-        self.shell("chmod +t .");
+        self.shell(
+            r#"for site in /dev/shm/grano-$(id -u)/*; do [ ! "$site/folder" -ef data ] || rm -r "$site"; done"#,
+        );
+        self.shell("rm data.witness");
         self.shell("find data -type f -delete && cp -al files/. data && cp -r content/. data");
     }
 
