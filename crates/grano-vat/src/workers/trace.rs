@@ -1,10 +1,9 @@
 //! What a trace shows of the vat: the work that waits at each worker, and the steps that hold them all.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::env::Instant;
 use crate::run::schedule::ALL;
 use crate::vat::{Links, Vat};
 
