@@ -12,3 +12,4 @@ So Node serves the links before any callback once they are due, and Python has a
 **Tests.** In `loops.ts`, for Node and Chromium, "a burst to a method that awaits first". For Node, "timers that are due together" and "methods that await one promise". For Python, `test_short_steps_in_one_pass_may_outlast_a_lease`.
 
 **The rest is open.** In a page, methods that meet again at timers or at one promise still run together.
+Their senders now [get a count](../senders-count-starts.md) of the messages that the break has taken. A page that was silent cannot vouch for any, so they are usually `unconfirmed`.

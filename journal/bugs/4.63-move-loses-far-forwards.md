@@ -53,7 +53,16 @@ A move breaks plain references, and an object that is not saved has no successor
 - **A call whose reply is dropped** cannot be refused. News of the cut takes time to reach its sender, and a method that runs meanwhile loses its call. If that method is made to wait, it calls a broken reference instead, and loses calls that would have been in time.
   To undo it would read its object again, which drops the plain references in its unsaved fields: one listener's stop would reset a whole room.
 
-A saved reference has none of these losses. The expected failure is `grano-known-issues/examples/case/cases/move_loses_dropped_reply.rs`.
+A saved reference has none of these losses.
 
 A sweep of 548 chains on real processes accepted 95,117 messages, and four chains lost some, all on a neighbour's answers. Three had gone on sending after the move began.
 The fourth lost three messages of 100 kB, which are too large to be piped, and which were accepted before it. That move took 14 s, and a session was broken as overdue in that run. It has not been traced, and may well have a fix.
+
+## Each now fails at its sender
+
+No host can save those messages, but their senders can be told. [Each is counted on its reference](../senders-count-starts.md), and the sender's node logs and counts what nobody hears of.
+The expected failure asked that the call run, which the section above shows to be impossible. Its scene is now `a_call_whose_reply_was_dropped_counts_as_one_way` in `durable/lost_sends.rs`, which asks for exactly one `not_started`. The promise and the facet are in `api/one_way.rs`.
+
+**The three of 100 kB.** The guess was that the overdue session had lost them. A staged run needs no fault at all: a neighbour takes 50 ms or more to answer with the leaving tenant's object, and all three are lost.
+A small message is piped, so it waits at the host, where the move sees it. A large one waits at its sender, on an answer of a tenant that stays and so is not shut. It is thus the first case above, a promise that settles after the cut, and all three now count as `not_started`.
+The original run was not kept, so this is a cause that suffices, and may not have been its only one. The test is `large_messages_on_a_neighbours_answer_start_or_are_counted`.

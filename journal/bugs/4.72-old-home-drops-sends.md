@@ -22,5 +22,8 @@ If she is removed and restored within one cut, her old messages can start afterw
 
 **Tests.** `what_a_tenant_sent_waits_while_her_homes_are_cut_off_and_then_starts_unless_she_was_removed` and the next in `durable/rehoming.rs`, and `what_a_guest_sent_starts_though_its_keeper_was_cut_off_for_longer_than_any_lease` in `handing_back.rs`.
 
-**A part is open.** Whoever she has handed the object waits behind her messages, and any holder can send Suspend. So that none can keep another from an object, the host then breaks her session after a lease.
-Its expected failure is `grano-known-issues/examples/case/cases/old_home_drops_sends.rs`. An old home that is stopping still drops them when the lease runs out, and counts them.
+**What must still be dropped.** Whoever she has handed the object waits behind her messages, and any holder can send Suspend. So that none can keep another from an object, the host then breaks her session after a lease.
+An old home that is stopping still drops them when the lease runs out, and counts them.
+
+**They are now counted.** To deliver without a lease could run a message of a tenant who has been removed, so the drop stays. The old home [counts](../senders-count-starts.md) them, and tells her new host for up to an hour, with a secret that only her hosts have.
+It does not repeat a call that may have run, so she is told at most once. An old home that stops first only logs them. The test is `an_old_home_counts_what_it_could_not_deliver_and_tells_the_new_one` in `durable/lost_sends.rs`.

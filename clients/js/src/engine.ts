@@ -175,6 +175,7 @@ export class Engine implements Driven {
     } else if ('Transmit' in event) this.#network.send(...event.Transmit);
     else if ('Unheard' in event) this.#network.unheard?.(...event.Unheard);
     else if ('Freed' in event) this.#hosting.free(...event.Freed);
+    else if ('Untold' in event) queueMicrotask(() => console.warn('grano:', ...event.Untold));
     else if ('CallerGone' in event) {
       const [call, why] = event.CallerGone;
       queueMicrotask(() => this.#hosting.callerGone(call, toError(why)));

@@ -63,6 +63,7 @@ export type Event =
   | { Done: [wait: Id, outcome: Outcome] }
   | { Freed: [object: Id] }
   | { CallerGone: [call: Id, why: Failure] }
+  | { Untold: [warning: string] }
   | { Resolve: [hint: string] }
   | { Unheard: [to: Place] }
   | { Transmit: [to: Place, datagram: Uint8Array<ArrayBuffer>] };

@@ -6,6 +6,7 @@ crates/grano-client/src/seam.rs defines the commands and the events.
 import asyncio
 import contextlib
 import itertools
+import logging
 import os
 import threading
 import time
@@ -168,6 +169,8 @@ class Engine:
             self._hosting.free(*fields)
         elif event == "CallerGone":
             self._hosting.caller_gone(fields[0], to_error(*fields[1]))
+        elif event == "Untold":
+            self.loop.call_soon(logging.getLogger("grano").warning, "%s", *fields)
         elif event == "Resolve":
             self._lookups.submit(self._look_up, *fields)
 

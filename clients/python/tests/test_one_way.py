@@ -1,3 +1,5 @@
+import asyncio
+
 import pytest
 from desk import Site
 
@@ -29,3 +31,13 @@ async def test_a_break_says_how_many_were_lost(me: grano.Client) -> None:
     with pytest.raises(grano.Revoked) as raised:
         grano.oneway(shared).append(3)
     assert sum(raised.value.lost) == 3
+
+
+async def test_a_loss_that_nobody_hears_of_is_logged(
+    me: grano.Client, caplog: pytest.LogCaptureFixture
+) -> None:
+    with me.host(Log()) as log:
+        grano.oneway(log).unknown()
+    async with asyncio.timeout(30):
+        while "1 one-way message did not start" not in caplog.text:
+            await asyncio.sleep(0.05)

@@ -55,8 +55,7 @@ impl Vat {
     pub fn stats(&self) -> Stats {
         let mut stats = self.lock().stats();
         stats.objects = self.peers().iter().map(|peer| peer.objects.load(Relaxed)).sum();
-        (stats.one_way_lost, stats.one_way_invalid) =
-            (self.reports.lost.lock().0, self.reports.invalid.lock().0);
+        (stats.one_way_lost, stats.one_way_invalid) = (self.untold_losses(), self.reports.invalid.lock().0);
         stats
     }
 

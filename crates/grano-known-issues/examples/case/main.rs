@@ -15,9 +15,7 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
-    pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
-    pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
     pub mod running_methods_fill_budget;
@@ -40,8 +38,6 @@ fn main() -> Fallible<()> {
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
-        "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
-        "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),

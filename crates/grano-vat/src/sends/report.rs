@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::owed::Account;
 use crate::peer::Peer;
+use crate::vat::Vat;
 
 /// A crash elsewhere can end thousands of references at once, so a node logs each kind only this often.
 const LINES_PER_SECOND: u32 = 10;
@@ -72,6 +73,13 @@ impl LaterLosses {
             not_started: now.not_started - before.not_started,
             unconfirmed: now.unconfirmed - before.unconfirmed,
         }
+    }
+}
+
+impl Vat {
+    /// [`Stats::one_way_lost`](crate::Stats), without a look at any table.
+    pub fn untold_losses(&self) -> Lost {
+        self.reports.lost.lock().0
     }
 }
 
