@@ -10,7 +10,7 @@ use crate::tab::{Charge, Tab, Tabs};
 /// About what a hold or a loan takes, with its gate and its task.
 pub const ROW_BYTES: usize = 1536;
 /// About what a gate takes while nobody uses it.
-pub const GATE_BYTES: usize = 896;
+pub const GATE_BYTES: usize = 928;
 
 pub struct Hold<G: Gatekeeper> {
     pub gate: G::Held,
