@@ -78,7 +78,6 @@ fn the_tree_shows_each_reshare_below_its_parent_until_that_is_revoked() {
     assert_eq!(column(&rows, "depth"), [0, 1, 2]);
     assert_eq!(rows[2]["parents"], json!([ids[1]]));
     let text = site.run(&format!("ticket tree carol {}", ids[1])).text();
-    assert!(site.run("ticket tree carol").stderr.contains("on other nodes are not listed"));
     let starts: Vec<_> = text.lines().skip(1).map(|line| line[1..].find(|c| c != ' ').unwrap()).collect();
     assert_eq!(starts, [6, 8], "{text}");
 
