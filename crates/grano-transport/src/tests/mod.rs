@@ -2,6 +2,7 @@
 
 mod changes;
 mod copies;
+mod lateness;
 mod lifetimes;
 pub mod nodes;
 mod path;
