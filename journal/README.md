@@ -95,6 +95,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Turns and rations on a full node](rations.md)
 - [The backlog of an overload's first moments](the-first-backlog.md)
 - [What was full in `rush-hour`](rush-hour.md)
+- [Three limits at a peak](three-limits-at-a-peak.md)
 - [One table for what a message is owed](duty.md)
 - [One budget for the node](memory-budget.md)
 - [Pacing calls that are answered late](late-answers.md)
