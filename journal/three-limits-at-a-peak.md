@@ -2,7 +2,7 @@
 
 ## The problem
 
-`rush-hour` collapses with cores idle ([10.30](bugs/10.30-rush-hour-collapses.md)). A trace found four causes. Three have small remedies, which are here. The fourth is that nothing bounds a node's backlog, and it is still open.
+`rush-hour` collapses with cores idle ([10.30](bugs/10.30-rush-hour-collapses.md)). A trace found four causes. Small remedies were tried for three, and two were kept. The fourth is that nothing bounds a node's backlog, and it is still open.
 
 Each was timed alone, in turn with none, in one build with switches (465cf870). That had no LTO, and eight cores of a machine whose others were building.
 
@@ -38,7 +38,7 @@ Other fixed windows cap a long path too. These were found by reading, and none w
 
 ## The wait in a socket, and helpers
 
-A round trip included the wait in both sockets. A node that was 5 ms late looked like a congested path, so each random loss cut its windows. The kernel stamps each datagram, and that wait is now left out, up to 50 ms at each end.
+A round trip included the wait in both sockets. A node that was 5 ms late looked like a congested path, so each random loss cut its windows. The kernel stamps each datagram, so de297748 left that wait out, up to 50 ms at each end. It has been taken out again, as the last section says.
 
 A worker calls a helper for jobs that take CPU time, and spinning for a lock is CPU time. So contention brought more threads to the same locks. It now calls none while a twentieth of its time goes on locks.
 
@@ -66,4 +66,12 @@ No run broke a promise or a reference. A pilot at 100,000, with no change, had n
 **Each does what it is meant to in all six pairs:** fewer cuts, and less time in helpers. **Neither is shown to prevent errors,** and each has runs that were far worse than the run with no change.
 The rule for helpers lowered the p99 and the hot node's cores on all three seeds at the load that fits, but so small a sample only steers. The run with no change always came first, and the session's window, which should do nothing here, lowered the helpers' time too. The hot node waited for cores for 0.3 to 1.2 s of each second, and once a backlog forms nothing bounds it.
 
-The wait in a socket was tried at a bottleneck only in the modelled path. That test first looked for a cut within two seconds, and failed: a window there takes longer than that to fill the queue again. It now looks for eight.
+## Why the wait in a socket is not left out
+
+It did its job in the modelled path: with 1% loss and both ends 8 ms late, no window was cut, against 20 cuts without it. Then it was tried at a modelled bottleneck of 1.25 MB a second.
+That test first looked for a cut within two seconds and found none, since a window takes longer to fill the queue again. Over eight seconds the cuts came, but **the path delivered only 0.53 MB a second, and once all had arrived the sender went on with about 80 datagrams a second for ever.** Without the change the same test ends.
+
+The likely cause, by reading: probes are timed by the same round trip. With 16 ms taken out of it, every acknowledgement is overdue, so data is sent twice and each probe causes the next. The figures above include whatever that cost.
+
+A second try should use the shorter round trip only to judge the queue, and the whole one for timers. The other end's wait then needs a field of its own, since it now hides in the acknowledgement's delay.
+That commit has both tests, in `tests/lateness.rs`, and the second fails there.

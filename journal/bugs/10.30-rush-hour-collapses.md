@@ -19,6 +19,6 @@ All kept the five promises, and only the second issued enough of its load to be 
 **The errors** that the reports sample were all refusals by a host that was behind, nearly all of the ten heaviest senders. One light peer was refused on its host's own node. There a sender is the peer whose code runs, which is the workload's one generator.
 The reports keep only a few, so that nobody is wrongly refused is not shown.
 
-**The five broken references** did not recur, and only their number was kept. The collapse has since been traced. [Three causes have remedies](../three-limits-at-a-peak.md), but a backlog still has no bound.
+**The five broken references** did not recur, and only their number was kept. The collapse has since been traced. [Two causes have remedies](../three-limits-at-a-peak.md), but a node's own lateness still passes for congestion, and a backlog has no bound.
 
 **It is open.** Its expected failure is `grano-known-issues/scripts/rush_hour_collapses.py`. It needs the whole machine, so CI does not run it.

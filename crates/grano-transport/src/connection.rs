@@ -16,9 +16,6 @@ const CHALLENGE_GAP: Duration = Duration::from_millis(50);
 /// How far behind the latest datagram a repeat may be, and still show a new address.
 const RECENT: u32 = 32;
 const MAX_CANDIDATES: usize = 8;
-/// A longer wait in a socket still shows in round trips, since [`crate::queue`] must know of a swamped machine.
-/// It also bounds the error when the date is set, since the kernel stamps datagrams by that.
-const LONGEST_EXCUSED: Duration = Duration::from_millis(50);
 
 /// What all of a node's connections work with.
 pub struct Context<'a> {
@@ -77,13 +74,8 @@ impl Connection {
         let length = plain.body.len();
         sender.lag.own = context.shared.lag;
         receiver.received.hold = sender.lag.hold(now);
-        let waited = context.socket.waited().min(LONGEST_EXCUSED);
-        receiver.received.waited = waited;
         receiver.take(link, now, plain, &mut |signal| match signal {
-            Signal::Ack(number, mut ack) => {
-                ack.delay = ack.delay.saturating_add(waited.as_micros() as u32);
-                sender.acknowledge(now, number, &ack, context.shared)
-            }
+            Signal::Ack(number, ack) => sender.acknowledge(now, number, &ack, context.shared),
             Signal::Lag(millis) => sender.lag.hear(now, millis),
             Signal::Probe => sender.take_probe(now),
             Signal::Challenge(token) => sender.notice = Some(Item::Proof(token)),

@@ -33,8 +33,6 @@ pub struct Received {
     pub is_awaited: bool,
     /// See [`crate::lag::Lag::hold`].
     pub hold: Duration,
-    /// How long the datagram that is being taken waited in its socket.
-    pub waited: Duration,
     /// When it last cut that hold short for a caller.
     last_cut: Time,
     prompt_bytes: usize,
@@ -53,7 +51,6 @@ impl Default for Received {
             ack_due: Time::NEVER,
             is_awaited: false,
             hold: Duration::ZERO,
-            waited: Duration::ZERO,
             last_cut: Time(0),
             prompt_bytes: 0,
             listed: Vec::new(),
@@ -91,8 +88,7 @@ impl Received {
 
     /// Notes a datagram that must be acknowledged.
     pub fn owe_ack(&mut self, now: Time, number: u32, bytes: usize, haste: Haste) {
-        let arrived = Time(now.0.saturating_sub(self.waited.as_nanos() as u64));
-        self.latest = self.latest.max((number, arrived));
+        self.latest = self.latest.max((number, now));
         self.is_awaited |= haste.is_awaited();
         self.prompt_bytes += if haste == Haste::Prompt { bytes } else { 0 };
         self.hurry(now, haste);

@@ -1,7 +1,6 @@
 //! Where datagrams go.
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::time::Duration;
 
 use grano_vat::wire::put;
 
@@ -40,11 +39,6 @@ impl Address {
 pub trait Socket {
     /// Sends `bytes` as datagrams of `size`, of which the last may be shorter.
     fn send(&mut self, address: Address, bytes: &[u8], size: usize);
-
-    /// How long ago the datagram that is being taken reached this machine. That time is no queue on the path.
-    fn waited(&self) -> Duration {
-        Duration::ZERO
-    }
 }
 
 /// How datagrams reach another node: straight, or in envelopes through a relay.

@@ -12,7 +12,7 @@ use grano_transport::Address;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
-use super::bound::{Arrival, Bound, Inbox, Train};
+use super::bound::{Bound, Inbox, Train};
 use crate::stats::Counters;
 use crate::wakeup::WAKE;
 
@@ -36,15 +36,12 @@ pub(crate) struct DedicatedSockets {
     last_token: Token,
     registry: Registry,
     counters: Arc<Counters>,
-    /// That of the datagram that is being passed on.
-    arrival: Arrival,
 }
 
 impl DedicatedSockets {
     pub(crate) fn new(registry: &Registry, counters: Arc<Counters>) -> io::Result<Self> {
-        let (sockets, by_remote, ready, arrival) = Default::default();
-        let registry = registry.try_clone()?;
-        Ok(Self { sockets, by_remote, ready, last_token: WAKE, registry, counters, arrival })
+        let (sockets, by_remote, ready) = Default::default();
+        Ok(Self { sockets, by_remote, ready, last_token: WAKE, registry: registry.try_clone()?, counters })
     }
 
     /// Also returns whether its input will be noticed.
@@ -85,12 +82,10 @@ impl DedicatedSockets {
             bound.read(inbox);
             self.ready.extend(bound.may_have_input.then_some(token));
             let listens = *shared == 0;
-            for Train { from, to, bytes, size, arrival } in inbox.trains() {
+            for Train { from, to, bytes, size } in inbox.trains() {
                 let address = Address { remote: from, local: to.filter(|_| listens) };
                 self.counters.received(bytes.len().div_ceil(size), bytes.len());
-                self.arrival = arrival;
                 bytes.chunks_mut(size).for_each(|datagram| take(self, address, datagram));
-                self.arrival = Arrival::default();
             }
             if Instant::now() > end {
                 return;
@@ -100,10 +95,6 @@ impl DedicatedSockets {
 }
 
 impl grano_transport::Socket for DedicatedSockets {
-    fn waited(&self) -> Duration {
-        self.arrival.age()
-    }
-
     fn send(&mut self, Address { remote, local }: Address, bytes: &[u8], size: usize) {
         // An end that has moved has no socket, until the first worker has had its link back.
         let stand_in = || self.sockets.values().find(|it| it.address.local == local);

@@ -2,7 +2,6 @@
 
 mod changes;
 mod copies;
-mod lateness;
 mod lifetimes;
 pub mod nodes;
 mod path;

@@ -79,23 +79,6 @@ pub struct End {
     pub link: Batches,
     pub shared: Shared,
     busy_until: Time,
-    /// How long each datagram waits in its socket.
-    pub lateness: Duration,
-}
-
-struct LateSocket {
-    sent: Vec<Vec<u8>>,
-    lateness: Duration,
-}
-
-impl Socket for LateSocket {
-    fn send(&mut self, address: Address, bytes: &[u8], size: usize) {
-        self.sent.send(address, bytes, size);
-    }
-
-    fn waited(&self) -> Duration {
-        self.lateness
-    }
 }
 
 impl Socket for Vec<Vec<u8>> {
@@ -127,13 +110,7 @@ impl Pair {
             let mut connection = Connection::new(keys, header, address.into(), conditions.rtt, now);
             connection.sender.carry(Some(Cursor::default()));
             connection.sender.set_heartbeat(Duration::from_millis(2500));
-            End {
-                connection,
-                link: Batches::default(),
-                shared: Shared::new([end; 32]),
-                busy_until: now,
-                lateness: Duration::ZERO,
-            }
+            End { connection, link: Batches::default(), shared: Shared::new([end; 32]), busy_until: now }
         });
         let (random, travelling) = (StdRng::seed_from_u64(seed), BTreeMap::new());
         Self { ends, conditions, now, random, travelling, sent: 0, dropped: 0, last_sizes: Vec::new() }
@@ -180,10 +157,6 @@ impl Pair {
         self.ends[end].connection.sender.change_address(self.now, true);
     }
 
-    pub fn cuts(&self, end: usize) -> u32 {
-        self.ends[end].connection.sender.reading(self.now).cuts
-    }
-
     pub fn is_stalled(&self, end: usize) -> bool {
         self.ends[end].connection.sender.is_stalled()
     }
@@ -209,14 +182,13 @@ impl Pair {
     }
 
     fn turn(&mut self, end: usize, act: impl FnOnce(&mut Connection, &mut Batches, &mut Context<'_>)) {
-        let (lateness, their_lateness) = (self.ends[end].lateness, self.ends[1 - end].lateness);
-        let (End { connection, link, shared, busy_until, .. }, now) = (&mut self.ends[end], self.now);
+        let (End { connection, link, shared, busy_until }, now) = (&mut self.ends[end], self.now);
         let (mut socket, Conditions { rtt, loss, repeats, jitter, mtu, rate, toll }) =
-            (LateSocket { sent: Vec::new(), lateness }, self.conditions);
+            (Vec::new(), self.conditions);
         link.now = now;
         act(connection, link, &mut Context { now, socket: &mut socket, shared, buffer: &mut Vec::new() });
-        self.last_sizes = socket.sent.iter().map(Vec::len).collect();
-        for datagram in socket.sent {
+        self.last_sizes = socket.iter().map(Vec::len).collect();
+        for datagram in socket {
             self.sent += 1;
             let is_full = rate.is_some_and(|(_, queue)| *busy_until > now + queue);
             if is_full || datagram.len() > mtu || self.random.random_bool(loss) {
@@ -226,7 +198,7 @@ impl Pair {
             let nanos = rate.map_or(0, |(rate, _)| datagram.len() as u64 * 1_000_000_000 / rate);
             *busy_until = now.max(*busy_until) + Duration::from_nanos(nanos) + toll;
             for copy in 0..=usize::from(self.random.random_bool(repeats)) {
-                let arrival = *busy_until + rtt / 2 + their_lateness + jitter.mul_f64(self.random.random());
+                let arrival = *busy_until + rtt / 2 + jitter.mul_f64(self.random.random());
                 self.travelling.insert((arrival, 2 * self.sent + copy), (1 - end, datagram.clone()));
             }
         }
