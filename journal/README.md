@@ -163,6 +163,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Tracing workers and links](tracing-a-peak.md)
 - [Timing a bystander beside a stress](timing-bystanders.md)
 - [The load generator sleeps until something is due](generator-sleeps.md)
+- [A quick first build, and CI by stages](builds-and-ci.md)
 
 ## Replaced
 
@@ -222,6 +223,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [0.4.0, measured](the-release-measured.md)
 - [What 0.5.0's fixes cost calls and shares](cost-of-the-fixes.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
+- [Three limits at a peak](three-limits-at-a-peak.md), whose changes are not yet in the product
 
 ## Faults that were traced
 
