@@ -15,3 +15,6 @@ With spinning switched off it was stopped once or never, the p99 was 0.6 and 0.9
 A wait for a lock still spins, for up to 2 ms. The fix itself was not run under a real quota.
 
 **Test.** `a_process_with_a_cpu_quota_never_spins`.
+
+**Checked against mock cgroup files** of both versions, in a private mount namespace. On four cores, quotas of 0.5 and 3.5 stopped the spinning, as did one of 2 on the parent group. No quota, a malformed one, or one of 4 left it on.
+Half a core on one core left it on too, so that case stays a known issue.
