@@ -134,7 +134,7 @@ async fn restore(it: &mut Ring, ticket: &Ticket) -> Result<()> {
     it.bump(ticket, 2).await?;
     it.crash(0);
     std::fs::remove_dir_all(&data).unwrap();
-    grano::restore_backup(backup, data)?;
+    grano::restore_backup(backup, data, grano::Purpose::Live)?;
     it.start_node(0).await?;
     it.await_server(|server| server == 0).await;
     it.bump(ticket, 3).await
