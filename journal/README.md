@@ -31,6 +31,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A facet's forward is its caller's message](forwards.md)
 - [A lost forward breaks its sender's reference](lost-forwards.md)
 - [A caller's forwards go to one target at a time](one-target-at-a-time.md)
+- [A held backlog waits in a siding](sidings.md)
 - [A forward starts under its caller's mandate](mandates.md)
 - [Suspected faults of 0.4.0](suspects.md)
 - [Parents and indexes of grants](grant-parents-and-indexes.md)

@@ -51,7 +51,7 @@ The prototype refused her one-way forwards as well. That loses them with no faul
 ## Cost
 
 - A change of target costs a flush, which is a round trip if the old target is far. A flush also waits for a running `&mut self` method, so that delays her next target though it has started.
-- Each wait sets her backlog at the facet aside and puts it back, so a long backlog that changes target with every message costs its length squared.
+- Each wait set her backlog at the facet aside and put it back, so a long backlog that changed target with every message cost its length squared. [Sidings](sidings.md) ended most of that.
 - Each forwarded call is now counted on a trail. An unanswered one takes 6,132 bytes with its caller's question and its target's method, where 4,879 were charged, so the charge rose by 1,280. Each facet keeps the names of its forwarding methods.
 - After a takeover, a caller with an unanswered call at the old home waits up to a lease, as one with one-way messages did.
 

@@ -162,15 +162,18 @@ impl Mailbox {
     /// Call it every tick. An object seems idle while its last message is starting, so that takes two.
     pub fn review_watched(&mut self) {
         let mut watched = std::mem::take(&mut self.handed.watched);
+        let in_sidings = BTreeSet::from_iter(self.sidings.objects());
         watched.retain(|object, it| {
-            let is_idle = !self.backlogs.objects.contains_key(object) && !self.has_parked(*object);
+            let is_idle = !self.backlogs.objects.contains_key(object)
+                && !self.has_parked(*object)
+                && !in_sidings.contains(object);
             !(std::mem::replace(&mut it.was_idle, is_idle) && is_idle)
         });
         self.handed.watched = watched;
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty() && self.backlogs.len == 0 && self.aside.is_empty() && self.parked.is_empty()
+        self.len() == 0 && self.parked.is_empty()
     }
 }
 
@@ -190,7 +193,8 @@ impl Tables {
             mailbox.handed.forget();
             return false;
         }
-        let [is_held, was_held] = [giver, recipient].map(|it| mailbox.aside_lanes.contains(&(it, object)));
+        let is_held = mailbox.aside_lanes.contains(&(giver, object)) || mailbox.holds_itself((giver, object));
+        let was_held = recipient == giver || mailbox.aside_lanes.contains(&(recipient, object));
         // Nothing counts this node's own messages, and lanes are not held while they are being put back.
         let may_wait =
             has_sent || giver == Sender::Here || *starting > 0 || is_held || mailbox.is_putting_back;

@@ -6,6 +6,7 @@ pub(crate) mod handed;
 pub(crate) mod parking;
 pub(crate) mod plain;
 pub(crate) mod queue;
+mod sidings;
 pub(crate) mod sweep;
 
 pub(crate) use self::backlogs::{Backlogs, Line};
@@ -13,3 +14,4 @@ pub(crate) use self::delivery::{Delivery, Metered, Sender, Source};
 pub(crate) use self::handed::Handed;
 pub(crate) use self::parking::{Hold, HoldKey, Parked, Purpose};
 pub(crate) use self::queue::Mailbox;
+pub(crate) use self::sidings::Sidings;

@@ -81,6 +81,10 @@ impl Hold {
             let mailbox = &mut state.host.tenant(peer.id).mailbox;
             mailbox.parked.insert(key, Parked { handed, from, target, purpose });
             mailbox.hold_lane((sender, object), handed);
+            // Those may be what it waits for. See `admit_call_back`.
+            if target.is_some_and(|target| mailbox.sidings.has_any_from(target, object)) {
+                state.host.wake_tenant(peer.id);
+            }
             Some(Hold(peer.clone(), key))
         })
     }
@@ -91,9 +95,15 @@ impl Drop for Hold {
         let (peer, key) = (self.0.clone(), self.1);
         self.0.vat.chore(move || {
             let tables = &mut peer.vat.lock_at(key.0).host;
-            tables.tenant(peer.id).mailbox.parked.remove(&key);
+            let mailbox = &mut tables.tenant(peer.id).mailbox;
+            mailbox.parked.remove(&key);
             peer.vat.held_here.lock().remove(&key);
-            tables.wake_tenant(peer.id);
+            if mailbox.may_use_sidings() {
+                mailbox.sidings.release((key.1, key.0));
+                tables.list(peer.id);
+            } else {
+                tables.wake_tenant(peer.id);
+            }
             tables.offer_room(peer.id);
             tables.common.claims.release(key.0);
         });
@@ -126,7 +136,6 @@ impl Mailbox {
             .get(&lane.1)
             .and_then(|it| it.messages.front())
             .map_or(since, |it| it.handed);
-        self.aside_lanes.insert(lane);
         self.handed.watch(lane.1);
         self.hold_followers(lane, max_by_key(since, oldest, |&it| self.handed.count.wrapping_sub(it)));
     }
@@ -142,6 +151,15 @@ impl Mailbox {
         self.parked.range((object, Sender::Here, 0)..=(object, last, u64::MAX)).map(|(_, parked)| parked)
     }
 
+    pub(super) fn is_parked(&self, (sender, object): (Sender, ObjectId)) -> bool {
+        self.parked.range((object, sender, 0)..=(object, sender, u64::MAX)).next().is_some()
+    }
+
+    /// Whether this lane's messages wait for a hold of its own, or behind some that have.
+    pub(super) fn holds_itself(&self, lane: (Sender, ObjectId)) -> bool {
+        self.is_parked(lane) || self.sidings.has(lane)
+    }
+
     /// Whether any sender's messages to the object are being held.
     pub fn has_parked(&self, object: ObjectId) -> bool {
         self.parked_at(object, Sender::Anyone).next().is_some()
@@ -150,7 +168,7 @@ impl Mailbox {
     /// Whether the object's messages from this node are being held.
     #[inline]
     pub fn parks_this_node(&self, object: ObjectId) -> bool {
-        !self.parked.is_empty() && self.parked_at(object, Sender::Here).next().is_some()
+        !(self.parked.is_empty() && self.sidings.is_empty()) && self.holds_itself((Sender::Here, object))
     }
 
     /// Whether the target of this lane's forward is waiting for that lane.
@@ -161,12 +179,16 @@ impl Mailbox {
 
     /// Whether a hold on this lane may be keeping a method from starting.
     pub fn holds_any(&self, (sender, object): (Sender, ObjectId)) -> bool {
-        let is_held_otherwise = |it: &Delivery| {
-            let kin = if let (remote @ Sender::Remote(_), _) = it.lane() { remote } else { Sender::Here };
-            kin != sender && self.parked.range((object, kin, 0)..=(object, kin, u64::MAX)).next().is_some()
-        };
+        let is_held_otherwise = |it: &Delivery| it.held_lane().0 != sender && self.is_parked(it.held_lane());
         let is_flush = |it: &Delivery| it.payload.split_call().is_some_and(|(name, _)| name == WITNESS);
-        self.aside.iter().any(|it| it.object().id() == object && !is_flush(it) && !is_held_otherwise(it))
+        let mut held = self.aside.iter().chain(self.sidings.messages_of((sender, object)));
+        held.any(|it| it.object().id() == object && !is_flush(it) && !is_held_otherwise(it))
+    }
+
+    /// Whether a hold on its object waits for its sender.
+    pub(super) fn is_call_back(&self, delivery: &Delivery) -> bool {
+        let Source::Local { from, .. } = delivery.source else { return false };
+        self.parked_at(delivery.object().id(), Sender::Anyone).any(|it| it.target == Some(from))
     }
 
     /// Whether a message may pass the holds, since it is from an object that one of them waits for. If it waited too,
@@ -177,7 +199,7 @@ impl Mailbox {
     pub fn admit_call_back(&mut self, delivery: &Delivery) -> bool {
         let Source::Local { from, .. } = delivery.source else { return false };
         let object = delivery.object().id();
-        if !self.parked_at(object, Sender::Anyone).any(|it| it.target == Some(from)) {
+        if !self.is_call_back(delivery) {
             return false;
         }
         let (mut may_pass, mut giving_way) = (true, Vec::new());
@@ -193,6 +215,7 @@ impl Mailbox {
         }
         for key in giving_way {
             self.parked.remove(&key);
+            self.aside_lanes.insert((key.1, object));
             self.gives_way_until = self.gives_way_until.max(delivery.number);
         }
         let is_its_own = |earlier: &Delivery| {

@@ -16,6 +16,7 @@ impl Mailbox {
     fn is_plain(&self) -> bool {
         self.aside.is_empty()
             && self.parked.is_empty()
+            && self.sidings.is_empty()
             && !self.backlogs.has_work()
             && !(self.is_putting_back | self.is_sweep_due | self.wants_room)
     }
