@@ -30,7 +30,9 @@ impl Turn {
     #[inline]
     fn last_check(&self) -> Poll<Result<()>> {
         let (gates, (_, host)) = (self.target.gates(), self.target.hosted().expect("it is hosted"));
-        if gates.is_empty()
+        if self.tally.came.stake.is_forward() && self.has_lost_facet() {
+            return Poll::Ready(Err(peer_removed()));
+        } else if gates.is_empty()
             && host.kept_for.get().is_none()
             && matches!(self.origin, Origin::Local(_, None, _))
         {

@@ -23,6 +23,11 @@ impl Doc {
         sleep(Duration::from_millis(millis)).await;
     }
 
+    pub async fn consult(&mut self, fork: Ref<Fork>) {
+        sleep(SECOND).await;
+        fork.ping().await.unwrap();
+    }
+
     pub fn watch(&self, line: u32) -> Reply<()> {
         self.0.lock().push(line);
         Reply::later(std::future::pending())
@@ -191,4 +196,72 @@ async fn no_forward_starts_after_the_break_that_a_refused_one_causes() {
     let by_then = lines.0.lock().clone();
     sleep(60 * SECOND).await;
     assert_eq!(*lines.0.lock(), by_then);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_that_keeps_changing_target_takes_little_longer_than_one_that_does_not() {
+    const LINES: u32 = 10_000;
+    for (of_alice, of_bob) in [(0, 3), (3, 4)] {
+        let stage = Stage::new(&[0]).await;
+        let docs = [Doc::default(), Doc::default()];
+        let (dave, mut targets) = (stage.nodes[0].transient_peer(), Vec::new());
+        for doc in &docs {
+            targets.push(give(&dave, &dave.host(doc.clone()), &stage.carol).await.unwrap());
+        }
+        let fork = stage.carol.host(Fork(targets));
+        let callers = [of_alice, of_bob].map(|node| stage.nodes[node].transient_peer());
+        let hers = give(&stage.carol, &fork, &callers[0]).await.unwrap();
+        let his = give(&stage.carol, &fork, &callers[1]).await.unwrap();
+        let time = async |targets: u32| {
+            let began = std::time::Instant::now();
+            for line in 0..2 * LINES {
+                let sender = if line % 2 == 0 { &hers } else { &his };
+                sender.oneway().append((line / 2 % targets) as usize, line).unwrap();
+            }
+            Ref::flush(&hers).await.and(Ref::flush(&his).await).unwrap();
+            began.elapsed()
+        };
+        let (changing, steady) = (time(2).await, time(1).await);
+        assert_eq!(docs.map(|it| it.0.lock().len() as u32), [3 * LINES, LINES]);
+        assert!(changing < 20 * steady, "{changing:?} against {steady:?}");
+    }
+}
+
+/// Its call comes while her messages wait for the other document.
+#[tokio::test(start_paused = true)]
+async fn a_target_s_call_passes_a_backlog_once_that_waits_for_the_target() {
+    let stage = Stage::new(&[0]).await;
+    let (slow, asking) = (stage.carol.host(stage.lines.clone()), stage.carol.host(stage.lines.clone()));
+    let fork = stage.carol.host(Fork(vec![slow.clone(), asking.clone()]));
+    let alice = stage.nodes[0].transient_peer();
+    let hers = give(&stage.carol, &fork, &alice).await.unwrap();
+    let (_busy, consulted) = (slow.stay_busy(5_000u64), asking.consult(&fork));
+    sleep(SECOND / 2).await;
+    (0..4u32).try_for_each(|line| hers.oneway().append(line as usize % 2, line)).unwrap();
+    timeout(10 * SECOND, consulted).await.expect("a deadlock").unwrap();
+    Ref::flush(&hers).await.unwrap();
+    assert_eq!(stage.lines(), [0, 1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forward_starts_at_a_neighbour_once_a_facet_s_removal_has_broken_its_reference() {
+    for (of_alice, removed) in [(0, 0), (0, 1), (3, 0), (3, 1)] {
+        let stage = Stage::new(&[0]).await;
+        let [bob, dave] = [(); 2].map(|()| stage.nodes[0].transient_peer());
+        let doc = stage.carol.host(stage.lines.clone());
+        let inner = dave.host(Facet(give(&stage.carol, &doc, &dave).await.unwrap()));
+        let outer = bob.host(Facet(give(&dave, &inner, &bob).await.unwrap().cast()));
+        let alice = stage.nodes[of_alice].transient_peer();
+        let hers = give(&bob, &outer, &alice).await.unwrap();
+        doc.oneway().stay_busy(30_000u64).unwrap();
+        let _call = hers.append(1u32);
+        hers.oneway().append(2u32).unwrap();
+        sleep(SECOND).await;
+        stage.nodes[0].remove_transient_peer([&bob, &dave][removed]).await.unwrap();
+        let lost = hers.broken().await.lost();
+        let by_then = stage.lines();
+        sleep(60 * SECOND).await;
+        assert_eq!(stage.lines(), by_then, "{of_alice} {removed}");
+        assert!(by_then.contains(&2) || lost.total() == 1, "{of_alice} {removed}");
+    }
 }

@@ -195,25 +195,28 @@ async fn no_forward_passes_a_refusal_that_its_caller_never_hears_of() {
 
 #[tokio::test(start_paused = true)]
 async fn forwards_behind_a_refusal_go_on_in_order_once_it_is_heard() {
-    for placing in PLACINGS {
+    for (placing, fits) in PLACINGS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let stage = Stage::new(placing).await;
         let recipient = stage.nodes[4].transient_peer();
         let _polls = stage.fill().await;
         stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
-        let (first, second) = (stage.hers.watch(9u32), stage.hers.append(1u32));
+        let first = if fits { stage.hers.watch(9u32) } else { stage.hers.print() };
+        let second = stage.hers.append(1u32);
         stage.hers.oneway().append(2u32).unwrap();
         let last = async { give(&stage.alice, &stage.hers, &recipient).await?.append(3u32).await };
         let outage = async {
             sleep(3 * SECOND).await;
-            assert!(stage.lines().is_empty(), "{placing:?}");
+            assert!(!fits || stage.lines().is_empty(), "{placing:?}");
             stage.network.heal();
         };
         tokio::join!(last, outage).0.unwrap();
-        assert_eq!(first.await.unwrap_err().kind(), ErrorKind::Overloaded);
-        // It is refused too if it was already on its way.
+        let kind = if fits { ErrorKind::Overloaded } else { ErrorKind::Invalid };
+        assert_eq!(first.await.unwrap_err().kind(), kind);
+        // Behind an overload, it is refused too if it was already on its way.
         match second.await {
             Ok(()) => assert_eq!(stage.lines(), [1, 2, 3], "{placing:?}"),
             Err(why) => {
+                assert!(fits, "{placing:?}");
                 assert_eq!((why.kind(), stage.lines()), (ErrorKind::Overloaded, vec![2, 3]), "{placing:?}")
             }
         }
@@ -278,5 +281,25 @@ async fn short_waits_for_a_caller_to_hear_of_refusals_do_not_add_up_to_a_break()
             assert_eq!(results, (ErrorKind::Overloaded, Ok(()), Ok(())), "{placing:?} {round}");
             sleep(5 * SECOND).await;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whoever_is_given_a_broken_reference_gets_its_identity_and_not_its_counts() {
+    for is_removal in [false, true] {
+        let stage = Stage::new(&[0, 1]).await;
+        stage.doc.oneway().stay_busy(100_000u64).unwrap();
+        stage.hers.oneway().append(1u32).unwrap();
+        sleep(SECOND).await;
+        if is_removal {
+            stage.nodes[1].remove_transient_peer(&stage.hosts[1]).await.unwrap();
+        } else {
+            stage.network.isolate(&stage.hosts[1]);
+        }
+        assert_eq!(stage.hers.broken().await.lost().total(), 1);
+        let recipient = stage.nodes[3].transient_peer();
+        let gift = give(&stage.alice, &stage.hers, &recipient).await.unwrap();
+        assert_eq!(gift.broken().await.lost().total(), 0, "{is_removal}");
+        assert_eq!(Ref::identity(&gift).await.unwrap(), Ref::identity(&stage.hers).await.unwrap());
     }
 }
