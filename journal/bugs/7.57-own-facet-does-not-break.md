@@ -24,3 +24,7 @@ That reference refuses a one-way message to a forwarding method, as `Invalid`. I
 **Not covered.** A saved method's call on that reference whose reply is dropped becomes one-way only as it leaves. Its loss is counted, and breaks nothing.
 
 **Tests.** `the_reference_that_a_facet_was_made_with_refuses_only_one_way_messages_that_would_be_forwarded` and `a_promise_that_resolves_to_a_peer_s_own_facet_breaks_at_a_loss`.
+
+## What is still open
+
+The case that is not covered was reproduced: the next message passes the lost one. It cannot be refused when it is made, since its reply has yet to be dropped, and the reference cannot break. Its expected failure is `dropped_reply_on_own_facet.rs`.

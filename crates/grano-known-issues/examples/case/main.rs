@@ -11,7 +11,9 @@ mod cases {
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
+    pub mod dropped_reply_on_own_facet;
     pub mod empty_objects_fill_memory;
+    pub mod forward_outlasts_first_facet;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -34,7 +36,9 @@ fn main() -> Fallible<()> {
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
+        "dropped_reply_on_own_facet" => finish(virtual_time()?, dropped_reply_on_own_facet::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
+        "forward_outlasts_first_facet" => finish(virtual_time()?, forward_outlasts_first_facet::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
