@@ -7,3 +7,5 @@
 **Fix.** The error and the documentation of `access` name `spawn_own`.
 
 **Test.** `a_web_handler_that_does_as_its_error_advises_can_mint`, in `sharing/plain_tasks.rs`.
+
+**Seen failing.** With `peer.spawn` back in the advice, that test fails.

@@ -26,3 +26,5 @@ A first draft sealed the parent's own id into the stub. But a stranger chooses t
 **Cost.** A mint under a stranger's grant takes one more round trip, and the first a write there. A tree reads one more range for each grant, and ends with an error while a tenant who has left a stub is silent.
 
 **Tests.** `a_tree_has_the_reshares_in_every_ledger_or_ends_with_an_error`, in `durable/rehoming.rs`, and `a_tree_has_the_reshares_outside_the_fleet_or_ends_with_an_error`, in `durable/parents.rs`.
+
+**Seen failing.** With no stubs left, the second test fails: the tree lacks the re-shares.

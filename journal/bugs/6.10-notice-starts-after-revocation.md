@@ -24,7 +24,7 @@ Only the node that sent a notice knows of it. So until 0.6.0 a revocation after 
 
 **Fix.** Notices count as loans of their ledger, which its next leader already knows how to outlast. When the term ends, their keeper asks the listener's node at once. If all have started within 0.5 s, the next home waits for nothing.
 Otherwise it acknowledges no revocation for 18.4 s, and the old node lets them start for 6 s and then breaks that session. It does the same after 8 s without its lease.
-For a crash, the ledger has a mark, which is written at a term's first notice.
+For a crash, the ledger has a mark, which is written before a term's first notice.
 
 | Option | Verdict |
 |---|---|
@@ -33,7 +33,7 @@ For a crash, the ledger has a mark, which is written at a term's first notice.
 | Recall them, as a revocation does | The listener would have a gap and no break, and a call would say `Revoked` though nobody was. Not built. |
 | Always wait 18.4 s after an unplanned end | It needs no mark, but slows every ledger that has no listeners. Not built. |
 | Use the mark for lent gates | That mark also holds facets' forwards for 18.4 s after a takeover, and nearly every ledger has notices. Not built. |
-| Hold the first notice until the mark is written | Built (1724b9b4), and undone. A method's reply then passed its notice, which failed `without_takeover_a_home_outlasts_its_keepers_but_holds_its_output`. A home without its keepers could also send no notice. |
+| Hold the first notice until the mark is written | Built (1724b9b4), and undone. A method's reply then passed its notice, which failed `without_takeover_a_home_outlasts_its_keepers_but_holds_its_output`. A home without its keepers could also send no notice. [6.70](6.70-notices-that-no-mark-covers.md) brought it back without those faults. |
 
 **Cost.** One ledger write at a term's first notice. A listener that stays busy for 6 s after a move loses its notices, with a break. One that is busy or silent for 0.5 s at a move costs the new home 18.4 s of revocations and of forwards to other ledgers.
 After a crash of a ledger that had sent any notice, revocations wait 18.4 s.
@@ -41,3 +41,6 @@ After a crash of a ledger that had sent any notice, revocations wait 18.4 s.
 **What is left** is [6.70](6.70-notices-that-no-mark-covers.md).
 
 **Tests.** `sharing/notices.rs` and `durable/notices.rs`, in `crates/grano/tests`.
+
+**Seen failing.** With the mark ignored, and notices neither counted as loans nor cut off, the tests of a move, a hand-over and a takeover all fail: the notice starts after the revocation.
+The test of a hand-over had lost two assertions while it ran in real time, and has them again.

@@ -12,3 +12,5 @@ To fail it at once is [wrong](rare-seeds-of-membranes.md), since one that is on 
 **Costs.** Such an offer is restored for 35 s. If the holder's settings are longer than the maker's, or the Close took over half a lease, the old error can still be given in between.
 
 **Test.** `a_revoked_reference_says_so_however_late_it_is_first_used` in `grano-sim/tests/shares/held_gates.rs`.
+
+**Seen failing.** With `old_revocation` taken out, that test fails at 42 s.

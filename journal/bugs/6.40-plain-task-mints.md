@@ -40,3 +40,7 @@ Code that starts a node, or another process, is a client of its own. So a shared
 
 A plain `Ref` in saved state comes back broken, and we considered refusing it. A type's parts are behind function pointers, so that it can hold itself, and the compiler cannot walk those.
 A refused start would be easy, but subscribers and the stock bot hold live references on purpose, and earlier releases have stored such fields. Using one after a restart gives an error, and never a wrong answer.
+
+**Seen failing.** With the mark kept for each tenant again, both tests in `sharing/plain_tasks.rs` fail: the task gets its ticket.
+
+A second model checked the test that this changed, now `a_clients_and_a_sharers_own_work_still_have_access`. Its plain task asserted the very hole, so it now calls in `spawn_own`. The refusal without that is asserted in `plain_tasks.rs`.

@@ -9,8 +9,15 @@ With only 6.50 fixed, a plain rollback of Carol did the same.
 
 **Fix.** It follows only its own host's grants. Otherwise it is closed until `--all`. Stored ones needed [a floor](../who-judges-a-grant.md), or the upgrade would have closed good ones for ever. So any that an earlier restore left open stays open.
 
-**That rest is open, and now listed.** `released/restored.rs` shows it: in 0.4.0's thrice-restored folder, a saved reference under a neighbour's grant opens with nothing reopened. There it is a good one.
-A bad one differs only in a deletion that the restore erased, so no migration can tell them apart.
+**That rest is an assumption.** We reproduced it with 0.4.0 itself: a backup, the deletion, a restore, and then the two drawers' tickets reopened by name. After an upgrade, the saved reference reads the deleted paper.
+
+No upgrade can close just the bad ones. Take that history, and another in which nothing was deleted and the operator ran `reopen --all`:
+
+1. Both restore the same backup, so the deletion leaves no trace.
+2. In 0.4.0, `--all` and reopening by name both stamp the named grants again. Neither touches such a saved reference, and nothing records which was used.
+3. So both leave the same records. In the second the reference is good and in use, and must go on working. In the first it must be closed.
+
+Only the operator knows which it was. If nobody does, a backup and a restore under a later release close it, as they do any other.
 
 | Option | Verdict |
 |---|---|
@@ -20,3 +27,4 @@ A bad one differs only in a deletion that the restore erased, so no migration ca
 Its parent's revocation still ends it, and `holders` lists it.
 
 **Tests.** `a_restore_closes_a_saved_reference_whose_only_parent_is_another_tenants` in `durable/restores.rs`, and `released/restored.rs` for the floor.
+The expected failure `old_restore_revives_saved_reference.rs` has the folder that 0.4.0 wrote, and its control takes that safe step.

@@ -12,3 +12,5 @@
 So the entry is true, and what was wrong is that it looked like any other. It is now marked `is_disowned`, and its host can revoke its parent. A node that is only silent does not earn the mark.
 
 **Tests.** `a_removed_tenant_is_no_holder_until_she_is_restored`, in `durable/rehoming.rs`, and `a_strangers_removed_tenant_is_marked_as_disowned`, in `durable/holders.rs`.
+
+**Seen failing.** With the mark taken out, the second test fails.

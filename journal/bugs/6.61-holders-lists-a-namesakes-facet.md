@@ -13,3 +13,5 @@ A cure needs the program to declare what a facet's type is a facet of.
 The prototype failed for every undeclared namesake that the index did not tie to the object. That broke each program of 0.5.0 with an unopened viewer's ticket. So such a facet is first restored, and is listed if it loads the object.
 
 **Tests.** `the_facet_of_a_namesake_is_no_holder`, `a_facet_of_a_facet_leads_where_that_one_does` and `holders_does_not_guess_where_a_namesakes_facet_leads`, in `durable/holders.rs`.
+
+**Seen failing.** With every namesake taken for a holder again, the first and the third fail. The second passes, as it should: it guards against leaving a true holder out.

@@ -8,7 +8,7 @@
 
 **Fix.** A forward to a neighbour's object makes the same record.
 
-**Two forwards, still open.** Of 589 random programs, two others still differed between one node and three. In one, a reference was borrowed only on one node, after two such forwards. In the other, `path()` named one more first-contact grant on three.
+**Two forwards.** Of 589 random programs, two others still differed between one node and three. In one, a reference was borrowed only on one node, after two such forwards. In the other, `path()` named one more first-contact grant on three.
 Those programs were not kept. So `sharing/placements.rs` runs every chain of three shelves: 5 ways to share them among tenants, 8 mixes of first-contact tickets, and 12 uses of `this()`.
 
 | Sighting | Result, of 480 uses |
@@ -16,9 +16,15 @@ Those programs were not kept. So `sharing/placements.rs` runs every chain of thr
 | `path()` differs | None. Whenever both placements answered, they named the same grants. |
 | Borrowed in one placement | 12, all for a `this()` from two forwards away that was given to a facet. Ten are borrowed only on one node, and two only on three. |
 
-So no gate is lost, and the difference is a loud error. Borrowing compares the call's membranes with the reference's latest crossing, and our guess is that two forwards record that differently within a node and between nodes. That is not confirmed.
-The expected failure is `grano-known-issues/examples/case/cases/borrowing_depends_on_place.rs`.
+So no gate was lost, and the difference was a loud error. It had two causes, and in each the code for a neighbour now does what that for another node does.
+
+| Cause | Uses | Fix |
+|---|---|---|
+| The forward's record left out first-contact gates, and the note for another node has them. So only the record matched the membranes that the reference came back through. | 10 | Both are made from the same set of gates. |
+| A facet guards what it passes on. Another node's object was then still looked at for a comeback, and a neighbour's was not. | 2 | A neighbour's is borrowed too. It is never restored that way, so no gate comes off. |
+
+The other way round, borrowing for first contact on both paths, would have made working programs on several nodes fail.
 
 **Cost.** One allocation and a hash for each forward through a share to a neighbour.
 
-**Test.** `a_target_keeps_its_own_reference_that_comes_back_through_another_s_facet`.
+**Tests.** `a_target_keeps_its_own_reference_that_comes_back_through_another_s_facet`, and `no_path_depends_on_where_tenants_are`, which now excuses nothing. It showed those 12 before the fix, and none after.

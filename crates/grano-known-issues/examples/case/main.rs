@@ -7,7 +7,6 @@ mod slow_path;
 mod stage;
 
 mod cases {
-    pub mod borrowing_depends_on_place;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
@@ -18,11 +17,13 @@ mod cases {
     pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
     pub mod old_home_drops_sends;
+    pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
     pub mod running_methods_fill_budget;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
+    pub mod third_nodes_notice_starts_late;
     pub mod two_instances_at_once;
 }
 
@@ -32,7 +33,6 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "borrowing_depends_on_place" => finish(virtual_time()?, borrowing_depends_on_place::run()),
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
@@ -43,11 +43,15 @@ fn main() -> Fallible<()> {
         "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
+        "old_restore_revives_saved_reference" => {
+            finish(real_time()?, old_restore_revives_saved_reference::run())
+        }
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
+        "third_nodes_notice_starts_late" => finish(virtual_time()?, third_nodes_notice_starts_late::run()),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }

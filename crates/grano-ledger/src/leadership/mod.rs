@@ -126,6 +126,12 @@ impl Leadership {
         self.0.epoch
     }
 
+    /// Whether it goes on serving while it cannot write, as a home with keepers does if they may not take over.
+    pub fn outlasts_keepers(&self) -> bool {
+        let has_keepers = self.0.members.lock().len() > 1;
+        has_keepers && self.0.lease.lock().until == Time::MAX
+    }
+
     /// The group's members, the home first.
     pub fn members(&self) -> Vec<Member> {
         self.0.members.lock().clone()

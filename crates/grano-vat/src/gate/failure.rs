@@ -114,6 +114,14 @@ impl Gates {
             && self.failure(now).is_none()
     }
 
+    /// The same for a message on a reference that these guard, of which a ledger's next leader must know too, or for
+    /// one that brings such a reference in.
+    #[inline]
+    pub(crate) fn awaits_ledger(&self, now: Time) -> bool {
+        self.tenures().any(|tenure| !tenure.holds_at(now) || tenure.keeps_notice_waiting())
+            && self.failure(now).is_none()
+    }
+
     #[inline]
     pub(crate) fn needs_lease(&self) -> bool {
         self.row().is_some_and(|row| row.tenure.is_some())

@@ -14,7 +14,6 @@ use grano_wire::{Error, Result, Time};
 use parking_lot::Mutex;
 
 use crate::Peer;
-use crate::flat;
 use crate::forward::Succession;
 use crate::wait::{notify_all, until};
 
@@ -40,8 +39,11 @@ pub struct Tenure {
     pub(crate) changed: Event,
     loans: Mutex<Loans>,
     pub(crate) loans_changed: Event,
-    /// A message has been sent on a reference that it guards.
+    /// Notices wait until the ledger has recorded that there may be some, and one has asked for that.
+    holds_notices: AtomicBool,
     has_notices: AtomicBool,
+    /// It is told under a worker's lock, so no task of the vat's may listen.
+    notices_wanted: Event,
     /// Other nodes may have been told of one of its gates.
     has_named_gates: AtomicBool,
     /// Another tenant's object has been exported behind one of its gates, and this many moves have shut those.
@@ -252,15 +254,31 @@ impl Tenure {
 
 /// So do notices that have yet to start. See `membrane::recall`.
 impl Tenure {
-    /// Completes once a message has been sent on a reference that it guards.
-    pub async fn first_notice(&self) {
-        until(&self.loans_changed, || self.has_notices.load(SeqCst)).await;
+    /// Has messages on the references that it guards, and those that bring one in, wait for
+    /// [`allow_notices`](Self::allow_notices).
+    pub fn hold_notices(&self) {
+        self.holds_notices.store(true, SeqCst);
     }
 
-    pub(crate) fn note_notice(self: &Arc<Self>) {
-        if !self.whole().has_notices.swap(true, SeqCst) {
-            let whole = self.whole().clone();
-            flat::run(move || notify_all(&whole.loans_changed));
+    /// Completes once such a message has waited.
+    pub async fn wants_notices(&self) {
+        until(&self.notices_wanted, || self.has_notices.load(SeqCst)).await;
+    }
+
+    /// Lets those go. Those in a mailbox are looked at on a tick, or by [`Vat::resume_parties`](crate::Vat::resume_parties).
+    pub fn allow_notices(&self) {
+        self.holds_notices.store(false, SeqCst);
+        notify_all(&self.loans_changed);
+    }
+
+    /// Whether a notice must wait for that. If so, this asks for it.
+    #[inline]
+    pub(crate) fn keeps_notice_waiting(self: &Arc<Self>) -> bool {
+        let whole = self.whole();
+        let is_held = whole.holds_notices.load(SeqCst);
+        if is_held && !whole.has_notices.swap(true, SeqCst) {
+            notify_all(&whole.notices_wanted);
         }
+        is_held
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_proto::{Duty, PeerId, Receipt, SessionId};
-use grano_wire::{ObjectId, TraceContext};
+use grano_wire::{ObjectId, Time, TraceContext};
 
 use crate::call::{Payload, Responder};
 use crate::cap::{Cap, Session};
@@ -78,4 +78,18 @@ pub(crate) enum Sender {
     Party(usize),
     /// A sender on this node passes references on with no barrier, so nobody may pass its messages.
     Anyone,
+}
+
+impl Delivery {
+    /// Whether it must wait for a ledger's lease. One that brings a reference in also waits until notices may be sent
+    /// on that, or its reply would pass them.
+    #[inline(always)]
+    pub(super) fn awaits_ledger(&self, now: Time) -> bool {
+        let gates = self.target.gates();
+        if self.payload.caps.is_empty() || !gates.has_membrane() {
+            gates.awaits_lease(now)
+        } else {
+            gates.awaits_ledger(now)
+        }
+    }
 }

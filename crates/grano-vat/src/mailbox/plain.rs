@@ -44,7 +44,7 @@ impl Delivery {
         };
         has_plain_sender
             && !self.object().owner().is_some_and(|host| host.has_outstayed(now))
-            && !gates.awaits_lease(now)
+            && !self.awaits_ledger(now)
             && gates.failure(now).is_none()
             && self.screen_deadline().is_ok()
     }

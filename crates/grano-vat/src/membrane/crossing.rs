@@ -137,6 +137,10 @@ impl Membrane {
                     Comeback::ToAnother => true,
                 })
             }
+            // A neighbour's object goes out with no guard, so it has gained this one since.
+            (end, Some(_)) if !self.hosts(end) => {
+                self.comeback(end).filter(|comeback| matches!(comeback, Comeback::ToAnother))
+            }
             _ => None,
         }
     }

@@ -73,7 +73,7 @@ impl Membrane {
     #[inline]
     pub fn must_stall(&self, now: Time) -> bool {
         self.gates.needs_lease()
-            && (self.gates.awaits_lease(now) || self.peer.is_stalled())
+            && (self.gates.awaits_ledger(now) || self.peer.is_stalled())
             && Rule::GuardAwaitsLease.holds()
     }
 

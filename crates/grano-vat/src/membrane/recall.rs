@@ -122,7 +122,6 @@ impl Vat {
         let flow = Arc::new(Flow { id: GuardId(flows.last), is_used, dropped, here: 1.into(), starting });
         flows.all.insert(key, flow.clone());
         drop(flows);
-        guard.tenures().for_each(|tenure| tenure.note_notice());
         let unlisted = Arc::new(Event::new());
         let session_gone = unlisted.listen();
         to.inspect(|session| drop(session.guards.lock().insert(flow.id, Listing(guard.clone(), unlisted))));

@@ -1,7 +1,8 @@
 //! Messages on guarded references that wait for a ledger's lease.
 //!
-//! Without the lease, a keeper may have acknowledged a revocation that this node knows nothing of. A peer has one
-//! queue for them all, since one reference may be in several guards.
+//! Without the lease, a keeper may have acknowledged a revocation that this node knows nothing of. The first in a
+//! term also wait until the ledger has recorded that there may be notices. A peer has one queue
+//! for them all, since one reference may be in several guards.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,9 +15,10 @@ use grano_wire::{ObjectId, Result};
 use crate::call::{Charge, Message, Payload, Resolver};
 use crate::cap::{Cap, Kind};
 use crate::drain::UnsentSend;
+use crate::gate::Gates;
 use crate::owed::Token;
 use crate::peer::Peer;
-use crate::wait::{either, until};
+use crate::wait::{any, either, until};
 
 /// What a peer has sent on guarded references while it lacked a ledger's lease. See `stall`.
 #[derive(Default)]
@@ -104,17 +106,18 @@ impl Peer {
 
     async fn send_when_leased(&self, target: &Cap, message: Message) {
         let (unwrapped, now) = loop {
-            let (tick, now) = (self.vat.ticked.listen(), self.vat.now());
-            match target.unwrap() {
-                Ok((end, guard))
-                    if (guard.as_ref().is_some_and(|guard| guard.gates.awaits_lease(now))
-                        || end.inherited_gates().awaits_lease(now))
-                        && !self.is_removed() =>
-                {
-                    either(tick, self.removed()).await;
-                }
-                unwrapped => break (unwrapped, now),
+            let unwrapped = target.unwrap();
+            let guards = unwrapped.iter().flat_map(|(end, guard)| {
+                guard.iter().map(|it| it.gates.clone()).chain([end.inherited_gates()])
+            });
+            let guards = Vec::from_iter(guards);
+            let ledgers = guards.iter().flat_map(Gates::tenures).map(|it| it.whole().loans_changed.listen());
+            let (mut changes, now) =
+                (Vec::from_iter(ledgers.chain([self.vat.ticked.listen()])), self.vat.now());
+            if self.is_removed() || !guards.iter().any(|it| it.awaits_ledger(now)) {
+                break (unwrapped, now);
             }
+            either(any(&mut changes), self.removed()).await;
         };
         message.send_on(&Arc::downgrade(&self.owed), |message| match unwrapped {
             Ok((end, Some(guard))) => guard.send_now(target, end, message, now),

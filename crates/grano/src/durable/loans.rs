@@ -135,23 +135,34 @@ impl LeaderTerm {
         Ok(())
     }
 
-    /// Makes the mark at the term's first notice, and leaves it until the term's end.
+    /// Makes the mark before the term's first notice, and leaves it until the term's end.
     pub async fn mark_notices(&self, core: &Vat) -> Result<()> {
-        if self.old_notices.is_some() {
-            let is_unwanted = tokio::select! {
-                () = self.outlast_old_loans() => true,
-                () = self.tenure.first_notice() => false,
-            };
-            if is_unwanted {
-                let mut batch = Batch::new();
-                batch.delete(records::NOTIFIED);
-                self.write(batch)?.await?;
-            }
+        // One that serves without its keepers may be unable to write by then.
+        if !self.leadership.outlasts_keepers() {
+            self.await_need_of_notices().await?;
         }
-        self.tenure.first_notice().await;
         let mut batch = Batch::new();
         batch.put(records::NOTIFIED, &records::to_bytes(&self.longest_lease(core)));
-        self.write(batch)?.await
+        self.write(batch)?.await?;
+        self.tenure.allow_notices();
+        core.resume_parties();
+        Ok(())
+    }
+
+    /// Meanwhile it clears an earlier term's mark, once that has been outlasted.
+    async fn await_need_of_notices(&self) -> Result<()> {
+        if self.old_notices.is_some() {
+            tokio::select! {
+                biased;
+                () = self.tenure.wants_notices() => return Ok(()),
+                () = self.outlast_old_loans() => {}
+            }
+            let mut batch = Batch::new();
+            batch.delete(records::NOTIFIED);
+            self.write(batch)?.await?;
+        }
+        self.tenure.wants_notices().await;
+        Ok(())
     }
 
     /// Keeps the other marks in the ledger for as long as they are needed. It returns only if a write fails.

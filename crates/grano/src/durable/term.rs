@@ -200,6 +200,7 @@ impl LeaderTerm {
             term.write(batch)?.await?;
         }
         let old_notices = term.read(records::NOTIFIED)?;
+        term.tenure.hold_notices();
         let it = Arc::get_mut(&mut term.common).expect("it has no tenant yet");
         it.old_notices = old_notices;
         (it.old_lease, it.was_kept, it.has_dropped) = (old_lease, was_kept, has_dropped);

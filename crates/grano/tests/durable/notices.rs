@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use grano::testing::Network;
 use grano::{Fleet, Grant, Node, Peer, Ref, Result, Trace};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::sites::Cluster;
 
@@ -20,6 +20,10 @@ struct Listener(Arc<AtomicUsize>);
 impl Listener {
     pub async fn stay_busy(&mut self, seconds: u32) {
         sleep(seconds * SECOND).await;
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.load(SeqCst)
     }
 
     pub fn hear(&mut self) {
@@ -34,6 +38,10 @@ struct Feed(Vec<Ref<Listener>>);
 impl Feed {
     pub fn subscribe(&mut self, listener: Ref<Listener>) {
         self.0.push(listener);
+    }
+
+    pub fn greet(&self, listener: Ref<Listener>) -> Result<()> {
+        listener.oneway().hear()
     }
 
     pub fn publish(&self) -> Result<()> {
@@ -95,13 +103,15 @@ async fn after_a_move_a_notice_starts_before_a_revocation_or_never() -> Result<(
 
 #[tokio::test(start_paused = true)]
 async fn so_it_does_after_a_hand_over() -> Result<()> {
-    let case = async |busy_for| {
+    for busy_for in [0, 4, 25, 50] {
         let cluster = Cluster::in_memory(true).await;
         let notice = Notice::send(&cluster.carol().await, &cluster.alice, busy_for).await?;
         cluster.node(0).drain().await?;
-        notice.revoke_at(&cluster.await_takeover().await).await
-    };
-    try_join_all([4, 25].map(case)).await.map(drop)
+        let (took, is_heard) = notice.revoke_at(&cluster.await_takeover().await).await?;
+        assert!(is_heard || busy_for > 6, "{busy_for} s");
+        assert!(took < SECOND || busy_for > 0, "an idle listener cost {took:?}");
+    }
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,5 +126,47 @@ async fn so_it_does_after_a_takeover() -> Result<()> {
         }
         notice.revoke_at(&cluster.await_takeover().await).await
     };
-    try_join_all([(8, false), (8, true), (28, true)].map(case)).await.map(drop)
+    try_join_all([(7, false), (8, false), (7, true), (8, true), (28, true), (50, true)].map(case))
+        .await
+        .map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_if_the_home_fails_before_it_can_record_its_first_notice() -> Result<()> {
+    for crashes in [false, true] {
+        let cluster = Cluster::in_memory(true).await;
+        let (carol, alice, heard) = (cluster.carol().await, &cluster.alice, Arc::<AtomicUsize>::default());
+        let own = carol.host(Feed::default());
+        let grant = carol.mint_for(&own, "news").outright().await?;
+        let (feed, listener) =
+            (alice.open::<Feed>(grant.ticket()).await?, alice.host(Listener(heard.clone())));
+        listener.oneway().stay_busy(8)?;
+        let notice = Notice { grant, heard, is_free_at: Instant::now() + 8 * SECOND, _feed: feed.clone() };
+
+        let (network, home) = (cluster.network(), cluster.node(0));
+        [1, 2].into_iter().for_each(|keeper| network.cut(home, cluster.node(keeper)));
+        let _ = timeout(SECOND / 4, feed.greet(&listener)).await;
+        if crashes {
+            network.isolate(home);
+        }
+        notice.revoke_at(&cluster.await_takeover().await).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_does_not_pass_a_terms_first_notice_and_waits_for_one_write() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let (carol, alice) = (cluster.carol().await, &cluster.alice);
+    let own = carol.host(Feed::default());
+    let feed = alice.open::<Feed>(carol.mint_for(&own, "news").outright().await?.ticket()).await?;
+    let (listener, write) = (alice.host(Listener(Arc::default())), SECOND / 50);
+    (0..3).for_each(|index| cluster.network().set_sync_time(cluster.node(index), write));
+    for (count, limit) in [(1, 3 * write), (2, write)] {
+        let began = Instant::now();
+        feed.greet(&listener).await?;
+        assert!(began.elapsed() < limit, "call {count} took {:?}", began.elapsed());
+        assert_eq!(listener.count().await?, count);
+    }
+    Ok(())
 }

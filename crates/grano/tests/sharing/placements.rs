@@ -83,12 +83,6 @@ impl Program {
     }
 }
 
-/// Known issue 6.67: after two forwards one placement may borrow what the other keeps, behind all three grants.
-fn is_known(one: &str, three: &str) -> bool {
-    let is_pair = |a: &str, b: &str| a.contains("only borrowed") && b.ends_with("{0, 1, 2}");
-    one.starts_with("2 to") && (is_pair(one, three) || is_pair(three, one))
-}
-
 #[tokio::test(start_paused = true)]
 async fn no_path_depends_on_where_tenants_are() -> Result<()> {
     let network = Network::new();
@@ -106,7 +100,7 @@ async fn no_path_depends_on_where_tenants_are() -> Result<()> {
             let key = format!("{tenants:?}{bits}");
             let (one, three) =
                 (program.run(&together, &alice, &key).await?, program.run(&apart, &alice, &key).await?);
-            let pairs = one.iter().zip(&three).filter(|(one, three)| one != three && !is_known(one, three));
+            let pairs = one.iter().zip(&three).filter(|(one, three)| one != three);
             differences.extend(pairs.map(|(one, three)| format!("{program:?} {one} | {three}")));
         }
     }
