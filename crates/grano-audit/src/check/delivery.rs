@@ -14,13 +14,15 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         each_message(history, id, handle, &mut breach);
         order(history, handle, &mut breach);
         after_a_break(handle, &mut breach);
-        if let Some((at, failure)) =
-            handle.failures().find(|(at, failure)| is_needless(history, handle, *at, failure))
-        {
-            breach(
-                Rule::NeedlessFailure,
-                format!("{:?}, {:?}, at {at}: {failure:?}", handle.authority.way, handle.origin),
-            );
+        // Slowness can break a reference or fill a queue, but makes no other error true.
+        let needs_cores = |&(at, failure): &(Time, &Failure)| {
+            (failure.is_break() || failure.kind == ErrorKind::Overloaded) && history.was_starved(at)
+        };
+        let needless = handle.failures().filter(|(at, failure)| is_needless(history, handle, *at, failure));
+        if let Some(worst @ (at, failure)) = needless.min_by_key(needs_cores) {
+            let (way, origin) = (handle.authority.way, handle.origin);
+            let evidence = format!("handle {id}: {way:?}, {origin:?}, at {at}: {failure:?}");
+            verdict.needless_failure(needs_cores(&worst), evidence);
         }
         count(history, handle, verdict);
     }

@@ -35,6 +35,8 @@ impl History {
         let (authority, holder) = (&handle.authority, handle.holders.first().map(|it| it.process));
         let host = handle.deliveries().next().map(|(_, delivery)| delivery.host);
         let host = host.or_else(|| Some(self.objects.get(&authority.object)?.host.process));
+        // An end that it outlived was another link's, or another term's.
+        let from = handle.deliveries().map(|(seq, _)| handle.messages[seq].sent).fold(from, Time::max);
         let homes = |tenant| self.homes_of(tenant, from, until);
         let hosts = host.map_or_else(|| homes(authority.tenant), |host| vec![host.node]);
         self.needless_ends(from, until).any(|end| match end {

@@ -207,7 +207,7 @@ pub struct History {
     /// Deliveries that came right after one on another thread of the same process.
     pub side_by_side: usize,
     pub last_deliveries: HashMap<Process, Time>,
-    pub starved: usize,
+    pub starved: Vec<Time>,
     pub counted: Vec<(String, usize)>,
     pub traffic: HashMap<Process, Vec<Traffic>>,
 }
@@ -345,7 +345,7 @@ impl History {
             Event::Storm => self.storm = Some(at),
             Event::Counted { what, times } => self.counted.push((what, times)),
             Event::Traffic(traffic) => self.traffic.entry(by).or_default().push(traffic),
-            Event::Starved { .. } => self.starved += 1,
+            Event::Starved { .. } => self.starved.push(at),
             Event::Bulky { .. } | Event::Fault { .. } | Event::Weather { .. } => {}
             Event::Mishap { what } => {
                 self.mishaps.push(what);
@@ -424,6 +424,12 @@ impl History {
     /// A break is reported within two leases and a heartbeat of the silence that caused it.
     pub fn time_to_break(&self) -> Time {
         self.lease * 5 / 2
+    }
+
+    /// Whether some process was short of cores at a time that can have led to a break at `at`.
+    pub fn was_starved(&self, at: Time) -> bool {
+        // A process writes that down afterwards, once it gets a core.
+        self.starved.iter().any(|starved| starved.abs_diff(at) <= self.time_to_break())
     }
 
     /// Whether a fault of the storm can have ended a link between these nodes at `at`.

@@ -1,9 +1,17 @@
 //! What went with a link or a term that ended, and what a want of cores explains.
 
-use super::{CLIENT, FIRST, HOST, OTHER, Rule, SECOND, Story, Telling, judge};
+use grano::ErrorKind;
+
+use super::{CLIENT, FIRST, GATE, HOST, OTHER, Rule, SECOND, Story, Telling, judge};
 use crate::record::{Event, Fault, Origin};
 
 const LINK: Event = Event::LinkEnded { with: HOST.node };
+const STARVED: Event = Event::Starved { wait: SECOND };
+
+/// Whether it passes where deadlines are not judged.
+fn passes_starved(story: &mut Story) -> bool {
+    judge(story.add(Event::Ended).entries.clone()).is_only_starved()
+}
 
 fn breaches(telling: Telling) -> Vec<Rule> {
     telling(&mut Story::new(false)).breaches()
@@ -65,7 +73,7 @@ fn a_run_that_was_cut_short_is_judged_once_it_has_drained() {
         s.add(Event::Storm).add(Event::Moving { tenant: super::TENANT, to: 4 }).ask().send(FIRST);
         s.add(Event::Moved {
             tenant: super::TENANT,
-            outcome: Err(super::failure(grano::ErrorKind::OutcomeUnknown)),
+            outcome: Err(super::failure(ErrorKind::OutcomeUnknown)),
         })
     };
     assert_eq!(rules(move_gave_up), Some(Rule::Late));
@@ -73,12 +81,39 @@ fn a_run_that_was_cut_short_is_judged_once_it_has_drained() {
 
 #[test]
 fn a_want_of_cores_explains_a_needless_break_but_no_loss_and_no_hang() {
-    let passes = |telling: Telling| {
-        judge(telling(&mut Story::new(false)).add(Event::Ended).entries.clone()).is_only_starved()
-    };
-    const STARVED: Event = Event::Starved { wait: SECOND };
+    let passes = |telling: Telling| passes_starved(telling(&mut Story::new(false)));
     assert!(passes(|s| s.send(FIRST).wait(20).add(LINK).add(STARVED)));
     assert!(!passes(|s| s.send(FIRST).wait(20).add(LINK)));
     assert!(!passes(|s| s.send(FIRST).wait(20).add(STARVED)));
     assert!(!passes(|s| s.ask().add(STARVED)));
+}
+
+#[test]
+fn an_end_that_the_reference_outlived_explains_nothing() {
+    fn outlive(story: &mut Story) -> &mut Story {
+        story.add(LINK).call(FIRST, 1)
+    }
+    assert_eq!(breaches(|s| outlive(s).wait(60).free()), [Rule::FreedEarly]);
+    assert_eq!(breaches(|s| outlive(s).wait(60).send(FIRST).leave(GATE)), [Rule::Shutdown]);
+    assert_eq!(breaches(|s| outlive(s).send(FIRST).wait(20)), [Rule::Lost]);
+    let overtaken: Telling = |s| {
+        let after = outlive(s).send(FIRST).next(FIRST);
+        s.hold(OTHER, Origin::Passed(after)).call(OTHER, 1)
+    };
+    assert_eq!(breaches(overtaken), [Rule::HandOffOrder]);
+}
+
+#[test]
+fn a_want_of_cores_explains_no_untrue_error() {
+    let passes = |kind| passes_starved(Story::new(false).add(STARVED).ask().fail(1, kind));
+    assert_eq!([ErrorKind::NotDelivered, ErrorKind::Overloaded].map(passes), [true; 2]);
+    assert_eq!([ErrorKind::Revoked, ErrorKind::Cancelled, ErrorKind::Failed].map(passes), [false; 3]);
+}
+
+#[test]
+fn a_want_of_cores_explains_only_a_break_that_comes_soon() {
+    let passes = |seconds| {
+        passes_starved(Story::new(false).add(STARVED).wait(seconds).ask().fail(1, ErrorKind::NotDelivered))
+    };
+    assert_eq!([24, 26].map(passes), [true, false]);
 }
