@@ -23,7 +23,7 @@ impl History {
             (from..=until).contains(&at)
                 && !match end {
                     End::Link { by, with } => self.was_disturbed(&[by.node, with], at),
-                    End::Term { home } => self.was_disturbed(&self.members(home), at),
+                    End::Term { home } => self.may_have_lost_a_term(home, at),
                 }
         };
         self.ends.iter().filter(is_needless).map(|&(_, end)| end)

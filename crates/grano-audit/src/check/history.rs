@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use grano::{ErrorKind, Identity};
 
+use super::BRIEF_OUTAGE;
 use super::ends::End;
 use super::whereabouts::Move;
 use crate::record::{
@@ -434,9 +435,22 @@ impl History {
 
     /// Whether a fault of the storm can have ended a link between these nodes at `at`.
     pub fn was_disturbed(&self, nodes: &[usize], at: Time) -> bool {
-        self.was_disturbed_between(nodes, at, at)
+        self.breaking_faults(nodes, at, at).next().is_some()
     }
 
+    /// The faults of these nodes that can have broken something between these times.
+    pub fn breaking_faults(&self, nodes: &[usize], from: Time, until: Time) -> impl Iterator<Item = &Outage> {
+        // Outages that come close together add up, and a backlog outlasts the dear packets that caused it.
+        let is_brief = |it: &Outage| {
+            let (from, until) = (it.from.saturating_sub(BRIEF_OUTAGE), it.until + BRIEF_OUTAGE);
+            !it.fault.ends_process()
+                && it.fault != Fault::DearPackets
+                && self.time_out(from, until, |_| true) <= BRIEF_OUTAGE
+        };
+        self.disturbances(from, until).filter(move |it| nodes.contains(&it.process.node) && !is_brief(it))
+    }
+
+    /// Whether they had any fault lately, however brief. That can delay a stop or a move until it gives up.
     pub fn was_disturbed_between(&self, nodes: &[usize], from: Time, until: Time) -> bool {
         self.disturbances(from, until).any(|outage| nodes.contains(&outage.process.node))
     }

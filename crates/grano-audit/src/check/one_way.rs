@@ -84,8 +84,7 @@ fn planned_cut(history: &History, handle: &Handle, sent: Time, due: Time) -> Opt
     let is_clean_stop = |it: &Outage| {
         it.fault == Fault::Stop && it.process == host && history.unfinished.get(&host) == Some(&0)
     };
-    let faults: Vec<_> =
-        history.disturbances(sent, due).filter(|it| nodes.contains(&it.process.node)).collect();
+    let faults: Vec<_> = history.breaking_faults(&nodes, sent, due).collect();
     if !faults.is_empty() {
         return faults.into_iter().all(is_clean_stop).then_some(Cut::Stop);
     }

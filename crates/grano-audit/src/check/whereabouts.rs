@@ -32,20 +32,24 @@ impl History {
     /// Whether a fault or a move can have ended one of its gates or guards at `at`.
     pub fn may_have_lost_a_gate(&self, authority: &Authority, at: Time) -> bool {
         let since = at.saturating_sub(self.time_to_break());
-        let was_handed_back =
-            |keeper| matches!(keeper, Gatekeeper::Ledger(home) if self.was_handed_back(home, at));
+        let may_have_failed = |keeper| match keeper {
+            Gatekeeper::Node(node) => self.was_disturbed(&[node], at),
+            Gatekeeper::Ledger(home) => self.may_have_lost_a_term(home, at) || self.was_handed_back(home, at),
+        };
         authority.makers().any(|maker| self.may_have_been_cut(maker, since, at))
-            || self.was_disturbed(&self.gatekeeping_nodes(authority, at), at)
-            || self.gatekeepers(authority, at).into_iter().any(was_handed_back)
+            || self.gatekeepers(authority, at).into_iter().any(may_have_failed)
     }
 
-    /// The nodes that keep its gates and guards open.
-    fn gatekeeping_nodes(&self, authority: &Authority, at: Time) -> Vec<usize> {
-        let nodes = |keeper| match keeper {
-            Gatekeeper::Node(node) => vec![node],
-            Gatekeeper::Ledger(home) => self.members(home).into(),
-        };
-        self.gatekeepers(authority, at).into_iter().flat_map(nodes).collect()
+    /// Whether faults can have ended a term of that ledger at `at`. Those of one keeper that does not serve cannot.
+    pub fn may_have_lost_a_term(&self, home: usize, at: Time) -> bool {
+        let (members, since) = (self.members(home), at.saturating_sub(self.time_to_break()));
+        let terms = || self.servings.iter().filter(|&&(began, _, ledger)| ledger == home && began <= at);
+        let first = terms().rfind(|(began, ..)| *began <= since).map_or(0, |(began, ..)| *began);
+        let has_served = |node| terms().any(|&(began, by, _)| began >= first && by.node == node);
+        let faulty: Vec<_> =
+            members.into_iter().filter(|&node| self.was_disturbed_between(&[node], at, at)).collect();
+        let is_idle_keeper = matches!(faulty[..], [node] if node != home && !has_served(node));
+        self.was_disturbed(&members, at) && !is_idle_keeper
     }
 
     /// Whether a move can have cut the tenant off between these times. One that has given up can only if it met a fault.

@@ -106,7 +106,7 @@ impl Estate {
     pub async fn retire(&mut self, index: usize) -> Result<()> {
         let (node, _) = (self.nodes.remove(index), self.keys.remove(index));
         node.retire_node(node.key(), &[]).await?;
-        // With `on_fleet_change` they would do this themselves, but would run on the real clock.
+        // They have no `on_fleet_change`, with which they would do this themselves.
         self.nodes.iter().for_each(|other| other.set_fleet(self.fleet()));
         node.close().await;
         Ok(())

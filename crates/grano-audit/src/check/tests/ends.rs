@@ -71,10 +71,7 @@ fn a_run_that_was_cut_short_is_judged_once_it_has_drained() {
     assert_eq!(rules(|s| s.send(FIRST)), Some(Rule::Lost));
     let move_gave_up: Telling = |s| {
         s.add(Event::Storm).add(Event::Moving { tenant: super::TENANT, to: 4 }).ask().send(FIRST);
-        s.add(Event::Moved {
-            tenant: super::TENANT,
-            outcome: Err(super::failure(ErrorKind::OutcomeUnknown)),
-        })
+        s.add(Event::Moved { tenant: super::TENANT, outcome: Err(super::failure(ErrorKind::OutcomeUnknown)) })
     };
     assert_eq!(rules(move_gave_up), Some(Rule::Late));
 }

@@ -3,6 +3,7 @@
 mod archives;
 mod ends;
 mod one_way;
+mod outages;
 mod posts;
 mod references;
 mod sharing;

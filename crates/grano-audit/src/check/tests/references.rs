@@ -306,9 +306,11 @@ fn a_certificate_that_its_recipient_cannot_redeem() {
     }
     live(Rule::NeedlessFailure, |s| refuse(s, HOST), |s| refuse(s, CLIENT));
 
-    // Only an object behind a grant needs its host's keepers.
+    // Only an object behind a grant needs the keeper that serves its host's ledger.
     fn without_a_keeper(story: &mut Story) -> &mut Story {
-        refuse(story.storm(Process { node: 2, life: 0 }, Fault::Kill), CLIENT)
+        let keeper = Process { node: 2, life: 0 };
+        story.add(Event::Serving { home: HOST.node }).by(keeper);
+        refuse(story.storm(keeper, Fault::Kill), CLIENT)
     }
     live(Rule::NeedlessFailure, |s| without_a_keeper(s.mint()), without_a_keeper);
     live(

@@ -339,6 +339,7 @@ fn a_tenant_that_has_moved_depends_only_on_its_new_ledger() {
             .mint()
             .add(Event::Moving { tenant: TENANT, to: 4 })
             .add(Event::Moved { tenant: TENANT, outcome });
+        story.add(Event::Serving { home: HOST.node }).by(Process { node: 2, life: 0 });
         story.wait(26).storm(Process { node, life: 0 }, Fault::Isolate);
         story.add(Event::Broke { handle: FIRST, failure: failure(ErrorKind::NotDelivered) }).breaches()
     };

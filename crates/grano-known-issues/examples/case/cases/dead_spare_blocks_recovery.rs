@@ -17,5 +17,6 @@ pub async fn run() -> Fallible<()> {
     let (_emptied, _sound, home) = (group.start(2).await?, group.start(1).await?, group.start(0).await?);
     let serves = eventually(secs(40), || home.ledger_status()[0].is_serving).await;
     check!(serves, "nothing has been served for 40 s: {}", home.ledger_status()[0].phase);
+    home.peer("carol").await?.load::<Shelf>("shelf").await?;
     Ok(())
 }

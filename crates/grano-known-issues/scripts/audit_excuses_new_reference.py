@@ -1,13 +1,13 @@
-"""The audit reports a reference that breaks after a pause of one second, also in its storm."""
+"""The audit reports a reference that breaks with no fault, also before its first reply."""
 
 from rig import CONTROL, bug
-from rig.audit import SECOND, passes, process
+from rig.audit import passes
 
 OBJECT, TENANT = 100, 200
 authority = {"object": OBJECT, "is_saved": False, "tenant": TENANT, "way": "Direct"}
 ungated = authority | {"gates": [], "guards": [], "spared": []}
 call = {"handle": 1, "seq": 0}
-pause = {"process": process(6 if CONTROL else 0), "fault": "Pause", "from": 50 * SECOND}
+broken = {"kind": "OutcomeUnknown", "text": ""}
 if passes(
     [
         (1, 0, {"Tenant": {"tenant": TENANT}}),
@@ -16,9 +16,8 @@ if passes(
         (2, 1, {"Held": {"handle": 1, "is_settled": True}}),
         (3, 1, {"Sent": {"stamp": call, "wants_reply": True}}),
         (4, 0, {"Delivered": {"stamp": call, "object": OBJECT, "thread": 1}}),
-        (5, 1, {"Answered": {"stamp": call, "outcome": {"Ok": None}}}),
-        (51, 0, {"Fault": pause}),
-        (52, 1, {"Broke": {"handle": 1, "failure": {"kind": "NotDelivered", "text": ""}}}),
+        (5, 1, {"Answered": {"stamp": call, "outcome": {"Ok": None} if CONTROL else {"Err": broken}}}),
+        (6, 1, {"Broke": {"handle": 1, "failure": broken}}),
     ]
 ):
-    bug("the checker passed a break after a pause of 1 s")
+    bug("the checker passed a break with no fault")
