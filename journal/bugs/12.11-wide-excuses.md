@@ -27,3 +27,5 @@ Outages add up whichever nodes they strike. A held gate depends on a link betwee
 - A one-way message may be refused whenever a keeper serves its ledger, since no try at a hand-back is recorded.
 
 Its expected failure is `grano-known-issues/scripts/audit_excuses_new_reference.py`, which shows the first.
+
+**The narrower excuses found nothing new** in four records of each short audit, judged both ways, or in a storm of 60 s on six nodes (seed 5, with kills, pauses and mutes). All were short of cores.

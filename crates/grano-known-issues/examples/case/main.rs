@@ -7,6 +7,7 @@ mod slow_path;
 mod stage;
 
 mod cases {
+    pub mod borrowed_outlives_reply;
     pub mod borrowing_depends_on_place;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
@@ -30,6 +31,7 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
+        "borrowed_outlives_reply" => finish(real_time()?, borrowed_outlives_reply::run()),
         "borrowing_depends_on_place" => finish(virtual_time()?, borrowing_depends_on_place::run()),
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
