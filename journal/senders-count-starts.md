@@ -25,7 +25,12 @@ Only the chosen ones were built, except that a prototype with runs, which also k
 
 ## Costs
 
-The instructions for each operation have not been counted yet.
+Instructions for each operation, in one run each of `grano-instructions` built without LTO. Runs differ by up to 3%.
+
+| | Call | One-way | Share | Create | Local |
+|---|---|---|---|---|---|
+| Before | 13,273 | 8,286 | 80,925 | 39,322 | 5,995 |
+| With the counts | 13,283 | 8,642 (+4.3%) | 80,581 | 39,118 | 6,048 |
 
 A host that gets two messages a second sends no more batches than its heartbeats allow, which `word_of_starts_takes_no_packet_of_its_own` checks. A reference takes 8 bytes more, and about 48 more once it is used so. Cache misses were not measured.
 

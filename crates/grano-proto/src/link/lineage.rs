@@ -56,6 +56,13 @@ impl Lineage {
         Ok(true)
     }
 
+    /// Whether the batches that have been taken in reach `first`, and are of the line that has these histories from there.
+    pub fn is_among(&self, first: u64, histories: &[u8]) -> bool {
+        let place = self.through.checked_sub(first).and_then(|place| usize::try_from(place).ok());
+        let history = place.and_then(|place| histories.as_chunks().0.get(place));
+        history.is_some_and(|&history| u64::from_le_bytes(history) == self.next)
+    }
+
     /// The next batch, which was admitted, has been taken in.
     pub fn advance(&mut self) {
         self.through += 1;

@@ -30,6 +30,12 @@ impl<H: Host> OfSession for Sent<H> {
     }
 }
 
+/// The histories of an ended link's batches, from one that no word of a start comes after.
+pub struct LastBatches {
+    pub first: u64,
+    pub histories: Box<[u8]>,
+}
+
 /// What we have to say of theirs.
 #[derive(Default)]
 pub struct Words {

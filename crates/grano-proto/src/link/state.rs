@@ -38,7 +38,7 @@ use crate::link::replies::Replies;
 use crate::link::ring::Ring;
 use crate::link::rows::Rows;
 use crate::link::shutters::Shutters;
-use crate::link::starts::{Sent, Words};
+use crate::link::starts::{LastBatches, Sent, Words};
 use crate::link::suspensions::Suspensions;
 use crate::link::sweeps::Sweeps;
 use crate::link::turns::{Lanes, Lap};
@@ -71,6 +71,7 @@ pub enum Farewell {
 pub struct Ending {
     pub error: Error,
     pub farewell: Farewell,
+    pub last_batches: LastBatches,
     /// When the other side can deliver no more.
     pub fence: Time,
     pub reported: Option<Time>,

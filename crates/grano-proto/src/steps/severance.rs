@@ -305,6 +305,7 @@ impl<H: Host> Link<H> {
         self.ending = Some(Ending {
             error,
             farewell: Farewell::Reason,
+            last_batches: self.last_batches(),
             fence,
             reported: None,
             unmarked,

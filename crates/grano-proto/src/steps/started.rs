@@ -3,12 +3,12 @@
 //! The host names each message once, in Started or Lost. The first waits for a batch that is going anyway. When a
 //! session ends, the host says whether it has named all that started. If it has, the sender knows that the rest did not.
 
-use grano_wire::{Error, ErrorKind, Frame, LastWords, Malformed, Numbers, Record, each};
+use grano_wire::{Error, ErrorKind, Frame, LastWords, Malformed, Numbers, Packet, Record, each, encode};
 
 use crate::host::Host;
 use crate::ids::{SessionId, SessionSlot};
 use crate::link::log::Urgency;
-use crate::link::starts::Sent;
+use crate::link::starts::{LastBatches, Sent};
 use crate::link::state::Link;
 use crate::rules::{Rule, mark};
 use crate::slice::{Slice, Unfinished};
@@ -17,6 +17,8 @@ use crate::slice::{Slice, Unfinished};
 const MANY: usize = 512;
 /// A Goodbye must fit one datagram.
 const LAST_WORDS_BYTES: usize = 256;
+/// A Goodbye is exact for a node that lacks at most this many batches, none with a word.
+const MISSING_BATCHES: u64 = 8;
 
 /// The sender.
 impl<H: Host> Link<H> {
@@ -45,7 +47,7 @@ impl<H: Host> Link<H> {
 
     pub(crate) fn on_last_words(
         &mut self,
-        LastWords { after, frames }: LastWords<'_>,
+        LastWords { after, histories, frames }: LastWords<'_>,
     ) -> Result<(), Malformed> {
         if frames.len() > LAST_WORDS_BYTES {
             return Err(Malformed("a Goodbye with too many frames"));
@@ -57,8 +59,8 @@ impl<H: Host> Link<H> {
                 _ => return Err(Malformed("a Goodbye with another frame than Started or Lost")),
             }
         }
-        self.has_heard_all =
-            self.may_believe(after <= self.arrivals.through || !Rule::GoodbyeAwaitsWords.holds());
+        let has_all_batches = self.arrivals.lineage.is_among(after, &histories);
+        self.has_heard_all = self.may_believe(has_all_batches || !Rule::GoodbyeAwaitsWords.holds());
         Ok(())
     }
 
@@ -158,10 +160,24 @@ impl<H: Host> Link<H> {
             || !Rule::UndecidedIsInexact.holds()
     }
 
-    /// The frames of a Goodbye, if that can name all that started.
-    pub(crate) fn last_words(&self) -> Option<Vec<u8>> {
+    /// What a Goodbye will need of the log, which is discarded first.
+    pub(crate) fn last_batches(&self) -> LastBatches {
+        let log = &self.log;
+        let first =
+            self.words.last_batch.max(log.acknowledged).max(log.sealed.saturating_sub(MISSING_BATCHES));
+        let histories = (first..=log.sealed).flat_map(|it| log.digest_through(it).to_le_bytes()).collect();
+        LastBatches { first, histories }
+    }
+
+    /// It has last words if those can name all that started.
+    pub(crate) fn goodbye(&self, reason: &str, LastBatches { first, histories }: &LastBatches) -> Vec<u8> {
         let mut frames = Vec::new();
         self.words.frames().for_each(|frame| frame.put(&mut frames));
-        (self.words.undecided == 0 && frames.len() <= LAST_WORDS_BYTES).then_some(frames)
+        let last_words = (self.words.undecided == 0 && frames.len() <= LAST_WORDS_BYTES).then(|| LastWords {
+            after: *first,
+            histories: histories[..].into(),
+            frames: frames[..].into(),
+        });
+        encode(&Packet::Goodbye { reason, last_words })
     }
 }

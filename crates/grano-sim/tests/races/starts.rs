@@ -24,6 +24,23 @@ fn a_goodbye_that_passes_word_of_a_start_does_not_say_that_it_never_started() {
 }
 
 #[test]
+fn nor_does_one_to_a_node_that_took_a_copys_batch_in_place_of_that_word() {
+    needs(&[Rule::GoodbyeAwaitsWords], || {
+        stage(|s, object| {
+            let message = s.send_apart(object);
+            s.wait(0.05);
+            s.impersonate(CAROL.0, ALICE.0);
+            s.echo(object);
+            s.wait(0.05);
+            s.abandon_link(CAROL.0, ALICE.0);
+            s.wait(0.5);
+            assert!(s.delivered(message));
+            assert_eq!(s.fate(message), Some(Lost { not_started: 0, unconfirmed: 1 }));
+        });
+    });
+}
+
+#[test]
 fn a_goodbye_names_the_starts_that_no_batch_has() {
     stage(|s, object| {
         let started = s.send_apart(object);
