@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use grano::{ErrorKind, Identity};
 
+use super::BRIEF_OUTAGE;
 use super::ends::End;
 use super::whereabouts::Move;
 use crate::record::{
@@ -207,7 +208,7 @@ pub struct History {
     /// Deliveries that came right after one on another thread of the same process.
     pub side_by_side: usize,
     pub last_deliveries: HashMap<Process, Time>,
-    pub starved: usize,
+    pub starved: Vec<Time>,
     pub counted: Vec<(String, usize)>,
     pub traffic: HashMap<Process, Vec<Traffic>>,
 }
@@ -345,7 +346,7 @@ impl History {
             Event::Storm => self.storm = Some(at),
             Event::Counted { what, times } => self.counted.push((what, times)),
             Event::Traffic(traffic) => self.traffic.entry(by).or_default().push(traffic),
-            Event::Starved { .. } => self.starved += 1,
+            Event::Starved { .. } => self.starved.push(at),
             Event::Bulky { .. } | Event::Fault { .. } | Event::Weather { .. } => {}
             Event::Mishap { what } => {
                 self.mishaps.push(what);
@@ -426,11 +427,30 @@ impl History {
         self.lease * 5 / 2
     }
 
-    /// Whether a fault of the storm can have ended a link between these nodes at `at`.
-    pub fn was_disturbed(&self, nodes: &[usize], at: Time) -> bool {
-        self.was_disturbed_between(nodes, at, at)
+    /// Whether some process was short of cores at a time that can have led to a break at `at`.
+    pub fn was_starved(&self, at: Time) -> bool {
+        // A process writes that down afterwards, once it gets a core.
+        self.starved.iter().any(|starved| starved.abs_diff(at) <= self.time_to_break())
     }
 
+    /// Whether a fault of the storm can have ended a link between these nodes at `at`.
+    pub fn was_disturbed(&self, nodes: &[usize], at: Time) -> bool {
+        self.breaking_faults(nodes, at, at).next().is_some()
+    }
+
+    /// The faults of these nodes that can have broken something between these times.
+    pub fn breaking_faults(&self, nodes: &[usize], from: Time, until: Time) -> impl Iterator<Item = &Outage> {
+        // Outages that come close together add up, and a backlog outlasts the dear packets that caused it.
+        let is_brief = |it: &Outage| {
+            let (from, until) = (it.from.saturating_sub(BRIEF_OUTAGE), it.until + BRIEF_OUTAGE);
+            !it.fault.ends_process()
+                && it.fault != Fault::DearPackets
+                && self.time_out(from, until, |_| true) <= BRIEF_OUTAGE
+        };
+        self.disturbances(from, until).filter(move |it| nodes.contains(&it.process.node) && !is_brief(it))
+    }
+
+    /// Whether they had any fault lately, however brief. That can delay a stop or a move until it gives up.
     pub fn was_disturbed_between(&self, nodes: &[usize], from: Time, until: Time) -> bool {
         self.disturbances(from, until).any(|outage| nodes.contains(&outage.process.node))
     }
