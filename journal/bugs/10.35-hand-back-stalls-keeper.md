@@ -33,3 +33,6 @@ The changes were not timed apart. An earlier trial of the rest alone, on another
 Beginning a drain and shutting its senders still visit every tenant that moves. During a hold, so does the tick, and each poll that finds no owed work, as it looks for running calls.
 
 **Tests.** `short_steps/drains.rs` counts the rows that a poll touches. Without the fix they grew from 2,010 to 20,010 with the tenants, and from 3,027 to 12,027 with the senders. `slow_looks_take_a_tenth_of_the_time` is for the rest.
+
+**A second check,** by a model that had not written the fix, gave 5 to 700 tenants random owed work: plain one-way messages, ones on promises and through facets, and chains. Some began only after the first polls.
+Each run then stopped the node or moved the tenants, and compared what ran with what was sent. All 400 on a paused clock agreed, and so did 50 in real time with four threads.

@@ -35,6 +35,10 @@ struct Prefix {
 
 impl FormatTime for Prefix {
     fn format_time(&self, line: &mut Writer<'_>) -> fmt::Result {
-        write!(line, "node {} at {:.3} s", self.node, to_seconds(self.clock.now()))
+        match self.clock.now() {
+            // Nobody knows yet when the load will start.
+            ..0 => write!(line, "node {} in setup", self.node),
+            now => write!(line, "node {} at {:.3} s", self.node, to_seconds(now)),
+        }
     }
 }

@@ -95,6 +95,19 @@ fn a_calm_run_passes_and_its_history_tells_the_same_story() {
 }
 
 #[test]
+fn cores_that_cannot_be_honoured_are_refused() {
+    let folder = TempDir::new().unwrap();
+    let ours = rustix::thread::sched_getcpu();
+    for (cores, why) in [
+        (format!("{ours}/{ours}/{ours}/{ours}"), "more nodes than the workload has"),
+        (format!("{ours},1023"), "core 1023 is missing"),
+    ] {
+        let output = bench(folder.path(), "run", &[]).args(["--cores", &cores]).output().unwrap();
+        assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(why), "{cores}");
+    }
+}
+
+#[test]
 fn a_trace_covers_each_nodes_workers_and_links_and_the_log_names_each_node() {
     let folder = TempDir::new().unwrap();
     let run = report_of(bench(folder.path(), "run", &[]).arg("--trace").env("GRANO_LOG", "info"));
@@ -111,7 +124,7 @@ fn a_trace_covers_each_nodes_workers_and_links_and_the_log_names_each_node() {
         assert!(sum(&links, "/path/datagrams") > 100.0);
         let others = HashSet::from_iter(links.iter().map(|link| number(&link["to"])));
         assert_eq!(others, HashSet::from([(node + 1) % 3, (node + 2) % 3]));
-        assert!(String::from_utf8_lossy(&run.1.stderr).contains(&format!("node {node} at ")));
+        assert!(String::from_utf8_lossy(&run.1.stderr).contains(&format!("node {node} in setup ")));
     }
     let output = bench(folder.path(), "run", &[]).env("GRANO_LOG", "warning").output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("GRANO_LOG is \"warning\""));

@@ -68,6 +68,7 @@ pub struct Cluster<'a> {
 impl<'a> Cluster<'a> {
     pub fn start(plan: &Plan, network: Network, options: NodeOptions<'a>) -> Result<Self> {
         let nodes = 0..plan.workload.nodes;
+        ensure!(options.cores.len() <= nodes.len(), "--cores names more nodes than the workload has");
         let interrupted = Arc::new(AtomicBool::new(false));
         for signal in signal_hook::consts::TERM_SIGNALS {
             signal_hook::flag::register(*signal, interrupted.clone())?;
