@@ -45,6 +45,16 @@ impl Facet {
     }
 }
 
+/// Sends nothing on what it is given.
+struct Clerk;
+
+#[grano::object]
+impl Clerk {
+    pub async fn losses(&self, log: Ref<Log>) -> u64 {
+        log.broken().await.lost().total()
+    }
+}
+
 /// What a sender may take a log for.
 struct Other;
 
@@ -170,6 +180,33 @@ async fn a_message_that_fits_no_method_fails_the_next_flush_and_no_other() -> Re
         Ref::flush(&it.held).await?;
         other.oneway().unknown()?;
         assert_eq!(counts(Ref::flush(&it.held).await), lost(3, 0));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_a_facet_does_not_accept_is_no_loss() -> Result<()> {
+    let it = scene(true).await?;
+    let own = it.alice.host(Facet(it.held.clone()));
+    assert_eq!(own.oneway().add(0u32).unwrap_err().kind(), ErrorKind::Invalid);
+    Ref::flush(&own).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbour_who_is_given_a_broken_reference_does_not_get_its_counts() -> Result<()> {
+    for is_promise in [false, true] {
+        let it = scene(false).await?;
+        let bob = it.hers.transient_peer();
+        let clerk = give(&bob, &bob.host(Clerk), &it.alice).await?;
+        let log = if is_promise { it.held.copy(100u32).into_ref() } else { it.held };
+        clog(&log).await?;
+        it.carols.remove_transient_peer(&it.carol).await?;
+        sleep(SECOND).await;
+        assert_eq!(clerk.losses(&log).await?, 0);
+        // So she has not been told either.
+        drop(log);
+        sleep(5 * SECOND).await;
+        assert_eq!(it.hers.stats().one_way_lost.total(), 5 + u64::from(is_promise));
     }
     Ok(())
 }
