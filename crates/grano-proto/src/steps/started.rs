@@ -59,7 +59,7 @@ impl<H: Host> Link<H> {
                 _ => return Err(Malformed("a Goodbye with another frame than Started or Lost")),
             }
         }
-        let has_all_batches = self.arrivals.lineage.is_among(after, &histories);
+        let has_all_batches = self.arrivals.lineage.is_among(after, histories);
         self.has_heard_all = self.may_believe(has_all_batches || !Rule::GoodbyeAwaitsWords.holds());
         Ok(())
     }
