@@ -11,7 +11,7 @@
 Closing unread sources opens a hole of its own: a program that tries again with the same source would get a clean, empty end. So an unstarted generator is left alone, and any other source that grano has closed fails a second stream.
 
 **A program's own generator** around `child.stdout` still starts late. We first thought that nothing could see that. But Node tells of each child on a diagnostics channel.
-`children.ts` notes an output that nobody read before its child's exit. If a stream's source begins to read it after Node has discarded some, that throws, so the upload fails and the old file stays.
+`discards.ts` notes an output that nobody read before its child's exit. If a stream's source begins to read it after Node has discarded some, that throws, so the upload fails and the old file stays.
 
 | Option | Why not |
 |---|---|
@@ -27,3 +27,7 @@ For the generator, "a child's output that Node has discarded never passes for an
 
 **Narrowed.** `me.stream` now refuses an async generator object, and takes its function (see 14.7). The refusal says to open the source inside it, where nothing can be dropped.
 A function that reads a `readline` from outside still loses lines in silence, and the expected failure now does that. The test is "an async generator is given as a function, which opens its own source".
+
+**Closed.** "Node tells nobody" was too quick: a `readline` emits each line, and `emit` returns whether anybody heard it. No channel tells of the interface, so `discards.ts` wraps `emit` in its class. One that has dropped a line then fails any stream that begins to listen, as a child's output does.
+Asking `input.readableDidRead` instead would refuse a program that has read a header first. The cost is a patch to a class of Node's, which changes nothing for readers that feed no stream.
+A generator inside `Readable.from` is started by Node at once, so what it misses it would miss without grano. The test is "nor does a `readline` that has dropped lines pass for a whole one".

@@ -1,8 +1,8 @@
 import { readFile } from 'node:fs/promises';
 import { uptime } from 'node:os';
-import { watchChildren } from './children.js';
 import { type Client, type CommonOptions, startClient } from './client.js';
 import { trustUptime } from './clock.js';
+import { watchForDiscards } from './discards.js';
 import { Udp } from './udp.js';
 
 export * from './common.js';
@@ -13,7 +13,7 @@ export interface Options extends CommonOptions {
 }
 
 // A child may be started before the client is.
-watchChildren();
+watchForDiscards();
 
 let module: WebAssembly.Module | undefined;
 

@@ -235,7 +235,8 @@ export const checks: Record<string, (me: Client, site: Site) => Promise<void>> =
   },
 
   async 'a one-way message that fits no method fails the next flush'(me, site) {
-    const lostBy = (reference: Reference) => grano.flush(reference).catch((why: grano.GranoError) => why.lost);
+    const lostBy = (reference: Reference) =>
+      grano.flush(reference).catch((why: grano.GranoError) => why.lost);
     for (const target of [await me.open<Desk>(site.carol).new_log(), me.host({ append(_line: number) {} })]) {
       const sender = grano.oneway(target) as unknown as { append(...lines: number[]): void };
       for (const line of upTo(3)) sender.append(line, line);

@@ -77,6 +77,23 @@ test('streams that a client makes', async (all) => {
     assert.deepEqual(await (await exited('for no stream')).toArray(), []);
   });
 
+  await all.test('nor does a `readline` that has dropped lines pass for a whole one', soon, async () => {
+    const upload = async (early: string) => {
+      const input = new PassThrough();
+      const reading = createInterface({ input });
+      input.write(early);
+      await setTimeout(0);
+      return desk.join(
+        me.stream(async function* () {
+          setImmediate(() => input.end('two\n'));
+          for await (const line of reading) yield Buffer.from(line);
+        }),
+      );
+    };
+    await fails(upload('one\n'), Failed, 'dropped lines');
+    assert.equal(Buffer.from(await upload('one, ')).toString(), 'one, two');
+  });
+
   await all.test("a response's body is not left for Node to cancel", soon, async () => {
     const body = new Response('a report').body as ReadableStream<Uint8Array>;
     const stream = me.stream(body);
