@@ -8,4 +8,13 @@
 
 **Fix.** A folder `data` has `data.witness` beside it. [The decision](../safe-defaults.md) has the other places, and why this one may vanish.
 
-**Tests.** In `operating`: `a_folder_that_was_rolled_back_to_a_snapshot_revives_no_ticket`, `a_folder_takes_a_new_default_witness_and_keeps_its_grants` and `no_witness_is_left_in_a_shared_place`.
+**Tests.** In `operating`: `a_folder_that_was_rolled_back_to_a_snapshot_revives_no_ticket`, `a_folder_takes_a_new_default_witness_and_keeps_its_grants` and `a_node_with_no_place_for_its_witness_must_be_given_one`.
+
+**The first fix closed grants at an upgrade.** A missing witness still counted if the seal remembered one, and a seal of format 2 from a node's first run seems to. The folders of b168c65 and c7a24b3 showed it. So did a program that dropped its `.witness(path)` for the default.
+The absence of a witness that may vanish now says nothing, whatever the seal remembers. The tests are those fixtures, and `a_folder_that_had_a_named_witness_takes_the_default_and_keeps_its_grants`.
+
+**It also only warned** where the folder's parent is unwritable or sticky, which is usual for a service. A node with no keepers now refuses to start there until it is given a place.
+
+**The rest is open, as 1.47.** A default witness that is lost with its container shows nothing, and a folder directly in the temporary folder has none. [The decision](../safe-defaults.md) says why. The expected failure is `new_machine_hides_rollback.rs`.
+
+**Seen failing.** With the fix taken out, the rollback's test opens the revoked ticket.

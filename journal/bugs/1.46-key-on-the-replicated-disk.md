@@ -10,3 +10,5 @@ A missing key file is made only for a new node, as the one in the folder was.
 Moving the key by itself was rejected: only the operator knows a place that outlasts the disk.
 
 **Test.** `a_node_with_keepers_must_keep_its_key_outside_its_folder`.
+
+**Seen failing.** With the fix taken out, the node starts.

@@ -8,3 +8,5 @@
 Carrying the reason to each would add state to the paths of a call, for a word.
 
 **Test.** `the_holders_of_a_peer_that_changes_nodes_are_told_that_it_has_moved`.
+
+**Seen failing.** With the fix taken out, the holder is told "the peer was removed".

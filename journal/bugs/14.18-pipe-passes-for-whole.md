@@ -8,3 +8,5 @@
 The rest is `from_reader_trusting_its_end`. `grano upload` uses the former, so it refuses a pipe too.
 
 **Test.** `a_dead_producer_s_pipe_does_not_pass_for_a_file`.
+
+**Seen failing.** With the fix taken out, the upload succeeds with 4 bytes.

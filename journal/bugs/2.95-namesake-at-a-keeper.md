@@ -9,3 +9,5 @@
 **Fix.** It has moved into `Node::peer`, which refuses. Returning the Carol that it serves was rejected: names belong to one node, so she may be another person.
 
 **Test.** `a_keeper_makes_no_namesake_of_a_peer_that_it_serves`.
+
+**Seen failing.** With the fix taken out, the keeper makes a second Carol.

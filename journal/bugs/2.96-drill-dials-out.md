@@ -11,3 +11,5 @@ A drill's own backup has the file, so a live restore removes it.
 Neither is the default: a wrong `--live` pays twice, and a wrong `--drill` prolongs an outage. A test network has no dial policy, so it does not isolate a drill.
 
 **Tests.** `a_drill_dials_nobody_at_any_start` and `a_restore_must_say_what_it_is_for_and_a_drill_joins_nobody`.
+
+**Seen failing.** With the fix taken out, the drill reads the other node's note. The command's test was not run so.

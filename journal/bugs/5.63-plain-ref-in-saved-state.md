@@ -6,3 +6,5 @@
 A `Value` may hold a reference too, which no type shows. That one still comes back broken.
 
 **Tests.** The two examples of `UntilRestart`, of which one must not compile. The `Keyring` of each released folder opens with its fields wrapped.
+
+**The rest is open.** The case of a `Value` is a known issue, with the expected failure `value_hides_plain_ref.rs`. It gives no wrong answer, since each call on such a reference fails.

@@ -17,6 +17,7 @@ mod cases {
     pub mod late_free;
     pub mod move_loses_dropped_reply;
     pub mod move_refuses_bystander;
+    pub mod new_machine_hides_rollback;
     pub mod old_home_drops_sends;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
@@ -24,6 +25,7 @@ mod cases {
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod two_instances_at_once;
+    pub mod value_hides_plain_ref;
 }
 
 use cases::*;
@@ -41,6 +43,7 @@ fn main() -> Fallible<()> {
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
         "move_loses_dropped_reply" => finish(virtual_time()?, move_loses_dropped_reply::run()),
+        "new_machine_hides_rollback" => finish(real_time()?, new_machine_hides_rollback::run()),
         "old_home_drops_sends" => finish(virtual_time()?, old_home_drops_sends::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
@@ -49,6 +52,7 @@ fn main() -> Fallible<()> {
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
+        "value_hides_plain_ref" => finish(virtual_time()?, value_hides_plain_ref::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }
