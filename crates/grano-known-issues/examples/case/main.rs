@@ -16,12 +16,14 @@ mod cases {
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod move_refuses_bystander;
+    pub mod new_machine_hides_rollback;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
     pub mod running_methods_fill_budget;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod two_instances_at_once;
+    pub mod value_hides_plain_ref;
 }
 
 use cases::*;
@@ -38,6 +40,7 @@ fn main() -> Fallible<()> {
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
+        "new_machine_hides_rollback" => finish(real_time()?, new_machine_hides_rollback::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
@@ -45,6 +48,7 @@ fn main() -> Fallible<()> {
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
+        "value_hides_plain_ref" => finish(virtual_time()?, value_hides_plain_ref::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }
