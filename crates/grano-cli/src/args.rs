@@ -209,6 +209,9 @@ Examples:
         name: String,
         /// The file to read
         file: PathBuf,
+        /// Take a pipe too, whose end passes for the end of the data even if its writer has died halfway
+        #[arg(long)]
+        trust_end: bool,
     },
     /// Fetch a file from a share, or from any object that has its `download` method
     Download {

@@ -49,7 +49,7 @@ expect 'Book' follow bobs-plan 1
 echo "She attaches a file."
 head -c 3000000 /dev/urandom >map.png
 mkfifo slow
-"$program" upload carols-plan map slow 2>slow.log &
+"$program" upload carols-plan map slow --trust-end 2>slow.log &
 # That is more than a pipe holds, so the slow upload has begun before the other.
 { head -c 3000000 /dev/zero; "$program" upload carols-plan map map.png >&2; } >slow
 wait $! || grep 'a later upload' slow.log

@@ -8,8 +8,9 @@ use futures_util::TryStreamExt;
 use grano::{Ref, Stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
+use tokio::io::AsyncSeekExt;
 
-use crate::failure::{Failure, Outcome};
+use crate::failure::{Exit, Failure, Outcome};
 use crate::output::Output;
 use crate::secrets::check_absent;
 use crate::stock::Share;
@@ -19,12 +20,23 @@ fn bar(template: &str) -> ProgressBar {
     ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear)
 }
 
-pub(super) async fn upload(share: &Ref<Share>, name: String, path: &Path, output: Output) -> Outcome {
-    let file = tokio::fs::File::open(path).await.map_err(Failure::io("read", path))?;
+pub(super) async fn upload(
+    share: &Ref<Share>,
+    name: String,
+    path: &Path,
+    trust_end: bool,
+    output: Output,
+) -> Outcome {
+    let mut file = tokio::fs::File::open(path).await.map_err(Failure::io("read", path))?;
+    if !trust_end && file.stream_position().await.is_err() {
+        let why = "a pipe ends alike whether its writer finished or died. Give a file, or accept that with --trust-end";
+        return Err(Failure::new(Exit::Usage, why));
+    }
     let bar = bar("Uploading: {bytes} of {total_bytes} at {bytes_per_sec} {wide_bar} {eta}");
     bar.set_length(file.metadata().await?.len());
     let counting = bar.clone();
-    let bytes = Stream::from_file(file).inspect_ok(move |bytes| counting.inc(bytes.len() as u64));
+    let bytes =
+        Stream::from_reader_trusting_its_end(file).inspect_ok(move |bytes| counting.inc(bytes.len() as u64));
     let size = share.upload(name, Stream::new(bytes)).await.map(|()| bar.position());
     bar.finish_and_clear();
     output.show(&json!({ "bytes": size? }), |it| format!("Stored {} bytes.", it["bytes"]))

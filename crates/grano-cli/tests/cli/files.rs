@@ -99,6 +99,21 @@ fn a_transfer_that_is_cut_off_changes_nothing() {
 }
 
 #[test]
+fn a_pipe_is_uploaded_only_if_its_end_is_trusted() {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "share", "files");
+    let upload = |options: &str| {
+        let grano = env!("CARGO_BIN_EXE_grano");
+        format!("printf half | '{grano}' upload files.ticket film /dev/stdin {options}")
+    };
+    site.sh(&format!("! {} 2>said && grep -q -e --trust-end said", upload("")));
+    assert_eq!(site.run("call files.ticket list --json").json(), serde_json::json!([]));
+    site.sh(&upload("--trust-end"));
+    site.run("download files.ticket film copy").text();
+    assert_eq!(site.read("copy"), "half");
+}
+
+#[test]
 fn an_endless_upload_does_not_fill_the_disk() {
     let script = r#"
         mount -t tmpfs -o size=200m none small && cd small && ip link set lo up
