@@ -7,7 +7,7 @@ mod slow_path;
 mod stage;
 
 mod cases {
-    pub mod borrowing_depends_on_place;
+    pub mod borrowed_outlives_reply;
     pub mod busy_facet_blocks_move;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
@@ -17,11 +17,13 @@ mod cases {
     pub mod late_free;
     pub mod move_refuses_bystander;
     pub mod new_machine_hides_rollback;
+    pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
     pub mod running_methods_fill_budget;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
+    pub mod third_nodes_notice_starts_late;
     pub mod two_instances_at_once;
     pub mod value_hides_plain_ref;
 }
@@ -32,7 +34,7 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "borrowing_depends_on_place" => finish(virtual_time()?, borrowing_depends_on_place::run()),
+        "borrowed_outlives_reply" => finish(real_time()?, borrowed_outlives_reply::run()),
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
@@ -42,11 +44,15 @@ fn main() -> Fallible<()> {
         "late_free" => late_free::run(),
         "new_machine_hides_rollback" => finish(real_time()?, new_machine_hides_rollback::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
+        "old_restore_revives_saved_reference" => {
+            finish(real_time()?, old_restore_revives_saved_reference::run())
+        }
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
+        "third_nodes_notice_starts_late" => finish(virtual_time()?, third_nodes_notice_starts_late::run()),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
         "value_hides_plain_ref" => finish(virtual_time()?, value_hides_plain_ref::run()),
         other => Err(format!("no case is called {other}").into()),
