@@ -17,6 +17,7 @@ mod cases {
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod move_refuses_bystander;
+    pub mod new_machine_hides_rollback;
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
@@ -25,6 +26,7 @@ mod cases {
     pub mod slow_udp_backlog;
     pub mod third_nodes_notice_starts_late;
     pub mod two_instances_at_once;
+    pub mod value_hides_plain_ref;
 }
 
 use cases::*;
@@ -42,6 +44,7 @@ fn main() -> Fallible<()> {
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
+        "new_machine_hides_rollback" => finish(real_time()?, new_machine_hides_rollback::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
@@ -53,6 +56,7 @@ fn main() -> Fallible<()> {
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "third_nodes_notice_starts_late" => finish(virtual_time()?, third_nodes_notice_starts_late::run()),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
+        "value_hides_plain_ref" => finish(virtual_time()?, value_hides_plain_ref::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }
