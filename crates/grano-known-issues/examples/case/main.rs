@@ -13,11 +13,13 @@ mod cases {
     pub mod dead_spare_blocks_recovery;
     pub mod dropped_reply_on_own_facet;
     pub mod empty_objects_fill_memory;
+    pub mod first_count_is_vague;
     pub mod forward_outlasts_first_facet;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod move_refuses_bystander;
+    pub mod new_machine_hides_rollback;
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
@@ -26,6 +28,7 @@ mod cases {
     pub mod slow_udp_backlog;
     pub mod third_nodes_notice_starts_late;
     pub mod two_instances_at_once;
+    pub mod value_hides_plain_ref;
 }
 
 use cases::*;
@@ -41,9 +44,11 @@ fn main() -> Fallible<()> {
         "dropped_reply_on_own_facet" => finish(virtual_time()?, dropped_reply_on_own_facet::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "forward_outlasts_first_facet" => finish(virtual_time()?, forward_outlasts_first_facet::run()),
+        "first_count_is_vague" => finish(virtual_time()?, first_count_is_vague::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
+        "new_machine_hides_rollback" => finish(real_time()?, new_machine_hides_rollback::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
@@ -55,6 +60,7 @@ fn main() -> Fallible<()> {
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "third_nodes_notice_starts_late" => finish(virtual_time()?, third_nodes_notice_starts_late::run()),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
+        "value_hides_plain_ref" => finish(virtual_time()?, value_hides_plain_ref::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }
