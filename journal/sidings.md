@@ -45,5 +45,6 @@ The first test of the cost passed without sidings. Its documents were the facet'
 
 ## Checks
 
-Seeded random programs sent calls, one-way messages and flushes through such a facet, with hand-offs, revocations, removals and outages. They checked order, gaps, starts after a break, and each holder's counts. They found [7.71](bugs/7.71-forward-outlasts-its-facet.md) and [7.72](bugs/7.72-gift-carries-counts.md).
+Seeded random programs sent calls, one-way messages and flushes through such a facet, with hand-offs, revocations, removals and outages. They checked order, gaps, starts after a break, and each holder's counts. They found [7.71](bugs/7.71-forward-outlasts-its-facet.md) and [4.96](bugs/4.96-neighbour-gets-counts.md).
 They also showed that a recipient's forward to one target can start before his giver's to another, as in 0.5.0. The manual now says so.
+After the fixes, seeds 5000 to 5799 showed only the open part of 7.71, twice. The simulator kept every promise in 2,000 seeds, and in 4,000 of its facets.
