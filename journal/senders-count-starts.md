@@ -45,3 +45,28 @@ A host that gets two messages a second sends no more batches than its heartbeats
 
 Every other one-way message is counted apart, so that its own fate is judged: it is settled by the end, "started" means delivered, and "not started" means never. The rest share their references' counts, which each watcher checks against the deliveries.
 Three rules can be taken out, and each has a staged race: `UndecidedIsInexact`, `GoodbyeAwaitsWords` and `ReplyFollowsLoss`.
+
+## The outside check
+
+A model that wrote none of this ported the outside check, and had it account for each accepted one-way message from what senders and objects recorded. It is `outside-check/` in commit `4f0d8ec3`, and its README has the four rules.
+These are dev builds on a crowded machine, so the rates are low. All have the fixes of 4.95 and 4.96, though the first nine had an earlier form of the second.
+
+| Run | Seeds | Rate, and default | Accepted | Lost | Violations |
+|---|---|---|---|---|---|
+| `./run` | 7302 to 7304 | 15, 150 | 105,351 | 16,544 | None |
+| `run.py hard`, a move every 3 s | 7324 to 7326 | 2, 4 | 14,797 | 2,267 | 3 of 4.97 |
+| The same with `LOAD=accounts` | 7313 to 7315 | 1.5, 4 | 53,372 | 3,551 | 2 of 4.97 |
+| `./run` | 7305 | 15, 150 | 39,154 | 6,077 | None |
+| `rolling` with `LOAD=accounts` | 7316 | 1.5, 4 | 6,816 | 96 | 1 of 4.98. Six losses of 4.63's kind, all counted |
+| `LOAD=backlogs`, a grace of 0.3 s | 7331 twice, 7332 | 2, 4 | 149,915 | 4,592 | 29 of 4.97 |
+
+No message was lost uncounted, apart from those of senders who were killed. It found [4.95](bugs/4.95-refused-send-counted.md), [4.96](bugs/4.96-neighbour-gets-counts.md), [4.97](bugs/4.97-first-count-is-vague.md) and [4.98](bugs/4.98-move-refuses-open.md).
+Records in which counts were understated, overstated, blurred or withheld each fail by the expected rule, in both checkers.
+
+The new rules were wrong at first in these ways. Each was traced in its record, which was then judged again:
+
+- A send's `Refused` carries counts too, and was not recorded.
+- `broken()` counts as unconfirmed a send that another thread is in the middle of, even if that is then refused.
+- A reference that had reported `Revoked` accepted one more message 15 s later, just after its node had been paused. A later count had it. So a count speaks only for what was sent before it.
+- A takeover, and the sender's own removal while her host is silent, give the same words as a planned cut.
+- Backlogs that were still waiting at the end of a run were taken for lost. That run is the first of seed 7331, and the second waits 30 s.
