@@ -32,6 +32,9 @@ Instructions for each operation, in one run each of `grano-instructions` built w
 | Before | 13,273 | 8,286 | 80,925 | 39,322 | 5,995 |
 | With the counts | 13,283 | 8,642 (+4.3%) | 80,581 | 39,118 | 6,048 |
 
+With fat LTO, and with the other fixes of lost data beside it, four runs of `509e2e2e` gave 12,696 to 12,756 for a call, 8,444 to 8,459 for a one-way message and 5,445 to 5,474 for a local call. One gave 78,293 for a share and 38,316 for creating.
+[0.5.0](cost-of-the-fixes.md) took 12,568, 8,101, 5,343, 77,163 and 37,440, and had used most of CI's 10% already. So `expected.toml` rose by this cost alone, for the two that passed it: 357 for a one-way message, and 112 for a local call.
+
 A host that gets two messages a second sends no more batches than its heartbeats allow, which `word_of_starts_takes_no_packet_of_its_own` checks. A reference takes 8 bytes more, and about 48 more once it is used so. Cache misses were not measured.
 
 ## What went wrong
