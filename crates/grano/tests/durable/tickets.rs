@@ -210,7 +210,7 @@ async fn a_restore_without_keepers_closes_every_grant_until_it_is_reopened() -> 
     carol.revoke(revoked.id()).await?;
     host.shutdown().await;
     site.wipe();
-    grano::restore_backup(&backup, site.data())?;
+    grano::restore_backup(&backup, site.data(), grano::Purpose::Live)?;
 
     let host = site.start().await;
     let carol = host.peer("carol").await?;
@@ -279,7 +279,7 @@ async fn a_key_that_anyone_can_sign_for_names_no_keeper_and_no_home() {
     let weak = grano::Contact { key: grano::PublicKey([0; 32]), hints: Vec::new() };
     let site = Site::new();
     for builder in [builder().keepers([Site::new().contact(), weak.clone()]), builder().keeps_for([weak])] {
-        let error = builder.data_dir(site.data()).start().await.unwrap_err();
+        let error = builder.key(site.key()).data_dir(site.data()).start().await.unwrap_err();
         assert!(error.message().contains("anyone can sign"), "{error}");
     }
 }
@@ -289,7 +289,7 @@ pub async fn restore(site: &Site, host: Node) -> Result<Node> {
     host.backup(&backup).await?;
     host.shutdown().await;
     site.wipe();
-    grano::restore_backup(&backup, site.data())?;
+    grano::restore_backup(&backup, site.data(), grano::Purpose::Live)?;
     let host = site.start().await;
     host.peers().await?;
     Ok(host)
