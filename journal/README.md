@@ -33,7 +33,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A caller's forwards go to one target at a time](one-target-at-a-time.md)
 - [A held backlog waits in a siding](sidings.md)
 - [A forward starts under its caller's mandate](mandates.md)
-- [Suspected faults of 0.4.0](suspects.md)
+- [Suspected faults of 0.4.0](suspects.md), and [those in saved state](suspects-in-saved-state.md)
 - [Parents and indexes of grants](grant-parents-and-indexes.md)
 - [A grant's parent may be in any ledger](parents-in-any-ledger.md)
 - [Who has access](who-has-access.md)
@@ -73,6 +73,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A crash on the same boot counts as a clean stop](pledges.md)
 - [A home with no keepers begins a history at every start](starts-alone.md)
 - [A salvage is a restore](salvage-is-a-restore.md)
+- [A seeded model of restores](modelling-restores.md)
 - [Giving disk back](giving-disk-back.md)
 
 ### Operating
