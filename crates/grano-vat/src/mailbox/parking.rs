@@ -222,7 +222,10 @@ impl Mailbox {
             earlier.has_object_of(delivery)
                 && matches!(earlier.source, Source::Local { from: it, .. } if it == from)
         };
-        may_pass && !self.aside.iter().any(is_its_own)
+        // With no hold left, nothing says whether those in the siding are a giver's. They go on by themselves.
+        let lane = (Sender::Here, object);
+        let follows_siding = self.sidings.has(lane) && !self.is_parked(lane);
+        may_pass && !follows_siding && !self.aside.iter().any(is_its_own)
     }
 }
 

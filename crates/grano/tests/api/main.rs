@@ -25,6 +25,7 @@ mod peers;
 mod readiness;
 mod reconnecting;
 mod scheduling;
+mod sidings;
 mod streams;
 mod support;
 mod truth;
