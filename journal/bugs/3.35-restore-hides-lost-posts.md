@@ -30,6 +30,8 @@ A sender keeps dropped references' counts past the 30 days, as many as its quota
 That tenant may yet be restored by itself, so the entry says so.
 
 **Past the quota** the oldest dropped references were forgotten. Now each receiver's latest is spared, since a restore that loses any letter loses the latest. The entry then says "at least". One exact total for each pair of tenants would need the receiver to keep it too, and was not built.
+At first the latest of the surplus was spared, even where a later one was within the quota. The test of the quota failed for that, and now expects the latest to stay with a quota of 0 too.
+So the quota no longer bounds these records: one stays for each tenant that was ever posted to, and is asked about each hour.
 
 **Tests.** `a_gap_is_listed_once_with_no_further_post_and_though_its_sender_is_restored_too`, `so_is_that_of_a_saved_reference_which_is_newer_than_the_backup`, `so_is_that_of_one_which_has_been_dropped_and_no_more`, `however_old_that_is_and_without_a_post_that_came_back`, `receipts_that_a_receiver_had_forgotten_before_its_backup_are_no_gap`.
 Also `a_gap_is_listed_once_if_the_backup_is_older_than_the_receivers_tenant`, `so_it_is_if_its_saved_reference_is_old_and_past_the_quota`.

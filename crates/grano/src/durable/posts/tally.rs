@@ -4,7 +4,7 @@
 //! once in each of its terms.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -267,7 +267,8 @@ impl Sender {
         }
     }
 
-    /// The saved references of this age that have had letters, by their hosts. Past a quota it forgets the oldest, but for one of each host.
+    /// The saved references of this age that have had letters, by their hosts. Past a quota it forgets the oldest,
+    /// but not the one with its host's latest letter.
     fn receivers(&self, age: Age) -> Result<HashMap<PublicKey, Vec<SavedId>>> {
         let (space, mut found, mut after) = (self.tenant.space, Vec::new(), None::<Vec<u8>>);
         let (now, mut forgotten) = (millis(self.term.core.date()), Vec::new());
@@ -287,16 +288,18 @@ impl Sender {
         if age == Age::Old {
             found.sort_unstable();
             let most = found.len().min(self.term.core.config().quotas.saved_refs);
-            let mut surplus = Vec::new();
-            for (old, to, host) in found.drain(most..) {
-                let latest = self.streams(&to)?.iter().map(|it| it.delivered.stamp).max();
-                surplus.push((Reverse(latest), (old, to, host)));
-            }
-            surplus.sort_unstable();
+            let surplus = found.split_off(most);
             // A restore that loses any of a receiver's letters loses its latest too.
-            let mut spared = HashSet::new();
-            for (_, reference @ (_, to, host)) in surplus {
-                if spared.insert(host) { found.push(reference) } else { forgotten.push(to) }
+            let mut latest = HashMap::<_, _>::from_iter(surplus.iter().map(|(.., host)| (*host, None)));
+            for (_, to, host) in found.iter().chain(&surplus) {
+                if let Some(latest) = latest.get_mut(host) {
+                    let stamp = self.streams(to)?.iter().map(|it| it.delivered.stamp).max();
+                    *latest = Some((stamp, *to)).max(*latest);
+                }
+            }
+            for reference @ (_, to, host) in surplus {
+                let is_latest = latest[&host].is_some_and(|(_, latest)| latest == to);
+                if is_latest { found.push(reference) } else { forgotten.push(to) }
             }
         }
         let (mut outdated, mut hosts) = (Batch::new(), HashMap::<_, Vec<_>>::new());

@@ -335,7 +335,8 @@ async fn what_a_dropped_references_posts_leave_is_gone_after_a_month_or_at_its_s
 
     let date = network.date(&hers) + Duration::from_millis(31 * super::DAY);
     hers.close().await;
-    for (saved_refs, kept) in [(2, both), (1, newer), (0, Vec::new())] {
+    // The newer one has its receiver's latest letter, by which any later restore shows.
+    for (saved_refs, kept) in [(2, both), (1, newer.clone()), (0, newer)] {
         let quotas = crate::Quotas { saved_refs, ..Default::default() };
         let hers =
             network.node(Node::builder().data_dir(folders[0].path()).saved::<Till>().quotas(quotas)).await?;
