@@ -6,7 +6,7 @@ use std::mem::take;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use grano_vat::turn::{self, LateAnswer, Output};
 use grano_vat::{Error, Result};
 use parking_lot::{Mutex, MutexGuard};
@@ -74,6 +74,11 @@ impl Undoable for Order {
                 )),
             }
         })
+    }
+
+    fn end(&self) -> BoxFuture<'static, ()> {
+        let end = self.outbox.end();
+        Box::pin(async { _ = OptionFuture::from(end).await })
     }
 }
 

@@ -133,9 +133,19 @@ impl Outbox {
         self.state.lock().object = object.downgrade().unwrap_or_default();
     }
 
+    /// Completes when the object is unloaded or deleted, or its term ends. It is `None` if the object is gone already.
+    pub fn end(&self) -> Option<impl Future<Output = Error> + Send + use<>> {
+        let object = self.state.lock().object.clone();
+        self.end_of(&object)
+    }
+
+    fn end_of(&self, object: &WeakCap) -> Option<impl Future<Output = Error> + Send + use<>> {
+        Some(object.upgrade()?.through(&self.gate).ok()?.when_broken())
+    }
+
     /// Once the gate has closed no method can use a `Resolver` in the state, and only its drop fails the promise.
     fn drop_state_at_the_end(&self, object: WeakCap) -> Option<Task<()>> {
-        let end = object.upgrade()?.through(&self.gate).ok()?.when_broken();
+        let end = self.end_of(&object)?;
         let runtime = self.tenant.services().runtime.clone();
         Some(self.peer.raw().spawn(async move {
             end.await;

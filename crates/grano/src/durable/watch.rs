@@ -1,15 +1,17 @@
 //! A value inside a saved object, whose changes can be awaited.
 
 use std::fmt;
+use std::future::pending;
 use std::ops::Deref;
 use std::panic::{RefUnwindSafe, UnwindSafe};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use tokio::sync::watch;
 
 use super::log::once_saved;
 use crate::data::shape::Shape;
 use crate::data::{self, Read, Reader, Writer};
+use crate::stream::{Origin, Undoable};
 use crate::{Data, Error, Result, Trace, Tracer};
 
 /// A field whose changes can be awaited. It is saved as a `T` is, and its [`Watcher`]s see a value only once it is saved.
@@ -52,11 +54,13 @@ struct Version<T> {
 
 /// Awaits the saved values of a [`Watch`].
 ///
-/// It fails as `NotDelivered` once that is dropped, as when its object is unloaded or a panic has it read again.
+/// It fails as `NotDelivered` once that is dropped or replaced, or its object is unloaded, deleted or read again.
 pub struct Watcher<T> {
     shown: watch::Receiver<Option<Version<T>>>,
     /// The number of the last value that it gave, or that the step which made it could see.
     seen: u64,
+    /// The saved object whose method made it. A method that waits keeps that in memory, and so the `Watch` too.
+    object: Option<Weak<dyn Undoable>>,
 }
 
 impl<T> Watch<T> {
@@ -77,7 +81,8 @@ impl<T: Send + Sync + 'static> Watch<T> {
     pub fn watch(&self) -> Watcher<T> {
         let shown = self.shown.get_or_init(|| watch::Sender::new(None)).subscribe();
         self.publish();
-        Watcher { shown, seen: self.latest.number }
+        let object = Origin::current().map(|origin| Arc::downgrade(&origin.object));
+        Watcher { shown, seen: self.latest.number, object }
     }
 
     fn publish(&self) {
@@ -110,7 +115,15 @@ impl<T: Clone> Watcher<T> {
         let gone = || Error::not_delivered("the value was unloaded or replaced: watch it again");
         // A dropped one's last value may be outdated.
         self.shown.has_changed().map_err(|_| gone())?;
-        let shown = self.shown.wait_for(|it| it.as_ref().is_some_and(|it| it.number >= number)).await;
+        let end = match &self.object {
+            Some(object) => object.upgrade().ok_or_else(gone)?.end(),
+            None => Box::pin(pending()),
+        };
+        let shown = tokio::select! {
+            biased;
+            shown = self.shown.wait_for(|it| it.as_ref().is_some_and(|it| it.number >= number)) => shown,
+            () = end => return Err(gone()),
+        };
         let latest = shown.as_deref().ok().and_then(Option::as_ref).ok_or_else(gone)?;
         self.seen = latest.number;
         Ok(T::clone(&latest.value))

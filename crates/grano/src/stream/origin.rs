@@ -10,6 +10,10 @@ use crate::Result;
 pub(crate) trait Undoable: Send + Sync {
     /// Waits until its changes so far are saved. Fails unless it has been rolled back just so many times.
     fn confirm(self: Arc<Self>, rollbacks: u64) -> BoxFuture<'static, Result<()>>;
+
+    /// Completes once no call can change it any more.
+    #[cfg(feature = "ledger")]
+    fn end(&self) -> BoxFuture<'static, ()>;
 }
 
 #[derive(Clone)]
@@ -26,7 +30,7 @@ impl Origin {
         CURRENT.set(self, code)
     }
 
-    pub(super) fn current() -> Option<Self> {
+    pub(crate) fn current() -> Option<Self> {
         CURRENT.is_set().then(|| CURRENT.with(Self::clone))
     }
 

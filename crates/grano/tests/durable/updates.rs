@@ -414,3 +414,40 @@ async fn a_watcher_gets_each_saved_value_and_none_that_is_undone() -> Result<()>
     assert_eq!(carol.load::<Account>("cash").await?.latest_news().await?, 5);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_method_that_watches_fails_when_its_object_is_unloaded_or_deleted() -> Result<()> {
+    #[derive(Default, Data)]
+    struct Tank {
+        contents: Watch<String>,
+    }
+    #[grano::object]
+    impl Tank {
+        pub fn fill(&mut self, bytes: usize) {
+            self.contents.set("x".repeat(bytes));
+        }
+
+        pub async fn next(this: &This<Self>) -> Result<String> {
+            this.read(|tank| tank.contents.watch()).await?.changed().await
+        }
+    }
+
+    for is_deleted in [false, true] {
+        let network = grano::testing::Network::new();
+        let node = network.node(Node::builder().temporary().saved::<Tank>()).await?;
+        let carol = node.peer("carol").await?;
+        carol.create("tank", Tank::default()).await?;
+        let grant = carol.mint::<Tank>("tank").outright().await?;
+        let tank = network.peer().await.open::<Tank>(grant.ticket()).await?;
+        let mut poll = tank.next();
+        let patience = Duration::from_secs(100);
+        assert!(tokio::time::timeout(patience, &mut poll).await.is_err(), "nothing has changed");
+        if is_deleted {
+            carol.delete::<Tank>("tank").await?;
+        } else {
+            assert!(tank.fill(9usize << 20).await.is_err());
+        }
+        assert!(tokio::time::timeout(patience, poll).await.expect("it ends").is_err());
+    }
+    Ok(())
+}
