@@ -188,16 +188,22 @@ impl<'a> Courier<'a> {
     }
 
     /// Lists the `missing` letters before this one, and notes what a later gap must leave out.
-    async fn account_for(&self, letter: &Letter, effect: Effect, missing: u64) -> Result<()> {
+    async fn account_for(
+        &self,
+        letter: &Letter,
+        effect: Effect,
+        missing: u64,
+        has_given_up: bool,
+    ) -> Result<()> {
         let Worker { tenant, term, sender, keys, .. } = self.worker;
         let key = || keys.gap(&self.to, &letter.stream);
         if missing > 0 {
             let lost = letter.number.saturating_sub(missing)..letter.number;
             gaps::list(tenant, term, sender, &key(), lost, Finding::Exact).await?;
-            // Only a restore brings back what had ended, and that leaves a gap.
-            if effect != Effect::NoneFromHereOn {
-                gaps::resume_at(tenant, term, &key(), letter.number).await?;
-            }
+        }
+        // A restore can bring back what had ended, and need not leave a gap.
+        if has_given_up && effect != Effect::NoneFromHereOn {
+            gaps::resume_at(tenant, term, &key(), letter.number).await?;
         }
         match effect {
             Effect::Possible => Ok(()),
@@ -223,6 +229,8 @@ impl<'a> Courier<'a> {
             if letter.is_for_share { peer.raw().enter_for_share(call) } else { peer.raw().enter(call) }
         };
         let (mut outcomes, mut checked, mut has_gone_back) = (Vec::new(), None, false);
+        let gap = self.worker.keys.gap(&self.to, &letters[0].1.stream);
+        let mut has_given_up = gaps::read(&self.worker.term, &gap)?.given_up.is_some();
         for reply in Vec::from_iter(letters.iter().map(send)) {
             let early = || Error::overloaded("an earlier post has yet to arrive");
             let (Verdict { fate, missing }, latest) = match reply.await.and_then(verdict_in) {
@@ -244,7 +252,8 @@ impl<'a> Courier<'a> {
                 Fate::Withdrawn if !has_ended => (Err(if_withdrawn.clone()), Effect::None),
                 Fate::Withdrawn | Fate::Unreceived => (Err(if_withdrawn.clone()), Effect::NoneFromHereOn),
             };
-            self.account_for(letter, effect, missing).await?;
+            self.account_for(letter, effect, missing, has_given_up).await?;
+            has_given_up |= effect == Effect::NoneFromHereOn;
             outcomes.push(outcome);
         }
         Ok((outcomes, None))

@@ -90,7 +90,7 @@ pub(super) async fn list(
 /// Notes that a letter has arrived after others were given up, as when a restore has undone a revocation.
 pub(super) async fn resume_at(tenant: &Tenant, term: &LeaderTerm, key: &[u8], number: u64) -> Result<()> {
     let note = |mut gap: Gap, _: &mut Batch| {
-        let first = gap.given_up.take_if(|it| it.count < number)?.count;
+        let first = gap.given_up.take_if(|it| it.count <= number)?.count;
         gap.withdrawn.retain(|it| it.start < first);
         gap.add_withdrawn(gap.withdrawn.last().map_or(first, |it| it.end.max(first))..number);
         Some(gap)

@@ -626,3 +626,23 @@ async fn a_timed_post_that_its_senders_deletion_cancels_is_listed() -> Result<()
     assert!(failed.error.did_not_run() && failed.arguments[0].to::<String>()? == "rent");
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_is_listed_after_a_third_nodes_restore_has_undone_a_revocation() -> Result<()> {
+    let (network, mut folder, mut dave, _) = linked().await?;
+    let (carol, share) = (Home::new(&network).await?, folder.share().await?);
+    carol.bureau().await.link(carol.peer.open::<Bureau>(&share).other()).await?;
+    folder.restart(Site::copy_aside).await?;
+    folder.peer.revoke(share.grant_id()).await?;
+    carol.bureau().await.tell("late").await?;
+    carol.assert_notes(&["returned late"]).await;
+    folder.restart(Site::put_copy_back).await?;
+    folder.node.reopen_grants().await?;
+
+    dave.restart(Site::copy_aside).await?;
+    carol.bureau().await.tell("lost").await?;
+    dave.assert_notes(&["lost"]).await;
+    dave.restart(Site::put_copy_back).await?;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    Ok(())
+}
