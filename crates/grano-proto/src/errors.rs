@@ -25,6 +25,11 @@ pub(crate) fn is_departure(error: &Error) -> bool {
     error.kind() == ErrorKind::NotDelivered && [absent(), peer_removed(), moved()].contains(error)
 }
 
+/// In place of a departure, for a caller whose forwards may yet start.
+pub fn leaving() -> Error {
+    Error::overloaded("the peer is leaving its node")
+}
+
 /// For a call that was cancelled in time.
 pub fn cancelled() -> Error {
     Error::new(ErrorKind::Cancelled, "the caller withdrew the call before it started")

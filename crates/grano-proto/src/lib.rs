@@ -48,8 +48,8 @@ pub use allowance::{Allowance, Claim, Room};
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use duty::{Duty, Reason, Stake};
 pub use errors::{
-    absent, behind_refusal, cancelled, catching_up, moving, peer_removed, shutting_down, timed_out, too_late,
-    withdrawn,
+    absent, behind_refusal, cancelled, catching_up, leaving, moving, peer_removed, shutting_down, timed_out,
+    too_late, withdrawn,
 };
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Named, Outward};
 pub use grano_wire::prefetch;

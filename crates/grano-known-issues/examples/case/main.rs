@@ -17,7 +17,6 @@ mod cases {
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod move_refuses_bystander;
-    pub mod move_refuses_open;
     pub mod new_machine_hides_rollback;
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
@@ -47,7 +46,6 @@ fn main() -> Fallible<()> {
         "late_free" => late_free::run(),
         "new_machine_hides_rollback" => finish(real_time()?, new_machine_hides_rollback::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
-        "move_refuses_open" => finish(virtual_time()?, move_refuses_open::run()),
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
         }

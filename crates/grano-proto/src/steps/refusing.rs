@@ -7,7 +7,7 @@ use grano_wire::{
     cost,
 };
 
-use crate::errors::is_departure;
+use crate::errors::{is_departure, leaving};
 use crate::host::Host;
 use crate::ids::SessionSlot;
 use crate::link::incoming::Call;
@@ -91,7 +91,7 @@ impl<H: Host> Link<H> {
         // She would take that for the break of her session, which waits for her forwards.
         let is_early = is_departure(error)
             && self.sessions.between(parties).is_some_and(|s| self.has_unstarted_forwards(s));
-        let refusal = is_early.then(|| Error::overloaded("the peer is leaving its node"));
+        let refusal = is_early.then(leaving);
         let error = refusal.as_ref().unwrap_or(error);
         let place = self.write(&Frame::Fail { question, fault: error.into() }, false, Some(urgency));
         // A caller knows of its own cancellations and deadlines. Any other error ends the reference, or leaves no gap.

@@ -1,6 +1,6 @@
 //! The calls that anyone may make without a reference: to a peer's root object, and to its node's.
 
-use grano_vat::{Error, Payload};
+use grano_vat::{Error, Payload, leaving};
 
 #[cfg(feature = "ledger")]
 use super::GrantId;
@@ -49,6 +49,7 @@ pub const NOT_RESTORED: &str = "cannot restore";
 /// Whether an open that failed so may succeed at another of the ticket's nodes.
 pub fn is_unserved(error: &Error) -> bool {
     error.is_broken() && ![NO_PARENT, NOT_RESTORED].iter().any(|it| error.message().starts_with(it))
+        || *error == leaving()
 }
 
 /// The call that opens a ticket, for a caller on that node who can ask no other, and so waits while the ledger's lease has lapsed.

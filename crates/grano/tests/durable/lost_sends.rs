@@ -127,3 +127,37 @@ async fn large_messages_on_a_neighbours_answer_start_or_are_counted() -> Result<
     }
     Ok(())
 }
+
+#[derive(Trace)]
+struct Wicket(Ref<Doc>);
+
+#[grano::object]
+impl Wicket {
+    pub fn append(&self, millis: u32) -> grano::Forward<()> {
+        self.0.forward().append(millis, None::<Bytes>)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ticket_opens_throughout_a_move_that_waits_for_its_openers_forwards() -> Result<()> {
+    let it = Estate::new(2).await?;
+    let (carol, bob) = (it.nodes[0].peer("carol").await?, it.network.peer().await);
+    let own = carol.host(Wicket(carol.host(Doc::default())));
+    let ticket = carol.mint_for(&own, "doc").outright().await?.into_ticket();
+    let facet =
+        give(&carol, &carol.host(Wicket(offer(&it.alice, &Doc::default(), &carol).await?)), &bob).await?;
+    let _waiting = [(); 2].map(|()| facet.append(8_000u32));
+    sleep(500 * MILLISECOND).await;
+    let (moved, ()) = tokio::join!(it.send(&carol, 1), async {
+        for _ in 0..1000 {
+            // Her new home answers too, but has nothing to restore it with.
+            let failure = bob.open::<Wicket>(&ticket).await.err();
+            assert!(
+                failure.as_ref().is_none_or(|it| it.message().contains("no longer in memory")),
+                "{failure:?}"
+            );
+            sleep(10 * MILLISECOND).await;
+        }
+    });
+    moved.map(drop)
+}
