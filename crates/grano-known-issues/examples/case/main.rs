@@ -9,6 +9,7 @@ mod stage;
 mod cases {
     pub mod borrowed_outlives_reply;
     pub mod busy_facet_blocks_move;
+    pub mod channel_wait_outlasts_object;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
     pub mod dropped_reply_on_own_facet;
@@ -18,6 +19,7 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod later_restore_leaves_loss_listed;
     pub mod move_refuses_bystander;
     pub mod new_machine_hides_rollback;
     pub mod old_restore_revives_saved_reference;
@@ -39,6 +41,7 @@ fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "borrowed_outlives_reply" => finish(real_time()?, borrowed_outlives_reply::run()),
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
+        "channel_wait_outlasts_object" => finish(virtual_time()?, channel_wait_outlasts_object::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "dropped_reply_on_own_facet" => finish(virtual_time()?, dropped_reply_on_own_facet::run()),
@@ -49,6 +52,9 @@ fn main() -> Fallible<()> {
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
         "new_machine_hides_rollback" => finish(real_time()?, new_machine_hides_rollback::run()),
+        "later_restore_leaves_loss_listed" => {
+            finish(virtual_time()?, later_restore_leaves_loss_listed::run())
+        }
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
