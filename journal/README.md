@@ -20,6 +20,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A successor says Goodbye for its predecessor](successors-say-goodbye.md)
 - [A break waits for the turns that are starting](breaks-after-starts.md)
 - [A sender counts the one-way messages that did not start](senders-count-starts.md)
+- [What the fixes of lost data cost](cost-of-right-answers.md)
 - [No step grows with a table](short-steps.md)
 - [The protocol's races, step by step](races.md)
 

@@ -39,6 +39,19 @@ Running the plain seeds on the build with `sabotage` would have saved one more, 
 
 Builds still share the disk with the tests. So the audits, whose deadlines are the tightest, come last in the suite.
 
+## What it took
+
+These are single runs of `9ffcd0ba`, each in a fresh clone. On eight cores the demo had ended after 5 minutes 16 s. On 32 cores CI took 19 minutes 21 s and 9.7 GB, where the goal is 15 minutes.
+
+| Stage | From | To |
+|---|---|---|
+| Building the tests | 0 s | 385 s |
+| The suite, on 16 cores | 385 s | 970 s |
+| Lints, the simulator's races and the other builds, on what was left | 0 s | 1,054 s |
+| `without-rules`, on all cores | 1,054 s | 1,161 s |
+
+The suite's cores are mostly idle, and above all during the two audits at its end, while the builds crowd onto as few as eight.
+
 ## The short audit on four cores
 
 We guessed that it failed for want of the 27 events that it needs. The counts showed otherwise: most came by the hundred.
