@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use grano_vat::Result;
 
-use super::group::Tenant;
 use super::slots::Slots;
-use super::term::LeaderTerm;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
 
 /// A prefix that is full is counted again only after this long for each record, which is some ten times what
 /// counting takes. So refusals stay cheap.

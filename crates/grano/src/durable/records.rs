@@ -3,12 +3,12 @@
 //! | Key | Value |
 //! |---|---|
 //! | `p` name | a peer's secret key |
-//! | `d` peer `g` grant id | [`GrantRecord`](super::grant_record::GrantRecord) |
+//! | `d` peer `g` grant id | [`GrantRecord`](crate::durable::grants::record::GrantRecord) |
 //! | `d` peer `i` type `\0` key `\xff` grant id | nothing: that grant is for that object |
 //! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
 //! | `d` peer `S` grant id, a tenant's public key | where to ask that tenant, outside the fleet, what she has minted under it |
-//! | `d` peer `C` | its latest [`Closing`](super::closings::Closing) |
+//! | `d` peer `C` | its latest [`Closing`](crate::durable::recovery::closings::Closing) |
 //! | `d` peer `h` id | a [saved reference](super::saved_refs) that the peer holds |
 //! | `d` peer `z` id | the ticket of one that is dropped, and whose host has yet to hear of that |
 //! | `d` peer `F` id | the size of a [file](super::files), or 0 while it is being written |
@@ -18,7 +18,7 @@
 //! | `d` peer `s` type `\0` key `\xff` type `\0` key | nothing: the second object was restored on the first, and is not named after it |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
 //! | `d` peer, and one of `a b e f j k l m n t v w y R` | its [posts](super::posts), and its calls with keys |
-//! | `v` type | its [`Versions`](super::versions::Versions) |
+//! | `v` type | its [`Versions`](crate::durable::versions::range::Versions) |
 //! | `t` peer's public key | that peer was removed: nothing, or its [`Away`](super::moves::Away) if it is to be restored |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
 //! | `x` prefix | every key under that prefix is yet to be deleted: nothing, or `coming` if a tenant may yet arrive there |
@@ -34,7 +34,7 @@
 //! | `N` a node's key | that node has retired, and who has yet to hear of it |
 //! | `U` | nothing: the ledger was restored, and has yet to ask the fleet which of its peers have moved since |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
-//! | `c` | [`LedgerClosing`](super::closings::LedgerClosing) |
+//! | `c` | [`LedgerClosing`](crate::durable::recovery::closings::LedgerClosing) |
 
 use grano_vat::{Error, ErrorKind, PublicKey, Result};
 use serde::de::DeserializeOwned;

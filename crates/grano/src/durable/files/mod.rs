@@ -25,14 +25,14 @@ use grano_vat::{Error, ErrorKind, Result, turn};
 pub(super) use self::pace::Pace;
 pub(super) use self::quota::Quota;
 pub(super) use self::room::{ROOM, Room, lacks_room, tell_room};
-use super::group::Tenant;
 use super::records::{self, Space};
 use super::saved_refs::{self, Pin};
 use super::state::SavedId;
-use super::term::{LeaderTerm, moved};
 use crate::data::head::FILE;
 use crate::data::shape::{self, Shape};
 use crate::data::{self, Data, Fault, Head, Read, Reader, Writer};
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::{Peer, Stream};
 
 /// The size of each of a file's records but the last. Another tenant's save may wait behind one.

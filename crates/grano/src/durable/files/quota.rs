@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use grano_vat::{Error, Result};
 use tokio::sync::OnceCell;
 
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records;
-use crate::durable::term::LeaderTerm;
 
 /// An empty file is not free.
 pub(super) fn cost(size: u64) -> u64 {

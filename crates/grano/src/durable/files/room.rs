@@ -14,11 +14,12 @@ use tokio::time::{Instant, timeout};
 
 use super::quota::Quota;
 use crate::data;
+use crate::durable::contact;
 use crate::durable::disk::{Margin, no_room, room, second_copy};
-use crate::durable::group::{Group, Groups};
-use crate::durable::sweep::tenants;
-use crate::durable::term::moved;
-use crate::durable::{contact, stays};
+use crate::durable::leadership::group::{Group, Groups};
+use crate::durable::leadership::stays;
+use crate::durable::leadership::sweep::tenants;
+use crate::durable::leadership::term::moved;
 use crate::tickets::requests::request;
 
 pub(in crate::durable) const ROOM: &str = "room";

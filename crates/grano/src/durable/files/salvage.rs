@@ -7,7 +7,7 @@ use grano_vat::Result;
 
 use super::CHUNK;
 use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
-use crate::durable::salvage::Loss;
+use crate::durable::recovery::salvage::Loss;
 use crate::durable::state::{self, SavedId};
 
 impl Loss<'_> {

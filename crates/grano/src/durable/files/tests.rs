@@ -237,7 +237,7 @@ async fn a_salvage_keeps_what_is_left_of_a_file_and_a_lost_chunk_is_an_error() -
         lost.push(key.clone()..[key, vec![0]].concat());
     }
     term.write(batch)?.await?;
-    term.write(crate::durable::salvage::settle_ranges(&term, lost).await?)?.await?;
+    term.write(crate::durable::recovery::salvage::settle_ranges(&term, lost).await?)?.await?;
     node.close().await;
 
     let (_node, carol, shelf) = site.start().await?;

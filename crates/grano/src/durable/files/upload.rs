@@ -12,7 +12,7 @@ use super::quota::{Charge, cost};
 use super::{CHUNK, Handle, SavedFile};
 use crate::Stream;
 use crate::durable::disk::Margin;
-use crate::durable::group::{Group, Tenant};
+use crate::durable::leadership::group::{Group, Tenant};
 use crate::durable::{records, task_error};
 
 pub(super) async fn run(tenant: Arc<Tenant>, mut bytes: Stream<Bytes>) -> Result<SavedFile> {

@@ -17,8 +17,8 @@ use super::census::{Answer, Canvass, Need};
 use super::membership::{hear_of_retirement, relieve};
 use super::requests::Request;
 use crate::durable::Services;
-use crate::durable::group::Groups;
-use crate::durable::sweep::tidy;
+use crate::durable::leadership::group::Groups;
+use crate::durable::leadership::sweep::tidy;
 
 const TELL_EVERY: Duration = Duration::from_secs(5);
 const FOR_ANSWER: Duration = Duration::from_secs(3);

@@ -4,9 +4,9 @@ use grano_ledger::Batch;
 use grano_vat::{Error, PublicKey, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::durable::group::Group;
+use crate::durable::leadership::group::Group;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, BEQUEATHED, RETIREMENTS};
-use crate::durable::term::LeaderTerm;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::durable) struct Removal {

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::requests::{Request, is_unlisted};
 use crate::durable::Services;
-use crate::durable::group::Groups;
+use crate::durable::leadership::group::Groups;
 
 const AT_ONCE: usize = 64;
 const MOST_NAMED: usize = 8;

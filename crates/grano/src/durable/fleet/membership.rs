@@ -14,8 +14,9 @@ use tokio::time::sleep;
 use super::bequests::{self, Retired};
 use super::requests::Request;
 use super::{Fleet, absentees};
-use crate::durable::group::Groups;
-use crate::durable::{Durable, Services, contact, ledger_error, member, stays};
+use crate::durable::leadership::group::Groups;
+use crate::durable::leadership::stays;
+use crate::durable::{Durable, Services, contact, ledger_error, member};
 
 const ASKED_AT_ONCE: usize = 64;
 const ASK_AGAIN: Duration = Duration::from_secs(1);

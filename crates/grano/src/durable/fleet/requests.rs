@@ -14,7 +14,7 @@ use super::bequests::{self, Removal, Retired};
 use super::{absentees, membership, retirement};
 use crate::data;
 use crate::durable::disk::Margin;
-use crate::durable::group::Groups;
+use crate::durable::leadership::group::Groups;
 use crate::durable::moves::{self, Attempt, Gone, Offer, Page, Report, Tail};
 use crate::durable::records::{from_bytes, to_bytes};
 use crate::durable::{Services, grants, task_error};

@@ -12,10 +12,11 @@ use super::bequests::{Removal, Retired};
 use super::census::{Answer, Canvass, Need};
 use super::membership::{Untold, invalid};
 use super::requests::{Request, is_unlisted, says_retired};
-use crate::durable::group::{Group, Groups, Tenant};
-use crate::durable::sweep::{empty_trash, tenants};
-use crate::durable::term::LeaderTerm;
-use crate::durable::{Durable, PATIENCE, moves, stays};
+use crate::durable::leadership::group::{Group, Groups, Tenant};
+use crate::durable::leadership::stays;
+use crate::durable::leadership::sweep::{empty_trash, tenants};
+use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::{Durable, PATIENCE, moves};
 
 const MOVED_AT_ONCE: usize = 4;
 const BEQUEATHED_AT_ONCE: usize = 4096;

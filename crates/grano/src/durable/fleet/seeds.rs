@@ -8,9 +8,9 @@ use grano_ledger::Batch;
 use grano_vat::{Contact, Error, ErrorKind, Payload, PublicKey, Result};
 use tokio::time::{sleep, timeout};
 
-use crate::durable::group::{Group, Groups, Tenant};
-use crate::durable::sweep::tenants;
-use crate::durable::term::LeaderTerm;
+use crate::durable::leadership::group::{Group, Groups, Tenant};
+use crate::durable::leadership::sweep::tenants;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::{Services, contact, ledger_error, records};
 use crate::tickets::address::{Address, Notice, written};
 use crate::tickets::follow::Whereabouts;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use grano_vat::{ErrorKind, Result};
 
 use crate::data;
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
 use crate::durable::{task_error, within};
 use crate::tickets::GrantId;
 use crate::tickets::requests::revoke_call;

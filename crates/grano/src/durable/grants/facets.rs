@@ -9,10 +9,10 @@ use futures_util::{StreamExt, stream};
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Gates, PublicKey, Result};
 
-use crate::durable::group::{Group, Tenant};
-use crate::durable::objects::not_saved;
+use crate::durable::leadership::group::{Group, Tenant};
+use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::objects::finding::not_saved;
 use crate::durable::records::{self, ObjectName, Space};
-use crate::durable::term::LeaderTerm;
 
 /// How many facets are tried at once. Each may wait seconds for a method of its last instance.
 pub(super) const AT_ONCE: usize = 64;
@@ -127,7 +127,7 @@ impl Tenant {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::durable::grant_record::GrantRecord;
+    use crate::durable::grants::record::GrantRecord;
     use crate::{Node, Peer};
 
     #[derive(grano::Data, serde::Serialize, serde::Deserialize)]

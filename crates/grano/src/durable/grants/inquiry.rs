@@ -17,10 +17,10 @@ use super::open::unknown;
 use super::remote::RemoteParent;
 use super::{OneMethod, Stored, has_ended};
 use crate::data;
-use crate::durable::group::Tenant;
-use crate::durable::node_bootstrap::arguments;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::node_bootstrap::arguments;
+use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records;
-use crate::durable::term::{LeaderTerm, moved};
 use crate::tickets::requests::{INQUIRE, request};
 use crate::tickets::{GrantId, Secret, Ticket};
 

@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::remote::RemoteParent;
-use crate::durable::closings::Judged;
-use crate::durable::grant_record::{GrantKey, GrantRecord};
-use crate::durable::group::Tenant;
-use crate::durable::kinds::Kind;
+use crate::durable::grants::record::{GrantKey, GrantRecord};
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::{LeaderTerm, PAGE};
+use crate::durable::objects::kinds::Kind;
 use crate::durable::records::{self, ObjectName, ObjectRecord};
-use crate::durable::term::{LeaderTerm, PAGE};
+use crate::durable::recovery::closings::Judged;
 use crate::interface::Interface;
 use crate::peer::Peer;
 use crate::tickets::GrantId;

@@ -13,12 +13,12 @@ use grano_vat::{Cap, Error, ErrorKind, Gates, Result, turn};
 
 use super::Access;
 use super::inquiry::ended_meanwhile;
-use crate::durable::grant_record::GrantRecord;
-use crate::durable::group::Tenant;
-use crate::durable::kinds::Kind;
-use crate::durable::objects::{Loaded, not_saved};
+use crate::durable::grants::record::GrantRecord;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::objects::finding::{Loaded, not_saved};
+use crate::durable::objects::kinds::Kind;
 use crate::durable::records::{self, ObjectName, ObjectRecord};
-use crate::durable::term::LeaderTerm;
 use crate::interface::Interface;
 use crate::peer::Peer;
 use crate::reference::Ref;

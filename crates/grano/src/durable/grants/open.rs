@@ -8,12 +8,12 @@ use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, PublicKey, Result}
 use super::listing::{self, Standing};
 use super::parents::Parents;
 use super::remote::RemoteParent;
-use crate::durable::closings::Judged;
-use crate::durable::foundations::NOT_YET;
-use crate::durable::grant_gates::orphaned;
-use crate::durable::grant_record::{GrantKey, GrantRecord};
-use crate::durable::group::Tenant;
-use crate::durable::term::{LeaderTerm, moved};
+use crate::durable::grants::gates::orphaned;
+use crate::durable::grants::record::{GrantKey, GrantRecord};
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::{LeaderTerm, moved};
+use crate::durable::objects::foundations::NOT_YET;
+use crate::durable::recovery::closings::Judged;
 use crate::tickets::Secret;
 use crate::tickets::requests::{CLOSED, LEFT_CLOSED};
 

@@ -6,10 +6,11 @@ use grano_vat::{Error, ErrorKind, Gate, Gates, MAX_GATES, Result};
 use serde::{Deserialize, Serialize};
 
 use super::remote::{self, RemoteParent};
-use crate::durable::grant_record::GrantKey;
-use crate::durable::group::Tenant;
-use crate::durable::term::LeaderTerm;
-use crate::durable::{records, serving};
+use crate::durable::grants::record::GrantKey;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::objects::serving;
+use crate::durable::records;
 
 /// It leaves room for the gates that an open and the application add.
 const MAX_ANCESTORS: usize = 1000;

@@ -9,9 +9,9 @@ use grano_vat::{Error, PublicKey, Result};
 use super::inquiry::{AT_ONCE, Finding, MAX_ENTRIES, Question, Route, Share, ended_meanwhile};
 use super::open::unknown;
 use super::{Access, Parents, RemoteParent, has_ended, listing};
-use crate::durable::grant_record::GrantKey;
-use crate::durable::group::Tenant;
-use crate::durable::term::LeaderTerm;
+use crate::durable::grants::record::GrantKey;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::{GrantId, Peer};
 
 impl Access {

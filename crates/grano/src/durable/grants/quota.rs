@@ -6,10 +6,10 @@ use grano_vat::{Error, ErrorKind, Result};
 
 use super::parents::Parents;
 use crate::durable::counts::Room;
-use crate::durable::grant_record::GrantRecord;
-use crate::durable::group::Tenant;
+use crate::durable::grants::record::GrantRecord;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::ObjectName;
-use crate::durable::term::LeaderTerm;
 
 pub(in crate::durable) type Root = [u8; 16];
 

@@ -20,11 +20,11 @@ use serde::{Deserialize, Serialize};
 
 use super::open::unknown;
 use super::parents;
-use crate::durable::grant_record::GrantKey;
-use crate::durable::group::Tenant;
-use crate::durable::node_bootstrap::vouch_call;
+use crate::durable::grants::record::GrantKey;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::node_bootstrap::vouch_call;
+use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::slots::shrink;
-use crate::durable::term::{LeaderTerm, moved};
 use crate::durable::{PATIENCE, records, task_error, within};
 use crate::tickets::address::Address;
 use crate::tickets::requests::{NO_PARENT, PARENT, request};

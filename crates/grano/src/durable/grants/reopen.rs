@@ -7,9 +7,9 @@ use grano_vat::Result;
 
 use super::listing::{Listing, Standing};
 use crate::durable::Durable;
-use crate::durable::grant_record::GrantRecord;
-use crate::durable::group::Tenant;
-use crate::durable::term::{LeaderTerm, PAGE};
+use crate::durable::grants::record::GrantRecord;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::{LeaderTerm, PAGE};
 use crate::peer::Peer;
 use crate::tickets::GrantId;
 

@@ -13,9 +13,9 @@ use crate::GrantId;
 use crate::durable::PATIENCE;
 use crate::durable::fleet::census::{Answer, Canvass, Need};
 use crate::durable::fleet::requests::Request;
-use crate::durable::group::{Groups, Tenant};
-use crate::durable::sweep::tenants;
-use crate::durable::term::PAGE;
+use crate::durable::leadership::group::{Groups, Tenant};
+use crate::durable::leadership::sweep::tenants;
+use crate::durable::leadership::term::PAGE;
 
 /// The most grants in one ledger's answer.
 const MOST: usize = 20_000;

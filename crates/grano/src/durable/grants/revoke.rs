@@ -5,12 +5,12 @@ use std::sync::Arc;
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Gate, PublicKey, Result, Vat, turn};
 
-use crate::durable::grant_record::GrantRecord;
-use crate::durable::group::Tenant;
-use crate::durable::kinds::Kind;
+use crate::durable::grants::record::GrantRecord;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::{LeaderTerm, PAGE};
+use crate::durable::objects::kinds::Kind;
 use crate::durable::records::{self, ObjectName};
 use crate::durable::slots::shrink;
-use crate::durable::term::{LeaderTerm, PAGE};
 use crate::peer::Peer;
 use crate::tickets::GrantId;
 

@@ -18,11 +18,11 @@ use super::open::unknown;
 use super::remote::RemoteParent;
 use super::tree::{GrantTree, GrantTreeEntry};
 use crate::GrantId;
-use crate::durable::grant_record::GrantKey;
-use crate::durable::group::Tenant;
+use crate::durable::grants::record::GrantKey;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::sweep;
+use crate::durable::leadership::term::{LeaderTerm, PAGE};
 use crate::durable::records::{self, ObjectName};
-use crate::durable::sweep;
-use crate::durable::term::{LeaderTerm, PAGE};
 
 /// The most tenants outside the fleet that may mint under one grant.
 const MAX_STUBS: usize = 4096;

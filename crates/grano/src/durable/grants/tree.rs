@@ -12,10 +12,10 @@ use super::listing::{self, GrantInfo, Listing, Standing, Stored, Unchecked};
 use super::remote::RemoteParent;
 use super::reshares::Grafter;
 use super::stubs::stubs_of;
-use crate::durable::grant_record::GrantKey;
-use crate::durable::group::Tenant;
+use crate::durable::grants::record::GrantKey;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::{LeaderTerm, PAGE};
 use crate::durable::records;
-use crate::durable::term::{LeaderTerm, PAGE};
 use crate::peer::Peer;
 use crate::tickets::GrantId;
 

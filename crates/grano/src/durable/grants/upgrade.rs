@@ -7,9 +7,9 @@ use grano_ledger::Batch;
 use grano_vat::{PublicKey, Result, SecretKey};
 
 use crate::durable::Services;
-use crate::durable::grant_record::{GrantKey, GrantRecord};
+use crate::durable::grants::record::{GrantKey, GrantRecord};
+use crate::durable::leadership::term::{LeaderTerm, PAGE};
 use crate::durable::records::{self, Space};
-use crate::durable::term::{LeaderTerm, PAGE};
 
 /// How much one write holds.
 const STEP_BYTES: usize = 1 << 20;
@@ -133,7 +133,7 @@ mod tests {
 
     use super::*;
     use crate::Node;
-    use crate::durable::group::Tenant;
+    use crate::durable::leadership::group::Tenant;
 
     struct Thing;
 

@@ -12,7 +12,7 @@ use super::copying::next_page;
 use super::neighbours::Mentions;
 use super::{Offer, Page, Tail};
 use crate::Peer;
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
 use crate::durable::ledger_error;
 use crate::durable::records::{self, from_bytes, to_bytes};
 

@@ -13,11 +13,12 @@ use super::{Attempt, Moves, Offer, Page, Step};
 use crate::Peer;
 use crate::durable::disk::{Margin, check_room};
 use crate::durable::fleet::requests::Request;
-use crate::durable::group::{Group, Groups, Tenant};
+use crate::durable::leadership::group::{Group, Groups, Tenant};
+use crate::durable::leadership::peers;
+use crate::durable::leadership::sweep::{delete, tenants, tidy};
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, Space, to_bytes};
-use crate::durable::sweep::{delete, tenants, tidy};
-use crate::durable::term::LeaderTerm;
-use crate::durable::{peers, posts, saved_refs};
+use crate::durable::{posts, saved_refs};
 use crate::tickets::address::Address;
 use crate::wait::until;
 

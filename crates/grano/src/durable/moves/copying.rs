@@ -19,8 +19,8 @@ use super::departure::Departure;
 use super::neighbours::Mentions;
 use super::{Attempt, Moves};
 use crate::durable::fleet::requests::Request;
-use crate::durable::tenancy::Tenancy;
-use crate::durable::term::{LeaderTerm, moved};
+use crate::durable::leadership::tenancy::Tenancy;
+use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::{ledger_error, records};
 
 /// Other tenants' messages and saves may wait behind a page, at both nodes.

@@ -18,11 +18,12 @@ use super::rows::{Away, Gone, Tail};
 use super::{Attempt, Offer, Step};
 use crate::Peer;
 use crate::durable::fleet::requests::Request;
-use crate::durable::group::{Groups, Tenant};
-use crate::durable::hand_over::why_given_up;
+use crate::durable::leadership::group::{Groups, Tenant};
+use crate::durable::leadership::hand_over::why_given_up;
+use crate::durable::leadership::stays;
+use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records::Space;
-use crate::durable::term::{LeaderTerm, moved};
-use crate::durable::{Durable, PATIENCE, stays};
+use crate::durable::{Durable, PATIENCE};
 use crate::wait::until;
 
 /// The cut comes after a pass that took no longer than this, since the last pass will take about as long.

@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::outdated::Outdated;
 use super::rows::ready_key;
-use crate::durable::group::{Group, Tenant};
-use crate::durable::kinds::Kind;
-use crate::durable::migration;
+use crate::durable::leadership::group::{Group, Tenant};
+use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::objects::kinds::Kind;
 use crate::durable::records::{self, ObjectName, Space};
-use crate::durable::term::LeaderTerm;
-use crate::durable::versions::{Preparation, SavedType, Versions};
+use crate::durable::versions::migration;
+use crate::durable::versions::range::{Preparation, SavedType, Versions};
 use crate::tickets::address::{Address, Notice};
 
 #[derive(Serialize, Deserialize)]

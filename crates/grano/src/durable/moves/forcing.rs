@@ -8,8 +8,8 @@ use super::lines::{covers_copy, moves_after_restore};
 use super::rows::{self, Ready, Tail};
 use super::traces::{self, Traces};
 use super::{Offer, Step};
-use crate::durable::group::Groups;
-use crate::durable::term::LeaderTerm;
+use crate::durable::leadership::group::Groups;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::{Durable, PATIENCE};
 
 /// Why a copy is not served.

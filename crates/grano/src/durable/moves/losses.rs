@@ -1,6 +1,6 @@
 //! Telling a tenant's new host of the one-way messages that her old one has lost.
 //!
-//! Her old host delivers those only under a [lease](crate::durable::stays), so it may have to give some up. The code that
+//! Her old host delivers those only under a [lease](crate::durable::leadership::stays), so it may have to give some up. The code that
 //! sent them has ended, and the operator who looks after her now is the one who needs to know.
 
 use std::sync::{Arc, Weak};
@@ -10,9 +10,9 @@ use grano_vat::{Contact, Error, ErrorKind, LaterLosses, Lost, Payload, Peer, Pub
 use tokio::time::{sleep, timeout};
 
 use crate::data;
-use crate::durable::group::Group;
-use crate::durable::node_bootstrap::{arguments, fixed};
-use crate::durable::stays::other_members;
+use crate::durable::leadership::group::Group;
+use crate::durable::leadership::node_bootstrap::{arguments, fixed};
+use crate::durable::leadership::stays::other_members;
 use crate::tickets::address::Notice;
 use crate::tickets::requests::request;
 

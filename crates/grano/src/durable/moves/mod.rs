@@ -48,7 +48,7 @@ pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
 pub(super) use self::rows::{Arrival, Away, Gone, Tail};
 pub(super) use self::sightings::Report;
 pub(super) use self::traces::{is_removed_in_fleet, revive, traces};
-use super::term::LeaderTerm;
+use crate::durable::leadership::term::LeaderTerm;
 
 /// One try at a move. Its destination names it, so no message of an earlier one can be taken for its own.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -8,13 +8,13 @@ use std::collections::HashSet;
 use grano_vat::{PublicKey, Result};
 
 use super::rows::{AWAY, Away};
-use crate::durable::closings::Judged;
-use crate::durable::grant_record::{GrantKey, GrantRecord};
+use crate::durable::grants::record::{GrantKey, GrantRecord};
 use crate::durable::grants::{Parents, RemoteParent};
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::sweep::tenants;
+use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records::{self, Space};
-use crate::durable::sweep::tenants;
-use crate::durable::term::{LeaderTerm, moved};
+use crate::durable::recovery::closings::Judged;
 use crate::tickets::GrantId;
 
 impl LeaderTerm {

@@ -7,11 +7,11 @@ use grano_vat::{Error, ErrorKind, PublicKey, Result};
 use super::arriving::settle_in;
 use super::{Attempt, Tail};
 use crate::Peer;
-use crate::durable::group::Group;
-use crate::durable::migration;
+use crate::durable::leadership::group::Group;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::Space;
-use crate::durable::term::LeaderTerm;
-use crate::durable::versions::{SavedType, Versions};
+use crate::durable::versions::migration;
+use crate::durable::versions::range::{SavedType, Versions};
 
 /// The saved types of a copy that this program must migrate, with the versions that the copy has.
 pub(super) struct Outdated(pub Vec<(Arc<SavedType>, Versions)>);

@@ -14,9 +14,9 @@ use super::{Attempt, Offer, Tail, take_page};
 use crate::Peer;
 use crate::durable::Durable;
 use crate::durable::disk::Margin;
-use crate::durable::group::Groups;
+use crate::durable::leadership::group::Groups;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::Space;
-use crate::durable::term::LeaderTerm;
 
 /// Takes a peer's [backup](Peer::begin_backup), from [`Node::restore_peer`](crate::Node::restore_peer).
 pub struct PeerRestore {

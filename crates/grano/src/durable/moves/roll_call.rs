@@ -18,9 +18,9 @@ use super::sightings::{Report, Seen, Sighting, Sightings};
 use crate::durable::fleet::census::{Answer, Canvass, Census, Gaps, Need};
 use crate::durable::fleet::requests::Request;
 use crate::durable::fleet::seeds;
-use crate::durable::group::{Group, Groups};
+use crate::durable::leadership::group::{Group, Groups};
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, Space};
-use crate::durable::term::LeaderTerm;
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 const FOR_ANSWER: Duration = Duration::from_secs(3);

@@ -19,13 +19,13 @@ use tokio::time::Instant;
 use super::lines::descends;
 use super::sightings::{Seen, Sighting};
 use super::{Attempt, Offer};
-use crate::durable::closings::Closing;
-use crate::durable::grant_record::absent_in_old_records;
 use crate::durable::grants::Signet;
-use crate::durable::group::Group;
-use crate::durable::loans::longest_loan;
+use crate::durable::grants::record::absent_in_old_records;
+use crate::durable::leadership::group::Group;
+use crate::durable::leadership::loans::longest_loan;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, Space, from_bytes, to_bytes};
-use crate::durable::term::LeaderTerm;
+use crate::durable::recovery::closings::Closing;
 use crate::durable::{ledger_error, posts};
 use crate::tickets::address::{Address, Notice};
 

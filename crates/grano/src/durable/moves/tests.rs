@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Step::{self, *};
 use super::{Attempt, rows};
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
 use crate::durable::records;
 use crate::testing::Network;
 use crate::{Contact, ErrorKind, Fleet, Node, Peer, PublicKey, Result, SecretKey, Table, Ticket};
@@ -444,7 +444,7 @@ async fn a_salvage_counts_a_tenants_rollback_as_no_restore_of_its_ledger() -> Re
     assert!(home.remove_peer("carol").await?);
     home.restore_peer().append(&backup).await?.finish().await?.reopen_all().await?;
     let term = home.durable().own.serving().await?;
-    term.write(crate::durable::salvage::settle_ranges(&term, Vec::new()).await?)?.await?;
+    term.write(crate::durable::recovery::salvage::settle_ranges(&term, Vec::new()).await?)?.await?;
     drop((home, term));
     it.back_up(SOURCE).await?;
     it.restore(SOURCE).await?;

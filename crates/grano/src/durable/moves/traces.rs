@@ -13,9 +13,9 @@ use super::{Attempt, Offer};
 use crate::durable::fleet::census::{Answer, Canvass, Census, Need};
 use crate::durable::fleet::requests::Request;
 use crate::durable::fleet::seeds;
-use crate::durable::group::Groups;
+use crate::durable::leadership::group::Groups;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::Space;
-use crate::durable::term::LeaderTerm;
 use crate::durable::{PATIENCE, Services};
 
 /// What one ledger knows of a tenant.

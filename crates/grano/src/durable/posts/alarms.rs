@@ -16,9 +16,9 @@ use super::opening::{ALARM, sealed};
 use super::rows::{Alarm, AlarmId, Keys, Under};
 use super::{millis, restored};
 use crate::durable::grants::{SavedAccess, deleted, ended_as_revoked};
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, ObjectRecord};
 use crate::durable::task_error;
-use crate::durable::term::LeaderTerm;
 
 /// How long one round waits for a sharer's node.
 const PATIENCE: Duration = Duration::from_secs(1);

@@ -13,7 +13,7 @@ use super::office::{Job, News, Queue};
 use super::receipts::Receipts;
 use super::rows::{self, Alarm, AlarmId, Alarms, Keys, Letter, Run, Stream, Under};
 use super::{failures, keyed, millis};
-use crate::durable::outbox::Outbox;
+use crate::durable::objects::outbox::Outbox;
 use crate::durable::records;
 use crate::durable::saved_refs::Pin;
 use crate::durable::state::SavedId;

@@ -19,9 +19,9 @@ use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
 use super::rows::{self, Letter, Run};
 use super::spared;
 use crate::durable::grants::{Parents, ended_as_revoked};
+use crate::durable::leadership::term::PAGE;
 use crate::durable::saved_refs::Handle;
 use crate::durable::state::SavedId;
-use crate::durable::term::PAGE;
 use crate::tickets::requests::WITHDRAW;
 
 /// Letters that have run are deleted at multiples of this, so that all of a ledger's couriers share one sync.

@@ -12,7 +12,7 @@ use super::receipts::Receipt;
 use super::rows::{Alarm, AlarmId, Content};
 use super::{Millis, invalid, keyed, millis};
 use crate::durable::grants::SavedAccess;
-use crate::durable::outbox::Outbox;
+use crate::durable::objects::outbox::Outbox;
 use crate::durable::records;
 use crate::durable::saved_refs::Pin;
 use crate::post::{Addressee, When};

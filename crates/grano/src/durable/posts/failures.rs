@@ -11,9 +11,9 @@ use tokio::time::Instant;
 use super::rows::{self, Alarm, AlarmId, Content, Under};
 use super::{DAY, Millis, millis};
 use crate::durable::grants::{SavedAccess, has_ended};
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, ObjectName, Space};
-use crate::durable::term::LeaderTerm;
 use crate::tickets::requests::LEFT_CLOSED;
 use crate::{Peer, Value, data};
 

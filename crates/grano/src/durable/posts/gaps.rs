@@ -9,9 +9,9 @@ use grano_vat::{Error, ErrorKind, Result};
 
 use super::failures;
 use super::rows::{Gap, Reach};
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, ObjectName};
-use crate::durable::term::LeaderTerm;
 
 /// How many runs of withdrawn letters a stream remembers.
 const MOST_WITHDRAWN: usize = 1024;

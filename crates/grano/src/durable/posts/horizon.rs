@@ -7,10 +7,10 @@ use grano_vat::Result;
 
 use super::receipts::{KEPT, Receipts};
 use super::{DAY, Millis, millis, rows};
-use crate::durable::grant_record::GrantKey;
+use crate::durable::grants::record::GrantKey;
+use crate::durable::leadership::sweep::delete;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, Space};
-use crate::durable::sweep::delete;
-use crate::durable::term::LeaderTerm;
 
 fn all(space: Space) -> Vec<u8> {
     [space.all(), b"l"].concat()

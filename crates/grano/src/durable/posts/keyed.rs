@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use super::drafts::Desk;
 use super::{DAY, Millis, invalid, millis};
-use crate::durable::outbox::Outbox;
+use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::objects::outbox::Outbox;
 use crate::durable::records::{self, ObjectName, Space};
-use crate::durable::salvage::Loss;
-use crate::durable::term::LeaderTerm;
+use crate::durable::recovery::salvage::Loss;
 use crate::{CallKey, GrantId};
 
 const KEPT: Millis = 30 * DAY;

@@ -21,11 +21,11 @@ use super::drafts::MAX_POST;
 use super::receipts::{WINDOW, forget_released};
 use super::rows::{self, AlarmId, Keys, Letter};
 use super::{Millis, failures, keyed, millis, restored, tally};
-use crate::durable::group::{Group, Tenant};
+use crate::durable::leadership::group::{Group, Tenant};
+use crate::durable::leadership::sweep::{delete, tenants, tidy};
+use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
-use crate::durable::sweep::{delete, tenants, tidy};
-use crate::durable::term::{LeaderTerm, moved};
 
 /// How late an alarm can be on an idle node, also after the wall clock has been set.
 const TICK: Duration = Duration::from_millis(100);

@@ -13,7 +13,7 @@ use super::receipts::{Arrival, Envelope, Fate, answer};
 use super::rows::{Alarm, Keys};
 use super::{invalid, restored};
 use crate::Object;
-use crate::durable::node_bootstrap::arguments;
+use crate::durable::leadership::node_bootstrap::arguments;
 use crate::durable::records;
 use crate::durable::saved_refs::Pin;
 use crate::glue::{Dispatch, Incoming};

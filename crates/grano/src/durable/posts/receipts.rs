@@ -23,12 +23,12 @@ use super::opening::{LETTER, sealed, unsealed};
 use super::rows::{self, Run, Stamp, StreamId};
 use super::{DAY, Millis, horizon, invalid, millis};
 use crate::data;
-use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::grants::OneMethod;
-use crate::durable::group::Tenant;
-use crate::durable::outbox::Outbox;
+use crate::durable::grants::record::{GrantKey, GrantRecord};
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::{LeaderTerm, PAGE, moved};
+use crate::durable::objects::outbox::Outbox;
 use crate::durable::records::{self, ObjectRecord, Space};
-use crate::durable::term::{LeaderTerm, PAGE, moved};
 use crate::tickets::Secret;
 
 /// How many letters of a stream may be on their way.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::rows::{Alarm, AlarmId};
 use super::{Millis, millis};
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, Space};
-use crate::durable::term::LeaderTerm;
 
 /// When a tenant that had alarms was first served in a generation.
 #[derive(Serialize, Deserialize)]

@@ -27,11 +27,11 @@ use grano_vat::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{Millis, millis};
-use crate::durable::grant_record::absent_in_old_records;
 use crate::durable::grants::SavedAccess;
+use crate::durable::grants::record::absent_in_old_records;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
-use crate::durable::term::LeaderTerm;
 
 pub(super) type StreamId = [u8; 16];
 

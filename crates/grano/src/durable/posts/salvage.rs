@@ -6,7 +6,7 @@ use grano_vat::Result;
 
 use super::rows::{self, Alarm, AlarmId, Alarms, Keys, Letter, Stream};
 use crate::durable::records::{self, ObjectName, Space};
-use crate::durable::salvage::Loss;
+use crate::durable::recovery::salvage::Loss;
 
 /// The kinds of [rows] and of [receipts](super::keyed) that nothing else repeats.
 const ORIGINALS: [&[u8]; 5] = [b"a", b"f", b"k", b"v", b"w"];

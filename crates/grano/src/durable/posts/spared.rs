@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use super::failures::is_final;
 use super::rows::{self, Keys, Letter};
 use super::{Millis, millis};
-use crate::durable::grant_record::GrantKey;
 use crate::durable::grants::Parents;
-use crate::durable::group::Tenant;
+use crate::durable::grants::record::GrantKey;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::sweep;
+use crate::durable::leadership::term::{LeaderTerm, PAGE};
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
-use crate::durable::sweep;
-use crate::durable::term::{LeaderTerm, PAGE};
 
 #[derive(Serialize, Deserialize)]
 struct Spared {

@@ -23,13 +23,13 @@ use super::rows::{self, Keys, Letter, Reach, Released, Stream, StreamId};
 use super::{Millis, horizon, invalid, millis};
 use crate::data;
 use crate::durable::grants::{OneMethod, has_ended};
-use crate::durable::group::{Group, Tenant};
-use crate::durable::node_bootstrap::lacks_tenant_call;
+use crate::durable::leadership::group::{Group, Tenant};
+use crate::durable::leadership::node_bootstrap::lacks_tenant_call;
+use crate::durable::leadership::sweep::tenants;
+use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
 use crate::durable::saved_refs;
 use crate::durable::state::SavedId;
-use crate::durable::sweep::tenants;
-use crate::durable::term::{LeaderTerm, moved};
 use crate::tickets::requests::TALLY;
 use crate::tickets::{Routes, Secret, Ticket};
 

@@ -9,9 +9,9 @@ use tokio::time::sleep;
 
 use super::keyed::hash;
 use super::receipts::WINDOW;
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
 use crate::durable::records::to_bytes;
-use crate::durable::salvage::settle_ranges;
+use crate::durable::recovery::salvage::settle_ranges;
 use crate::testing::Network;
 use crate::{CallKey, ErrorKind, Node, Peer, Ref, Result, SavedRef};
 

@@ -8,9 +8,9 @@ use grano_vat::Result;
 use super::failures::method_and_arguments;
 use super::rows::{self, Alarm, AlarmId, Content, Keys, Letter};
 use super::{Millis, millis};
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, ObjectName, Space};
-use crate::durable::term::LeaderTerm;
 use crate::{Peer, Value};
 
 /// A post or an alarm that is not known to have taken effect, from [`Peer::waiting_posts`].

@@ -26,8 +26,8 @@ use super::grants::Parents;
 use super::records::Space;
 use super::slots::shrink;
 use super::state::SavedId;
-use super::term::LeaderTerm;
 use crate::Ticket;
+use crate::durable::leadership::term::LeaderTerm;
 
 /// How many sweeps of memory a live reference outlasts with nobody asking for it.
 const IDLE_SWEEPS: u8 = 6;
@@ -88,8 +88,8 @@ impl SavedRefs {
 mod tests {
     use grano_ledger::Batch;
 
-    use crate::durable::grant_record::GrantRecord;
-    use crate::durable::group::Tenant;
+    use crate::durable::grants::record::GrantRecord;
+    use crate::durable::leadership::group::Tenant;
     use crate::durable::records;
     use crate::testing::Network;
     use crate::{ErrorKind, Node, Ref, Result, Trace};

@@ -17,10 +17,10 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::{Row, untold};
-use crate::durable::group::{Group, Tenant};
+use crate::durable::leadership::group::{Group, Tenant};
+use crate::durable::leadership::term::{LeaderTerm, PAGE};
 use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
 use crate::durable::state::SavedId;
-use crate::durable::term::{LeaderTerm, PAGE};
 use crate::durable::{files, posts};
 use crate::tickets::Ticket;
 use crate::tickets::requests::RELEASE;

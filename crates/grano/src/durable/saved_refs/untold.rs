@@ -12,11 +12,11 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use super::release::{ASKING, release};
-use crate::durable::group::{Group, Tenant};
+use crate::durable::leadership::group::{Group, Tenant};
+use crate::durable::leadership::sweep::{tenants, tidy};
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, Space};
 use crate::durable::state::SavedId;
-use crate::durable::sweep::{tenants, tidy};
-use crate::durable::term::LeaderTerm;
 
 const EVERY: Duration = Duration::from_secs(3600);
 

@@ -8,11 +8,11 @@ use grano_vat::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::OwnedData;
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::posts::Mail;
 use crate::durable::records::{ObjectName, Space};
 use crate::durable::state::{self, Image, Index, SavedId, Uses};
-use crate::durable::term::LeaderTerm;
 
 #[derive(Default)]
 pub(super) struct Handles {

@@ -9,8 +9,8 @@ use super::record::{Depth, Record, Written, handle, heads, of_the_ledger};
 use super::redo::Unwritten;
 use super::saving::place;
 use crate::data::{Fault, Head, Mode, OwnedData, Read, Result};
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, Space, TableId};
-use crate::durable::term::LeaderTerm;
 
 /// A load in progress.
 pub struct Loading {

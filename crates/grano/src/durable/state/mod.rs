@@ -31,9 +31,9 @@ pub(crate) use self::saving::Saving;
 pub(super) use self::schema::{Difference, Loss, Schema};
 pub(crate) use self::shared_pin::SharedPin;
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
-use super::term::LeaderTerm;
-use super::versions::unreadable;
 use crate::data::{self, Fault, Mode, OwnedData, Reader};
+use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::versions::range::unreadable;
 
 /// What the ledger holds of one object, once the saves queued so far have committed.
 pub(super) struct Image {
@@ -272,7 +272,7 @@ mod tests {
     use crate::data::head::SAVED_REF;
     use crate::data::shape::{OTHER, Shape};
     use crate::data::{Head, Read, Writer};
-    use crate::durable::group::Tenant;
+    use crate::durable::leadership::group::Tenant;
     use crate::{Node, Rest, Table};
 
     struct Link(u8);

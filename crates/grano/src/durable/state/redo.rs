@@ -10,8 +10,8 @@ use grano_ledger::{Batch, MAX_BATCH};
 use grano_vat::{Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, ObjectName, Space, TableId};
-use crate::durable::term::LeaderTerm;
 
 /// The most bytes in one row, or in the state outside tables.
 const LARGEST: usize = 8 << 20;
@@ -174,7 +174,7 @@ mod tests {
 
     use super::super::{Image, Index, References};
     use super::*;
-    use crate::durable::group::Tenant;
+    use crate::durable::leadership::group::Tenant;
     use crate::{Node, Table};
 
     /// A version, and rows that are filled with it.

@@ -4,9 +4,9 @@ use std::sync::OnceLock;
 
 use futures_util::future::try_join_all;
 
-use crate::durable::group::Tenant;
+use crate::durable::leadership::group::Tenant;
+use crate::durable::objects::turns::try_migrating;
 use crate::durable::records::ObjectName;
-use crate::durable::turns::try_migrating;
 use crate::testing::Network;
 use crate::{Bytes, Node, Removed, Result, SavedFile, Stream, Table, This};
 

@@ -1,7 +1,7 @@
 //! A destination that is upgraded while a whole copy waits there.
 
 use super::*;
-use crate::durable::versions::Versions;
+use crate::durable::versions::range::Versions;
 
 mod second {
     #[derive(crate::Data)]
