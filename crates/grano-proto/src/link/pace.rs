@@ -24,6 +24,8 @@ pub struct Pace {
     unsealed: Load,
     /// About what was sealed in the last four ticks.
     recent: usize,
+    /// About how much credit the other node has given back in the last four ticks.
+    pub credited: usize,
     /// Only sealing ends either of these, so that is when to look at what waits.
     pub is_full_of_messages: bool,
     pub is_full_of_replies: bool,
@@ -81,6 +83,7 @@ impl Pace {
 
     pub fn tick(&mut self) {
         self.recent -= self.recent / 4;
+        self.credited -= self.credited / 4;
         self.full_ticks = self.full_ticks.wrapping_add(self.is_full_of_messages.into());
     }
 }

@@ -33,6 +33,12 @@ impl<H: Host> Lanes<H> {
         Lanes { queues: Sorted::default(), waiters: 0, rotations: Sorted::default(), upload_window: WINDOW }
     }
 
+    /// How much the host lets one sender have waiting there.
+    #[inline]
+    pub fn upload_window(&self) -> usize {
+        self.upload_window
+    }
+
     pub fn set_upload_window(&mut self, mebibytes: usize) {
         self.upload_window = WINDOW.max(mebibytes << 20);
     }

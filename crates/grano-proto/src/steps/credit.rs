@@ -60,10 +60,19 @@ impl<H: Host> Link<H> {
         self.has_credit(s) && (!is_full || self.accounts.is_the_nodes(session.peer))
     }
 
+    /// What each session may have outstanding. A fixed window would cap its rate on a long path, so this grows while
+    /// the host keeps up, and falls back within a second when it does not.
+    #[inline]
+    fn session_window(&self) -> usize {
+        self.log.pace.credited.min(self.lanes.upload_window()).max(WINDOW)
+    }
+
     #[inline]
     fn has_credit(&self, s: SessionSlot) -> bool {
         let session = &self.sessions[s];
-        (session.outstanding as usize) < WINDOW && session.backlog < SESSION_BACKLOG && !self.is_congested()
+        (session.outstanding as usize) < self.session_window()
+            && session.backlog < SESSION_BACKLOG
+            && !self.is_congested()
     }
 
     #[inline]
@@ -90,7 +99,8 @@ impl<H: Host> Link<H> {
             && log.passing_in_next().is_some_and(|bytes| bytes + payload.bytes.len() <= log.full_len() / 4)
     }
 
-    /// Piped messages may wait at the host for a long time, so they leave room for the call that frees them.
+    /// Piped messages may wait at the host for a long time, so they leave room for the call that frees them. That
+    /// must hold in the smallest window, since they earn no credit while they wait.
     pub(crate) fn may_pipe(&self, s: SessionSlot, payload: &Payload<H::Cap>) -> bool {
         let fits = self.sessions[s].outstanding as usize + payload.cost() <= WINDOW / 2;
         fits && !self.needs_chunks(s, payload) && self.has_credit(s)
@@ -340,7 +350,9 @@ impl<H: Host> Link<H> {
 
     pub(crate) fn on_credit(&mut self, parties: Parties, amount: u32) {
         if let Some(s) = self.named_session(parties) {
-            self.sessions[s].outstanding = self.sessions[s].outstanding.saturating_sub(amount);
+            let amount = amount.min(self.sessions[s].outstanding);
+            self.sessions[s].outstanding -= amount;
+            self.log.pace.credited = self.log.pace.credited.saturating_add(amount as usize);
             self.pump(s);
             self.sessions.list_if_idle(s);
         }
