@@ -33,6 +33,9 @@ pub struct Config {
     pub memory_budget: usize,
     /// Further limits on each peer.
     pub quotas: Quotas,
+    /// How many messages its links may bring at once, in equal parts, beyond what their paces earn. A simulator lowers it.
+    #[doc(hidden)]
+    pub credit_pool: u32,
     /// What hellos say of this process. A node sets it itself, from the lock on its data folder.
     #[doc(hidden)]
     pub process: Option<Process>,
@@ -48,6 +51,7 @@ impl Default for Config {
             grace: Duration::from_secs(45),
             memory_budget: 1 << 31,
             quotas: Quotas::default(),
+            credit_pool: 1 << 14,
             process: None,
         }
     }
@@ -167,6 +171,9 @@ pub const JAM_DEPTH: usize = 64;
 /// A session may start a message while less than this much of its messages is uncredited. So may a lane,
 /// while less than this waits at its object.
 pub const WINDOW: usize = 1 << 20;
+
+/// How many messages a link may carry before its host has given it any credit.
+pub(crate) const FIRST_CREDIT: u32 = 64;
 
 /// What a session sends in one turn, while others may be waiting for its link.
 pub(crate) const TURN: usize = 32 << 10;

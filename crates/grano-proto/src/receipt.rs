@@ -24,8 +24,20 @@ pub struct Receipt {
     pub(crate) cost: u32,
     /// Its session's count of Flushes when it arrived.
     pub(crate) flush: u32,
-    /// It counts in its lane's backlog, and no longer in its session's window.
-    pub(crate) in_backlog: bool,
+    pub(crate) place: Place,
+}
+
+/// Where a queued message counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// In its session's window, and among the few of its link's that use up no credit.
+    Loose,
+    /// In that window, and against its link's credit.
+    Counted,
+    /// Only in that window.
+    Piped,
+    /// Only in its lane's backlog.
+    Backlog,
 }
 
 impl Receipt {

@@ -4,10 +4,10 @@ use std::sync::{Arc, LazyLock};
 
 use fastrand::Rng;
 use grano_vat::wire::{
-    Acknowledgement, After, Asked, Barrier, Batch, Beacon, Body, Bytes, CallOptions, Certificate, Content,
-    Crossing, Descriptor, ExportId, Fault, Features, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, Marks,
-    NamedGate, Note, ObjectId, Packet, Pair, Ration, Redemption, Target, Unsent, VOUCH_DOMAIN, decode,
-    encode, put,
+    Acknowledgement, Admission, After, Asked, Barrier, Batch, Beacon, Body, Bytes, CallOptions, Certificate,
+    Content, Crossing, Descriptor, ExportId, Fault, Features, Frame, GateId, GateName, Hello,
+    MAX_NAMED_GATES, Marks, NamedGate, Note, ObjectId, Packet, Pair, Queued, Ration, Redemption, Target,
+    Unsent, VOUCH_DOMAIN, decode, encode, put,
 };
 use grano_vat::{Config, Cursor, ErrorKind, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
@@ -304,6 +304,13 @@ impl Mallory {
             30 => Frame::Heard { question },
             31 => Frame::Cut { party, is_last: rng.bool() },
             32 => Frame::Deaf { party },
+            26 if question % 4 == 0 => {
+                let (limit, is_full) = (rng.u64(..) >> rng.u32(..64), rng.bool());
+                Frame::Admit { admission: Admission { limit, reserve: limit as u32, is_full } }
+            }
+            26 if question % 4 == 1 => {
+                Frame::Queued { queued: Queued { messages: rng.u32(..), is_refusing: rng.bool() } }
+            }
             26 if rng.bool() => {
                 let (object, messages) = (rng.bool().then_some(object), rng.u32(..));
                 Frame::Waiting {

@@ -193,6 +193,9 @@ impl Run {
                 if seed.is_multiple_of(3) {
                     config.idle_link = Duration::from_millis(seed % 7 * 50);
                 }
+                if seed % 4 == 1 {
+                    config.credit_pool = 1 << (seed / 4 % 4);
+                }
                 if tight {
                     let (count, bytes) = (rng.usize(3..30), rng.usize(200..200_000));
                     config.memory_budget >>= rng.u32(..16);

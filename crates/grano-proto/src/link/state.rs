@@ -25,6 +25,7 @@ use crate::link::flight::Meeting;
 use crate::link::gates::Gates;
 use crate::link::gifts::{Pins, Spent, Verified};
 use crate::link::idleness::Idleness;
+use crate::link::intake::Intake;
 use crate::link::lease::{Lease, Terms};
 use crate::link::lines::{Line, Lines};
 use crate::link::log::Log;
@@ -32,6 +33,7 @@ use crate::link::mandates::{FarForwards, Loans, Mandates};
 use crate::link::names::Names;
 use crate::link::notices::Notices;
 use crate::link::order::Order;
+use crate::link::outlet::Outlet;
 use crate::link::refusals::Refusals;
 use crate::link::relayed::Relayed;
 use crate::link::replies::Replies;
@@ -145,6 +147,7 @@ pub(crate) struct Link<H: Host> {
     pub has_heard_all: bool,
     order: Order,
     pub lanes: Lanes<H>,
+    pub outlet: Outlet,
     /// Which session's turn it is, after the link has been congested.
     pub lap: Lap,
     /// How many frames wait for other links' certificates.
@@ -158,6 +161,7 @@ pub(crate) struct Link<H: Host> {
     pub answers: Ring<Answer<H>>,
     pub words: Words,
     pub parked: Lines<H>,
+    pub intake: Intake,
     pub backlogs: Backlogs,
     pub replies: Replies,
     pub notices: Notices,
@@ -249,6 +253,7 @@ impl<H: Host> Link<H> {
             has_heard_all: false,
             order: Order::new(hasher),
             lanes: Lanes::new(),
+            outlet: Outlet::new(),
             lap: Lap::default(),
             uncertified: 0,
             allowances: Sorted::default(),
@@ -257,6 +262,7 @@ impl<H: Host> Link<H> {
             answers: Ring::new(hasher),
             words: Words::default(),
             parked: Lines::new(hasher),
+            intake: Intake::new(hasher),
             backlogs: Backlogs::default(),
             replies: Replies::new(hasher),
             notices: Notices::default(),

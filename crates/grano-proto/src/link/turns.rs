@@ -81,6 +81,11 @@ impl<H: Host> Lanes<H> {
         self.queues.get_mut(&lane)?.pop().inspect(|_| self.waiters -= 1)
     }
 
+    /// The first waiter, if that can start. [`Self::review`] must follow.
+    pub fn pop_if_able(&mut self, lane: Lane) -> Option<Waiter<H>> {
+        can_start(self.queues.get(&lane)?, self.upload_window).then(|| self.pop(lane))?
+    }
+
     pub fn withdraw(&mut self, lane: Lane, number: u64) -> Option<Waiter<H>> {
         self.queues.get_mut(&lane)?.withdraw(number).inspect(|_| self.waiters -= 1)
     }
@@ -102,6 +107,11 @@ impl<H: Host> Lanes<H> {
             self.queues.remove(&lane);
             Review::Dropped
         }
+    }
+
+    /// How many sessions have lanes that wait for a turn.
+    pub fn sessions(&self) -> usize {
+        self.rotations.len()
     }
 
     /// How many of a session's lanes wait for a turn.

@@ -84,6 +84,16 @@ impl<H: Host> Endpoint<H> {
         self.on(session.link, |link| link.must_hold_replies(session)).unwrap_or_default()
     }
 
+    /// What has waited for the links' credit in the last tick. Call it every tick.
+    pub fn take_demand(&self) -> crate::Demand {
+        self.node.load.take()
+    }
+
+    /// Whether the node is overloaded, so that senders who are short of credit may refuse their heaviest sessions.
+    pub fn set_full(&self, is_full: bool) {
+        self.node.load.set_full(is_full);
+    }
+
     /// Gives a session its ration for one object or for all the others, or ends that. It must be renewed each tick.
     pub fn give_ration(&mut self, session: SessionId, object: Option<ObjectId>, ration: Option<Ration>) {
         self.on(session.link, |link| link.give_ration(session, object, ration));

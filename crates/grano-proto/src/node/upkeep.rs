@@ -13,6 +13,7 @@ impl<H: Host> Endpoint<H> {
             self.node.beacons.lock().forget_older(now, self.node.config.lease / 2);
         }
         self.accounts.look();
+        self.node.load.set_links(self.node.directory.lock().open_len());
         self.expire_flushes(now);
         let links = self.node.directory.lock().len();
         self.on_each(|link| link.tick(links));

@@ -13,6 +13,7 @@ use grano_wire::{Error, Pair, Time};
 
 use crate::accounts::Resource;
 use crate::ids::PeerId;
+use crate::link::outlet::Usage;
 use crate::list::List;
 use crate::session::gifts::Gifts;
 use crate::session::next_turns::NextTurns;
@@ -96,6 +97,7 @@ pub struct Session<S> {
     /// Our messages that have their credit, and wait only for certificates.
     pub started: usize,
     pub next_turns: NextTurns,
+    pub usage: Usage,
     /// Our replies that wait here.
     pub unsent_replies: usize,
     /// No later batch has a reply of ours.
@@ -168,6 +170,7 @@ impl<S> Session<S> {
             waiters: 0,
             started: 0,
             next_turns: NextTurns::default(),
+            usage: Usage::default(),
             unsent_replies: 0,
             last_reply: 0,
             last_seen: u64::MAX,

@@ -5,6 +5,7 @@
 pub mod beacons;
 pub mod closing;
 pub mod directory;
+pub mod load;
 pub mod peers;
 
 use crossbeam_queue::SegQueue;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use self::beacons::Beacons;
 use self::closing::Closing;
 use self::directory::{Directory, usable_hints};
+use self::load::Load;
 use self::peers::Peers;
 use crate::config::Config;
 use crate::ids::LinkId;
@@ -30,6 +32,7 @@ pub struct Shared {
     pub directory: CachePadded<Mutex<Directory>>,
     pub beacons: CachePadded<Mutex<Beacons>>,
     pub closing: Closing,
+    pub load: CachePadded<Load>,
     /// The totals that belong to no link, or to one that has gone.
     pub totals: Mutex<Stats>,
     /// For each worker, the links that its transport should look at.
@@ -48,6 +51,7 @@ impl Shared {
             beacons: Mutex::new(Beacons::new(&hasher)).into(),
             hasher,
             closing,
+            load: Load::default().into(),
             totals,
             ready,
         }

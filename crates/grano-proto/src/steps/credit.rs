@@ -17,11 +17,12 @@ use crate::ids::{Import, Lane, SessionSlot};
 use crate::link::chores::Chore;
 use crate::link::lanes::{LUMP, Outgoing, Queue, Waiter, is_large};
 use crate::link::log::Urgency;
+use crate::link::outlet::SHORT_TURN;
 use crate::link::rounds::lane_turn;
 use crate::link::state::Link;
 use crate::link::turns::{Lap, Review};
 use crate::link::uploads::{Large, Upload};
-use crate::receipt::Receipt;
+use crate::receipt::{Place, Receipt};
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::slice::{Slice, Unfinished};
@@ -52,9 +53,9 @@ impl<H: Host> Link<H> {
         is_large(payload) || self.is_long_for_path(s, payload)
     }
 
-    /// Whether the session may write a message to an export. The node's own work waits for no turn.
+    /// Whether the session's window and the path have room for a message. The node's own work waits for no turn.
     #[inline]
-    fn may_write(&self, s: SessionSlot) -> bool {
+    pub(crate) fn has_path(&self, s: SessionSlot) -> bool {
         let session = &self.sessions[s];
         let is_full = self.log.pace.is_full_of_messages;
         self.has_credit(s) && (!is_full || self.accounts.is_the_nodes(session.peer))
@@ -81,7 +82,8 @@ impl<H: Host> Link<H> {
         let is_held =
             |queue: &Queue<H>| queue.is_waiting() && Rule::WaitInOrder.holds() || queue.backlog >= WINDOW;
         self.needs_chunks(lane.session, payload)
-            || !self.may_write(lane.session) && !passes()
+            || !self.has_path(lane.session) && !passes()
+            || self.is_short_of_credit(lane.session) && !self.may_draw_on_reserve(lane.session, payload)
             || self.lanes.get(lane).is_some_and(is_held)
     }
 
@@ -265,22 +267,23 @@ impl<H: Host> Link<H> {
 
     /// Sends waiting messages while the session has credit, one from each lane in turn.
     pub(crate) fn pump(&mut self, s: SessionSlot) {
-        self.pump_some(s, usize::MAX);
+        self.pump_some(s, None);
     }
 
-    /// Returns whether it stopped only because it had sent `most`.
-    fn pump_some(&mut self, s: SessionSlot, most: usize) -> bool {
-        let least_left = self.sessions[s].waiting.saturating_sub(most);
-        while self.may_write(s) && self.sessions[s].is_live() && self.lanes.in_rotation(s) > 0 {
+    /// Returns whether it stopped only because it had used up its `turn` at the link.
+    fn pump_some(&mut self, s: SessionSlot, turn: Option<usize>) -> bool {
+        let least_left = turn.map_or(0, |turn| self.sessions[s].waiting.saturating_sub(turn));
+        while (!self.is_short_of_credit(s) || turn.is_some() && self.outlet.has_credit())
+            && self.has_path(s)
+            && self.sessions[s].is_live()
+            && self.lanes.in_rotation(s) > 0
+        {
             if self.sessions[s].waiting < least_left {
                 return true;
             }
             let (lane, waiter) = self.lanes.take_turn(s).expect("just counted");
             if let Some(waiter) = waiter {
-                let bytes =
-                    if let Waiter::Message { message, .. } = &waiter { message.payload.cost() } else { 0 };
-                self.count_in_lane(lane, -(bytes as isize));
-                self.start(lane, waiter);
+                let bytes = self.start(lane, waiter);
                 self.lanes.go_on_with_turn(lane, bytes, &mut self.log.pace.rounds);
             }
             self.review(lane);
@@ -299,13 +302,23 @@ impl<H: Host> Link<H> {
 
     pub(crate) fn pump_link(&mut self, slice: &mut Slice) -> Result<(), Unfinished> {
         loop {
-            let (is_full, waiters) =
-                (self.is_congested() || self.log.pace.is_full_of_messages, self.lanes.waiters());
+            let is_full =
+                self.is_congested() || self.log.pace.is_full_of_messages || !self.outlet.has_credit();
             let Some(s) = self.lap.go_to(self.lanes.next_session(self.lap.next).filter(|_| !is_full)) else {
-                return Ok(());
+                if is_full || !self.outlet.end_shortage() {
+                    return Ok(());
+                }
+                // A session may have got its window back after its turn.
+                self.lap.left = Lap::WHOLE;
+                continue;
             };
-            let (turn, waiting) = (self.lap.turn_of(s), self.sessions[s].waiting);
-            if self.pump_some(s, turn) {
+            let (mut turn, waiting, waiters) =
+                (self.lap.turn_of(s), self.sessions[s].waiting, self.lanes.waiters());
+            if self.outlet.is_short() {
+                turn = turn.min(SHORT_TURN);
+                self.outlet.begin_turn(s);
+            }
+            if self.pump_some(s, Some(turn)) {
                 self.lap.left = Lap::WHOLE;
             } else if self.log.pace.is_full_of_messages && self.has_credit(s) {
                 let sent = waiting.saturating_sub(self.sessions[s].waiting);
@@ -315,7 +328,10 @@ impl<H: Host> Link<H> {
         }
     }
 
-    fn start(&mut self, lane: Lane, waiter: Waiter<H>) {
+    /// Sends what has left its lane's queue, and returns its cost.
+    pub(crate) fn start(&mut self, lane: Lane, waiter: Waiter<H>) -> usize {
+        let bytes = if let Waiter::Message { message, .. } = &waiter { message.payload.cost() } else { 0 };
+        self.count_in_lane(lane, -(bytes as isize));
         match waiter {
             Waiter::Message { message, _target: target, .. }
                 if self.needs_chunks(lane.session, &message.payload) =>
@@ -341,6 +357,7 @@ impl<H: Host> Link<H> {
             }
             Waiter::Withdrawn => unreachable!("it is never first"),
         }
+        bytes
     }
 
     /// The live session that one of their frames is about.
@@ -379,10 +396,12 @@ impl<H: Host> Link<H> {
 impl<H: Host> Link<H> {
     pub(crate) fn set_aside(&mut self, receipt: &mut Receipt) {
         let has_room = |&s: &SessionSlot| self.sessions[s].undelivered < SESSION_BACKLOG / 2;
-        if let Some(s) = self.sessions.live(receipt.session).filter(has_room).filter(|_| !receipt.in_backlog)
+        if let Some(s) =
+            self.sessions.live(receipt.session).filter(has_room).filter(|_| receipt.place != Place::Backlog)
         {
             mark("a message moved to its lane's backlog");
-            receipt.in_backlog = true;
+            self.end_wait_for_turn(receipt);
+            receipt.place = Place::Backlog;
             self.change_backlog(Lane { session: s, object: receipt.object }, receipt.cost as isize, 0);
             self.owe(s, receipt.cost);
         }

@@ -48,6 +48,7 @@ impl<H: Host> Link<H> {
             return Ok(());
         };
         let (lane, change) = (self.lane_of(import)?, outward.take().map(Change::Out));
+        self.clear_lane_for_share(lane);
         if !has_waited && self.must_pass_in_turn(lane, u64::MAX) {
             *reference = Reference::Behind(import);
             return Ok(());
@@ -125,6 +126,7 @@ impl<H: Host> Link<H> {
     ) -> Result<H::Cap> {
         let lane = self.lane_of(import)?;
         mark("a hand-off within a node");
+        self.clear_lane_for_share(lane);
         let giver = &self.sessions[lane.session];
         let (identity, host) = (Identity { node: self.remote, object: import.object }, giver.parties.remote);
         let admitted = self.accounts.admit(giver.peer, Resource::Certificates, 0);

@@ -16,6 +16,7 @@
 //! | Stopping senders | `shutting` at the host and `shut` at the sender; `shutting_gifts`, `shutting_lanes` |
 //! | Time | `upkeep`, `chores` |
 
+mod admission;
 mod arrears;
 pub mod cancelling;
 mod certified;

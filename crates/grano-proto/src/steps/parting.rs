@@ -10,6 +10,7 @@ use crate::accounts::Resource;
 use crate::host::Host;
 use crate::ids::WorkerId;
 use crate::link::flight::Meeting;
+use crate::link::intake::Intake;
 use crate::link::lease::Lease;
 use crate::link::log::Urgency;
 use crate::link::state::{Farewell, Link};
@@ -28,6 +29,7 @@ impl<H: Host> Link<H> {
             self.log.write(&Frame::Idle { through: self.arrivals.through }, true);
             self.seal(now, 0);
             self.idleness.propose(now);
+            self.outlet.note_parting();
             self.names.define_again_from(self.log.open_number());
             self.want_flush(Urgency::Normal);
         }
@@ -83,6 +85,8 @@ impl<H: Host> Link<H> {
         (self.mandates, self.far_forwards, self.words, self.has_heard_all) = Default::default();
         self.names.unlearn_all(&self.node.hasher, self.last_tick);
         self.log.begin_again();
+        self.outlet.begin_again();
+        self.intake = Intake::new(&self.node.hasher);
         self.lanes.set_upload_window(0);
         self.carrier = WorkerId::default();
         self.totals.links_broken += 1;

@@ -49,11 +49,14 @@ impl<H: Host> Link<H> {
 
     pub(crate) fn promise_ration(&mut self, import: Import, claim: &mut Claim) -> Room {
         let Some(s) = self.sessions.live(import.session) else { return Room::Promised };
-        let Some(key) = self.allowance_key(Lane { session: s, object: import.object }) else {
-            return Room::Promised;
-        };
-        let (allowance, _) = self.allowances.get_mut(&key).expect("just found");
-        allowance.promise(import.object, claim)
+        let lane = Lane { session: s, object: import.object };
+        let room = self.allowance_key(lane).map_or(Room::Promised, |key| {
+            self.allowances.get_mut(&key).expect("just found").0.promise(import.object, claim)
+        });
+        if room == Room::Promised {
+            self.outlet.promise(lane);
+        }
+        room
     }
 
     pub(crate) fn on_pace(&mut self, parties: Parties, object: Option<ObjectId>, ration: Option<Ration>) {

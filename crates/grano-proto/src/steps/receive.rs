@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    Batch, Body, Descriptor, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Record, Result, Time, Tree,
-    buffer, clip, decode, each,
+    Batch, Body, Descriptor, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Record, Result, Target, Time,
+    Tree, buffer, clip, decode, each,
 };
 use smallvec::SmallVec;
 
@@ -115,6 +115,7 @@ impl<H: Host> Link<H> {
             self.lease.last_bulk = now;
         }
         self.lease.renew(batch.echo, self.node.config.lease);
+        self.intake.note_echo(now - batch.echo);
         self.totals.bytes_received += packet.len();
         self.check_lease(now);
         let resume = if may_run {
@@ -329,7 +330,13 @@ impl<H: Host> Link<H> {
     fn on_frame(&mut self, context: &Context<'_>, frame: &Frame<'_>) -> Result<ControlFlow<()>, Malformed> {
         match *frame {
             Frame::Call { session, number, after, target, asked, options, content } => {
-                self.on_call(context, Call { session, number, after, target, asked, options }, content)
+                let flow =
+                    self.on_call(context, Call { session, number, after, target, asked, options }, content)?;
+                if flow.is_continue() && matches!(target, Target::Export(_)) {
+                    self.intake.note_arrival();
+                    self.offer_credit_if_due();
+                }
+                Ok(flow)
             }
             Frame::Return { question, adopted, content } => {
                 self.on_return(context, question, adopted, content).map(ControlFlow::Continue)
@@ -418,6 +425,8 @@ impl<H: Host> Link<H> {
             Frame::Unsettled { session, number } => self.on_unsettled(parties(session)?, number),
             Frame::Settled { number } => self.on_settled(number),
             Frame::Beacon { beacon } => self.on_beacon(context.batch, beacon),
+            Frame::Admit { admission } => self.on_admit(context.batch, admission),
+            Frame::Queued { queued } => self.intake.note_queued(queued),
             Frame::Stay => {}
             Frame::Start if context.batch == self.arrivals.start => {}
             Frame::Start => return Err(Malformed("a Start in another batch than the first")),

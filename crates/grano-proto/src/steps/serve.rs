@@ -23,7 +23,7 @@ use crate::link::log::Urgency;
 use crate::link::references::Reference;
 use crate::link::state::Link;
 use crate::link::uploads::{Download, Large, Upload};
-use crate::receipt::{Receipt, Start, Verdict};
+use crate::receipt::{Place, Receipt, Start, Verdict};
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::session::answers::{Answer, Progress};
@@ -152,6 +152,7 @@ impl<H: Host> Link<H> {
                 return Err(Error::refused("no such export in this session"));
             }
         };
+        self.check_overdraft(s)?;
         self.accounts.admit_many(session.peer, Resource::InboxBytes, body.len, session.undelivered)?;
         if call.asked.is_some() {
             self.accounts.admit(
@@ -225,9 +226,14 @@ impl<H: Host> Link<H> {
             let deadline = call.options.deadline.filter(|_| call.asked.is_some());
             Box::new(CallOptions { deadline, ..call.options })
         });
-        if is_large {
+        let place = if is_large {
             self.change_backlog(Lane { session: s, object }, cost as isize, cost);
-        }
+            Place::Backlog
+        } else if matches!(call.target, Target::Export(_)) {
+            self.intake.enter(peer)
+        } else {
+            Place::Piped
+        };
         Receipt {
             session: self.sessions.id(s),
             number: call.number,
@@ -239,7 +245,7 @@ impl<H: Host> Link<H> {
             object,
             cost: cost as u32,
             flush: self.sessions[s].flush,
-            in_backlog: is_large,
+            place,
         }
     }
 
@@ -377,7 +383,8 @@ impl<H: Host> Link<H> {
     /// Gives back a message's memory and credit. A flush or a leaver waits for it until [`Self::end_start`].
     #[inline(always)]
     pub(crate) fn begin_start(&mut self, receipt: &Receipt) {
-        let Receipt { session, peer, object, cost, stake, in_backlog, .. } = *receipt;
+        let Receipt { session, peer, object, cost, stake, place, .. } = *receipt;
+        self.end_wait_for_turn(receipt);
         self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
         self.count_notice(receipt.guard(), |it| {
             (it.waiting, it.starting) = (it.waiting - 1, it.starting + 1)
@@ -385,7 +392,7 @@ impl<H: Host> Link<H> {
         let Some(s) = self.sessions.find(session) else { return };
         let session = &mut self.sessions[s];
         session.undelivered -= cost as usize;
-        match (session.is_live(), in_backlog) {
+        match (session.is_live(), place == Place::Backlog) {
             (true, true) => self.change_backlog(Lane { session: s, object }, -(cost as isize), 0),
             (true, false) => self.owe(s, cost),
             (false, _) => {}

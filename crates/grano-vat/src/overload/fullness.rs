@@ -5,10 +5,8 @@
 
 use std::time::Duration;
 
-use grano_proto::{JAM_DEPTH, TICK};
+use grano_proto::{Demand, Growth, JAM_DEPTH, TICK};
 use grano_wire::Time;
-
-use crate::overload::meter::Growth;
 
 /// A backlog that grows faster than this part of the node's best pace comes from more load.
 const STEEP: f32 = 0.8;
@@ -47,6 +45,15 @@ pub(crate) struct Reading {
     pub flood: u64,
     /// One of their senders is being refused.
     pub is_firm: bool,
+}
+
+impl Reading {
+    /// Adds what waits for the links' credit. The meters have counted some of the same messages.
+    pub fn add_demand(&mut self, demand: Demand) {
+        self.has_moved |= demand.messages > 0;
+        self.backlog = self.backlog.max(demand.messages);
+        self.is_firm |= demand.is_refusing;
+    }
 }
 
 impl Fullness {

@@ -46,7 +46,9 @@ pub(crate) fn tick(vat: &Vat, state: &mut Whole<'_>) {
             }
         }
     }
+    review.node.add_demand(state.take_demand());
     fullness.note(&review.node, state.host.last_seen, queue_delay);
+    state.set_full(fullness.is_full());
     for ((session, object), ration) in review.words {
         state.give_ration(session, object, ration);
     }

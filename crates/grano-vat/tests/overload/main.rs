@@ -5,6 +5,7 @@
 mod doc;
 mod far;
 mod heartbeats;
+mod links;
 #[expect(dead_code)]
 #[path = "../short_steps/net.rs"]
 mod net;

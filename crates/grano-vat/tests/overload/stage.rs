@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use grano_vat::{
-    Call, Cap, ErrorKind, Method, Pause, Payload, Peer, Responder, Result, Servant, TICK, Time, turn,
+    Call, Cap, Config, ErrorKind, Method, Pause, Payload, Peer, Responder, Result, Servant, TICK, Time, turn,
 };
 
 use crate::net::{GATEWAY, HOST, Net, THIRD, ready};
@@ -121,7 +121,11 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(tenants: usize) -> Stage {
-        let mut net = Net::new();
+        Stage::with(tenants, &Config::default())
+    }
+
+    pub fn with(tenants: usize, config: &Config) -> Stage {
+        let mut net = Net::with(config);
         let worker = Worker { spend: Arc::new(net.nodes[HOST].spender()), unsaved: Unsaved::default() };
         let (tenants, bob) = (net.peers(HOST, tenants), net.peer(THIRD));
         tenants.iter().chain([&bob]).for_each(|it| it.set_root(it.host(Box::new(worker.clone()))));

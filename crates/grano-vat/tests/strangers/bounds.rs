@@ -32,6 +32,20 @@ fn backlogs_at_made_up_objects_keep_no_rows() {
 }
 
 #[test]
+fn a_node_that_ignores_its_links_credit_is_refused() {
+    let node = default_node();
+    let (mut stranger, held) = meet(&node, 0);
+    let ping = Payload::call("ping");
+    for _ in 0..150 {
+        (0..1000).for_each(|_| stranger.call(Target::Export(held.export), After::Nothing, &ping.bytes, &[]));
+        let packet = stranger.seal();
+        node.vat.links().receive(stranger.link, &packet).unwrap();
+    }
+    let waiting = node.peers.iter().map(|it| it.stats().inbox_bytes).sum::<usize>() / ping.cost();
+    assert!((1 << 16..110_000).contains(&waiting), "{waiting} wait");
+}
+
+#[test]
 fn barriers_behind_a_batch_that_never_comes_are_charged() {
     let node = small_node();
     let (mut stranger, held) = meet(&node, 0);

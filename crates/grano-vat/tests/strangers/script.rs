@@ -8,9 +8,9 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
-    After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
-    ExportId, Fault, Frame, GateName, GuardId, Marks, Note, Numbers, ObjectId, Packet, Pair, PartyId, Ration,
-    Target, Unsent, encode,
+    Admission, After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing,
+    Descriptor, ExportId, Fault, Frame, GateName, GuardId, Marks, Note, Numbers, ObjectId, Packet, Pair,
+    PartyId, Queued, Ration, Target, Unsent, encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
@@ -176,6 +176,8 @@ pub enum Step<'a> {
     Behind(Session, Option<Own>),
     Pace(Session, Option<Own>, Option<(u32, u32, bool)>),
     Waiting(Session, Option<Own>, u32),
+    Admit(u8, u8, bool),
+    Queued(u32, bool),
     Flush(Session),
     Flushed(Session),
     ShutLane(Session, Own, bool),
@@ -657,6 +659,11 @@ impl Play<'_> {
             },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
+            Step::Admit(limit, reserve, is_full) => {
+                let limit = if limit == u8::MAX { u64::MAX } else { limit.into() };
+                Frame::Admit { admission: Admission { limit, reserve: reserve.into(), is_full } }
+            }
+            Step::Queued(messages, is_refusing) => Frame::Queued { queued: Queued { messages, is_refusing } },
             Step::Waiting(session, own, messages) => Frame::Waiting {
                 session: session.pair(),
                 object: own.map(Own::object),

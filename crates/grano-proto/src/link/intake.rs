@@ -1,0 +1,254 @@
+//! The host's side of a link's credit: how many of its messages wait here, and how many more it may bring.
+//!
+//! A link's *window* is what the host takes from it in a round trip and a short wait, plus an equal part of a pool.
+//! The first terms add up to a short time's work however many links there are, and the last makes their paces equal.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use grano_wire::{Admission, Queued};
+
+use crate::config::{FIRST_CREDIT, TICK};
+use crate::ids::PeerId;
+use crate::receipt::Place;
+use crate::shared::load::Demand;
+use crate::slab::{Hasher, Map};
+
+/// A longer round trip is not made up for.
+const LONGEST_PATH: Duration = Duration::from_secs(1);
+/// A tenant is *slow* if it would take over this many ticks to start what the link has waiting for it.
+const SLOW_TICKS: u32 = 5;
+/// A sender's last word on her queue stands for this many ticks.
+const QUEUED_TICKS: u8 = 3;
+/// The other node's own work waits for no credit, so it may overdraw by this much.
+const OVERDRAFT: u64 = 1 << 16;
+
+/// One tenant's part of the link's waiting messages.
+#[derive(Default)]
+struct Part {
+    waiting: u32,
+    /// How many waited at the last tick, and how many have gone since.
+    before: u32,
+    gone: u32,
+    /// Its messages use up none of the link's credit, which its neighbours' senders need. Rations hold them back.
+    is_slow: bool,
+}
+
+pub struct Intake {
+    /// All the link's messages to exports so far.
+    arrived: u64,
+    /// Those that wait for their turn. The first few are *loose*, so that a host which keeps up looks nothing up.
+    loose: u32,
+    waiting: u32,
+    parts: Map<PeerId, Part>,
+    /// The least that `waiting` has been in this tick.
+    low_water: u32,
+    /// The last tick never saw the queue short.
+    is_behind: bool,
+    /// How many tenants the next tick may find slow. It starts at one, since a hiccup makes them all look so.
+    patience: usize,
+    /// Its part of the pool.
+    floor: u32,
+    /// [`Self::taken`] at the last tick, and about how much a tick adds.
+    taken_before: u64,
+    pace: u32,
+    /// The quickest echo of late, and of this tick.
+    round_trip: Duration,
+    quickest: Duration,
+    told: Admission,
+    /// No sender who has kept to what she was told has sent more.
+    most_told: u64,
+    /// When to look again, by [`Self::taken`].
+    next_look: u64,
+    queued: (Queued, u8),
+}
+
+impl Intake {
+    pub fn new(hasher: &Hasher) -> Intake {
+        Intake {
+            arrived: 0,
+            loose: 0,
+            waiting: 0,
+            parts: Map::with_hasher(hasher.clone()),
+            low_water: 0,
+            is_behind: false,
+            patience: 1,
+            floor: 0,
+            taken_before: 0,
+            pace: 0,
+            round_trip: LONGEST_PATH,
+            quickest: Duration::MAX,
+            told: Admission { limit: FIRST_CREDIT.into(), reserve: FIRST_CREDIT / 2, is_full: false },
+            most_told: 2 * u64::from(FIRST_CREDIT),
+            next_look: 0,
+            queued: Default::default(),
+        }
+    }
+
+    /// Whether a tick would change nothing.
+    pub fn is_at_rest(&self) -> bool {
+        self.arrived == self.taken_before && self.pace == 0 && self.parts.is_empty() && self.queued.1 == 0
+    }
+
+    /// How many no longer use up credit.
+    #[inline]
+    fn taken(&self) -> u64 {
+        self.arrived.saturating_sub(self.waiting.into())
+    }
+
+    #[inline]
+    pub fn is_overdrawn(&self) -> bool {
+        self.arrived > self.most_told + OVERDRAFT
+    }
+
+    #[inline]
+    pub fn note_echo(&mut self, age: Duration) {
+        self.quickest = self.quickest.min(age);
+    }
+
+    pub fn note_queued(&mut self, queued: Queued) {
+        self.queued = (queued, QUEUED_TICKS);
+    }
+
+    #[inline]
+    pub fn note_arrival(&mut self) {
+        self.arrived += 1;
+    }
+
+    /// A message begins to wait for its turn at this tenant.
+    #[inline]
+    pub fn enter(&mut self, peer: PeerId) -> Place {
+        if self.loose < self.floor / 16 {
+            self.loose += 1;
+            return Place::Loose;
+        }
+        self.enter_part(peer);
+        Place::Counted
+    }
+
+    #[inline(never)]
+    fn enter_part(&mut self, peer: PeerId) {
+        let part = self.parts.entry(peer).or_default();
+        part.waiting += 1;
+        self.waiting += u32::from(!part.is_slow);
+    }
+
+    #[inline]
+    pub fn leave(&mut self, peer: PeerId, place: Place) {
+        match place {
+            Place::Loose => self.loose -= 1,
+            Place::Counted => self.leave_part(peer),
+            Place::Piped | Place::Backlog => {}
+        }
+    }
+
+    #[inline(never)]
+    fn leave_part(&mut self, peer: PeerId) {
+        let part = self.parts.get_mut(&peer).expect("its message has kept it");
+        (part.waiting, part.gone) = (part.waiting - 1, part.gone + 1);
+        self.waiting -= u32::from(!part.is_slow);
+        self.low_water = self.low_water.min(self.waiting);
+    }
+
+    /// Whether [`Self::news`] is worth asking for.
+    #[inline]
+    pub fn is_due(&self) -> bool {
+        self.taken() >= self.next_look
+    }
+
+    /// What the link may have waiting here and on its way, while the host is behind with it.
+    fn tight_window(&self, path: Duration) -> u32 {
+        let wait = Duration::from_millis(crate::knob!("WAIT", 20));
+        let floor = (self.floor / crate::knob!("TIGHT", 8) as u32).max(self.floor.min(FIRST_CREDIT / 4));
+        floor + (self.pace as f32 * (path + wait).div_duration_f32(TICK)) as u32
+    }
+
+    /// Until then it has room to double its pace in each round trip.
+    fn window(&self) -> u32 {
+        let path = self.round_trip.min(self.quickest);
+        if self.is_behind {
+            return self.tight_window(path);
+        }
+        let pace = u64::from(self.pace).max(self.taken().saturating_sub(self.taken_before));
+        let wait = Duration::from_millis(crate::knob!("WAIT", 20));
+        self.floor.saturating_add((2. * pace as f32 * (path + wait).div_duration_f32(TICK)) as u32)
+    }
+
+    /// What to tell the sender, if that is worth a frame. `floor` is the link's part of the pool.
+    pub fn news(&mut self, floor: u32, is_full: bool) -> Option<Admission> {
+        self.floor = floor;
+        let (taken, window) = (self.taken(), self.window());
+        let (limit, lump) = (taken + u64::from(window), u64::from(window.div_ceil(4)));
+        self.next_look = taken + lump;
+        let is_full = is_full && self.queued.1 > 0;
+        // Credit that lies unused is taken back, or a crowd that woke would bring it all at once.
+        let is_stale = self.told.limit > limit + u64::from(window);
+        (limit >= self.told.limit + lump || is_stale || is_full != self.told.is_full).then(|| {
+            self.told = Admission { limit, reserve: window.div_ceil(2), is_full };
+            self.most_told = self.most_told.max(limit + u64::from(window));
+            self.told
+        })
+    }
+
+    /// Returns the link's part of the node's backlog, if its sender is out of credit.
+    pub fn tick(&mut self) -> Option<Demand> {
+        let taken = self.taken().saturating_sub(self.taken_before).min(u32::MAX as u64 / 64) as u32;
+        self.pace = (self.pace + taken) / 2;
+        // A path may get longer, but a queue must not pass for that.
+        let quickest = std::mem::replace(&mut self.quickest, Duration::MAX);
+        self.round_trip = (self.round_trip + self.round_trip / 128).min(quickest).min(LONGEST_PATH);
+        self.is_behind = self.low_water > self.tight_window(Duration::ZERO) / 4;
+        if crate::knob!("SAY", 0) == 1 && self.waiting + self.queued.0.messages > 100 {
+            eprintln!(
+                "SAY intake pace {} waiting {} low {} behind {} window {} rtt {:?} queued {:?} slow {}/{} full {}",
+                self.pace,
+                self.waiting,
+                self.low_water,
+                self.is_behind,
+                self.window(),
+                self.round_trip,
+                self.queued,
+                self.parts.values().filter(|it| it.is_slow).count(),
+                self.parts.values().filter(|it| it.is_slow).map(|it| it.waiting).sum::<u32>(),
+                self.told.is_full
+            );
+        }
+        self.review_parts();
+        (self.taken_before, self.low_water) = (self.taken(), self.waiting);
+        self.queued.1 = self.queued.1.checked_sub(1)?;
+        let Queued { messages, is_refusing } = self.queued.0;
+        Some(Demand { messages: u64::from(messages) + u64::from(self.waiting), is_refusing })
+    }
+
+    /// Stops counting the tenants that hold most of the link's credit and give it back slowly.
+    fn review_parts(&mut self) {
+        let lags = |part: &&mut Part| {
+            self.is_behind
+                && !part.is_slow
+                && part.gone * (crate::knob!("SLOW", SLOW_TICKS as u64) as u32) < part.before
+        };
+        let mut slow: Vec<_> = self.parts.values_mut().filter(lags).collect();
+        slow.sort_by_key(|part| Reverse(part.waiting));
+        let held: u32 = slow.iter().map(|part| part.waiting).sum();
+        if held > self.waiting / 2 {
+            for part in slow.into_iter().take(self.patience) {
+                part.is_slow = true;
+                self.waiting -= part.waiting;
+            }
+            self.patience = self.patience.saturating_mul(2);
+        } else {
+            self.patience = 1;
+        }
+        self.parts.retain(|_, part| {
+            if part.is_slow && part.waiting <= part.gone {
+                part.is_slow = false;
+                self.waiting += part.waiting;
+            }
+            (part.before, part.gone) = (part.waiting, 0);
+            part.waiting > 0
+        });
+        if self.parts.is_empty() {
+            self.parts.shrink_to_fit();
+        }
+    }
+}

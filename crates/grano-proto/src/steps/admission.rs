@@ -1,0 +1,156 @@
+//! Credit for a whole link, which keeps a node's backlog short. What the host has no time for waits at its sender.
+//!
+//! Only messages to exports use it. The host's sums are in [`Intake`](crate::link::intake::Intake), and the sender's in
+//! [`Outlet`](crate::link::outlet::Outlet).
+
+use grano_wire::{Admission, Error, Frame, Payload, Result};
+
+use crate::allowance::not_keeping_up;
+use crate::config::FIRST_CREDIT;
+use crate::host::Host;
+use crate::ids::{Lane, SessionSlot};
+use crate::link::outlet::Class;
+use crate::link::state::Link;
+use crate::receipt::Receipt;
+use crate::rules::mark;
+
+fn class_of<C>(payload: &Payload<C>) -> Class {
+    if payload.caps.is_empty() { Class::Plain } else { Class::Share }
+}
+
+/// The sender's side.
+impl<H: Host> Link<H> {
+    /// Whether the session must take turns at the link's credit. The node's own work never does.
+    #[inline]
+    pub(crate) fn is_short_of_credit(&self, s: SessionSlot) -> bool {
+        self.outlet.is_short() && !self.accounts.is_the_nodes(self.sessions[s].peer)
+    }
+
+    /// Whether a new message may go all the same.
+    #[inline(never)]
+    pub(crate) fn may_draw_on_reserve(&self, s: SessionSlot, payload: &Payload<H::Cap>) -> bool {
+        let (session, class) = (&self.sessions[s], class_of(payload));
+        (class == Class::Share || session.waiters == 0) && self.outlet.may_draw(&session.usage, class, 1)
+    }
+
+    /// Counts a new message while credit is short, or refuses it.
+    #[inline(never)]
+    pub(crate) fn take_link_credit(
+        &mut self,
+        lane: Lane,
+        payload: &Payload<H::Cap>,
+        must_wait: bool,
+        may_refuse: bool,
+    ) -> Result<()> {
+        let (session, outlet) = (&mut self.sessions[lane.session], &mut self.outlet);
+        let is_promised = outlet.take_promise(lane);
+        if !must_wait {
+            mark("a message drew on its link's reserve");
+            outlet.draw(&mut session.usage, class_of(payload));
+            return Ok(());
+        }
+        mark("a message waited for its link's credit");
+        let (sessions, delay) = (self.lanes.sessions(), self.node.config.quotas.queue_delay);
+        if outlet.is_greedy(&mut session.usage, session.waiters, sessions, delay)
+            && may_refuse
+            && !is_promised
+        {
+            outlet.note_refusal();
+            return Err(not_keeping_up());
+        }
+        Ok(())
+    }
+
+    /// Sends the few messages that a share would have to wait behind, at the share's expense.
+    #[inline]
+    pub(crate) fn clear_lane_for_share(&mut self, lane: Lane) {
+        if self.outlet.is_short() {
+            self.send_ahead(lane);
+        }
+    }
+
+    #[inline(never)]
+    fn send_ahead(&mut self, lane: Lane) {
+        let s = lane.session;
+        let Some(count) = self.lanes.get(lane).map(|queue| queue.waiters.len()) else { return };
+        if count == 0 || !self.outlet.may_draw(&self.sessions[s].usage, Class::Share, count + 1) {
+            return;
+        }
+        while self.has_path(s)
+            && self.sessions[s].is_live()
+            && let Some(waiter) = self.lanes.pop_if_able(lane)
+        {
+            mark("a message went ahead for a share's sake");
+            self.outlet.draw(&mut self.sessions[s].usage, Class::Share);
+            self.start(lane, waiter);
+        }
+        self.review(lane);
+    }
+
+    pub(crate) fn on_admit(&mut self, batch: u64, admission: Admission) {
+        self.outlet.admit(batch, admission);
+        self.use_link_credit();
+    }
+
+    fn use_link_credit(&mut self) {
+        if self.outlet.is_short() && self.outlet.has_credit() {
+            self.end_congestion();
+        }
+    }
+}
+
+/// The host's side.
+impl<H: Host> Link<H> {
+    /// Fails for a sender who has gone far beyond her credit.
+    #[inline]
+    pub(crate) fn check_overdraft(&self, s: SessionSlot) -> Result<()> {
+        if self.intake.is_overdrawn() && !self.accounts.is_the_nodes(self.sessions[s].peer) {
+            return Err(Error::overloaded("the sender's node has ignored its link's credit"));
+        }
+        Ok(())
+    }
+
+    /// A message no longer waits for its turn: it starts, never will, or waits for its object.
+    #[inline]
+    pub(crate) fn end_wait_for_turn(&mut self, receipt: &Receipt) {
+        self.intake.leave(receipt.peer, receipt.place);
+        self.offer_credit_if_due();
+    }
+
+    #[inline]
+    pub(crate) fn offer_credit_if_due(&mut self) {
+        if self.intake.is_due() {
+            self.offer_credit();
+        }
+    }
+
+    #[inline(never)]
+    fn offer_credit(&mut self) {
+        // What is written now may be the start of another link.
+        if self.idleness.is_parting() {
+            return;
+        }
+        let (pool, load) = (self.node.config.credit_pool, &self.node.load);
+        let pool = crate::knob!("POOL", 0).try_into().ok().filter(|it| *it > 0).unwrap_or(pool);
+        let floor = (pool / load.links() as u32).max(pool.clamp(1, FIRST_CREDIT));
+        if let Some(admission) = self.intake.news(floor, load.is_full()) {
+            self.tell(&Frame::Admit { admission });
+        }
+    }
+}
+
+impl<H: Host> Link<H> {
+    /// Call it every tick.
+    pub(crate) fn review_admission(&mut self) {
+        if !self.intake.is_at_rest() {
+            self.intake.tick().into_iter().for_each(|demand| self.node.load.add(demand));
+            self.offer_credit();
+        }
+        self.use_link_credit();
+        let (is_after_outage, delay) =
+            (self.log.pace.rounds.is_after_outage(), self.node.config.quotas.queue_delay);
+        if let Some(queued) = self.outlet.tick(self.lanes.waiters(), is_after_outage, delay) {
+            self.tell(&Frame::Queued { queued });
+        }
+    }
+}
