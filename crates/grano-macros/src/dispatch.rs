@@ -37,6 +37,7 @@ pub fn expand(interface: &Interface) -> TokenStream {
         }
     };
     let finders = [finder(quote!(method), false), finder(quote!(private_method), true)];
+    let allows = interface.roles.allows(methods);
     let late = methods
         .iter()
         .zip(0u32..)
@@ -75,6 +76,7 @@ pub fn expand(interface: &Interface) -> TokenStream {
             type Turns = ::grano::glue::#turns;
 
             #(#finders)*
+            #allows
             fn answers_later(method: u32) -> bool {
                 [#(#late),*].contains(&method)
             }

@@ -5,6 +5,7 @@ use quote::{format_ident, quote};
 use syn::{Generics, Ident, Type, parse_quote};
 
 use crate::method::{Method, Param};
+use crate::roles::Roles;
 use crate::types;
 
 /// The callable methods of an `impl` block or a trait.
@@ -17,6 +18,7 @@ pub struct Interface {
     pub generics: Generics,
     pub is_trait: bool,
     pub methods: Vec<Method>,
+    pub roles: Roles,
 }
 
 impl Interface {
@@ -36,7 +38,8 @@ impl Interface {
         let (client, oneway) = (format_ident!("{name}Client"), format_ident!("{name}Oneway"));
         let (forwarder, forwards) = (format_ident!("{name}Forwarder"), methods().map(forward));
         // An object's own method of that name comes first.
-        let to_forwarder = methods().all(|method| method.name() != "forward").then(|| {
+        let is_free = |name: &str| methods().all(|method| method.name() != name);
+        let to_forwarder = is_free("forward").then(|| {
             quote! {
                 /// The object's methods as forwards, for a facet's method to return.
                 pub fn forward(&self) -> &#forwarder #arguments {
@@ -44,13 +47,33 @@ impl Interface {
                 }
             }
         });
+        let narrow = is_free("narrow").then(|| {
+            quote! {
+                /// A reference that allows only what this role does. See `Ref::narrow`.
+                pub fn narrow(&self, role: ::grano::Role) -> ::grano::Ref<#ty> {
+                    ::grano::Ref::narrow(&self.0.typed(), role)
+                }
+            }
+        });
+        let expires_in = is_free("expires_in").then(|| {
+            quote! {
+                /// A reference that ends this long from now. See `Ref::expires_in`.
+                pub fn expires_in(&self, lifetime: ::core::time::Duration) -> ::grano::Ref<#ty> {
+                    ::grano::Ref::expires_in(&self.0.typed(), lifetime)
+                }
+            }
+        });
+        let constants = self.roles.constants();
+        let constants = (!self.roles.is_empty()).then(|| quote!(impl #params #ty #bounds { #(#constants)* }));
         let marker = quote!(::core::marker::PhantomData<fn() -> ::std::boxed::Box<#ty>>);
         let (calls, sends) = (methods().map(call), methods().map(send));
         let (name, descriptions) = (name.to_string(), methods().map(description));
         quote! {
             #[repr(transparent)]
             pub struct #client #params (::grano::glue::Target, #marker) #bounds;
-            impl #params #client #arguments #bounds { #(#calls)* #to_forwarder }
+            impl #params #client #arguments #bounds { #(#calls)* #to_forwarder #narrow #expires_in }
+
+            #constants
 
             #[repr(transparent)]
             pub struct #oneway #params (::grano::glue::Target, #marker) #bounds;

@@ -8,6 +8,7 @@ mod interface;
 mod method;
 mod object;
 mod returned;
+mod roles;
 mod trace;
 mod types;
 

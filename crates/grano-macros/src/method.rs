@@ -37,6 +37,8 @@ pub struct Method {
     pub is_detached: bool,
     /// It is marked `#[post]`, so only its own object can reach it.
     pub is_private: bool,
+    /// The least roles that allow it.
+    pub roles: Vec<Ident>,
     pub params: Vec<Param>,
     pub output: Output,
 }
@@ -89,6 +91,7 @@ impl Method {
             is_async: sig.asyncness.is_some(),
             is_detached: this(sig).is_some(),
             is_private: attrs.iter().any(is_post_mark),
+            roles: crate::roles::of_method(attrs)?,
             params: params.collect::<Result<_>>()?,
             output: Output::of(&types::without_self(&returned, own)),
         };

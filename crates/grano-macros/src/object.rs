@@ -9,18 +9,16 @@ use syn::{
 
 use crate::interface::Interface;
 use crate::method::{self, Method};
+use crate::roles::{self, Roles};
 use crate::{dispatch, returned, types};
 
 pub fn expand(options: TokenStream, item: TokenStream) -> Result<TokenStream> {
-    if !options.is_empty() {
-        return Err(Error::new_spanned(options, "write `#[grano::object]`: it takes no options"));
-    }
-    let item = syn::parse2(item)?;
+    let (roles, item) = (syn::parse2(options)?, syn::parse2(item)?);
     let returned_calls = returned::check(&item);
     let (item, generated) = match item {
-        Item::Impl(item) => (quote!(#item), on_impl(&item)?),
+        Item::Impl(item) => (quote!(#item), on_impl(&item, roles)?),
         Item::Trait(mut item) => {
-            let generated = on_trait(&mut item)?;
+            let generated = on_trait(&mut item, roles)?;
             (quote!(#item), generated)
         }
         _ => {
@@ -38,7 +36,7 @@ pub fn expand(options: TokenStream, item: TokenStream) -> Result<TokenStream> {
     })
 }
 
-/// Takes `#[data(serde)]` and `#[once]` off parameters and `#[post]` off methods, since the compiler knows no such attributes.
+/// Takes `#[data(serde)]` and `#[once]` off parameters and `#[post]` and `#[role]` off methods, since the compiler knows no such attributes.
 pub fn without_marks(item: TokenStream) -> TokenStream {
     let Ok(mut item) = syn::parse2::<Item>(item.clone()) else { return item };
     DropMarks.visit_item_mut(&mut item);
@@ -57,6 +55,16 @@ impl VisitMut for DropMarks {
         syn::visit_mut::visit_item_impl_mut(self, item);
     }
 
+    fn visit_impl_item_fn_mut(&mut self, function: &mut syn::ImplItemFn) {
+        function.attrs.retain(|attr| !roles::is_mark(attr));
+        self.visit_signature_mut(&mut function.sig);
+    }
+
+    fn visit_trait_item_fn_mut(&mut self, function: &mut TraitItemFn) {
+        function.attrs.retain(|attr| !roles::is_mark(attr));
+        self.visit_signature_mut(&mut function.sig);
+    }
+
     fn visit_pat_type_mut(&mut self, param: &mut syn::PatType) {
         param.attrs.retain(|attr| !attr.path().is_ident("data"));
         for mark in param.attrs.iter_mut().filter(|attr| method::is_once_mark(attr)) {
@@ -65,13 +73,25 @@ impl VisitMut for DropMarks {
     }
 }
 
-fn on_impl(item: &ItemImpl) -> Result<TokenStream> {
+fn on_impl(item: &ItemImpl, roles: Roles) -> Result<TokenStream> {
     let ty = &*item.self_ty;
     let Type::Path(syn::TypePath { path, .. }) = types::bare(ty) else {
         return Err(Error::new_spanned(ty, "an object is a struct or an enum: wrap this type in one"));
     };
     let name = &path.segments.last().expect("a path has a segment").ident;
+    for member in &item.items {
+        if let ImplItem::Fn(function) = member
+            && let Some(mark) = function.attrs.iter().find(|attr| roles::is_mark(attr))
+            && !method::is_callable(function)
+        {
+            let text = "`#[role]` is for a `pub` method, or for the method in the trait";
+            return Err(Error::new_spanned(mark, text));
+        }
+    }
     if let Some((_, implemented, _)) = &item.trait_ {
+        if !roles.is_empty() {
+            return Err(Error::new_spanned(implemented, "declare the roles on the trait"));
+        }
         for member in &item.items {
             if let ImplItem::Fn(function) = member
                 && let Some(mark) = method::arguments(&function.sig)
@@ -102,13 +122,14 @@ fn on_impl(item: &ItemImpl) -> Result<TokenStream> {
         ty: ty.clone(),
         generics: item.generics.clone(),
         is_trait: false,
-        methods: all(methods)?,
+        methods: all(methods, &roles)?,
+        roles,
     };
     let parts = [interface.expand(), dispatch::expand(&interface), object(item, name, ty)];
     Ok(quote!(#(#parts)*))
 }
 
-fn on_trait(item: &mut ItemTrait) -> Result<TokenStream> {
+fn on_trait(item: &mut ItemTrait, roles: Roles) -> Result<TokenStream> {
     if !item.generics.params.is_empty() {
         let text = "an object trait cannot be generic: write one trait for each concrete type";
         return Err(Error::new_spanned(&item.generics, text));
@@ -122,13 +143,14 @@ fn on_trait(item: &mut ItemTrait) -> Result<TokenStream> {
             "an object trait holds only methods that take `&self` or `&mut self`: move this to the type",
         )),
     });
-    let methods = all(methods)?;
+    let methods = all(methods, &roles)?;
     item.supertraits.extend::<[syn::TypeParamBound; 2]>([
         parse_quote!(::core::marker::Send),
         parse_quote!(::core::marker::Sync),
     ]);
     let doc = method::doc(&item.attrs);
-    let interface = Interface { name, doc, ty, generics: syn::Generics::default(), is_trait: true, methods };
+    let interface =
+        Interface { name, doc, ty, generics: syn::Generics::default(), is_trait: true, methods, roles };
     let parts = [interface.expand(), dispatch::expand(&interface)];
     Ok(quote!(#(#parts)*))
 }
@@ -179,10 +201,10 @@ fn object(item: &ItemImpl, name: &Ident, interface: &Type) -> TokenStream {
 }
 
 /// Reports every faulty method at once.
-fn all(methods: impl Iterator<Item = Result<Method>>) -> Result<Vec<Method>> {
+fn all(methods: impl Iterator<Item = Result<Method>>, roles: &Roles) -> Result<Vec<Method>> {
     let (mut parsed, mut errors) = (Vec::new(), None::<Error>);
     for method in methods {
-        match (method, &mut errors) {
+        match (method.and_then(|it| roles.check(&it).map(|()| it)), &mut errors) {
             (Ok(method), _) => parsed.push(method),
             (Err(error), Some(errors)) => errors.combine(error),
             (Err(error), None) => errors = Some(error),

@@ -3,7 +3,7 @@
 //! A node that enforces another's gate *holds* it, and the gate's maker has *lent* it. Held gates stay open for
 //! a *term*, which the link's own echoes renew.
 
-use grano_wire::{Error, GateName, Lineage, Note, PublicKey, Time};
+use grano_wire::{Error, GateName, Limit, Lineage, Note, PublicKey, Time};
 
 use crate::ids::HoldId;
 use crate::tab::Tab;
@@ -64,12 +64,14 @@ pub enum Change<G> {
     Back,
 }
 
-/// The gates that a reference gains on its way out through a membrane.
+/// The gates that a reference gains on its way out through a membrane, or by being narrowed.
 #[derive(Clone)]
 pub struct Outward<G> {
     pub gates: Named<G>,
     pub note: Option<Note>,
     pub is_echo: bool,
+    /// An expiry among them is on this node's clock.
+    pub limits: Box<[Limit]>,
 }
 
 /// A change as it reaches the host.

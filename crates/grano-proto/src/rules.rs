@@ -112,6 +112,22 @@ rules! {
     UndoForGiverOnly,
     /// And only if that peer asks from the same node.
     UndoAtGiversNodeOnly,
+    /// A method starts only if every role on its reference allows it.
+    CheckEveryRole,
+    /// A reference that is narrowed again keeps its earlier limits.
+    AddLimits,
+    /// No peer's removal closes a role, which all peers share.
+    LimitsHaveNoMaker,
+    /// A narrowing is never part of a crossing that can be undone.
+    NarrowingStandsAlone,
+    /// A crossing names its membrane's limits.
+    NameLimits,
+    /// An expiry is given on the host's clock.
+    ExpiryOnHostsClock,
+    /// A call through a role restores nothing.
+    RoleRestoresNothing,
+    /// Nor is another node's object restored to a guard that had a role, which no note can name.
+    NoNoteForRoles,
     /// A late reply does not cross a closed gate.
     CutLateReplies,
     /// Nor does it cross one whose ledger lacks its lease.

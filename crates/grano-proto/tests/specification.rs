@@ -58,7 +58,12 @@ fn the_examples_are_what_a_node_writes() {
         gift: u64::from_le_bytes([0xee; 8]),
         expiry: Time(3000),
         is_shut: false,
-        crossing: Crossing::Out { gates: gates[..].into(), note: None, is_echo: false },
+        crossing: Crossing::Out {
+            gates: gates[..].into(),
+            note: None,
+            is_echo: false,
+            limits: Default::default(),
+        },
     });
     let gift = encode(&Descriptor::ThirdPartyHosted {
         certificate: 0,

@@ -206,7 +206,12 @@ impl Mallory {
             _ => rng.usize(..3),
         };
         *run = self.run_of_gates(count, rng);
-        Crossing::Out { gates: run[..].into(), note: self.note(rng), is_echo: rng.bool() }
+        Crossing::Out {
+            gates: run[..].into(),
+            note: self.note(rng),
+            is_echo: rng.bool(),
+            limits: Default::default(),
+        }
     }
 
     fn certificate(&self, rng: &mut Rng) -> Vec<u8> {

@@ -100,5 +100,9 @@ pub fn take_gates_off(holder: &Arc<Peer>, cap: &Cap) -> Cap {
 /// Tells the host of `cap` that it went out through another's gate, with a note.
 pub fn put_gate_on(holder: &Arc<Peer>, cap: &Cap, name: GateName) -> Cap {
     let (gates, note) = (vec![(name, Gate::new(GateSpec::default()))], Some(Note::default()));
-    holder.take_import(cap.end(), Some(Change::Out(Outward { gates, note, is_echo: false })), Vec::new())
+    holder.take_import(
+        cap.end(),
+        Some(Change::Out(Outward { gates, note, is_echo: false, limits: Box::default() })),
+        Vec::new(),
+    )
 }

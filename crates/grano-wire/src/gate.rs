@@ -151,7 +151,7 @@ pub enum Crossing<'a> {
     /// They stay as they are.
     #[default]
     None,
-    /// It goes out through a membrane.
+    /// It goes out through a membrane, or its giver has narrowed it.
     Out {
         /// A run of [`NamedGate`]s, which it gains.
         #[serde(borrow)]
@@ -159,6 +159,9 @@ pub enum Crossing<'a> {
         note: Option<Note>,
         /// It had come in through that membrane, so it gains nothing if it is going to its own host.
         is_echo: bool,
+        /// A run of [`Limit`](crate::Limit)s, which it gains too.
+        #[serde(borrow)]
+        limits: Bytes<'a>,
     },
     /// It has come back, and loses what the giver's own last crossing added.
     Back,

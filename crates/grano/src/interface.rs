@@ -47,4 +47,9 @@ pub struct Target(pub(crate) Cap);
 impl Target {
     #[ref_cast_custom]
     pub(crate) fn of(cap: &Cap) -> &Self;
+
+    /// The reference that its client belongs to.
+    pub fn typed<T: ?Sized>(&self) -> crate::Ref<T> {
+        crate::Ref::from_cap(self.0.clone())
+    }
 }

@@ -65,6 +65,10 @@ impl<O: Object> Servant for Hosted<O> {
         O::Interface::method(name).or_else(|| (name == describe::METHOD).then_some(DESCRIBE))
     }
 
+    fn allows(&self, method: &str, role: &str) -> bool {
+        O::Interface::allows(method, role) || method == describe::METHOD
+    }
+
     fn answers_later(&self, method: u32) -> bool {
         O::Interface::answers_later(method)
     }

@@ -1,8 +1,8 @@
 //! Changing a reference's gates as it is passed on. The giver names them, and the host puts them on.
 
 use grano_wire::{
-    Crossing, Error, MAX_MAKER_HINTS, MAX_NAMED_GATES, MAX_NOTED_BYTES, NamedGate, PublicKey, Result, each,
-    put,
+    Crossing, Error, Limit, MAX_MAKER_HINTS, MAX_NAMED_GATES, MAX_NOTED_BYTES, MAX_ROLE_BYTES, MAX_ROLES,
+    NamedGate, PublicKey, Result, each, put,
 };
 
 use crate::accounts::Resource;
@@ -14,9 +14,11 @@ use crate::link::state::Link;
 use crate::rules::Rule;
 use crate::shared::Shared;
 
-/// Room for a certificate with all the gates that it can name, its note, its signature and its path.
+/// Room for a certificate with all the gates and limits that it can name, its note, its signature and its path.
 pub(crate) const MAX_REDEMPTION_BYTES: usize =
-    1024 + MAX_NAMED_GATES * (MAX_MAKER_HINTS + 64) + MAX_NOTED_BYTES;
+    1024 + MAX_NAMED_GATES * (MAX_MAKER_HINTS + 64) + MAX_NOTED_BYTES + MAX_LIMITS * (MAX_ROLE_BYTES + 2);
+/// Every role, and the earliest expiry.
+const MAX_LIMITS: usize = MAX_ROLES + 1;
 
 /// As many whole hints as fit.
 fn some_hints(hints: &str) -> &str {
@@ -31,6 +33,15 @@ pub(crate) fn write_gates<G>(node: &Shared, gates: &Named<G>, reader: Option<Lin
         let third =
             directory.as_ref().and_then(|it| it.open_to(&name.maker)).filter(|it| Some(it.link) != reader);
         put(&NamedGate { name, hints: third.map_or("", |it| some_hints(&it.hints)) }, run);
+    }
+}
+
+fn read_limits(run: &[u8]) -> Result<Box<[Limit]>> {
+    let limits: Box<[Limit]> = each(run).take(MAX_LIMITS + 1).collect::<Result<_, _>>()?;
+    if limits.len() > MAX_LIMITS {
+        Err(Error::refused("a hand-off names too many limits"))
+    } else {
+        Ok(limits)
     }
 }
 
@@ -49,13 +60,27 @@ impl<H: Host> Link<H> {
         change: Option<&Change<H::Gate>>,
         run: &'a mut Vec<u8>,
     ) -> Crossing<'a> {
-        let Outward { gates, note, is_echo } = match change {
+        let Outward { gates, note, is_echo, limits } = match change {
             None => return Crossing::None,
             Some(Change::Back) => return Crossing::Back,
             Some(Change::Out(outward)) => outward,
         };
         self.name_gates(s, gates, run);
-        Crossing::Out { gates: run[..].into(), note: note.clone(), is_echo: *is_echo }
+        let named = run.len();
+        limits.iter().for_each(|&limit| put(&self.as_theirs(limit), run));
+        let (gates, limits) = run.split_at(named);
+        Crossing::Out { gates: gates.into(), note: note.clone(), is_echo: *is_echo, limits: limits.into() }
+    }
+
+    /// An expiry goes by the least that the host's clock can show now, so no delay on its way can put it off.
+    fn as_theirs(&self, limit: Limit) -> Limit {
+        match limit {
+            Limit::Until(end) if Rule::ExpiryOnHostsClock.holds() => {
+                let now = self.host.now();
+                Limit::Until(self.lease.their_clock(now) + (end - now))
+            }
+            _ => limit,
+        }
     }
 
     /// Names gates to the remote peer of session `s`, and keeps them until its node has had time to ask about them.
@@ -93,7 +118,8 @@ impl<H: Host> Link<H> {
             Crossing::Out { note: Some(note), .. } if note.gate_bytes() > MAX_NOTED_BYTES => {
                 return Err(Error::refused("a hand-off's note is too long"));
             }
-            Crossing::Out { gates, note, is_echo } => Change::Out(Outward {
+            Crossing::Out { gates, note, is_echo, limits } => Change::Out(Outward {
+                limits: read_limits(limits)?,
                 gates: self.read_gates(*self.names.key(remote), gates)?,
                 note,
                 is_echo,

@@ -37,6 +37,11 @@ pub trait Servant: Any + Send + Sync {
     /// Looks a method up.
     fn method(&self, name: &str) -> Option<Method>;
 
+    /// Whether a reference that is narrowed to `role` may start the method of that name.
+    fn allows(&self, _method: &str, _role: &str) -> bool {
+        false
+    }
+
     /// Whether that method [answers later](crate::Peer::count_late_answer), and so needs room before it starts.
     fn answers_later(&self, _method: u32) -> bool {
         false

@@ -28,6 +28,7 @@ impl Row {
             has_tag: *tag != 0 || above.is_some_and(|row| row.has_tag),
             is_claimed,
             held: above.map_or(0, |row| row.held) + u8::from(gate.is_held()),
+            roles: above.map_or(0, |row| row.roles) + u8::from(gate.role().is_some()),
             expires: Expiry::at(Time::NEVER),
             tenure: tenures.next(),
             other_tenures: tenures.collect(),

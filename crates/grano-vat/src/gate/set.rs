@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock, Weak};
 
 use grano_proto::Tab;
-use grano_wire::{Error, MAX_GATES, Result, Time};
+use grano_wire::{Error, MAX_GATES, MAX_ROLES, Result, Time};
 
 use super::model::{Gate, Gates, Row, next_serial};
 use crate::flat;
@@ -15,6 +15,10 @@ use crate::flat;
 const MAX_HELD_GATES: u8 = grano_wire::MAX_NAMED_GATES as u8;
 /// About what a row takes without its terms, with its places in two maps.
 const ROW_BYTES: usize = 640;
+
+pub(crate) fn too_many_roles() -> Error {
+    Error::overloaded(format_args!("a reference can be narrowed to {MAX_ROLES} roles at most"))
+}
 
 /// See [`Gates::downgrade`].
 pub struct WeakGates(Weak<Row>);
@@ -156,6 +160,8 @@ impl Gates {
             return Err(Error::overloaded(format_args!(
                 "a reference can be behind {MAX_HELD_GATES} shares of other nodes at most"
             )));
+        } else if gate.role().is_some() && self.row().is_some_and(|row| usize::from(row.roles) == MAX_ROLES) {
+            return Err(too_many_roles());
         }
         let (mut rows, place) = (gate.rows.lock(), (self.serial(), is_claimed));
         if let Some(row) = rows.get(&place).and_then(Weak::upgrade) {

@@ -23,7 +23,7 @@ impl Gate {
         Arc::new(Gate::open(spec, held))
     }
 
-    fn open(spec: GateSpec, held: Option<Held>) -> Gate {
+    pub(super) fn open(spec: GateSpec, held: Option<Held>) -> Gate {
         let (closing, rows, draining, name, maker, stand_in, is_stand_in) = Default::default();
         Gate {
             expires: Expiry::at(spec.expires.unwrap_or(Time::NEVER)),
@@ -37,6 +37,7 @@ impl Gate {
             maker,
             stand_in,
             is_stand_in,
+            limit: None,
         }
     }
 
@@ -198,6 +199,9 @@ impl Drop for Gate {
 
 impl fmt::Debug for Gate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Gate({:x})", self.spec.tag)
+        match self.limit() {
+            Some(limit) => limit.fmt(f),
+            None => write!(f, "Gate({:x})", self.spec.tag),
+        }
     }
 }

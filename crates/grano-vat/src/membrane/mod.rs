@@ -5,6 +5,7 @@ pub(crate) mod crossing;
 pub(crate) mod exit;
 pub(crate) mod guard;
 pub(crate) mod inherit;
+mod narrow;
 pub(crate) mod offer;
 pub(crate) mod passing;
 pub(crate) mod recall;

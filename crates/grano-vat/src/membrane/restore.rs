@@ -149,6 +149,11 @@ fn name_of(gate: &Arc<Gate>) -> Option<GateName> {
     gate.name.get().map(|(name, _)| *name)
 }
 
+/// The innermost gates, except roles, which go by value.
+fn nameable(gates: &Gates) -> impl Iterator<Item = &Arc<Gate>> {
+    gates.innermost().into_iter().filter(|gate| gate.role().is_none())
+}
+
 /// A reference that went out through the membrane by which it is coming in.
 pub(crate) enum Comeback {
     /// The object that it is coming to handed it out. This is what it was then.
@@ -159,22 +164,28 @@ pub(crate) enum Comeback {
 impl Membrane {
     /// `None` if no object of another node has gone out through it.
     fn seal(&self, object: Identity, note: &Note) -> Option<[u8; 16]> {
-        let mut names = self.gates.innermost().into_iter().map(name_of).collect::<Option<Vec<_>>>()?;
+        let mut names = nameable(&self.gates).map(name_of).collect::<Option<Vec<_>>>()?;
+        let mut roles = Vec::from_iter(self.gates.roles());
         names.sort_unstable();
+        roles.sort_unstable();
         let mut hasher = blake3::Hasher::new_keyed(&self.peer.derive_secret("grano/4/note"));
         let (mut seal, by) = ([0; 16], self.object.filter(|_| Rule::RestoreToGiverOnly.holds()));
         let (of_membrane, of_all) = seal.split_at_mut(MEMBRANE_SEAL);
-        hasher.update(&encode(&(names, object))).finalize_xof().fill(of_membrane);
+        hasher.update(&encode(&(names, roles, object))).finalize_xof().fill(of_membrane);
         hasher.update(&encode(&(by, &note.guard, &note.inherited))).finalize_xof().fill(of_all);
         Some(seal)
     }
 
     /// For an import that is going out from behind `guard`.
     pub fn note_for(&self, import: &Cap, guard: &Gates) -> Option<Note> {
+        // It would be restored without the role, and so would narrow nothing that is sent on it.
+        if guard.has_role() && Rule::NoNoteForRoles.holds() {
+            return None;
+        }
         let vat = &self.peer.vat;
         let run = |gates: Vec<_>| if gates.is_empty() { Vec::new() } else { vat.lock().note_guards(&gates) };
-        let guard = run(guard.innermost().into_iter().map(|gate| (vat.name(gate), gate.clone())).collect());
-        self.gates.innermost().into_iter().for_each(|gate| _ = vat.name(gate));
+        let guard = run(nameable(guard).map(|gate| (vat.name(gate), gate.clone())).collect());
+        nameable(&self.gates).for_each(|gate| _ = vat.name(gate));
         let inherited = run(import.inherited().map(|it| vat.name_all(&it.guard.gates)).unwrap_or_default());
         let note = Note { guard, inherited, seal: [0; 16] };
         Some(Note { seal: self.seal(import.identity()?, &note)?, ..note })
@@ -220,9 +231,14 @@ impl Membrane {
         }
     }
 
+    /// Otherwise a viewer could hand a child back to a method that writes to its argument.
+    fn may_restore(&self) -> bool {
+        self.object.is_some() && (!self.gates.has_role() || !Rule::RoleRestoresNothing.holds())
+    }
+
     fn is_giver(&self, by: Option<ObjectId>) -> bool {
         let is_it = by == self.object || by.is_some() && by == self.formerly;
-        self.object.is_some() && (is_it || !Rule::RestoreToGiverOnly.holds())
+        self.may_restore() && (is_it || !Rule::RestoreToGiverOnly.holds())
     }
 
     /// `None` unless this peer let `cap`, which has no guard, out through this membrane.
@@ -247,13 +263,16 @@ impl Membrane {
             },
             Kind::Remote(remote) => {
                 // Most membranes let nothing of another node's out, and those take no lock here.
-                name_of(self.gates.iter().next()?)?;
+                let newest = self.gates.iter().next()?;
+                if newest.role().is_none() {
+                    name_of(newest)?;
+                }
                 let note = &remote.session.vat.lock().note_of(remote.import())?;
                 let seal = self.own_seal(cap.identity()?, note)?;
                 let former =
                     self.formerly.and_then(|id| self.clone().at(Some(id)).own_seal(cap.identity()?, note));
                 let is_noted = |seal| u128::from_le_bytes(seal) == u128::from_le_bytes(note.seal);
-                let is_giver = self.object.is_some() && (is_noted(seal) || former.is_some_and(is_noted));
+                let is_giver = self.may_restore() && (is_noted(seal) || former.is_some_and(is_noted));
                 is_giver.then(|| {
                     self.as_noted(cap, remote, note)
                         .unwrap_or_else(|why| (Cap::broken(why), Gates::default()))

@@ -311,6 +311,13 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
         turn.answer_for(kind, call);
         return None;
     };
+    if turn.target.gates().has_role()
+        && let Err(why) = turn.target.gates().check_roles_at(servant, name.unwrap_or_default())
+    {
+        drop((writer, reader));
+        turn.refuse(call, why);
+        return None;
+    }
     // Before the exit is put on, where a refusal could wait for a lease while the next message starts.
     let mut running = None;
     let is_lasting = method.is_async || servant.answers_later(method.index);

@@ -5,7 +5,7 @@ use std::ops::{Bound, Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use grano_vat::{ErrorKind, PublicKey, TraceContext};
+use grano_vat::{ErrorKind, PublicKey, Role, TraceContext};
 
 use super::serde::{With, trusted};
 use super::shape::Shape;
@@ -22,6 +22,7 @@ trusted! {
     SystemTime: "time", MAP;
     ErrorKind: "error kind", TEXT;
     PublicKey: "public key", BYTES;
+    Role: "role", TEXT;
     TraceContext: "trace context", MAP;
 }
 

@@ -153,6 +153,10 @@ impl<T: Data + 'static> Servant for Source<T> {
         Some(Method { index, exclusive: false, is_async: name == NEXT })
     }
 
+    fn allows(&self, _method: &str, _role: &str) -> bool {
+        true
+    }
+
     fn call(&self, call: Call) {
         let next = MethodDescription {
             name: NEXT.into(),

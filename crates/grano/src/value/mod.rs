@@ -99,6 +99,16 @@ impl AnyClient {
         AnyForwarder::ref_cast(&self.0)
     }
 
+    /// See [`Ref::narrow`].
+    pub fn narrow(&self, role: crate::Role) -> Ref<Any> {
+        Ref::narrow(&self.0.typed(), role)
+    }
+
+    /// See [`Ref::expires_in`].
+    pub fn expires_in(&self, lifetime: std::time::Duration) -> Ref<Any> {
+        Ref::expires_in(&self.0.typed(), lifetime)
+    }
+
     /// Calls a method. If its whole result is a promise, the reply waits for that, and fails with it.
     pub fn call(&self, method: &str, arguments: &[Value]) -> Reply<Value> {
         outgoing(method, arguments).call(&self.0).by_name()

@@ -92,6 +92,11 @@ fn local_parents<'a>(term: &LeaderTerm, gates: &'a Gates) -> Result<(Parents, Ve
             others.push(gate);
             continue;
         }
+        if gate.limit().is_some() {
+            let why =
+                "this access was narrowed or given an expiry by a holder, and that cannot be saved here";
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
         check(gate)?;
         match term.gates.grant_of(gate) {
             Some(key) => parents.local.push(key),

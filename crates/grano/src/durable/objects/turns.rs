@@ -243,6 +243,11 @@ impl<O: Stored> Servant for Saved<O> {
         self.object.method(name).or_else(|| posts::method(name))
     }
 
+    /// A post's own method is checked when it is opened.
+    fn allows(&self, method: &str, role: &str) -> bool {
+        self.object.allows(method, role) || posts::method(method).is_some()
+    }
+
     fn answers_later(&self, method: u32) -> bool {
         self.object.answers_later(method)
     }

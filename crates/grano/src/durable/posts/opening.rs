@@ -49,7 +49,8 @@ pub(in crate::durable) fn open<O: Object>(desk: &RefCell<Desk>, object: &mut O, 
     let mut run = |call: &Bytes, find: fn(&str) -> Option<Method>| run(desk, object, call, find);
     match call.method {
         LETTER_INDEX => {
-            call.responder.reply(take_letter(desk, &call.payload, |it| run(it, O::Interface::method)));
+            let run = |call: &Bytes| check_roles::<O>(call).and_then(|()| run(call, O::Interface::method));
+            call.responder.reply(take_letter(desk, &call.payload, run));
         }
         ALARM_INDEX => {
             let find = |name: &str| O::Interface::method(name).or_else(|| O::Interface::private_method(name));
@@ -57,6 +58,17 @@ pub(in crate::durable) fn open<O: Object>(desk: &RefCell<Desk>, object: &mut O, 
         }
         _ => O::Interface::call_mut(object, Incoming(call)),
     }
+}
+
+/// An alarm needs none of this, since its own object chose the method.
+fn check_roles<O: Object>(call: &Bytes) -> Result<()> {
+    let gates = turn::gates();
+    if !gates.has_role() {
+        return Ok(());
+    }
+    let payload = Payload::of_bytes(call.to_vec());
+    let name = payload.split_call().unwrap_or_default().0;
+    gates.check_roles(O::NAME, name, |role| O::Interface::allows(name, role))
 }
 
 fn run<O: Object>(

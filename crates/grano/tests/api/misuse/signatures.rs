@@ -13,7 +13,7 @@ impl Doc {
 #[grano::object] //~ put `#[grano::object]` on the `impl` block
 struct OnAStruct;
 
-#[grano::object(name = "other")] //~ it takes no options
+#[grano::object(name = "other")] //~ the only option is a list of roles
 impl OnAStruct {}
 
 #[grano::object]
