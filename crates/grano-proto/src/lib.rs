@@ -21,7 +21,6 @@ mod duty;
 pub mod effort;
 mod errors;
 mod gatekeeper;
-mod growth;
 mod host;
 mod ids;
 mod index;
@@ -55,7 +54,6 @@ pub use errors::{
 };
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Named, Outward};
 pub use grano_wire::prefetch;
-pub use growth::Growth;
 pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised, ShutFeeds};
 pub use ids::{HoldId, Import, LinkId, PeerId, SessionId, WatchId, WatchedSet, WorkerId};
 pub use link::departure::LONGEST_LEAVE;

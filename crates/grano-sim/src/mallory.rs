@@ -311,11 +311,14 @@ impl Mallory {
             32 => Frame::Deaf { party },
             26 if question % 4 == 0 => {
                 let (limit, is_full) = (rng.u64(..) >> rng.u32(..64), rng.bool());
-                Frame::Admit { admission: Admission { limit, reserve: limit as u32, is_full } }
+                Frame::Admit {
+                    admission: Admission { limit, reserve: limit as u32, is_behind: is_full, is_full },
+                }
             }
             26 if question % 4 == 1 => {
                 Frame::Queued { queued: Queued { messages: rng.u32(..), is_refusing: rng.bool() } }
             }
+            26 if question % 8 == 2 => Frame::Slow { session, messages: rng.bool().then(|| rng.u32(..3)) },
             26 if rng.bool() => {
                 let (object, messages) = (rng.bool().then_some(object), rng.u32(..));
                 Frame::Waiting {

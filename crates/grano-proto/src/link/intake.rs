@@ -9,7 +9,7 @@ use std::time::Duration;
 use grano_wire::{Admission, Queued};
 
 use crate::config::{FIRST_CREDIT, TICK};
-use crate::ids::PeerId;
+use crate::ids::{PeerId, SessionId};
 use crate::receipt::Place;
 use crate::shared::load::Demand;
 use crate::slab::{Hasher, Map};
@@ -17,21 +17,38 @@ use crate::slab::{Hasher, Map};
 /// A longer round trip is not made up for.
 const LONGEST_PATH: Duration = Duration::from_secs(1);
 /// A tenant is *slow* if it would take over this many ticks to start what the link has waiting for it.
-const SLOW_TICKS: u32 = 5;
+const SLOW_TICKS: u32 = 2;
 /// A sender's last word on her queue stands for this many ticks.
 const QUEUED_TICKS: u8 = 3;
 /// The other node's own work waits for no credit, so it may overdraw by this much.
 const OVERDRAFT: u64 = 1 << 16;
 
 /// One tenant's part of the link's waiting messages.
-#[derive(Default)]
 struct Part {
+    /// The last to bring one. A frame names the tenant by it.
+    session: SessionId,
     waiting: u32,
     /// How many waited at the last tick, and how many have gone since.
     before: u32,
     gone: u32,
-    /// Its messages use up none of the link's credit, which its neighbours' senders need. Rations hold them back.
-    is_slow: bool,
+    /// Present while it is slow: how many more it was last allowed. It then uses none of the link's credit, which its
+    /// neighbours' senders need.
+    quota: Option<u32>,
+}
+
+impl Part {
+    fn is_slow(&self) -> bool {
+        self.quota.is_some()
+    }
+
+    /// Its next quota, unless it has caught up. That aims at half a tick's work, and doubles while less waits.
+    fn next_quota(&self, last: u32) -> Option<u32> {
+        let came = self.waiting + self.gone - self.before;
+        match self.waiting.checked_sub(self.gone / crate::knob!("AIM", 2) as u32) {
+            Some(excess @ 1..) => Some(self.gone.saturating_sub(excess / 2).max(1)),
+            _ => (came >= last).then_some(self.gone + self.gone / 2 + 1),
+        }
+    }
 }
 
 pub struct Intake {
@@ -45,6 +62,7 @@ pub struct Intake {
     low_water: u32,
     /// The last tick never saw the queue short.
     is_behind: bool,
+    has_slow: bool,
     /// How many tenants the next tick may find slow. It starts at one, since a hiccup makes them all look so.
     patience: usize,
     /// Its part of the pool.
@@ -72,13 +90,19 @@ impl Intake {
             parts: Map::with_hasher(hasher.clone()),
             low_water: 0,
             is_behind: false,
+            has_slow: false,
             patience: 1,
             floor: 0,
             taken_before: 0,
             pace: 0,
             round_trip: LONGEST_PATH,
             quickest: Duration::MAX,
-            told: Admission { limit: FIRST_CREDIT.into(), reserve: FIRST_CREDIT / 2, is_full: false },
+            told: Admission {
+                limit: FIRST_CREDIT.into(),
+                reserve: FIRST_CREDIT / 2,
+                is_behind: false,
+                is_full: false,
+            },
             most_told: 2 * u64::from(FIRST_CREDIT),
             next_look: 0,
             queued: Default::default(),
@@ -117,20 +141,21 @@ impl Intake {
 
     /// A message begins to wait for its turn at this tenant.
     #[inline]
-    pub fn enter(&mut self, peer: PeerId) -> Place {
+    pub fn enter(&mut self, peer: PeerId, session: SessionId) -> Place {
         if self.loose < self.floor / 16 {
             self.loose += 1;
             return Place::Loose;
         }
-        self.enter_part(peer);
+        self.enter_part(peer, session);
         Place::Counted
     }
 
     #[inline(never)]
-    fn enter_part(&mut self, peer: PeerId) {
-        let part = self.parts.entry(peer).or_default();
-        part.waiting += 1;
-        self.waiting += u32::from(!part.is_slow);
+    fn enter_part(&mut self, peer: PeerId, session: SessionId) {
+        let part =
+            self.parts.entry(peer).or_insert(Part { session, waiting: 0, before: 0, gone: 0, quota: None });
+        (part.session, part.waiting) = (session, part.waiting + 1);
+        self.waiting += u32::from(!part.is_slow());
     }
 
     #[inline]
@@ -146,7 +171,7 @@ impl Intake {
     fn leave_part(&mut self, peer: PeerId) {
         let part = self.parts.get_mut(&peer).expect("its message has kept it");
         (part.waiting, part.gone) = (part.waiting - 1, part.gone + 1);
-        self.waiting -= u32::from(!part.is_slow);
+        self.waiting -= u32::from(!part.is_slow());
         self.low_water = self.low_water.min(self.waiting);
     }
 
@@ -180,18 +205,21 @@ impl Intake {
         let (taken, window) = (self.taken(), self.window());
         let (limit, lump) = (taken + u64::from(window), u64::from(window.div_ceil(4)));
         self.next_look = taken + lump;
-        let is_full = is_full && self.queued.1 > 0;
+        let is_short = self.queued.1 > 0;
+        let (is_behind, is_full) = (is_short && (self.is_behind || self.has_slow), is_short && is_full);
         // Credit that lies unused is taken back, or a crowd that woke would bring it all at once.
         let is_stale = self.told.limit > limit + u64::from(window);
-        (limit >= self.told.limit + lump || is_stale || is_full != self.told.is_full).then(|| {
-            self.told = Admission { limit, reserve: window.div_ceil(2), is_full };
+        let has_changed = (is_behind, is_full) != (self.told.is_behind, self.told.is_full);
+        (limit >= self.told.limit + lump || is_stale || has_changed).then(|| {
+            self.told = Admission { limit, reserve: window.div_ceil(2), is_behind, is_full };
             self.most_told = self.most_told.max(limit + u64::from(window));
             self.told
         })
     }
 
-    /// Returns the link's part of the node's backlog, if its sender is out of credit.
-    pub fn tick(&mut self) -> Option<Demand> {
+    /// Adds each slow tenant's next quota to `quotas`. Returns the link's part of the node's backlog, if its sender is out
+    /// of credit.
+    pub fn tick(&mut self, quotas: &mut Vec<(SessionId, Option<u32>)>) -> Option<Demand> {
         let taken = self.taken().saturating_sub(self.taken_before).min(u32::MAX as u64 / 64) as u32;
         self.pace = (self.pace + taken) / 2;
         // A path may get longer, but a queue must not pass for that.
@@ -208,45 +236,52 @@ impl Intake {
                 self.window(),
                 self.round_trip,
                 self.queued,
-                self.parts.values().filter(|it| it.is_slow).count(),
-                self.parts.values().filter(|it| it.is_slow).map(|it| it.waiting).sum::<u32>(),
+                self.parts.values().filter(|it| it.is_slow()).count(),
+                self.parts.values().filter(|it| it.is_slow()).map(|it| it.waiting).sum::<u32>(),
                 self.told.is_full
             );
         }
-        self.review_parts();
+        self.find_slow();
+        self.renew_quotas(quotas);
         (self.taken_before, self.low_water) = (self.taken(), self.waiting);
         self.queued.1 = self.queued.1.checked_sub(1)?;
         let Queued { messages, is_refusing } = self.queued.0;
-        Some(Demand { messages: u64::from(messages) + u64::from(self.waiting), is_refusing })
+        let here: u64 = self.parts.values().map(|part| u64::from(part.waiting)).sum();
+        Some(Demand { messages: u64::from(messages) + here, is_refusing })
     }
 
     /// Stops counting the tenants that hold most of the link's credit and give it back slowly.
-    fn review_parts(&mut self) {
+    fn find_slow(&mut self) {
         let lags = |part: &&mut Part| {
             self.is_behind
-                && !part.is_slow
-                && part.gone * (crate::knob!("SLOW", SLOW_TICKS as u64) as u32) < part.before
+                && !part.is_slow()
+                && part.gone.saturating_mul(crate::knob!("SLOW", SLOW_TICKS as u64) as u32) < part.before
         };
         let mut slow: Vec<_> = self.parts.values_mut().filter(lags).collect();
         slow.sort_by_key(|part| Reverse(part.waiting));
         let held: u32 = slow.iter().map(|part| part.waiting).sum();
         if held > self.waiting / 2 {
             for part in slow.into_iter().take(self.patience) {
-                part.is_slow = true;
+                part.quota = Some(0);
                 self.waiting -= part.waiting;
             }
             self.patience = self.patience.saturating_mul(2);
         } else {
             self.patience = 1;
         }
+    }
+
+    fn renew_quotas(&mut self, quotas: &mut Vec<(SessionId, Option<u32>)>) {
         self.parts.retain(|_, part| {
-            if part.is_slow && part.waiting <= part.gone {
-                part.is_slow = false;
-                self.waiting += part.waiting;
+            if let Some(last) = part.quota {
+                part.quota = part.next_quota(last);
+                quotas.push((part.session, part.quota));
+                self.waiting += if part.is_slow() { 0 } else { part.waiting };
             }
             (part.before, part.gone) = (part.waiting, 0);
-            part.waiting > 0
+            part.waiting > 0 || part.is_slow()
         });
+        self.has_slow = !quotas.is_empty();
         if self.parts.is_empty() {
             self.parts.shrink_to_fit();
         }

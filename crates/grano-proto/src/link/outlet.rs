@@ -9,18 +9,22 @@ use grano_wire::{Admission, Queued};
 
 use crate::config::{FIRST_CREDIT, TICK};
 use crate::effort::Sorted;
-use crate::growth::Growth;
 use crate::ids::{Lane, SessionSlot};
 
 /// What a session sends in one turn at the credit: about four small messages.
-pub const SHORT_TURN: usize = 1024;
+const SHORT_TURN: usize = 1024;
 /// How many messages a session may send in a lap without waiting, and how many more for its shares.
 const LIGHT: u8 = 4;
-const SHARES: u8 = 16;
+const SHARES: u8 = 64;
 /// A link that refuses lets this many ticks' work wait, in equal parts for its sessions.
 const QUEUE_TICKS: usize = 2;
 /// A link or a session has caught up once it has not been short for this many ticks.
 const CALM_TICKS: u16 = 5;
+
+/// What the host has said of itself or of a tenant stands for this many ticks.
+const WORD_TICKS: u8 = 10;
+/// A slow tenant's reserves are its quota and this many more.
+const LEAST_RESERVE: i64 = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Class {
@@ -35,9 +39,19 @@ pub struct Usage {
     /// What it has drawn from the two reserves in that lap.
     lap: u16,
     drawn: [u8; 2],
-    /// The last tick in which it had to wait, and for how many it has kept having to.
+    /// The last tick in which it had to wait, and the last in which its queue reached a new `peak`.
     last_wait: u16,
-    waited: u16,
+    last_peak: u16,
+    peak: u32,
+    /// In how many ticks that has happened.
+    peaks: u16,
+}
+
+/// What all sessions with one slow tenant may send in this tick.
+struct Quota {
+    given: u32,
+    left: i64,
+    ticks: u8,
 }
 
 pub struct Outlet {
@@ -57,7 +71,10 @@ pub struct Outlet {
     /// `written` at the last tick, and about how much a tick adds.
     written_before: u64,
     pace: usize,
-    growth: Growth,
+    /// By the tenant's row in the link's names.
+    quotas: Sorted<u32, Quota>,
+    /// For how many more ticks a long wait is the host's doing.
+    behind_ticks: u8,
     /// The heaviest sessions are refused, and one has been in this tick.
     is_firm: bool,
     has_refused: bool,
@@ -70,7 +87,12 @@ impl Outlet {
         Outlet {
             written: 0,
             before_parting: 0,
-            admission: Admission { limit: FIRST_CREDIT.into(), reserve: FIRST_CREDIT / 2, is_full: false },
+            admission: Admission {
+                limit: FIRST_CREDIT.into(),
+                reserve: FIRST_CREDIT / 2,
+                is_behind: false,
+                is_full: false,
+            },
             batch: 0,
             is_short: false,
             lap: 0,
@@ -79,7 +101,8 @@ impl Outlet {
             unrest: 0,
             written_before: 0,
             pace: 0,
-            growth: Growth::default(),
+            quotas: Sorted::default(),
+            behind_ticks: 0,
             is_firm: false,
             has_refused: false,
             promised: Sorted::default(),
@@ -101,9 +124,23 @@ impl Outlet {
         self.written < self.admission.limit
     }
 
+    /// Whether this tenant is slow, and its quota is used up.
     #[inline]
-    pub fn note_written(&mut self) {
+    pub fn is_held(&self, tenant: u32) -> bool {
+        !self.quotas.is_empty() && self.quotas.get(&tenant).is_some_and(|it| it.left <= 0)
+    }
+
+    /// Whether the host is what keeps messages waiting here. It then knows best whether that is an overload.
+    pub fn is_host_behind(&self) -> bool {
+        self.behind_ticks > 0 || !self.quotas.is_empty()
+    }
+
+    #[inline]
+    pub fn note_written(&mut self, tenant: u32) {
         self.written += 1;
+        if !self.quotas.is_empty() {
+            self.quotas.get_mut(&tenant).into_iter().for_each(|it| it.left -= 1);
+        }
         if !self.has_credit() {
             self.run_short();
         }
@@ -111,10 +148,24 @@ impl Outlet {
 
     #[cold]
     fn run_short(&mut self) {
-        if self.unrest == 0 {
+        self.is_short = true;
+        self.stir();
+    }
+
+    fn stir(&mut self) {
+        if std::mem::replace(&mut self.unrest, CALM_TICKS + 1) == 0 {
             (self.written_before, self.pace) = (self.written, 0);
         }
-        (self.is_short, self.unrest) = (true, CALM_TICKS + 1);
+    }
+
+    pub fn set_quota(&mut self, tenant: u32, messages: Option<u32>) {
+        match messages {
+            Some(given) => {
+                _ = self.quotas.insert(tenant, Quota { given, left: given.into(), ticks: WORD_TICKS })
+            }
+            None => _ = self.quotas.remove(&tenant),
+        }
+        self.stir();
     }
 
     /// Returns whether it was short, and need be no longer.
@@ -125,6 +176,10 @@ impl Outlet {
     pub fn admit(&mut self, batch: u64, admission: Admission) {
         if batch >= self.batch {
             (self.batch, self.admission) = (batch, admission);
+            if admission.is_behind {
+                self.behind_ticks = WORD_TICKS;
+                self.stir();
+            }
             if !self.has_credit() {
                 self.run_short();
             }
@@ -141,17 +196,25 @@ impl Outlet {
         self.run_short();
     }
 
-    pub fn begin_turn(&mut self, s: SessionSlot) {
-        self.lap = self.lap.wrapping_add((s <= std::mem::replace(&mut self.last_turn, s)).into());
+    /// The bytes of a turn for a session with so many `waiters`, if credit is being shared out. Half of a lap goes by the
+    /// queues' lengths, or what a flood got in before its first refusal would wait for as long as the overload lasts.
+    pub fn begin_turn(&mut self, s: SessionSlot, waiters: usize, mean_waiters: usize) -> Option<usize> {
+        (self.is_short || !self.quotas.is_empty()).then(|| {
+            self.lap = self.lap.wrapping_add((s <= std::mem::replace(&mut self.last_turn, s)).into());
+            SHORT_TURN.saturating_mul(1 + waiters / (mean_waiters + 1))
+        })
     }
 
-    /// Whether a session may send `count` messages ahead of those that wait.
-    pub fn may_draw(&self, usage: &Usage, class: Class, count: usize) -> bool {
+    /// Whether a session with that `tenant` may send `count` messages ahead of those that wait.
+    pub fn may_draw(&self, usage: &Usage, tenant: u32, class: Class, count: usize) -> bool {
         let (most, reserves) = if class == Class::Share { (SHARES, 2) } else { (LIGHT, 1) };
         let drawn = if usage.lap == self.lap { usage.drawn[class as usize] } else { 0 };
         let Admission { limit, reserve, .. } = self.admission;
+        let fits =
+            |it: &Quota| count as i64 <= it.left + reserves as i64 * (i64::from(it.given) + LEAST_RESERVE);
         usize::from(drawn) + count <= most.into()
             && self.written + count as u64 <= limit.saturating_add(reserves * u64::from(reserve))
+            && self.quotas.get(&tenant).is_none_or(fits)
     }
 
     pub fn draw(&self, usage: &mut Usage, class: Class) {
@@ -161,16 +224,25 @@ impl Outlet {
         usage.drawn[class as usize] = usage.drawn[class as usize].saturating_add(1);
     }
 
-    /// A session's message has to wait, behind `waiters` of its own and among so many `sessions`. Returns whether that
-    /// is over its part, and it has outpaced the link for `delay`.
-    pub fn is_greedy(&self, usage: &mut Usage, waiters: usize, sessions: usize, delay: Duration) -> bool {
+    /// A session's message has to wait, behind `waiters` of its own. Returns for how long that queue has kept growing, as
+    /// neither a burst does nor a fixed number of calls in flight.
+    pub fn note_wait(&self, usage: &mut Usage, waiters: usize) -> Duration {
         let gap = self.ticks.wrapping_sub(std::mem::replace(&mut usage.last_wait, self.ticks));
-        usage.waited = if gap > CALM_TICKS { 0 } else { usage.waited.saturating_add(gap) };
-        self.is_firm
-            && TICK * usage.waited.into() >= delay
-            && waiters
-                >= (self.pace * crate::knob!("QUEUE", QUEUE_TICKS as u64) as usize / sessions.max(1))
-                    .max(LIGHT.into())
+        if gap > CALM_TICKS && waiters == 0 {
+            (usage.peak, usage.peaks) = (0, 0);
+        }
+        if waiters > (usage.peak + usage.peak / 16) as usize {
+            let is_new_tick = std::mem::replace(&mut usage.last_peak, self.ticks) != self.ticks;
+            (usage.peak, usage.peaks) = (waiters as u32, usage.peaks.saturating_add(is_new_tick.into()));
+        }
+        TICK * usage.peaks.saturating_sub(1).into()
+    }
+
+    /// Whether the host is overloaded, and these `waiters` are over one session's part among so many `sessions`.
+    pub fn is_over_part(&self, tenant: u32, waiters: usize, sessions: usize) -> bool {
+        let pace = self.quotas.get(&tenant).map_or(usize::MAX, |it| it.given as usize);
+        let part = pace.min(self.pace / sessions.max(1)) * crate::knob!("QUEUE", QUEUE_TICKS as u64) as usize;
+        self.is_firm && waiters >= part.max(crate::knob!("LEAST", 2) as usize)
     }
 
     pub fn note_refusal(&mut self) {
@@ -196,21 +268,31 @@ impl Outlet {
         true
     }
 
+    /// Call it every tick. Returns whether the quota of a slow tenant has lapsed.
+    pub fn expire_quotas(&mut self) -> bool {
+        let lapses = |_: &u32, quota: &mut Quota| {
+            quota.ticks -= 1;
+            quota.ticks == 0
+        };
+        self.quotas.extract_if(.., lapses).count() > 0
+    }
+
     /// Call it every tick, with how many messages wait. Returns what to tell the host of those.
-    pub fn tick(&mut self, waiters: usize, is_after_outage: bool, delay: Duration) -> Option<Queued> {
-        if self.is_short {
-            self.run_short();
+    pub fn tick(&mut self, waiters: usize, is_after_outage: bool) -> Option<Queued> {
+        let is_wanting = self.is_short || !self.quotas.is_empty();
+        if is_wanting {
+            self.stir();
         }
         self.unrest = self.unrest.checked_sub(1)?;
-        self.ticks = self.ticks.wrapping_add(1);
+        (self.ticks, self.behind_ticks) = (self.ticks.wrapping_add(1), self.behind_ticks.saturating_sub(1));
+        self.lap = self.lap.wrapping_add((!self.is_short).into());
         let sent = (self.written - std::mem::replace(&mut self.written_before, self.written)) as usize;
         self.pace = (self.pace + sent) / 2;
         // What waited out an outage reaches the host bit by bit, like a load that lasts.
-        let backlog = if self.is_short && !is_after_outage { waiters } else { 0 };
-        let has_lasted = self.growth.has_lasted(backlog as u64, sent > 0, delay);
-        self.is_firm = (self.is_firm || has_lasted) && self.admission.is_full && !is_after_outage;
+        let backlog = if is_wanting && !is_after_outage { waiters } else { 0 };
+        self.is_firm = self.admission.is_full && !is_after_outage;
         if self.unrest == 0 {
-            (self.is_firm, self.promised) = Default::default();
+            (self.is_firm, self.behind_ticks, self.promised) = Default::default();
             // No session's earlier waits count in the next shortage.
             self.ticks = self.ticks.wrapping_add(CALM_TICKS);
         }

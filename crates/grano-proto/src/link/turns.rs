@@ -2,7 +2,7 @@
 
 use grano_wire::ObjectId;
 
-use crate::config::{TURN, WINDOW};
+use crate::config::WINDOW;
 use crate::effort::{Deque, Sorted};
 use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
@@ -174,9 +174,9 @@ impl Lap {
     /// Every slot, and one more, so that `left` is zero only when [`Self::go_to`] has said so.
     pub const WHOLE: u64 = (1 << u32::BITS) + 1;
 
-    /// The bytes that a session may send now.
-    pub fn turn_of(&mut self, slot: SessionSlot) -> usize {
-        self.interrupted.take().filter(|it| it.0 == slot).map_or(TURN, |it| it.1)
+    /// The bytes that are left of a session's turn, if that was cut short.
+    pub fn rest_of_turn(&mut self, slot: SessionSlot) -> Option<usize> {
+        self.interrupted.take().filter(|it| it.0 == slot).map(|it| it.1)
     }
 
     /// A session goes on when the link has room, or the `rest` of its turn would wait for another whole round.

@@ -9,10 +9,12 @@ use crate::allowance::not_keeping_up;
 use crate::config::FIRST_CREDIT;
 use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
+use crate::link::log::Urgency;
 use crate::link::outlet::Class;
 use crate::link::state::Link;
 use crate::receipt::Receipt;
 use crate::rules::mark;
+use crate::session::Parties;
 
 fn class_of<C>(payload: &Payload<C>) -> Class {
     if payload.caps.is_empty() { Class::Plain } else { Class::Share }
@@ -23,14 +25,22 @@ impl<H: Host> Link<H> {
     /// Whether the session must take turns at the link's credit. The node's own work never does.
     #[inline]
     pub(crate) fn is_short_of_credit(&self, s: SessionSlot) -> bool {
-        self.outlet.is_short() && !self.accounts.is_the_nodes(self.sessions[s].peer)
+        let session = &self.sessions[s];
+        (self.outlet.is_short() || self.outlet.is_held(session.parties.remote))
+            && !self.accounts.is_the_nodes(session.peer)
+    }
+
+    /// Whether it may send one more message in such a turn.
+    pub(crate) fn has_credit_in_turn(&self, s: SessionSlot) -> bool {
+        self.outlet.has_credit() && !self.outlet.is_held(self.sessions[s].parties.remote)
     }
 
     /// Whether a new message may go all the same.
     #[inline(never)]
     pub(crate) fn may_draw_on_reserve(&self, s: SessionSlot, payload: &Payload<H::Cap>) -> bool {
         let (session, class) = (&self.sessions[s], class_of(payload));
-        (class == Class::Share || session.waiters == 0) && self.outlet.may_draw(&session.usage, class, 1)
+        (class == Class::Share || session.waiters == 0)
+            && self.outlet.may_draw(&session.usage, session.parties.remote, class, 1)
     }
 
     /// Counts a new message while credit is short, or refuses it.
@@ -50,11 +60,10 @@ impl<H: Host> Link<H> {
             return Ok(());
         }
         mark("a message waited for its link's credit");
-        let (sessions, delay) = (self.lanes.sessions(), self.node.config.quotas.queue_delay);
-        if outlet.is_greedy(&mut session.usage, session.waiters, sessions, delay)
-            && may_refuse
-            && !is_promised
-        {
+        let is_greedy = outlet.note_wait(&mut session.usage, session.waiters)
+            >= self.node.config.quotas.queue_delay
+            && outlet.is_over_part(session.parties.remote, session.waiters, self.lanes.sessions());
+        if is_greedy && may_refuse && !is_promised {
             outlet.note_refusal();
             return Err(not_keeping_up());
         }
@@ -64,7 +73,7 @@ impl<H: Host> Link<H> {
     /// Sends the few messages that a share would have to wait behind, at the share's expense.
     #[inline]
     pub(crate) fn clear_lane_for_share(&mut self, lane: Lane) {
-        if self.outlet.is_short() {
+        if self.is_short_of_credit(lane.session) {
             self.send_ahead(lane);
         }
     }
@@ -73,7 +82,10 @@ impl<H: Host> Link<H> {
     fn send_ahead(&mut self, lane: Lane) {
         let s = lane.session;
         let Some(count) = self.lanes.get(lane).map(|queue| queue.waiters.len()) else { return };
-        if count == 0 || !self.outlet.may_draw(&self.sessions[s].usage, Class::Share, count + 1) {
+        let session = &self.sessions[s];
+        if count == 0
+            || !self.outlet.may_draw(&session.usage, session.parties.remote, Class::Share, count + 1)
+        {
             return;
         }
         while self.has_path(s)
@@ -90,6 +102,11 @@ impl<H: Host> Link<H> {
     pub(crate) fn on_admit(&mut self, batch: u64, admission: Admission) {
         self.outlet.admit(batch, admission);
         self.use_link_credit();
+    }
+
+    pub(crate) fn on_slow(&mut self, parties: Parties, messages: Option<u32>) {
+        self.outlet.set_quota(parties.remote, messages);
+        self.end_congestion();
     }
 
     fn use_link_credit(&mut self) {
@@ -143,13 +160,21 @@ impl<H: Host> Link<H> {
     /// Call it every tick.
     pub(crate) fn review_admission(&mut self) {
         if !self.intake.is_at_rest() {
-            self.intake.tick().into_iter().for_each(|demand| self.node.load.add(demand));
+            let mut quotas = Vec::new();
+            self.intake.tick(&mut quotas).into_iter().for_each(|demand| self.node.load.add(demand));
+            for (session, messages) in quotas {
+                let Some(s) = self.sessions.live(session) else { continue };
+                mark("a slow tenant got a quota of its own");
+                let slow = |session| Frame::Slow { session, messages };
+                self.write_about(self.sessions[s].parties, Some(Urgency::Normal), slow);
+            }
             self.offer_credit();
         }
+        if self.outlet.expire_quotas() {
+            self.end_congestion();
+        }
         self.use_link_credit();
-        let (is_after_outage, delay) =
-            (self.log.pace.rounds.is_after_outage(), self.node.config.quotas.queue_delay);
-        if let Some(queued) = self.outlet.tick(self.lanes.waiters(), is_after_outage, delay) {
+        if let Some(queued) = self.outlet.tick(self.lanes.waiters(), self.log.pace.rounds.is_after_outage()) {
             self.tell(&Frame::Queued { queued });
         }
     }

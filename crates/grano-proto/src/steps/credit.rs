@@ -17,7 +17,6 @@ use crate::ids::{Import, Lane, SessionSlot};
 use crate::link::chores::Chore;
 use crate::link::lanes::{LUMP, Outgoing, Queue, Waiter, is_large};
 use crate::link::log::Urgency;
-use crate::link::outlet::SHORT_TURN;
 use crate::link::rounds::lane_turn;
 use crate::link::state::Link;
 use crate::link::turns::{Lap, Review};
@@ -136,7 +135,7 @@ impl<H: Host> Link<H> {
 
     fn is_round_long(&self, lane: Lane, limit: Duration, ahead: Duration) -> bool {
         // A host that gives rations is what makes the round long, and knows best whether that is an overload.
-        if self.allowance_key(lane).is_some() {
+        if self.allowance_key(lane).is_some() || self.outlet.is_host_behind() {
             return false;
         }
         let s = lane.session;
@@ -273,7 +272,7 @@ impl<H: Host> Link<H> {
     /// Returns whether it stopped only because it had used up its `turn` at the link.
     fn pump_some(&mut self, s: SessionSlot, turn: Option<usize>) -> bool {
         let least_left = turn.map_or(0, |turn| self.sessions[s].waiting.saturating_sub(turn));
-        while (!self.is_short_of_credit(s) || turn.is_some() && self.outlet.has_credit())
+        while (!self.is_short_of_credit(s) || turn.is_some() && self.has_credit_in_turn(s))
             && self.has_path(s)
             && self.sessions[s].is_live()
             && self.lanes.in_rotation(s) > 0
@@ -312,15 +311,14 @@ impl<H: Host> Link<H> {
                 self.lap.left = Lap::WHOLE;
                 continue;
             };
-            let (mut turn, waiting, waiters) =
-                (self.lap.turn_of(s), self.sessions[s].waiting, self.lanes.waiters());
-            if self.outlet.is_short() {
-                turn = turn.min(SHORT_TURN);
-                self.outlet.begin_turn(s);
-            }
+            let (waiting, waiters) = (self.sessions[s].waiting, self.lanes.waiters());
+            let turn = self.lap.rest_of_turn(s).unwrap_or_else(|| {
+                let mean = waiters / self.lanes.sessions();
+                self.outlet.begin_turn(s, self.sessions[s].waiters, mean).unwrap_or(TURN)
+            });
             if self.pump_some(s, Some(turn)) {
                 self.lap.left = Lap::WHOLE;
-            } else if self.log.pace.is_full_of_messages && self.has_credit(s) {
+            } else if (self.log.pace.is_full_of_messages || !self.outlet.has_credit()) && self.has_credit(s) {
                 let sent = waiting.saturating_sub(self.sessions[s].waiting);
                 self.lap.interrupt(s, turn.saturating_sub(sent));
             }

@@ -230,7 +230,7 @@ impl<H: Host> Link<H> {
             self.change_backlog(Lane { session: s, object }, cost as isize, cost);
             Place::Backlog
         } else if matches!(call.target, Target::Export(_)) {
-            self.intake.enter(peer)
+            self.intake.enter(peer, self.sessions.id(s))
         } else {
             Place::Piped
         };

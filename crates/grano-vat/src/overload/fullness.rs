@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
-use grano_proto::{Demand, Growth, JAM_DEPTH, TICK};
+use grano_proto::{Demand, JAM_DEPTH, TICK};
 use grano_wire::Time;
+
+use crate::overload::meter::Growth;
 
 /// A backlog that grows faster than this part of the node's best pace comes from more load.
 const STEEP: f32 = 0.8;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use grano_proto::{Allowance, Growth, JAM_DEPTH, TICK, WINDOW};
+use grano_proto::{Allowance, JAM_DEPTH, TICK, WINDOW};
 use grano_wire::{Ration, Unsent};
 
 use crate::overload::fullness::Fullness;
@@ -18,12 +18,40 @@ const AIM: f32 = 1.;
 const PATIENT_AIM: f32 = 160.;
 /// A pace is measured over at least this many starts.
 const SAMPLE: f32 = 8.;
+/// What a tick of growth counts for if nothing started in it. The object may be waiting out an outage of 4 s.
+const STALLED: f32 = 0.1;
+/// What a tick without growth takes back, so that chance peaks never add up.
+const FORGIVEN: f32 = 0.02;
 /// A ration ends after this many ticks in a row in which its sender mostly had nothing waiting. It doubles in each.
 const CALM_TICKS: u8 = 10;
 /// A sender says nothing once none of its messages waits there, so its last word stands for this many ticks.
 const UNSENT_TICKS: u8 = 3;
 /// However slow its pace, a sender may have this many steps of hand-offs waiting beyond its ration.
 const SHARES: u32 = 2;
+
+/// For how many ticks a backlog has grown.
+#[derive(Default)]
+pub(crate) struct Growth {
+    peak: u64,
+    ticks: f32,
+    /// The last tick set no peak. With a message or two in each, even a backlog that keeps growing skips some.
+    has_paused: bool,
+}
+
+impl Growth {
+    /// Call it every tick. Returns whether the backlog has grown for as long as `limit`, and is still near its peak.
+    pub fn has_lasted(&mut self, backlog: u64, has_moved: bool, limit: Duration) -> bool {
+        let span = if std::mem::take(&mut self.has_paused) { 2. } else { 1. };
+        if backlog == 0 || self.peak == 0 {
+            (self.peak, self.ticks) = (backlog, 0.);
+        } else if backlog > self.peak + self.peak / 64 {
+            (self.peak, self.ticks) = (backlog, self.ticks + if has_moved { span } else { STALLED });
+        } else {
+            (self.ticks, self.has_paused) = ((self.ticks - FORGIVEN).max(0.), backlog <= JAM_DEPTH as u64);
+        }
+        self.ticks >= limit.div_duration_f32(TICK) && backlog >= self.peak - self.peak / 8
+    }
+}
 
 /// All who wait for one thing: a busy object, or else their turn at a peer.
 #[derive(Clone, Copy, Default)]

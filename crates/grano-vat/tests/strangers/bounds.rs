@@ -36,13 +36,13 @@ fn a_node_that_ignores_its_links_credit_is_refused() {
     let node = default_node();
     let (mut stranger, held) = meet(&node, 0);
     let ping = Payload::call("ping");
-    for _ in 0..150 {
+    for _ in 0..300 {
         (0..1000).for_each(|_| stranger.call(Target::Export(held.export), After::Nothing, &ping.bytes, &[]));
         let packet = stranger.seal();
         node.vat.links().receive(stranger.link, &packet).unwrap();
     }
     let waiting = node.peers.iter().map(|it| it.stats().inbox_bytes).sum::<usize>() / ping.cost();
-    assert!((1 << 16..110_000).contains(&waiting), "{waiting} wait");
+    assert!((1 << 16..1 << 17).contains(&waiting), "{waiting} wait");
 }
 
 #[test]

@@ -178,6 +178,7 @@ pub enum Step<'a> {
     Waiting(Session, Option<Own>, u32),
     Admit(u8, u8, bool),
     Queued(u32, bool),
+    Slow(Session, Option<u8>),
     Flush(Session),
     Flushed(Session),
     ShutLane(Session, Own, bool),
@@ -661,9 +662,14 @@ impl Play<'_> {
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Admit(limit, reserve, is_full) => {
                 let limit = if limit == u8::MAX { u64::MAX } else { limit.into() };
-                Frame::Admit { admission: Admission { limit, reserve: reserve.into(), is_full } }
+                Frame::Admit {
+                    admission: Admission { limit, reserve: reserve.into(), is_behind: is_full, is_full },
+                }
             }
             Step::Queued(messages, is_refusing) => Frame::Queued { queued: Queued { messages, is_refusing } },
+            Step::Slow(session, messages) => {
+                Frame::Slow { session: session.pair(), messages: messages.map(u32::from) }
+            }
             Step::Waiting(session, own, messages) => Frame::Waiting {
                 session: session.pair(),
                 object: own.map(Own::object),
