@@ -6,8 +6,8 @@ use fastrand::Rng;
 use grano_vat::wire::{
     Acknowledgement, Admission, After, Asked, Barrier, Batch, Beacon, Body, Bytes, CallOptions, Certificate,
     Content, Crossing, Descriptor, ExportId, Fault, Features, Frame, GateId, GateName, Hello,
-    MAX_NAMED_GATES, Marks, NamedGate, Note, ObjectId, Packet, Pair, Queued, Ration, Redemption, Target,
-    Unsent, VOUCH_DOMAIN, decode, encode, put,
+    MAX_NAMED_GATES, Marks, NamedGate, Note, ObjectId, Packet, Pair, Queued, Quota, Ration, Redemption,
+    Target, Unsent, VOUCH_DOMAIN, decode, encode, put,
 };
 use grano_vat::{Config, Cursor, ErrorKind, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
@@ -318,7 +318,10 @@ impl Mallory {
             26 if question % 4 == 1 => {
                 Frame::Queued { queued: Queued { messages: rng.u32(..), is_refusing: rng.bool() } }
             }
-            26 if question % 8 == 2 => Frame::Slow { session, messages: rng.bool().then(|| rng.u32(..3)) },
+            26 if question % 8 == 2 => Frame::Slow {
+                session,
+                quota: rng.bool().then(|| Quota { messages: rng.u32(..3), reserve: rng.u32(..) }),
+            },
             26 if rng.bool() => {
                 let (object, messages) = (rng.bool().then_some(object), rng.u32(..));
                 Frame::Waiting {

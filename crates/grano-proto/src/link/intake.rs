@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use grano_wire::{Admission, Queued};
+use grano_wire::{Admission, Queued, Quota};
 
 use crate::config::{FIRST_CREDIT, TICK};
 use crate::ids::{PeerId, SessionId};
@@ -18,6 +18,8 @@ use crate::slab::{Hasher, Map};
 const LONGEST_PATH: Duration = Duration::from_secs(1);
 /// A tenant is *slow* if it would take over this many ticks to start what the link has waiting for it.
 const SLOW_TICKS: u32 = 2;
+/// Light sessions may send a slow tenant this many more in a tick than it has started.
+const LEAST_RESERVE: i64 = 16;
 /// A sender's last word on her queue stands for this many ticks.
 const QUEUED_TICKS: u8 = 3;
 /// The other node's own work waits for no credit, so it may overdraw by this much.
@@ -31,23 +33,18 @@ struct Part {
     /// How many waited at the last tick, and how many have gone since.
     before: u32,
     gone: u32,
-    /// Present while it is slow: how many more it was last allowed. It then uses none of the link's credit, which its
-    /// neighbours' senders need.
-    quota: Option<u32>,
+    /// It has a quota of its own, and uses none of the link's credit, which its neighbours' senders need.
+    is_slow: bool,
 }
 
 impl Part {
-    fn is_slow(&self) -> bool {
-        self.quota.is_some()
-    }
-
-    /// Its next quota, unless it has caught up. That aims at half a tick's work, and doubles while less waits.
-    fn next_quota(&self, last: u32) -> Option<u32> {
-        let came = self.waiting + self.gone - self.before;
-        match self.waiting.checked_sub(self.gone / crate::knob!("AIM", 2) as u32) {
-            Some(excess @ 1..) => Some(self.gone.saturating_sub(excess / 2).max(1)),
-            _ => (came >= last).then_some(self.gone + self.gone / 2 + 1),
-        }
+    /// Unless it has caught up. It goes half of the way to a backlog of half a tick's work, since some of the last may
+    /// still be on the path.
+    fn quota(&self) -> Option<Quota> {
+        let (waiting, gone) = (i64::from(self.waiting), i64::from(self.gone));
+        let messages = gone + (gone / crate::knob!("AIM", 2) as i64 - waiting) / 2;
+        let reserve = (gone + LEAST_RESERVE + messages.min(0)).max(0);
+        (waiting > gone / 8).then_some(Quota { messages: messages.max(1) as u32, reserve: reserve as u32 })
     }
 }
 
@@ -152,10 +149,15 @@ impl Intake {
 
     #[inline(never)]
     fn enter_part(&mut self, peer: PeerId, session: SessionId) {
-        let part =
-            self.parts.entry(peer).or_insert(Part { session, waiting: 0, before: 0, gone: 0, quota: None });
+        let part = self.parts.entry(peer).or_insert(Part {
+            session,
+            waiting: 0,
+            before: 0,
+            gone: 0,
+            is_slow: false,
+        });
         (part.session, part.waiting) = (session, part.waiting + 1);
-        self.waiting += u32::from(!part.is_slow());
+        self.waiting += u32::from(!part.is_slow);
     }
 
     #[inline]
@@ -171,7 +173,7 @@ impl Intake {
     fn leave_part(&mut self, peer: PeerId) {
         let part = self.parts.get_mut(&peer).expect("its message has kept it");
         (part.waiting, part.gone) = (part.waiting - 1, part.gone + 1);
-        self.waiting -= u32::from(!part.is_slow());
+        self.waiting -= u32::from(!part.is_slow);
         self.low_water = self.low_water.min(self.waiting);
     }
 
@@ -219,7 +221,7 @@ impl Intake {
 
     /// Adds each slow tenant's next quota to `quotas`. Returns the link's part of the node's backlog, if its sender is out
     /// of credit.
-    pub fn tick(&mut self, quotas: &mut Vec<(SessionId, Option<u32>)>) -> Option<Demand> {
+    pub fn tick(&mut self, quotas: &mut Vec<(SessionId, Option<Quota>)>) -> Option<Demand> {
         let taken = self.taken().saturating_sub(self.taken_before).min(u32::MAX as u64 / 64) as u32;
         self.pace = (self.pace + taken) / 2;
         // A path may get longer, but a queue must not pass for that.
@@ -236,8 +238,8 @@ impl Intake {
                 self.window(),
                 self.round_trip,
                 self.queued,
-                self.parts.values().filter(|it| it.is_slow()).count(),
-                self.parts.values().filter(|it| it.is_slow()).map(|it| it.waiting).sum::<u32>(),
+                self.parts.values().filter(|it| it.is_slow).count(),
+                self.parts.values().filter(|it| it.is_slow).map(|it| it.waiting).sum::<u32>(),
                 self.told.is_full
             );
         }
@@ -254,7 +256,7 @@ impl Intake {
     fn find_slow(&mut self) {
         let lags = |part: &&mut Part| {
             self.is_behind
-                && !part.is_slow()
+                && !part.is_slow
                 && part.gone.saturating_mul(crate::knob!("SLOW", SLOW_TICKS as u64) as u32) < part.before
         };
         let mut slow: Vec<_> = self.parts.values_mut().filter(lags).collect();
@@ -262,7 +264,7 @@ impl Intake {
         let held: u32 = slow.iter().map(|part| part.waiting).sum();
         if held > self.waiting / 2 {
             for part in slow.into_iter().take(self.patience) {
-                part.quota = Some(0);
+                part.is_slow = true;
                 self.waiting -= part.waiting;
             }
             self.patience = self.patience.saturating_mul(2);
@@ -271,15 +273,16 @@ impl Intake {
         }
     }
 
-    fn renew_quotas(&mut self, quotas: &mut Vec<(SessionId, Option<u32>)>) {
+    fn renew_quotas(&mut self, quotas: &mut Vec<(SessionId, Option<Quota>)>) {
         self.parts.retain(|_, part| {
-            if let Some(last) = part.quota {
-                part.quota = part.next_quota(last);
-                quotas.push((part.session, part.quota));
-                self.waiting += if part.is_slow() { 0 } else { part.waiting };
+            if part.is_slow {
+                let quota = part.quota();
+                quotas.push((part.session, quota));
+                part.is_slow = quota.is_some();
+                self.waiting += if part.is_slow { 0 } else { part.waiting };
             }
             (part.before, part.gone) = (part.waiting, 0);
-            part.waiting > 0 || part.is_slow()
+            part.waiting > 0
         });
         self.has_slow = !quotas.is_empty();
         if self.parts.is_empty() {

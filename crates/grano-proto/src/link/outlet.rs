@@ -5,26 +5,24 @@
 
 use std::time::Duration;
 
-use grano_wire::{Admission, Queued};
+use grano_wire::{Admission, Queued, Quota};
 
 use crate::config::{FIRST_CREDIT, TICK};
 use crate::effort::Sorted;
 use crate::ids::{Lane, SessionSlot};
 
-/// What a session sends in one turn at the credit: about four small messages.
-const SHORT_TURN: usize = 1024;
+/// Turns are counted in this many bytes, which is a little less than any message costs.
+const MESSAGE: usize = 256;
 /// How many messages a session may send in a lap without waiting, and how many more for its shares.
 const LIGHT: u8 = 4;
 const SHARES: u8 = 64;
-/// A link that refuses lets this many ticks' work wait, in equal parts for its sessions.
-const QUEUE_TICKS: usize = 2;
+/// A host is found to be behind only after this many ticks, in which its senders have outpaced it already.
+const UNSEEN_TICKS: u16 = 2;
 /// A link or a session has caught up once it has not been short for this many ticks.
 const CALM_TICKS: u16 = 5;
 
 /// What the host has said of itself or of a tenant stands for this many ticks.
 const WORD_TICKS: u8 = 10;
-/// A slow tenant's reserves are its quota and this many more.
-const LEAST_RESERVE: i64 = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Class {
@@ -45,12 +43,17 @@ pub struct Usage {
     peak: u32,
     /// In how many ticks that has happened.
     peaks: u16,
+    /// It has been refused since its queue began to grow.
+    is_refused: bool,
+    /// About how many have left that queue in the four ticks up to `last_served`.
+    served: f32,
+    last_served: u16,
 }
 
-/// What all sessions with one slow tenant may send in this tick.
-struct Quota {
-    given: u32,
+/// What is left of a [`Quota`], and for how many more ticks it stands.
+struct Allotment {
     left: i64,
+    reserve: u32,
     ticks: u8,
 }
 
@@ -68,15 +71,15 @@ pub struct Outlet {
     /// Counts the ticks from a shortage until it has caught up, which takes `unrest` more.
     ticks: u16,
     unrest: u16,
-    /// `written` at the last tick, and about how much a tick adds.
-    written_before: u64,
-    pace: usize,
+    /// The tick in which that began.
+    unrest_since: u16,
     /// By the tenant's row in the link's names.
-    quotas: Sorted<u32, Quota>,
+    quotas: Sorted<u32, Allotment>,
     /// For how many more ticks a long wait is the host's doing.
     behind_ticks: u8,
-    /// The heaviest sessions are refused, and one has been in this tick.
-    is_firm: bool,
+    /// What waited out an outage reaches the host bit by bit, like a load that lasts.
+    is_after_outage: bool,
+    /// A session has been refused in this tick.
     has_refused: bool,
     /// How many messages `ready` has promised a place.
     promised: Sorted<Lane, u32>,
@@ -97,13 +100,12 @@ impl Outlet {
             is_short: false,
             lap: 0,
             last_turn: SessionSlot::default(),
-            ticks: 0,
+            ticks: CALM_TICKS + 1,
             unrest: 0,
-            written_before: 0,
-            pace: 0,
+            unrest_since: 0,
             quotas: Sorted::default(),
             behind_ticks: 0,
-            is_firm: false,
+            is_after_outage: false,
             has_refused: false,
             promised: Sorted::default(),
         }
@@ -154,17 +156,15 @@ impl Outlet {
 
     fn stir(&mut self) {
         if std::mem::replace(&mut self.unrest, CALM_TICKS + 1) == 0 {
-            (self.written_before, self.pace) = (self.written, 0);
+            self.unrest_since = self.ticks;
         }
     }
 
-    pub fn set_quota(&mut self, tenant: u32, messages: Option<u32>) {
-        match messages {
-            Some(given) => {
-                _ = self.quotas.insert(tenant, Quota { given, left: given.into(), ticks: WORD_TICKS })
-            }
-            None => _ = self.quotas.remove(&tenant),
-        }
+    pub fn set_quota(&mut self, tenant: u32, quota: Option<Quota>) {
+        self.quotas.remove(&tenant);
+        self.quotas.extend(quota.map(|Quota { messages, reserve }| {
+            (tenant, Allotment { left: messages.into(), reserve, ticks: WORD_TICKS })
+        }));
         self.stir();
     }
 
@@ -196,12 +196,19 @@ impl Outlet {
         self.run_short();
     }
 
-    /// The bytes of a turn for a session with so many `waiters`, if credit is being shared out. Half of a lap goes by the
+    /// The bytes of a turn for a session with so many `waiters`, if credit is being shared out. Much of a lap goes by the
     /// queues' lengths, or what a flood got in before its first refusal would wait for as long as the overload lasts.
-    pub fn begin_turn(&mut self, s: SessionSlot, waiters: usize, mean_waiters: usize) -> Option<usize> {
+    pub fn begin_turn(
+        &mut self,
+        s: SessionSlot,
+        usage: &Usage,
+        waiters: usize,
+        mean_waiters: usize,
+    ) -> Option<usize> {
         (self.is_short || !self.quotas.is_empty()).then(|| {
             self.lap = self.lap.wrapping_add((s <= std::mem::replace(&mut self.last_turn, s)).into());
-            SHORT_TURN.saturating_mul(1 + waiters / (mean_waiters + 1))
+            let least = if usage.is_refused { 1 } else { LIGHT.into() };
+            MESSAGE * (least + (usize::from(LIGHT) - 1) * waiters / (mean_waiters + 1))
         })
     }
 
@@ -210,8 +217,10 @@ impl Outlet {
         let (most, reserves) = if class == Class::Share { (SHARES, 2) } else { (LIGHT, 1) };
         let drawn = if usage.lap == self.lap { usage.drawn[class as usize] } else { 0 };
         let Admission { limit, reserve, .. } = self.admission;
-        let fits =
-            |it: &Quota| count as i64 <= it.left + reserves as i64 * (i64::from(it.given) + LEAST_RESERVE);
+        let fits = |it: &Allotment| {
+            let for_shares = if class == Class::Share { SHARES } else { 0 };
+            count as i64 <= it.left + i64::from(it.reserve) + i64::from(for_shares)
+        };
         usize::from(drawn) + count <= most.into()
             && self.written + count as u64 <= limit.saturating_add(reserves * u64::from(reserve))
             && self.quotas.get(&tenant).is_none_or(fits)
@@ -224,29 +233,36 @@ impl Outlet {
         usage.drawn[class as usize] = usage.drawn[class as usize].saturating_add(1);
     }
 
-    /// A session's message has to wait, behind `waiters` of its own. Returns for how long that queue has kept growing, as
-    /// neither a burst does nor a fixed number of calls in flight.
-    pub fn note_wait(&self, usage: &mut Usage, waiters: usize) -> Duration {
+    /// A message has left a session's queue.
+    pub fn note_served(&self, usage: &mut Usage) {
+        (usage.served, usage.last_served) = (self.served(usage) + 1., self.ticks);
+    }
+
+    fn served(&self, usage: &Usage) -> f32 {
+        usage.served * 0.75f32.powi(self.ticks.wrapping_sub(usage.last_served).into())
+    }
+
+    /// A session's message has to wait, behind `waiters` of its own. Returns whether it should be refused instead: the
+    /// host is overloaded, and that queue is long and has kept growing for `delay`. A burst does not grow so, and nor
+    /// does a fixed number of calls in flight.
+    pub fn is_greedy(&self, usage: &mut Usage, waiters: usize, delay: Duration) -> bool {
         let gap = self.ticks.wrapping_sub(std::mem::replace(&mut usage.last_wait, self.ticks));
         if gap > CALM_TICKS && waiters == 0 {
-            (usage.peak, usage.peaks) = (0, 0);
+            let is_first = self.ticks.wrapping_sub(self.unrest_since) <= 1 && self.is_host_behind();
+            (usage.peak, usage.peaks, usage.is_refused) = (0, if is_first { UNSEEN_TICKS } else { 0 }, false);
         }
         if waiters > (usage.peak + usage.peak / 16) as usize {
             let is_new_tick = std::mem::replace(&mut usage.last_peak, self.ticks) != self.ticks;
             (usage.peak, usage.peaks) = (waiters as u32, usage.peaks.saturating_add(is_new_tick.into()));
         }
-        TICK * usage.peaks.saturating_sub(1).into()
+        self.admission.is_full
+            && !self.is_after_outage
+            && TICK * usage.peaks.into() > delay
+            && waiters as f32 >= crate::knob!("LEAST", 2) as f32 + self.served(usage) / 2.
     }
 
-    /// Whether the host is overloaded, and these `waiters` are over one session's part among so many `sessions`.
-    pub fn is_over_part(&self, tenant: u32, waiters: usize, sessions: usize) -> bool {
-        let pace = self.quotas.get(&tenant).map_or(usize::MAX, |it| it.given as usize);
-        let part = pace.min(self.pace / sessions.max(1)) * crate::knob!("QUEUE", QUEUE_TICKS as u64) as usize;
-        self.is_firm && waiters >= part.max(crate::knob!("LEAST", 2) as usize)
-    }
-
-    pub fn note_refusal(&mut self) {
-        self.has_refused = true;
+    pub fn note_refusal(&mut self, usage: &mut Usage) {
+        (self.has_refused, usage.is_refused) = (true, true);
     }
 
     /// Keeps a place for the next message in this lane.
@@ -270,7 +286,7 @@ impl Outlet {
 
     /// Call it every tick. Returns whether the quota of a slow tenant has lapsed.
     pub fn expire_quotas(&mut self) -> bool {
-        let lapses = |_: &u32, quota: &mut Quota| {
+        let lapses = |_: &u32, quota: &mut Allotment| {
             quota.ticks -= 1;
             quota.ticks == 0
         };
@@ -286,13 +302,10 @@ impl Outlet {
         self.unrest = self.unrest.checked_sub(1)?;
         (self.ticks, self.behind_ticks) = (self.ticks.wrapping_add(1), self.behind_ticks.saturating_sub(1));
         self.lap = self.lap.wrapping_add((!self.is_short).into());
-        let sent = (self.written - std::mem::replace(&mut self.written_before, self.written)) as usize;
-        self.pace = (self.pace + sent) / 2;
-        // What waited out an outage reaches the host bit by bit, like a load that lasts.
+        self.is_after_outage = is_after_outage;
         let backlog = if is_wanting && !is_after_outage { waiters } else { 0 };
-        self.is_firm = self.admission.is_full && !is_after_outage;
         if self.unrest == 0 {
-            (self.is_firm, self.behind_ticks, self.promised) = Default::default();
+            (self.behind_ticks, self.promised) = Default::default();
             // No session's earlier waits count in the next shortage.
             self.ticks = self.ticks.wrapping_add(CALM_TICKS);
         }

@@ -3,7 +3,7 @@
 //! Only messages to exports use it. The host's sums are in [`Intake`](crate::link::intake::Intake), and the sender's in
 //! [`Outlet`](crate::link::outlet::Outlet).
 
-use grano_wire::{Admission, Error, Frame, Payload, Result};
+use grano_wire::{Admission, Error, Frame, Payload, Quota, Result};
 
 use crate::allowance::not_keeping_up;
 use crate::config::FIRST_CREDIT;
@@ -60,11 +60,10 @@ impl<H: Host> Link<H> {
             return Ok(());
         }
         mark("a message waited for its link's credit");
-        let is_greedy = outlet.note_wait(&mut session.usage, session.waiters)
-            >= self.node.config.quotas.queue_delay
-            && outlet.is_over_part(session.parties.remote, session.waiters, self.lanes.sessions());
+        let is_greedy =
+            outlet.is_greedy(&mut session.usage, session.waiters, self.node.config.quotas.queue_delay);
         if is_greedy && may_refuse && !is_promised {
-            outlet.note_refusal();
+            outlet.note_refusal(&mut session.usage);
             return Err(not_keeping_up());
         }
         Ok(())
@@ -104,8 +103,8 @@ impl<H: Host> Link<H> {
         self.use_link_credit();
     }
 
-    pub(crate) fn on_slow(&mut self, parties: Parties, messages: Option<u32>) {
-        self.outlet.set_quota(parties.remote, messages);
+    pub(crate) fn on_slow(&mut self, parties: Parties, quota: Option<Quota>) {
+        self.outlet.set_quota(parties.remote, quota);
         self.end_congestion();
     }
 
@@ -162,10 +161,10 @@ impl<H: Host> Link<H> {
         if !self.intake.is_at_rest() {
             let mut quotas = Vec::new();
             self.intake.tick(&mut quotas).into_iter().for_each(|demand| self.node.load.add(demand));
-            for (session, messages) in quotas {
+            for (session, quota) in quotas {
                 let Some(s) = self.sessions.live(session) else { continue };
                 mark("a slow tenant got a quota of its own");
-                let slow = |session| Frame::Slow { session, messages };
+                let slow = |session| Frame::Slow { session, quota };
                 self.write_about(self.sessions[s].parties, Some(Urgency::Normal), slow);
             }
             self.offer_credit();

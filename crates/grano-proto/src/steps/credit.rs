@@ -314,7 +314,9 @@ impl<H: Host> Link<H> {
             let (waiting, waiters) = (self.sessions[s].waiting, self.lanes.waiters());
             let turn = self.lap.rest_of_turn(s).unwrap_or_else(|| {
                 let mean = waiters / self.lanes.sessions();
-                self.outlet.begin_turn(s, self.sessions[s].waiters, mean).unwrap_or(TURN)
+                self.outlet
+                    .begin_turn(s, &self.sessions[s].usage, self.sessions[s].waiters, mean)
+                    .unwrap_or(TURN)
             });
             if self.pump_some(s, Some(turn)) {
                 self.lap.left = Lap::WHOLE;
@@ -330,6 +332,7 @@ impl<H: Host> Link<H> {
     pub(crate) fn start(&mut self, lane: Lane, waiter: Waiter<H>) -> usize {
         let bytes = if let Waiter::Message { message, .. } = &waiter { message.payload.cost() } else { 0 };
         self.count_in_lane(lane, -(bytes as isize));
+        self.outlet.note_served(&mut self.sessions[lane.session].usage);
         match waiter {
             Waiter::Message { message, _target: target, .. }
                 if self.needs_chunks(lane.session, &message.payload) =>

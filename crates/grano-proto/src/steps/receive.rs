@@ -427,7 +427,7 @@ impl<H: Host> Link<H> {
             Frame::Beacon { beacon } => self.on_beacon(context.batch, beacon),
             Frame::Admit { admission } => self.on_admit(context.batch, admission),
             Frame::Queued { queued } => self.intake.note_queued(queued),
-            Frame::Slow { session, messages } => self.on_slow(parties(session)?, messages),
+            Frame::Slow { session, quota } => self.on_slow(parties(session)?, quota),
             Frame::Stay => {}
             Frame::Start if context.batch == self.arrivals.start => {}
             Frame::Start => return Err(Malformed("a Start in another batch than the first")),

@@ -10,7 +10,7 @@ use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
     Admission, After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing,
     Descriptor, ExportId, Fault, Frame, GateName, GuardId, Marks, Note, Numbers, ObjectId, Packet, Pair,
-    PartyId, Queued, Ration, Target, Unsent, encode,
+    PartyId, Queued, Quota, Ration, Target, Unsent, encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
@@ -667,9 +667,10 @@ impl Play<'_> {
                 }
             }
             Step::Queued(messages, is_refusing) => Frame::Queued { queued: Queued { messages, is_refusing } },
-            Step::Slow(session, messages) => {
-                Frame::Slow { session: session.pair(), messages: messages.map(u32::from) }
-            }
+            Step::Slow(session, messages) => Frame::Slow {
+                session: session.pair(),
+                quota: messages.map(|it| Quota { messages: it.into(), reserve: u32::from(it) / 2 }),
+            },
             Step::Waiting(session, own, messages) => Frame::Waiting {
                 session: session.pair(),
                 object: own.map(Own::object),
