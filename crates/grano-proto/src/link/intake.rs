@@ -3,7 +3,6 @@
 //! A link's *window* is what the host takes from it in a round trip and a short wait, plus an equal part of a pool.
 //! The first terms add up to a short time's work however many links there are, and the last makes their paces equal.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use grano_wire::{Admission, Queued, Quota};
@@ -16,8 +15,9 @@ use crate::slab::{Hasher, Map};
 
 /// A longer round trip is not made up for.
 const LONGEST_PATH: Duration = Duration::from_secs(1);
-/// A tenant is *slow* if it would take over this many ticks to start what the link has waiting for it.
-const SLOW_TICKS: u32 = 2;
+/// A link keeps to a small part of the pool for this many ticks after its host was behind, or all that waits at its
+/// sender would come at once.
+const WARY_TICKS: u8 = 10;
 /// Light sessions may send a slow tenant this many more in a tick than it has started.
 const LEAST_RESERVE: i64 = 16;
 /// A sender's last word on her queue stands for this many ticks.
@@ -33,18 +33,26 @@ struct Part {
     /// How many waited at the last tick, and how many have gone since.
     before: u32,
     gone: u32,
-    /// It has a quota of its own, and uses none of the link's credit, which its neighbours' senders need.
-    is_slow: bool,
+    /// Present while it is *slow*: the messages in its last quota. It then uses none of the link's credit, which its
+    /// neighbours' senders need.
+    given: Option<u32>,
 }
 
 impl Part {
+    fn is_slow(&self) -> bool {
+        self.given.is_some()
+    }
+
     /// Unless it has caught up. It goes half of the way to a backlog of half a tick's work, since some of the last may
     /// still be on the path.
-    fn quota(&self) -> Option<Quota> {
+    fn quota(&self, given: u32) -> Option<Quota> {
         let (waiting, gone) = (i64::from(self.waiting), i64::from(self.gone));
-        let messages = gone + (gone / crate::knob!("AIM", 2) as i64 - waiting) / 2;
+        let has_run_dry = waiting <= gone / 16;
+        let aim = if has_run_dry { 2 * gone } else { gone / crate::knob!("AIM", 2) as i64 };
+        let messages = gone + (aim - waiting) / 2;
         let reserve = (gone + LEAST_RESERVE + messages.min(0)).max(0);
-        (waiting > gone / 8).then_some(Quota { messages: messages.max(1) as u32, reserve: reserve as u32 })
+        let is_wanted = !has_run_dry || self.waiting + self.gone - self.before >= given;
+        is_wanted.then_some(Quota { messages: messages.max(1) as u32, reserve: reserve as u32 })
     }
 }
 
@@ -59,9 +67,12 @@ pub struct Intake {
     low_water: u32,
     /// The last tick never saw the queue short.
     is_behind: bool,
+    wary_ticks: u8,
+    /// What is left of the backlog with which it fell behind. Light sessions need not wait for that.
+    slack: u32,
     has_slow: bool,
-    /// How many tenants the next tick may find slow. It starts at one, since a hiccup makes them all look so.
-    patience: usize,
+    /// How many may be loose.
+    most_loose: u32,
     /// Its part of the pool.
     floor: u32,
     /// [`Self::taken`] at the last tick, and about how much a tick adds.
@@ -88,7 +99,9 @@ impl Intake {
             low_water: 0,
             is_behind: false,
             has_slow: false,
-            patience: 1,
+            wary_ticks: 0,
+            slack: 0,
+            most_loose: 0,
             floor: 0,
             taken_before: 0,
             pace: 0,
@@ -108,7 +121,11 @@ impl Intake {
 
     /// Whether a tick would change nothing.
     pub fn is_at_rest(&self) -> bool {
-        self.arrived == self.taken_before && self.pace == 0 && self.parts.is_empty() && self.queued.1 == 0
+        self.arrived == self.taken_before
+            && self.pace == 0
+            && self.parts.is_empty()
+            && self.queued.1 == 0
+            && self.wary_ticks == 0
     }
 
     /// How many no longer use up credit.
@@ -139,7 +156,7 @@ impl Intake {
     /// A message begins to wait for its turn at this tenant.
     #[inline]
     pub fn enter(&mut self, peer: PeerId, session: SessionId) -> Place {
-        if self.loose < self.floor / 16 {
+        if self.loose < self.most_loose {
             self.loose += 1;
             return Place::Loose;
         }
@@ -149,15 +166,10 @@ impl Intake {
 
     #[inline(never)]
     fn enter_part(&mut self, peer: PeerId, session: SessionId) {
-        let part = self.parts.entry(peer).or_insert(Part {
-            session,
-            waiting: 0,
-            before: 0,
-            gone: 0,
-            is_slow: false,
-        });
+        let part =
+            self.parts.entry(peer).or_insert(Part { session, waiting: 0, before: 0, gone: 0, given: None });
         (part.session, part.waiting) = (session, part.waiting + 1);
-        self.waiting += u32::from(!part.is_slow);
+        self.waiting += u32::from(!part.is_slow());
     }
 
     #[inline]
@@ -173,7 +185,7 @@ impl Intake {
     fn leave_part(&mut self, peer: PeerId) {
         let part = self.parts.get_mut(&peer).expect("its message has kept it");
         (part.waiting, part.gone) = (part.waiting - 1, part.gone + 1);
-        self.waiting -= u32::from(!part.is_slow);
+        self.waiting -= u32::from(!part.is_slow());
         self.low_water = self.low_water.min(self.waiting);
     }
 
@@ -183,27 +195,30 @@ impl Intake {
         self.taken() >= self.next_look
     }
 
-    /// What the link may have waiting here and on its way, while the host is behind with it.
-    fn tight_window(&self, path: Duration) -> u32 {
-        let wait = Duration::from_millis(crate::knob!("WAIT", 20));
-        let floor = (self.floor / crate::knob!("TIGHT", 8) as u32).max(self.floor.min(FIRST_CREDIT / 4));
-        floor + (self.pace as f32 * (path + wait).div_duration_f32(TICK)) as u32
+    /// What the host takes from the link in this time, and the short wait that keeps it busy.
+    fn work(&self, pace: u64, path: Duration) -> u32 {
+        (pace as f32 * (path + Duration::from_millis(crate::knob!("WAIT", 20))).div_duration_f32(TICK)) as u32
     }
 
-    /// Until then it has room to double its pace in each round trip.
+    fn least_floor(&self) -> u32 {
+        self.floor.min(crate::knob!("TIGHT", FIRST_CREDIT as u64) as u32)
+    }
+
+    /// What the link may have waiting here and on its way. While the host keeps up, that lets its pace double.
     fn window(&self) -> u32 {
         let path = self.round_trip.min(self.quickest);
         if self.is_behind {
-            return self.tight_window(path);
+            return self.least_floor() + self.work(self.pace.into(), path);
         }
         let pace = u64::from(self.pace).max(self.taken().saturating_sub(self.taken_before));
-        let wait = Duration::from_millis(crate::knob!("WAIT", 20));
-        self.floor.saturating_add((2. * pace as f32 * (path + wait).div_duration_f32(TICK)) as u32)
+        let floor = if self.wary_ticks > 0 { self.least_floor() } else { self.floor };
+        floor.saturating_add(self.work(2 * pace, path))
     }
 
     /// What to tell the sender, if that is worth a frame. `floor` is the link's part of the pool.
     pub fn news(&mut self, floor: u32, is_full: bool) -> Option<Admission> {
         self.floor = floor;
+        self.most_loose = if self.wary_ticks > 0 || self.has_slow { 0 } else { floor / 16 };
         let (taken, window) = (self.taken(), self.window());
         let (limit, lump) = (taken + u64::from(window), u64::from(window.div_ceil(4)));
         self.next_look = taken + lump;
@@ -213,8 +228,9 @@ impl Intake {
         let is_stale = self.told.limit > limit + u64::from(window);
         let has_changed = (is_behind, is_full) != (self.told.is_behind, self.told.is_full);
         (limit >= self.told.limit + lump || is_stale || has_changed).then(|| {
-            self.told = Admission { limit, reserve: window.div_ceil(2), is_behind, is_full };
-            self.most_told = self.most_told.max(limit + u64::from(window));
+            let reserve = window.div_ceil(2) + self.slack;
+            self.told = Admission { limit, reserve, is_behind, is_full };
+            self.most_told = self.most_told.max(limit + 2 * u64::from(reserve));
             self.told
         })
     }
@@ -227,7 +243,10 @@ impl Intake {
         // A path may get longer, but a queue must not pass for that.
         let quickest = std::mem::replace(&mut self.quickest, Duration::MAX);
         self.round_trip = (self.round_trip + self.round_trip / 128).min(quickest).min(LONGEST_PATH);
-        self.is_behind = self.low_water > self.tight_window(Duration::ZERO) / 4;
+        let tight = self.least_floor() + self.work(self.pace.into(), Duration::ZERO);
+        self.is_behind = self.low_water > tight / 4;
+        let slack = if self.wary_ticks > 0 { self.slack.saturating_sub(taken / 2) } else { self.waiting };
+        self.wary_ticks = if self.is_behind { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
         if crate::knob!("SAY", 0) == 1 && self.waiting + self.queued.0.messages > 100 {
             eprintln!(
                 "SAY intake pace {} waiting {} low {} behind {} window {} rtt {:?} queued {:?} slow {}/{} full {}",
@@ -238,13 +257,16 @@ impl Intake {
                 self.window(),
                 self.round_trip,
                 self.queued,
-                self.parts.values().filter(|it| it.is_slow).count(),
-                self.parts.values().filter(|it| it.is_slow).map(|it| it.waiting).sum::<u32>(),
+                self.parts.values().filter(|it| it.is_slow()).count(),
+                self.parts.values().filter(|it| it.is_slow()).map(|it| it.waiting).sum::<u32>(),
                 self.told.is_full
             );
         }
-        self.find_slow();
+        if self.is_behind {
+            self.find_slow(taken < tight);
+        }
         self.renew_quotas(quotas);
+        self.slack = if self.is_behind { slack.min(self.waiting) } else { 0 };
         (self.taken_before, self.low_water) = (self.taken(), self.waiting);
         self.queued.1 = self.queued.1.checked_sub(1)?;
         let Queued { messages, is_refusing } = self.queued.0;
@@ -252,37 +274,28 @@ impl Intake {
         Some(Demand { messages: u64::from(messages) + here, is_refusing })
     }
 
-    /// Stops counting the tenants that hold most of the link's credit and give it back slowly.
-    fn find_slow(&mut self) {
-        let lags = |part: &&mut Part| {
-            self.is_behind
-                && !part.is_slow
-                && part.gone.saturating_mul(crate::knob!("SLOW", SLOW_TICKS as u64) as u32) < part.before
-        };
-        let mut slow: Vec<_> = self.parts.values_mut().filter(lags).collect();
-        slow.sort_by_key(|part| Reverse(part.waiting));
-        let held: u32 = slow.iter().map(|part| part.waiting).sum();
-        if held > self.waiting / 2 {
-            for part in slow.into_iter().take(self.patience) {
-                part.is_slow = true;
+    /// A tenant is slow if it keeps most of the link's credit to itself. If that `is_clogged`, so is any that would take
+    /// over two ticks to give its own part back.
+    fn find_slow(&mut self, is_clogged: bool) {
+        let most = self.waiting / 2;
+        for part in self.parts.values_mut().filter(|part| !part.is_slow()) {
+            if part.waiting.min(part.before) > most || is_clogged && part.gone < part.before.div_ceil(2) {
+                part.given = Some(0);
                 self.waiting -= part.waiting;
             }
-            self.patience = self.patience.saturating_mul(2);
-        } else {
-            self.patience = 1;
         }
     }
 
     fn renew_quotas(&mut self, quotas: &mut Vec<(SessionId, Option<Quota>)>) {
         self.parts.retain(|_, part| {
-            if part.is_slow {
-                let quota = part.quota();
+            if let Some(given) = part.given {
+                let quota = part.quota(given);
                 quotas.push((part.session, quota));
-                part.is_slow = quota.is_some();
-                self.waiting += if part.is_slow { 0 } else { part.waiting };
+                part.given = quota.map(|it| it.messages);
+                self.waiting += if part.is_slow() { 0 } else { part.waiting };
             }
             (part.before, part.gone) = (part.waiting, 0);
-            part.waiting > 0
+            part.waiting > 0 || part.is_slow()
         });
         self.has_slow = !quotas.is_empty();
         if self.parts.is_empty() {
