@@ -61,6 +61,16 @@ impl Allowance {
 
     /// Promises a place to the next message for this object, if it is the turn of `claim`.
     pub fn promise(&mut self, object: ObjectId, claim: &mut Claim) -> Room {
+        let room = self.take_place(claim);
+        if room == Room::Promised {
+            let promised = self.promised.entry(object).or_default();
+            *promised = promised.saturating_add(1);
+        }
+        room
+    }
+
+    /// The same, for one who keeps count of the promises herself.
+    pub(crate) fn take_place(&mut self, claim: &mut Claim) -> Room {
         if !claim.is_granted.as_ref().is_some_and(|it| it.load(Relaxed)) {
             if self.left_for_ready == 0 {
                 self.join_line(claim);
@@ -70,9 +80,11 @@ impl Allowance {
             }
             self.left_for_ready -= 1;
         }
-        let promised = self.promised.entry(object).or_default();
-        *promised = promised.saturating_add(1);
         Room::Promised
+    }
+
+    pub(crate) fn is_contested(&self) -> bool {
+        self.is_contested
     }
 
     fn join_line(&mut self, claim: &mut Claim) {

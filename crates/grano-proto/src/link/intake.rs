@@ -36,6 +36,8 @@ struct Part {
     /// Present while it is *slow*: the messages in its last quota. It then uses none of the link's credit, which its
     /// neighbours' senders need.
     given: Option<u32>,
+    /// How many waited when it was found so.
+    first_backlog: u32,
 }
 
 impl Part {
@@ -50,7 +52,9 @@ impl Part {
         let has_run_dry = waiting <= gone / 16;
         let aim = if has_run_dry { 2 * gone } else { gone / crate::knob!("AIM", 2) as i64 };
         let messages = gone + (aim - waiting) / 2;
-        let reserve = (gone + LEAST_RESERVE + messages.min(0)).max(0);
+        // The host lets light sessions pass that first backlog, so they are held only for what they add to it.
+        let added = (waiting - gone - i64::from(self.first_backlog)).max(0);
+        let reserve = (gone + LEAST_RESERVE - added / 2).max(0);
         let is_wanted = !has_run_dry || self.waiting + self.gone - self.before >= given;
         is_wanted.then_some(Quota { messages: messages.max(1) as u32, reserve: reserve as u32 })
     }
@@ -166,8 +170,14 @@ impl Intake {
 
     #[inline(never)]
     fn enter_part(&mut self, peer: PeerId, session: SessionId) {
-        let part =
-            self.parts.entry(peer).or_insert(Part { session, waiting: 0, before: 0, gone: 0, given: None });
+        let part = self.parts.entry(peer).or_insert(Part {
+            session,
+            waiting: 0,
+            before: 0,
+            gone: 0,
+            given: None,
+            first_backlog: 0,
+        });
         (part.session, part.waiting) = (session, part.waiting + 1);
         self.waiting += u32::from(!part.is_slow());
     }
@@ -280,7 +290,7 @@ impl Intake {
         let most = self.waiting / 2;
         for part in self.parts.values_mut().filter(|part| !part.is_slow()) {
             if part.waiting.min(part.before) > most || is_clogged && part.gone < part.before.div_ceil(2) {
-                part.given = Some(0);
+                (part.given, part.first_backlog) = (Some(0), part.waiting);
                 self.waiting -= part.waiting;
             }
         }

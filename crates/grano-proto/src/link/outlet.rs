@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use grano_wire::{Admission, Queued, Quota};
+use grano_wire::{Admission, Queued, Quota, Ration};
 
-use crate::config::{FIRST_CREDIT, TICK};
+use crate::allowance::Allowance;
+use crate::config::{FIRST_CREDIT, JAM_DEPTH, TICK};
 use crate::effort::Sorted;
-use crate::ids::{Lane, SessionSlot};
+use crate::ids::{Lane, SessionId, SessionSlot};
 
 /// Turns are counted in this many bytes, which is a little less than any message costs.
 const MESSAGE: usize = 256;
@@ -83,6 +84,8 @@ pub struct Outlet {
     has_refused: bool,
     /// How many messages `ready` has promised a place.
     promised: Sorted<Lane, u32>,
+    /// The places that `ready` may give out in this tick, for sessions whose messages wait.
+    pub places: Sorted<SessionId, Allowance>,
 }
 
 impl Outlet {
@@ -108,12 +111,13 @@ impl Outlet {
             is_after_outage: false,
             has_refused: false,
             promised: Sorted::default(),
+            places: Sorted::default(),
         }
     }
 
     /// Whether a tick would change nothing.
     pub fn is_at_rest(&self) -> bool {
-        self.unrest == 0 && !self.is_short
+        self.unrest == 0 && !self.is_short && self.places.is_empty()
     }
 
     #[inline]
@@ -263,6 +267,16 @@ impl Outlet {
 
     pub fn note_refusal(&mut self, usage: &mut Usage) {
         (self.has_refused, usage.is_refused) = (true, true);
+    }
+
+    /// How many places `ready` gets in a tick, behind so many `waiters`. That aims at a queue of a tick's work.
+    pub fn places_for(&self, usage: &Usage, waiters: usize) -> Ration {
+        let pace = self.served(usage) / 3.;
+        let messages = (pace + (pace - waiters as f32) / 2.) as u32;
+        Ration {
+            messages: messages.max(JAM_DEPTH.saturating_sub(waiters).max(1) as u32),
+            ..Ration::default()
+        }
     }
 
     /// Keeps a place for the next message in this lane.

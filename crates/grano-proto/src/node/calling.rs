@@ -118,10 +118,11 @@ impl<H: Host> Endpoint<H> {
 
     /// Whether an import's host is behind with its session's messages.
     pub fn has_ration(&mut self, Import { session, object, .. }: Import) -> bool {
-        let key = self.on(session.link, |link| {
-            link.allowance_key(Lane { session: link.sessions.live(session)?, object })
+        let is_behind = self.on(session.link, |link| {
+            let s = link.sessions.live(session)?;
+            Some(link.allowance_key(Lane { session: s, object }).is_some() || link.has_standing_queue(s))
         });
-        key.flatten().is_some()
+        is_behind.flatten().unwrap_or_default()
     }
 
     /// The party whose call this was has heard that it failed, or will never listen again and wants the rest to run.

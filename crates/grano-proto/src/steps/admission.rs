@@ -5,7 +5,7 @@
 
 use grano_wire::{Admission, Error, Frame, Payload, Quota, Result};
 
-use crate::allowance::not_keeping_up;
+use crate::allowance::{Allowance, Claim, Room, not_keeping_up};
 use crate::config::FIRST_CREDIT;
 use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
@@ -67,6 +67,33 @@ impl<H: Host> Link<H> {
             return Err(not_keeping_up());
         }
         Ok(())
+    }
+
+    /// Whether the session has a queue for credit that the host keeps short. `ready` then gives out places in it, since
+    /// it may never empty.
+    pub(crate) fn has_standing_queue(&self, s: SessionSlot) -> bool {
+        self.outlet.is_host_behind() && self.lanes.in_rotation(s) > 0 && self.has_path(s)
+    }
+
+    pub(crate) fn take_place_in_queue(&mut self, s: SessionSlot, claim: &mut Claim) -> Room {
+        let id = self.sessions.id(s);
+        if self.has_standing_queue(s) && !self.outlet.places.contains_key(&id) {
+            let ration = self.outlet.places_for(&self.sessions[s].usage, self.sessions[s].waiters);
+            self.outlet.places.insert(id, Allowance::new(ration));
+        }
+        self.outlet.places.get_mut(&id).map_or(Room::Promised, |places| places.take_place(claim))
+    }
+
+    fn renew_places(&mut self) {
+        let mut all = std::mem::take(&mut self.outlet.places);
+        all.retain(|&id, places| {
+            let Some(s) = self.sessions.find(id) else { return false };
+            let session = &self.sessions[s];
+            places.renew(self.outlet.places_for(&session.usage, session.waiters));
+            self.host.has_room(&session.shared);
+            self.outlet.is_host_behind() && (session.waiters > 0 || places.is_contested())
+        });
+        self.outlet.places = all;
     }
 
     /// Sends the few messages that a share would have to wait behind, at the share's expense.
@@ -173,6 +200,7 @@ impl<H: Host> Link<H> {
             self.end_congestion();
         }
         self.use_link_credit();
+        self.renew_places();
         if let Some(queued) = self.outlet.tick(self.lanes.waiters(), self.log.pace.rounds.is_after_outage()) {
             self.tell(&Frame::Queued { queued });
         }

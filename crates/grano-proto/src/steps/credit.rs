@@ -178,11 +178,12 @@ impl<H: Host> Link<H> {
     pub(crate) fn has_room(&self, import: Import) -> bool {
         let Some(s) = self.sessions.find(import.session) else { return true };
         let (session, lane) = (&self.sessions[s], Lane { session: s, object: import.object });
-        let flows =
-            !self.lanes.get(lane).is_some_and(Queue::is_waiting) && !self.refuses_sends(lane, import.export);
+        let has_places = self.has_standing_queue(s);
+        let is_stopped = |queue: &Queue<H>| queue.is_waiting() && !(has_places && queue.has_turn);
+        let flows = !self.lanes.get(lane).is_some_and(is_stopped) && !self.refuses_sends(lane, import.export);
         // Each of many lanes may have just one message waiting. The last quarter is for senders that wake together.
         let has_spare = session.waiting <= self.node.config.quotas.waiting_bytes_per_session / 4 * 3
-            && self.lanes.in_rotation(s) < JAM_DEPTH;
+            && (has_places || self.lanes.in_rotation(s) < JAM_DEPTH);
         session.reported().is_some() || session.is_live() && flows && has_spare
     }
 

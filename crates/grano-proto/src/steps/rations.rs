@@ -50,9 +50,10 @@ impl<H: Host> Link<H> {
     pub(crate) fn promise_ration(&mut self, import: Import, claim: &mut Claim) -> Room {
         let Some(s) = self.sessions.live(import.session) else { return Room::Promised };
         let lane = Lane { session: s, object: import.object };
-        let room = self.allowance_key(lane).map_or(Room::Promised, |key| {
-            self.allowances.get_mut(&key).expect("just found").0.promise(import.object, claim)
-        });
+        let room = match self.allowance_key(lane) {
+            Some(key) => self.allowances.get_mut(&key).expect("just found").0.promise(import.object, claim),
+            None => self.take_place_in_queue(s, claim),
+        };
         if room == Room::Promised {
             self.outlet.promise(lane);
         }

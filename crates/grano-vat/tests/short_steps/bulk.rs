@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Payload, TICK, turn};
+use grano_vat::{Cap, Config, Error, ErrorKind, Gate, GateSpec, Payload, TICK, turn};
 
 use crate::doc::{keep, note};
 use crate::net::{GATEWAY, HOST, Net, THIRD, assert_all_broke, calls, ready, results, watch};
@@ -293,6 +293,8 @@ fn losing_a_batch_ahead_of_many_lines(net: &mut Net, rows: usize) -> usize {
 
 /// Calls wait at the host while earlier replies cannot leave, and are looked at again on each tick.
 fn holding_calls_back_behind_replies(net: &mut Net, rows: usize) -> usize {
+    // A host that is muted can give no more credit.
+    *net = Net::with(&Config { credit_pool: 4 * rows as u32, ..Config::default() });
     let (users, tenant) = (net.peers(GATEWAY, 20), net.peer(HOST));
     let docs = net.ask_each(&users, &tenant, "new");
     net.muted = Some(HOST);
