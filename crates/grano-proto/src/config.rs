@@ -30,6 +30,8 @@ pub struct Config {
     ///
     /// Half is for tables and half for messages. A peer may grow only while it uses less of a half than is
     /// still free there, so one peer gets at most a quarter of this, and many leave room for one more.
+    ///
+    /// Links and their sockets may take as much again, which bounds how many clients a node holds.
     pub memory_budget: usize,
     /// Further limits on each peer.
     pub quotas: Quotas,

@@ -41,6 +41,8 @@ fn the_examples_are_what_a_node_writes() {
         hints: "a:1",
         process: None,
         took_flight: false,
+        pass: None,
+        return_after: None,
         upload_window: 8,
         features: Features::KNOWN,
     };

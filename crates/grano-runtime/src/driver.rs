@@ -40,6 +40,14 @@ pub struct Driver {
     stopping: Once,
 }
 
+fn trusting(vat: &Arc<Vat>, addresses: &Arc<AddressBook>) -> impl Fn(Contact) + Send + Sync + use<> {
+    let (vat, addresses) = (Arc::downgrade(vat), addresses.clone());
+    move |contact| {
+        vat.upgrade().inspect(|vat| vat.links().keep_room_for(contact.key));
+        addresses.trust(contact)
+    }
+}
+
 impl Driver {
     /// Listens, and starts to run a new vat. If this is called within a tokio runtime, methods and tasks
     /// can use that runtime's timers and sockets.
@@ -57,11 +65,11 @@ impl Driver {
         })?);
         let hints = own_hints(&net.advertise, port.address)?;
         let addresses = Arc::new(AddressBook::new(net.dial_policy, &hints));
-        net.trusted.into_iter().for_each(|contact| addresses.trust(contact));
         info!(node = %key.public(), address = %port.address, ?hints, "listening");
 
         let env = Arc::new(SystemEnv::new(poll.registry(), WorkerPool::new(net.threads, counters.clone())?)?);
         let vat = Vat::new(config, key.clone(), hints, env.clone());
+        net.trusted.into_iter().for_each(trusting(&vat, &addresses));
         let crew = Crew::new(vat.clone(), key.clone(), port.clone(), env.clone());
         let spreading = Spreading::new(crew.clone(), net.has_restless_workers);
         let resolver = Resolver::new(addresses.clone(), counters.clone(), env.wakeup.clone());
@@ -92,10 +100,9 @@ impl Driver {
         self.port.address
     }
 
-    /// A function that exempts a contact from the dial policy, as [`NetConfig::trusted`] does.
+    /// A function that exempts a contact from the dial policy and the limit on links, as [`NetConfig::trusted`] does.
     pub fn trusting(&self) -> impl Fn(Contact) + Send + Sync + use<> {
-        let addresses = self.addresses.clone();
-        move |contact| addresses.trust(contact)
+        trusting(self.vat(), &self.addresses)
     }
 
     /// A function that says whether the dial policy allows an address that a stranger has named.

@@ -58,6 +58,8 @@ impl Mallory {
             hints: "",
             process: None,
             took_flight: false,
+            pass: None,
+            return_after: None,
             upload_window: 8,
             features: Features::KNOWN,
         }

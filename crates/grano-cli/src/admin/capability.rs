@@ -72,8 +72,15 @@ impl AdminCapability {
         }
     }
 
+    /// What gets an operator's link into a node that is full.
+    fn pass(&self) -> u64 {
+        let hash = blake3::derive_key("grano 2027 admin pass", &self.secret);
+        u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
+    }
+
     /// Asks the node for its [`Admin`] object.
     pub(crate) async fn open(&self, client: &Peer) -> Outcome<Ref<Admin>> {
+        client.raw().vat().links().show_pass(self.node.key, self.pass());
         let bootstrap = Ref::<AdminBootstrap>::from_cap(client.raw().root_of(&self.node, self.peer));
         let refusal = "the node refused this admin file: it has been replaced, or is another node's";
         bootstrap.open(self.secret).await?.ok_or_else(|| Failure::new(Exit::Refused, refusal))
@@ -90,6 +97,7 @@ pub(crate) fn install(node: &Node, node_key: &SecretKey, path: &Path, admin: Adm
         earlier.filter(|file| file.peer == key.public()).map_or_else(secrets::random, |file| file.secret);
     let capability = AdminCapability { node: contact_from_here(node), peer: key.public(), secret };
     capability.write(path)?;
+    node.raw().links().honour_pass(capability.pass());
     let peer = Peer::from_raw(node.raw().add_peer(key));
     peer.raw().set_the_nodes();
     let bootstrap = peer.host(AdminBootstrap { secret_hash: blake3::hash(&secret), admin: peer.host(admin) });

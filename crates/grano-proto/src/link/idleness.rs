@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use grano_wire::Time;
 
-use crate::shared::directory::MAX_LINKS;
+use crate::shared::room::Crowding;
 
-/// With this many links, an idle one stays only briefly. So there is room before one must be dropped unasked.
-const CROWD: usize = MAX_LINKS / 8 * 7;
-
+/// In a node that is nearly full, an idle link stays only this long.
 const IDLE_IN_CROWD: Duration = Duration::from_secs(1);
 
 /// The node with the higher key waits this much longer, since proposals that cross void each other.
@@ -29,10 +27,6 @@ impl Idleness {
         Idleness { since: now, is_slow_to_make: false, is_parting: false }
     }
 
-    pub fn since(&self) -> Time {
-        self.since
-    }
-
     pub fn note_busy(&mut self, now: Time) {
         self.since = now;
     }
@@ -41,11 +35,11 @@ impl Idleness {
         self.is_slow_to_make = true;
     }
 
-    /// For one of so many `links`, which stay for `usual` as a rule.
-    pub fn has_lasted(&self, now: Time, usual: Duration, links: usize, has_higher_key: bool) -> bool {
+    /// When it will have been idle for long enough, if links stay for `usual` as a rule.
+    pub fn end(&self, usual: Duration, crowding: Crowding, has_higher_key: bool) -> Time {
         let own = usual.saturating_mul(if self.is_slow_to_make { SLOW_TO_MAKE } else { 1 });
-        let patience = if links >= CROWD { own.min(IDLE_IN_CROWD) } else { own };
-        now - self.since > patience.saturating_add(if has_higher_key { PRECEDENCE } else { Duration::ZERO })
+        let patience = if crowding == Crowding::NearlyFull { own.min(IDLE_IN_CROWD) } else { own };
+        self.since + patience.saturating_add(if has_higher_key { PRECEDENCE } else { Duration::ZERO })
     }
 
     /// Whether we have proposed to end it. Nothing is sealed until we know whether it has.

@@ -52,6 +52,7 @@ use crate::session::questions::{ImportedPromise, Question, Watch};
 use crate::session::table::Sessions;
 use crate::shared::Shared;
 use crate::shared::directory::{MAX_HINTS, usable_hints};
+use crate::shared::room::Crowding;
 use crate::stats::Stats;
 use crate::tab::Charge;
 
@@ -102,6 +103,8 @@ pub(crate) struct Link<H: Host> {
     pub charges: Charges,
     pub totals: Stats,
     pub last_tick: Time,
+    /// As it was at its last tick.
+    pub crowding: Crowding,
 
     // What the present step has left: for other links, for its worker, and for its own end.
     pub errands: VecDeque<Errand<H>>,
@@ -223,6 +226,7 @@ impl<H: Host> Link<H> {
             charges: Charges::new(account),
             totals: Stats::default(),
             last_tick: now,
+            crowding: Crowding::default(),
             errands: VecDeque::default(),
             later: VecDeque::default(),
             lines: VecDeque::default(),

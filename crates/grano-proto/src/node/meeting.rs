@@ -11,8 +11,7 @@ use crate::link::log::Cursor;
 use crate::link::state::Link;
 use crate::node::endpoint::Endpoint;
 use crate::rules::{Rule, mark};
-use crate::shared::directory::MAX_LINKS;
-use crate::slice::Slice;
+use crate::shared::room::{Claimant, is_full};
 use crate::steps::handshake::{fresh_hello, new_nonce, that_link_is_over};
 
 /// The outcome of a hello from a node that dialled us.
@@ -27,6 +26,14 @@ fn parse(bytes: &[u8]) -> Result<Hello<'_>> {
     let hello = Hello::parse(bytes)?;
     check_timing(hello.lease, hello.cert_ttl)?;
     Ok(hello)
+}
+
+fn no_room() -> Error {
+    Error::overloaded("this node's memory budget has no room for another link")
+}
+
+fn claimant(hello: &Hello<'_>) -> Claimant {
+    hello.pass.map_or(Claimant::Stranger, Claimant::Bearer)
 }
 
 /// The node that dials.
@@ -45,8 +52,9 @@ impl<H: Host> Endpoint<H> {
     ) -> R {
         loop {
             let found = self.open_key(&node).map(Ok);
+            let claimant = if sponsor.is_some() { Claimant::Stranger } else { Claimant::Own };
             let key = match found
-                .unwrap_or_else(|| self.meet(|this| this.find_or_add_link(node, hints, sponsor)))
+                .unwrap_or_else(|| self.meet(|this| this.find_or_dial(node, hints, sponsor, claimant)))
             {
                 Ok(key) => key,
                 Err(error) => return step(Err(error)),
@@ -66,17 +74,25 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    fn find_or_add_link(&mut self, node: PublicKey, hints: &str, sponsor: Option<LinkId>) -> Result<LinkKey> {
+    fn find_or_dial(&mut self, node: PublicKey, hints: &str, sponsor: Option<LinkId>, claimant: Claimant) -> Result<LinkKey> {
+        let wait = self.node.directory.lock().room.wait_for(&node, self.host.now());
+        match wait.filter(|_| self.open_key(&node).is_none()) {
+            Some(wait) => Err(Error::not_delivered(is_full(&node, wait))),
+            None => self.find_or_add_link(node, hints, sponsor, claimant),
+        }
+    }
+
+    fn find_or_add_link(&mut self, node: PublicKey, hints: &str, sponsor: Option<LinkId>, claimant: Claimant) -> Result<LinkKey> {
         if let Some(key) = self.open_key(&node) {
             return Ok(key);
         }
-        let (is_spared, links) = (self.node.closing.spares_node(&node), self.node.directory.lock().len());
+        let is_spared = self.node.closing.spares_node(&node);
         if !self.may_dial() && (self.node.closing.is_final() || !is_spared) {
             return Err(Error::not_delivered("this node has shut down"));
         } else if node == self.node.key {
             return Err(Error::refused("a node does not link to itself"));
-        } else if links >= MAX_LINKS && !self.evict_idle_link() {
-            return Err(Error::overloaded(format_args!("this node has {MAX_LINKS} links")));
+        } else if !self.node.directory.lock().admits(&node, claimant) {
+            return Err(no_room());
         } else if sponsor.is_some_and(|it| !self.node.directory.lock().may_sponsor(it.key)) {
             mark("a giver named too many nodes that have not answered");
             return Err(Error::overloaded("the giver has named too many nodes that have not answered"));
@@ -93,19 +109,6 @@ impl<H: Host> Endpoint<H> {
                 link.leaving.begin(link.last_tick);
             }
         }))
-    }
-
-    /// Drops the link that has been empty for longest. It has no rows, so nobody waits for its fence.
-    fn evict_idle_link(&mut self) -> bool {
-        let idle = self.on_each(|link| {
-            (link.is_idle() && link.sponsor.is_none()).then_some((link.idleness.since(), link.id.key))
-        });
-        let Some((_, key)) = idle.into_iter().flatten().min() else { return false };
-        let evict = |link: &mut Link<H>| {
-            link.sever("the link was idle, and its room was needed");
-            link.dismantle(&mut Slice::new()).is_ok()
-        };
-        self.on(key, |link| link.is_idle() && evict(link)).unwrap_or(true)
     }
 
     /// What to send first on a connection that we dialled.
@@ -139,7 +142,9 @@ impl<H: Host> Endpoint<H> {
 
     fn refusal(&self, remote: PublicKey, error: &Error) -> Vec<u8> {
         tracing::debug!(node = ?remote, %error, "refused a hello");
-        fresh_hello(&self.node, 0, 0, Time(0)).to_bytes()
+        let next_wait = || self.node.directory.lock().room.next_wait(self.host.now());
+        let return_after = (*error == no_room()).then(next_wait);
+        Hello { return_after, ..fresh_hello(&self.node, 0, 0, Time(0)) }.to_bytes()
     }
 
     /// Answers a hello that may be a replay, and so changes no link. Once the dialler has shown that it has
@@ -157,6 +162,9 @@ impl<H: Host> Endpoint<H> {
             let reply =
                 self.on(key, |link| (!link.has_other_partner(hello)).then(|| link.hello(hello.nonce)));
             return reply.flatten().ok_or_else(that_link_is_over);
+        } else if !self.node.directory.lock().admits(&remote, claimant(hello)) {
+            mark("a full node refused a link");
+            return Err(no_room());
         }
         let offer = || {
             self.node
@@ -224,7 +232,7 @@ impl<H: Host> Endpoint<H> {
             });
         }
         self.bury_predecessors(remote, hello);
-        let key = self.find_or_add_link(remote, "", None)?;
+        let key = self.find_or_add_link(remote, "", None, claimant(hello))?;
         let attached = self.on(key, |link| {
             // The one that was meant may have ended meanwhile.
             if hello.knows != 0 && hello.knows != link.nonce {
@@ -236,7 +244,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn bury_predecessors(&mut self, remote: PublicKey, hello: &Hello<'_>) {
-        let links = hello.process.map(|_| self.node.directory.lock().links(|node| *node == remote));
+        let links = hello.process.map(|_| self.node.directory.lock().links_to(remote));
         for key in links.unwrap_or_default() {
             self.on(key, |link| link.end_if_succeeded(hello));
         }

@@ -13,6 +13,7 @@ pub mod meeting;
 mod packets;
 mod peers;
 mod reports;
+mod room;
 mod serving;
 mod table;
 mod upkeep;

@@ -14,8 +14,8 @@ impl<H: Host> Endpoint<H> {
         }
         self.accounts.look();
         self.expire_flushes(now);
-        let links = self.node.directory.lock().len();
-        self.on_each(|link| link.tick(links));
+        let crowding = self.node.directory.lock().crowding();
+        self.on_each(|link| link.tick(crowding));
     }
 
     /// Whether [`Self::do_chores`] has anything to do.

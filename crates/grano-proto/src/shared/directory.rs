@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use grano_wire::{PublicKey, Time};
 
-use crate::effort::Sorted;
+use crate::effort::{Sorted, SortedSet};
 use crate::ids::LinkKey;
-use crate::slab::{Hasher, Map};
+use crate::shared::room::{Claimant, Crowding, Room};
+use crate::slab::{Hasher, Id, Map};
 
-/// Links, live or lingering, beyond which an idle one must make room.
-pub const MAX_LINKS: usize = 16_384;
 /// One node's certificates may cause unanswered dials up to this part of the room that is left.
 const DIAL_SHARE: usize = 8;
 /// More than a transport can make in a lease.
@@ -36,22 +35,26 @@ pub struct Listing {
 pub struct Directory {
     /// Ended links too, each with its other node.
     all: Sorted<LinkKey, PublicKey>,
+    of_nodes: SortedSet<(PublicKey, LinkKey)>,
     open: Map<PublicKey, Listing>,
     by_nonce: Map<u128, LinkKey>,
     /// The nonce that the next link to a node will have, because its dial was answered so, and until when.
     offers: Map<PublicKey, (u128, Time)>,
     /// How many dials that each link's certificates have caused are unanswered.
     dials: Sorted<LinkKey, usize>,
+    pub room: Room,
 }
 
 impl Directory {
-    pub fn new(hasher: &Hasher) -> Directory {
+    pub fn new(budget: usize, hasher: &Hasher) -> Directory {
         Directory {
             all: Sorted::default(),
             open: Map::with_hasher(hasher.clone()),
             by_nonce: Map::with_hasher(hasher.clone()),
             offers: Map::with_hasher(hasher.clone()),
+            of_nodes: SortedSet::default(),
             dials: Sorted::default(),
+            room: Room::new(budget, hasher),
         }
     }
 
@@ -68,6 +71,20 @@ impl Directory {
         self.all.iter().filter(|(_, node)| is_meant(node)).map(|(&link, _)| link).collect()
     }
 
+    /// The same for one node.
+    pub fn links_to(&self, node: PublicKey) -> Vec<LinkKey> {
+        let from = self.of_nodes.range((node, LinkKey(Id { slot: 0, generation: 0 }))..);
+        from.take_while(|it| it.0 == node).map(|it| it.1).collect()
+    }
+
+    pub fn admits(&self, node: &PublicKey, claimant: Claimant) -> bool {
+        self.room.admits(self.len(), node, claimant)
+    }
+
+    pub fn crowding(&self) -> Crowding {
+        self.room.crowding(self.len())
+    }
+
     pub fn open_to(&self, node: &PublicKey) -> Option<&Listing> {
         self.open.get(node)
     }
@@ -79,6 +96,7 @@ impl Directory {
     /// Adds an open link, or brings it up to date.
     pub fn list(&mut self, node: PublicKey, nonce: u128, listing: Listing) {
         self.all.insert(listing.link, node);
+        self.of_nodes.insert((node, listing.link));
         self.by_nonce.insert(nonce, listing.link);
         self.open.insert(node, listing);
     }
@@ -93,12 +111,12 @@ impl Directory {
     }
 
     pub fn forget(&mut self, link: LinkKey) {
-        self.all.remove(&link);
+        self.all.remove(&link).map(|node| self.of_nodes.remove(&(node, link)));
         self.dials.remove(&link);
     }
 
     pub fn may_sponsor(&self, link: LinkKey) -> bool {
-        self.dials.get(&link).unwrap_or(&0) * DIAL_SHARE < MAX_LINKS.saturating_sub(self.len())
+        self.dials.get(&link).unwrap_or(&0) * DIAL_SHARE < self.room.left_for_strangers(self.len())
     }
 
     pub fn begin_dial(&mut self, sponsor: LinkKey) {
@@ -115,7 +133,8 @@ impl Directory {
 
     /// Promises a node the nonce that it has been promised already, or else a new one. `None` if there is no room.
     pub fn offer(&mut self, node: PublicKey, until: Time, new: impl FnOnce() -> u128) -> Option<u128> {
-        let nonce = (self.offers.len() < MAX_OFFERS).then(|| self.offered(&node).unwrap_or_else(new))?;
+        let has_room = self.offers.len() < MAX_OFFERS || self.room.neighbours.contains(&node);
+        let nonce = has_room.then(|| self.offered(&node).unwrap_or_else(new))?;
         self.offers.insert(node, (nonce, until));
         Some(nonce)
     }
@@ -130,5 +149,6 @@ impl Directory {
 
     pub fn expire_offers(&mut self, now: Time) {
         self.offers.retain(|_, (_, until)| now < *until);
+        self.room.expire(now);
     }
 }

@@ -6,6 +6,7 @@ pub mod beacons;
 pub mod closing;
 pub mod directory;
 pub mod peers;
+pub mod room;
 
 use crossbeam_queue::SegQueue;
 use crossbeam_utils::CachePadded;
@@ -40,11 +41,11 @@ impl Shared {
     pub fn new(config: Config, key: PublicKey, hints: &[String], hasher: Hasher) -> Shared {
         let (closing, totals, ready) = Default::default();
         Shared {
-            config,
             key,
             hints: usable_hints(hints.iter().map(String::as_str)).join(" "),
             peers: Peers::new(&hasher),
-            directory: Mutex::new(Directory::new(&hasher)).into(),
+            directory: Mutex::new(Directory::new(config.memory_budget, &hasher)).into(),
+            config,
             beacons: Mutex::new(Beacons::new(&hasher)).into(),
             hasher,
             closing,

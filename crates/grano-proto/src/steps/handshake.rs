@@ -10,6 +10,7 @@ use crate::link::state::Link;
 use crate::rules::mark;
 use crate::shared::Shared;
 use crate::shared::directory::Listing;
+use crate::shared::room::is_full;
 
 pub(crate) fn new_nonce(host: &mut impl Host) -> u128 {
     (u128::from(host.random()) << 64 | u128::from(host.random())).max(1)
@@ -30,6 +31,8 @@ pub(crate) fn fresh_hello(node: &Shared, nonce: u128, knows: u128, stamp: Time) 
         hints,
         process,
         took_flight: false,
+        pass: None,
+        return_after: None,
         features,
     }
 }
@@ -69,7 +72,8 @@ impl<H: Host> Link<H> {
     pub(crate) fn hello(&mut self, knows: u128) -> Vec<u8> {
         self.stamp();
         let hello = fresh_hello(&self.node, self.nonce, knows, self.lease.last_stamp);
-        Hello { received: self.arrivals.accepted(), took_flight: self.meeting.taken.is_some(), ..hello }
+        let pass = self.node.directory.lock().room.own_passes.get(&self.remote).copied();
+        Hello { pass, received: self.arrivals.accepted(), took_flight: self.meeting.taken.is_some(), ..hello }
             .to_bytes()
     }
 
@@ -95,7 +99,13 @@ impl<H: Host> Link<H> {
 
     pub(crate) fn take_reply(&mut self, hello: &Hello<'_>) -> Result<Cursor> {
         if hello.nonce == 0 && self.terms.is_none() {
-            return Err(Error::not_delivered("the other node takes no link just now"));
+            let Some(wait) = hello.return_after else {
+                return Err(Error::not_delivered("the other node takes no link just now"));
+            };
+            self.node.directory.lock().room.stay_away(self.remote, self.host.now(), wait);
+            let why = is_full(&self.remote, wait);
+            self.sever(&why);
+            return Err(Error::not_delivered(why));
         } else if hello.knows != self.nonce || hello.nonce == 0 {
             // That alone is no proof that the old process is gone, so the fence still applies.
             mark("a redial found the link forgotten");

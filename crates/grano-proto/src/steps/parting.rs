@@ -14,16 +14,27 @@ use crate::link::lease::Lease;
 use crate::link::log::Urgency;
 use crate::link::state::{Farewell, Link};
 use crate::rules::mark;
+use crate::shared::room::Crowding;
 use crate::steps::handshake::new_nonce;
 
 impl<H: Host> Link<H> {
+    pub(crate) fn end_of_idleness(&self) -> Time {
+        self.idleness.end(self.node.config.idle_link, self.crowding, self.node.key > self.remote)
+    }
+
+    /// A neighbour's link does not make room for strangers.
+    pub(crate) fn note_crowding(&mut self, crowding: Crowding) {
+        let is_spared = crowding == Crowding::NearlyFull
+            && self.is_idle()
+            && self.node.directory.lock().room.neighbours.contains(&self.remote);
+        self.crowding = if is_spared { Crowding::Many } else { crowding };
+    }
+
     /// Proposes to end a link that has been idle for long enough.
-    pub(crate) fn part_if_idle(&mut self, now: Time, links: usize) {
-        let has_lasted =
-            self.idleness.has_lasted(now, self.node.config.idle_link, links, self.node.key > self.remote);
+    pub(crate) fn part_if_idle(&mut self, now: Time) {
         if !self.is_idle() {
             self.idleness.note_busy(now);
-        } else if has_lasted && self.is_at_rest() {
+        } else if now > self.end_of_idleness() && self.is_at_rest() {
             mark("a node proposed to end an idle link");
             self.log.write(&Frame::Idle { through: self.arrivals.through }, true);
             self.seal(now, 0);

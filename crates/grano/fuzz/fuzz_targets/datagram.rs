@@ -216,6 +216,8 @@ impl Run {
             hints: "",
             process: None,
             took_flight: false,
+            pass: None,
+            return_after: None,
             upload_window: 8,
             features: Features::KNOWN,
         }

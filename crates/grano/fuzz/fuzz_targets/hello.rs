@@ -44,6 +44,8 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
                     hints,
                     process: None,
                     took_flight: false,
+                    pass: None,
+                    return_after: None,
                     upload_window: 8,
                     features: Features::KNOWN,
                 }

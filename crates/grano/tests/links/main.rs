@@ -1,6 +1,7 @@
 //! Links on crowded and unkind networks, through the public API.
 
 mod crowds;
+mod full;
 mod machine;
 mod names;
 mod nameserver;

@@ -79,7 +79,7 @@ impl Directory {
             entries.insert(own, Entry { serial, hints });
         }
         let fleet = watch::Sender::new(settings.fleet.clone());
-        Self {
+        let this = Self {
             own,
             fleet,
             catching_up: Default::default(),
@@ -88,7 +88,20 @@ impl Directory {
             entries: entries.into(),
             file: file.map(Mutex::new),
             trust: settings.trust.clone(),
-        }
+        };
+        let keepers = settings.keepers.iter().chain(&settings.spares).chain(&settings.keeps_for);
+        keepers.chain(settings.fleet.everyone()).for_each(|node| this.welcome(node));
+        this
+    }
+
+    /// Keeps room for a neighbour's link, and lets its addresses pass the dial policy.
+    pub fn welcome(&self, node: &Contact) {
+        self.to_dial(node.clone());
+    }
+
+    pub fn set_fleet(&self, fleet: Fleet) {
+        fleet.everyone().for_each(|node| self.welcome(node));
+        self.fleet.send_replace(fleet);
     }
 
     /// Whether it has a fleet that it has yet to be given.

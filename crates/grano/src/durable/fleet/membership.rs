@@ -57,7 +57,7 @@ impl Services {
         change(&mut fleet);
         if fleet != *self.directory.fleet.borrow() {
             self.record(FleetChange::Fleet(fleet.clone())).await?;
-            self.directory.fleet.send_replace(fleet);
+            self.directory.set_fleet(fleet);
         }
         Ok(())
     }

@@ -143,7 +143,7 @@ impl Durable {
     }
 
     pub fn set_fleet(&self, fleet: crate::durable::Fleet) {
-        self.services.directory.fleet.send_replace(fleet);
+        self.services.directory.set_fleet(fleet);
     }
 
     pub fn undrain(&self) {

@@ -1,0 +1,28 @@
+//! Telling a node whom to keep room for.
+
+use grano_wire::PublicKey;
+
+use crate::host::Host;
+use crate::node::endpoint::Endpoint;
+
+impl<H: Host> Endpoint<H> {
+    /// Gives `node` a link however full this one is, and never ends that early to make room.
+    pub fn keep_room_for(&mut self, node: PublicKey) {
+        self.node.directory.lock().room.neighbours.insert(node);
+    }
+
+    /// Gives a link to any node that [shows](Self::show_pass) this secret, however full this one is.
+    pub fn honour_pass(&mut self, pass: u64) {
+        self.node.directory.lock().room.passes.push(pass);
+    }
+
+    /// Puts a pass in the hellos that go to `node`.
+    pub fn show_pass(&mut self, node: PublicKey, pass: u64) {
+        self.node.directory.lock().room.own_passes.insert(node, pass);
+    }
+
+    /// Says what the links' sockets and their buffers take just now.
+    pub fn set_socket_bytes(&mut self, bytes: usize) {
+        self.node.directory.lock().room.socket_bytes = bytes;
+    }
+}
