@@ -30,6 +30,8 @@ pub trait Gatekeeper {
     /// A term that has lapsed stays so.
     fn renew_term(&mut self, term: &Self::Term, until: Time);
     fn has_lapsed(term: &Self::Term, now: Time) -> bool;
+    /// When it will have, unless it is renewed.
+    fn end_of_term(term: &Self::Term) -> Time;
     /// Closes its gates.
     fn end_term(&mut self, term: Self::Term);
 

@@ -158,6 +158,10 @@ rules! {
     BoundHold,
     /// So does a probe.
     BoundPatience,
+    /// A step on a link that rests brings its deadline up to date.
+    StepsReviewRest,
+    /// A link's rest ends when one of its certificates expires.
+    RestEndsWithPins,
     /// A stamp counts only once every earlier batch has arrived.
     StampsInOrder,
     /// A name is repeated in each batch that uses it, until it is acknowledged.

@@ -31,7 +31,7 @@ impl TrueClock {
 
 pub struct SimEnv {
     clock: TrueClock,
-    offset: u64,
+    pub offset: u64,
     rate: f64,
     workers: usize,
     /// Real clocks never give two events the same reading.

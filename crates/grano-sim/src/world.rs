@@ -187,6 +187,11 @@ impl World {
         if is_tick {
             machine.next_tick = now + TICK;
             machine.vat.tick();
+            // The check's own ticks could hide what it does not compare, so some machines go without.
+            if machine.env.offset % 2 == 0 {
+                let late = machine.vat.links().oversleepers();
+                assert!(late.is_empty(), "node {node} has forgotten a deadline of its link with {late:?}");
+            }
             self.network.maintain(node, &self.machines, now);
         }
         let machine = &self.machines[node];

@@ -53,6 +53,10 @@ impl Cadence {
     /// Counts a tick. Returns whether lazy output has waited long enough.
     pub fn tick(&mut self, has_lazy_output: bool) -> bool {
         self.lazy_ticks = self.lazy_ticks.saturating_add(has_lazy_output.into());
+        self.has_waited_enough()
+    }
+
+    pub fn has_waited_enough(&self) -> bool {
         self.lazy_ticks >= LAZY_TICKS
     }
 

@@ -118,6 +118,10 @@ impl Draining {
         self.moved_at.is_some()
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.moved_at.is_some()
+    }
+
     /// Notes that it waits. Returns whether that is over already.
     pub fn is_over(&mut self, now: Time) -> bool {
         self.moved_at = (self.unstarted > 0).then_some(now);

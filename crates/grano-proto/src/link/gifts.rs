@@ -41,6 +41,10 @@ impl Spent {
         is_first
     }
 
+    pub fn first_expiry(&self) -> Option<Time> {
+        self.buckets.first_key_value().map(|(bucket, _)| Time((bucket + 1).saturating_mul(1 << BUCKET_SHIFT)))
+    }
+
     pub fn expire(&mut self, now: Time) {
         while let Some(bucket) = self.buckets.first_entry().filter(|old| *old.key() < now.0 >> BUCKET_SHIFT) {
             self.len -= bucket.remove().len();
@@ -83,6 +87,10 @@ impl Pins {
 
     pub fn add(&mut self, row: u32, until: Time) {
         self.0.push_back((until, row));
+    }
+
+    pub fn first_expiry(&self) -> Option<Time> {
+        self.0.front().map(|&(until, _)| until)
     }
 
     pub fn take_expired(&mut self, now: Time) -> Option<u32> {

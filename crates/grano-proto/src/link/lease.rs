@@ -159,6 +159,14 @@ impl Lease {
         now < self.wary_until && is_older_than(period * 3 / 4) && now >= self.last_batch + period / 5
     }
 
+    /// When that may next be so, or may change anything.
+    pub fn next_question(&self, lease: Duration, period: Duration) -> Option<Time> {
+        let at_age = |age| Time((self.deliver_until + age).0.saturating_sub(lease.as_nanos() as u64));
+        let if_wary = at_age(period * 3 / 4).max(self.last_batch + period / 5);
+        let stale = at_age(period * 8 / 5);
+        self.has_echo.then(|| if if_wary < self.wary_until { if_wary.min(stale) } else { stale })
+    }
+
     /// Whether the other side has gone unusually long without an echo, as after an outage.
     #[inline]
     pub fn is_echo_overdue(&self, period: Duration) -> bool {

@@ -192,6 +192,10 @@ impl<H: Host> Lines<H> {
         item
     }
 
+    pub fn first_barrier(&self) -> Option<Time> {
+        self.barriers.first().map(|&(expiry, _)| expiry)
+    }
+
     pub fn expired_barrier(&self, now: Time) -> Option<Spot> {
         self.barriers.first().filter(|(expiry, _)| *expiry <= now).map(|&(_, spot)| spot)
     }

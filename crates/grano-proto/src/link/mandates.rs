@@ -47,6 +47,10 @@ impl Mandates {
         self.rows.range_mut((session, None)..).take_while(move |(key, _)| key.0 == session)
     }
 
+    pub fn is_at_rest(&self) -> bool {
+        self.rows.is_empty() && self.unsettled.is_empty() && self.asked.is_empty() && !self.owes_drained
+    }
+
     pub fn bytes(&self) -> usize {
         self.asked.len() * ROW_BYTES
     }

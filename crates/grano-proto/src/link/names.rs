@@ -214,6 +214,11 @@ impl Names {
         is_known(local) && is_known(remote)
     }
 
+    /// When [`Self::next_to_forget`] may next have one.
+    pub fn next_forgetting(&self) -> Option<Time> {
+        self.idle.front().map(|&(since, _)| if self.idle.len() > IDLE_NAMES { since } else { since + IDLE_NAME })
+    }
+
     /// The next of our names that has been idle for long enough. The caller sends Forget in the open batch.
     pub fn next_to_forget(&mut self, now: Time, open: u64) -> Option<u32> {
         loop {

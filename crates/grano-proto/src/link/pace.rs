@@ -79,6 +79,11 @@ impl Pace {
         self.is_full_of_replies &= self.unsealed.replies >= REPLY_FACTOR * self.room();
     }
 
+    /// Whether ticks would change nothing that matters.
+    pub fn is_at_rest(&self) -> bool {
+        self.recent < LEAST_MESSAGES / 16 && !self.is_full_of_messages && self.rounds.is_at_rest()
+    }
+
     pub fn tick(&mut self) {
         self.recent -= self.recent / 4;
         self.full_ticks = self.full_ticks.wrapping_add(self.is_full_of_messages.into());

@@ -154,6 +154,10 @@ impl Relayed {
         self.parties.is_empty()
     }
 
+    pub fn is_at_rest(&self) -> bool {
+        self.parties.is_empty() && self.held.is_empty() && self.cut.is_empty()
+    }
+
     /// Counts a tick against each party that keeps others waiting. Returns them, each with a session and its total.
     pub fn tick(&mut self, now: Time) -> BTreeMap<PartyId, (SessionSlot, Duration)> {
         let holders = BTreeSet::from_iter(self.held.values().map(|&(id, _)| id));

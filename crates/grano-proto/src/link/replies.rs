@@ -95,6 +95,10 @@ impl Replies {
             .any(|lane| self.exempt.get(lane).is_some_and(|&below| number < below))
     }
 
+    pub fn is_at_rest(&self) -> bool {
+        self.exempt.is_empty() && self.choked.is_empty()
+    }
+
     pub fn keep_exemptions(&mut self, is_needed: impl Fn(SessionSlot) -> bool) {
         self.exempt.retain(|lane, _| is_needed(lane.session));
     }

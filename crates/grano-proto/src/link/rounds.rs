@@ -78,6 +78,10 @@ impl Rounds {
         !self.sessions.is_empty()
     }
 
+    pub fn is_at_rest(&self) -> bool {
+        self.sessions.is_empty() && self.silence.is_zero() && self.arrears.is_zero()
+    }
+
     /// Whether messages have waited out a stall, and less time has passed since than that took.
     pub fn is_after_outage(&self) -> bool {
         !self.arrears.is_zero()

@@ -131,6 +131,16 @@ pub struct Shutters {
 }
 
 impl Shutters {
+    pub fn is_at_rest(&self) -> bool {
+        self.asking.is_empty()
+            && self.shut.is_empty()
+            && self.passed_on.is_empty()
+            && self.census.is_none()
+            && self.gated_lanes.is_empty()
+            && self.shut_lanes.is_empty()
+            && self.untold_from.is_none()
+    }
+
     pub fn wish(&self, s: SessionSlot) -> Option<Wish> {
         self.asking.get(&s).map(|it| it.wish)
     }

@@ -53,11 +53,12 @@ use crate::session::table::Sessions;
 use crate::shared::Shared;
 use crate::shared::directory::{MAX_HINTS, usable_hints};
 use crate::shared::room::Crowding;
+use crate::shared::rota::Rest;
 use crate::stats::Stats;
 use crate::tab::Charge;
 
 /// How long an ended link stays for the sake of its goodbye.
-const FAREWELL: Duration = Duration::from_secs(1);
+pub const FAREWELL: Duration = Duration::from_secs(1);
 
 /// What a link that has ended still has to say.
 #[derive(Clone, Copy)]
@@ -102,7 +103,10 @@ pub(crate) struct Link<H: Host> {
     pub carrier: WorkerId,
     pub charges: Charges,
     pub totals: Stats,
+    /// The time of the node's last tick, and of the last that was for this link.
     pub last_tick: Time,
+    pub ticked_at: Time,
+    pub rest: Rest,
     /// As it was at its last tick.
     pub crowding: Crowding,
 
@@ -226,6 +230,8 @@ impl<H: Host> Link<H> {
             charges: Charges::new(account),
             totals: Stats::default(),
             last_tick: now,
+            ticked_at: now,
+            rest: None,
             crowding: Crowding::default(),
             errands: VecDeque::default(),
             later: VecDeque::default(),

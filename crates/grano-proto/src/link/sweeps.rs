@@ -55,6 +55,11 @@ impl<G> Sweeps<G> {
         is_due
     }
 
+    /// When one may next be due.
+    pub fn deadline(&self) -> Option<Time> {
+        self.next_look.into_iter().chain(self.lingering.first().copied()).min()
+    }
+
     pub fn place(&self) -> u32 {
         self.place.unwrap_or(0)
     }

@@ -82,6 +82,10 @@ impl Warnings {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.sessions.is_empty() && self.gated.is_empty() && self.lulled.is_empty() && self.given.is_empty()
+    }
+
     /// Call it every tick. Returns the sessions in which a warning has ended.
     pub fn expire(&mut self, now: Time) -> impl Iterator<Item = SessionSlot> {
         self.given.clear();

@@ -17,6 +17,7 @@ use crate::link::errands::Errands;
 use crate::link::state::Link;
 use crate::node::table::Links;
 use crate::shared::Shared;
+use crate::shared::rota::Rest;
 use crate::slab::Hasher;
 
 /// A turn at long work.
@@ -26,6 +27,8 @@ pub(super) enum Task {
     Chore(LinkKey),
     /// Breaking the sessions of a peer that has been removed.
     RemovePeer(PeerId),
+    /// The links that the last tick has yet to reach.
+    Tick,
 }
 
 /// What this worker's steps have left for it.
@@ -36,6 +39,8 @@ pub(super) struct Agenda {
     /// Links with a few arrears, and those with many.
     pub in_arrears: [VecDeque<LinkKey>; 2],
     pub tasks: VecDeque<Task>,
+    /// The links that are due a tick.
+    pub due: VecDeque<(LinkKey, Rest)>,
 }
 
 /// One worker's hold on the CapTP state of a node. Others get theirs from [`Self::another`].
@@ -135,6 +140,7 @@ impl<H: Host> Endpoint<H> {
             Box::new(Link::new(key, node, nonce, self.host.now(), &self.node, self.accounts.open()));
         prepare(&mut link);
         self.links.lock(key).insert(link).list();
+        self.node.rota.list(key, None, None);
         key
     }
 
@@ -159,6 +165,9 @@ impl<'a, H: Host> Loan<'a, H> {
     fn new(link: &'a mut Link<H>, host: &'a mut Lent<H>, accounts: &'a mut Lent<Accounts>) -> Self {
         let mut loan = Loan { link, host, accounts };
         loan.exchange();
+        if loan.link.rest.is_some() {
+            loan.link.catch_up_on_ticks();
+        }
         loan
     }
 

@@ -139,6 +139,10 @@ impl<S: Copy + Eq + Hash> Imports<S> {
         self.ripe.append(&mut self.young);
     }
 
+    pub fn has_young(&self) -> bool {
+        !self.young.is_empty()
+    }
+
     /// How many dropped rows have waited long enough.
     pub fn ripe(&self) -> usize {
         self.ripe.len()

@@ -7,6 +7,7 @@ pub mod closing;
 pub mod directory;
 pub mod peers;
 pub mod room;
+pub mod rota;
 
 use crossbeam_queue::SegQueue;
 use crossbeam_utils::CachePadded;
@@ -17,6 +18,7 @@ use self::beacons::Beacons;
 use self::closing::Closing;
 use self::directory::{Directory, usable_hints};
 use self::peers::Peers;
+use self::rota::Rota;
 use crate::config::Config;
 use crate::ids::LinkId;
 use crate::slab::Hasher;
@@ -30,6 +32,7 @@ pub struct Shared {
     pub peers: Peers,
     pub directory: CachePadded<Mutex<Directory>>,
     pub beacons: CachePadded<Mutex<Beacons>>,
+    pub rota: CachePadded<Rota>,
     pub closing: Closing,
     /// The totals that belong to no link, or to one that has gone.
     pub totals: Mutex<Stats>,
@@ -48,6 +51,7 @@ impl Shared {
             config,
             beacons: Mutex::new(Beacons::new(&hasher)).into(),
             hasher,
+            rota: CachePadded::default(),
             closing,
             totals,
             ready,

@@ -10,6 +10,9 @@ impl<H: Host> Link<H> {
     #[inline(always)]
     pub(crate) fn end_step(&mut self) -> bool {
         self.settle();
+        if self.rest.is_some() {
+            self.review_rest();
+        }
         !self.errands.is_empty() || !self.later.is_empty() || self.is_dismantled
     }
 
