@@ -216,7 +216,9 @@ impl Names {
 
     /// When [`Self::next_to_forget`] may next have one.
     pub fn next_forgetting(&self) -> Option<Time> {
-        self.idle.front().map(|&(since, _)| if self.idle.len() > IDLE_NAMES { since } else { since + IDLE_NAME })
+        self.idle
+            .front()
+            .map(|&(since, _)| if self.idle.len() > IDLE_NAMES { since } else { since + IDLE_NAME })
     }
 
     /// The next of our names that has been idle for long enough. The caller sends Forget in the open batch.

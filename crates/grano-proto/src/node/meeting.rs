@@ -74,7 +74,13 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    fn find_or_dial(&mut self, node: PublicKey, hints: &str, sponsor: Option<LinkId>, claimant: Claimant) -> Result<LinkKey> {
+    fn find_or_dial(
+        &mut self,
+        node: PublicKey,
+        hints: &str,
+        sponsor: Option<LinkId>,
+        claimant: Claimant,
+    ) -> Result<LinkKey> {
         let wait = self.node.directory.lock().room.wait_for(&node, self.host.now());
         match wait.filter(|_| self.open_key(&node).is_none()) {
             Some(wait) => Err(Error::not_delivered(is_full(&node, wait))),
@@ -82,7 +88,13 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    fn find_or_add_link(&mut self, node: PublicKey, hints: &str, sponsor: Option<LinkId>, claimant: Claimant) -> Result<LinkKey> {
+    fn find_or_add_link(
+        &mut self,
+        node: PublicKey,
+        hints: &str,
+        sponsor: Option<LinkId>,
+        claimant: Claimant,
+    ) -> Result<LinkKey> {
         if let Some(key) = self.open_key(&node) {
             return Ok(key);
         }

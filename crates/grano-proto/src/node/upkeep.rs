@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use grano_wire::PublicKey;
+use grano_wire::{PublicKey, Time};
 
 use crate::host::Host;
 use crate::node::endpoint::{Endpoint, Task};
@@ -38,6 +38,11 @@ impl<H: Host> Endpoint<H> {
             self.on(key, move |link| link.tick_if_listed(listed, crowding));
         }
         Ok(())
+    }
+
+    /// Until then a tick has nothing to do for any link.
+    pub fn next_tick_of_links(&self) -> Time {
+        if self.agenda.due.is_empty() { self.node.rota.first_due() } else { Time(0) }
     }
 
     /// For a simulator: the nodes whose links rest, though a tick has something to do for them.

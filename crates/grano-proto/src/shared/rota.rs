@@ -39,6 +39,11 @@ impl Rota {
         }
     }
 
+    pub fn first_due(&self) -> Time {
+        let lists = self.lists.lock();
+        if lists.awake.is_empty() { lists.resting.first().map_or(Time::NEVER, |it| it.0) } else { Time(0) }
+    }
+
     /// Begins a tick. Each link comes with how it was listed.
     pub fn take_due(&self, now: Time, due: &mut VecDeque<(LinkKey, Rest)>) {
         self.last_tick.fetch_max(now.0, Relaxed);
