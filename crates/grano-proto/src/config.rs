@@ -35,6 +35,9 @@ pub struct Config {
     pub memory_budget: usize,
     /// Further limits on each peer.
     pub quotas: Quotas,
+    /// Links beyond this many, other than neighbours', are *patient*: silence brings few more packets, and a late
+    /// dial. So a node that falls behind is not buried by its crowd.
+    pub eager_links: usize,
     /// What hellos say of this process. A node sets it itself, from the lock on its data folder.
     #[doc(hidden)]
     pub process: Option<Process>,
@@ -50,6 +53,7 @@ impl Default for Config {
             grace: Duration::from_secs(45),
             memory_budget: 1 << 31,
             quotas: Quotas::default(),
+            eager_links: 2048,
             process: None,
         }
     }

@@ -58,6 +58,7 @@ impl Mallory {
             hints: "",
             process: None,
             took_flight: false,
+            asks_patience: false,
             pass: None,
             return_after: None,
             upload_window: 8,
@@ -208,7 +209,12 @@ impl Mallory {
             _ => rng.usize(..3),
         };
         *run = self.run_of_gates(count, rng);
-        Crossing::Out { gates: run[..].into(), note: self.note(rng), is_echo: rng.bool() }
+        Crossing::Out {
+            gates: run[..].into(),
+            note: self.note(rng),
+            is_echo: rng.bool(),
+            limits: Default::default(),
+        }
     }
 
     fn certificate(&self, rng: &mut Rng) -> Vec<u8> {

@@ -16,7 +16,7 @@ use super::tally::Tally;
 use super::wires::{Udp, WebSockets, Wires};
 use crate::clock::{NEVER, Nanos, duration, from_seconds, monotonic};
 
-/// A client that only waits gets its turns as a browser's background tab does, but on time for its links.
+/// A client gets its turns as a browser's background tab does, but on time for its links.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 const TURNS_BETWEEN_READS: usize = 32;
 const ORDERS: Token = Token(usize::MAX);
@@ -153,7 +153,7 @@ impl Browser {
                 break after_ms;
             }
         };
-        let quiet = if self.tally.is_in(window.number) { window.client.quiet_for() } else { Duration::ZERO };
+        let quiet = window.client.quiet_for();
         let due = monotonic() + from_seconds((after_ms / 1e3).max(quiet.min(LONGEST_SLEEP).as_secs_f64()));
         self.timers.remove(&(std::mem::replace(&mut window.due, due), index));
         self.timers.insert((due, index));

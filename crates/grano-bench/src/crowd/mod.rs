@@ -204,7 +204,7 @@ impl<'a> Run<'a> {
         self.introduce().await?;
         let mut reading = self.read().await?;
         self.arrive().await?;
-        self.await_clients().await;
+        self.await_clients(0).await;
         self.end_phase("connect", &mut reading).await?;
         // What arriving has left to tidy is no part of idling.
         sleep(Duration::from_secs(self.args.seconds.min(3).into())).await;
@@ -215,12 +215,11 @@ impl<'a> Run<'a> {
         self.end_phase("busy", &mut reading).await?;
         if self.args.restart {
             reading.forget_first_node();
-            let before = self.tally.following.load(Relaxed);
+            let killed = monotonic();
             self.nodes.restart_first().await?;
             self.nodes.lobby(0).await?;
             self.introduce().await?;
-            wait_until(monotonic() + DRAIN, || self.tally.following.load(Relaxed) < before).await;
-            self.await_clients().await;
+            self.await_clients(killed).await;
             self.end_phase("restart", &mut reading).await?;
             self.load().await?;
             self.end_phase("busy again", &mut reading).await?;
@@ -278,19 +277,24 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    async fn await_clients(&mut self) {
-        let (all, Tally { following, joined, .. }) = (u64::from(self.args.clients), self.tally);
-        let are_in =
-            || following.load(Relaxed) == all && (self.args.shares == 0 || joined.load(Relaxed) == all);
+    /// Those of the first node count only if they have come since it was `killed`.
+    async fn await_clients(&mut self, killed: Nanos) {
+        let is_in = |&client: &usize| {
+            let start = if client % self.lobbies.len() == 0 { killed } else { 0 };
+            let [following, joined] =
+                [&self.tally.following, &self.tally.joined].map(|it| it[client].load(Relaxed));
+            following > start && (self.args.shares == 0 || joined > start)
+        };
+        let missing = || (0..self.followed.len()).filter(|it| !is_in(it)).count();
         let end = monotonic() + Nanos::from(self.args.patience) * SECOND;
-        if !wait_until(end, are_in).await && self.args.memory_budget.is_none() {
-            self.report.failures.push(format!("only {} clients got in", following.load(Relaxed)));
+        if !wait_until(end, || missing() == 0).await && self.args.memory_budget.is_none() {
+            self.report.failures.push(format!("{} clients did not get in", missing()));
         }
     }
 
     /// Lines come evenly and shares at random, among the clients that are in. Neither waits for the last.
     async fn load(&mut self) -> Result<()> {
-        let present: Vec<u32> = (0..self.args.clients).filter(|&it| self.tally.is_in(it)).collect();
+        let present: Vec<u32> = self.tally.followers().collect();
         let (start, span) = (monotonic(), Nanos::from(self.args.seconds) * SECOND);
         let lines = (0..Nanos::from(self.args.lines) * Nanos::from(self.args.seconds)).map(|it| Line {
             document: self.rng.u32(..self.documents.len() as u32),

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::atomic::Ordering::Relaxed;
 
 use serde::Serialize;
 
@@ -47,7 +46,7 @@ pub struct Phase {
     pub name: &'static str,
     pub seconds: f64,
     /// At its end.
-    pub following: u64,
+    pub following: usize,
     pub nodes: Vec<NodeUse>,
     pub line_ms: Spread,
     pub share_ms: Spread,
@@ -86,7 +85,7 @@ impl Phase {
         Self {
             name,
             seconds,
-            following: tally.following.load(Relaxed),
+            following: tally.followers().count(),
             nodes: before.nodes.iter().zip(&after.nodes).map(node).collect(),
             line_ms,
             share_ms,

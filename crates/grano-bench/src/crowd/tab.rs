@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::node::{Document, Inbox, Lobby, Page, Share};
 use super::tally::Tally;
+use crate::clock::monotonic;
 
 /// Where a client belongs.
 pub struct Seat {
@@ -47,7 +48,7 @@ impl Tab {
         while let Ok(current) = kept.get().await.inspect_err(|error| self.tally.error("open", error)) {
             let following = async {
                 let mut lines = current.follow(last).await?;
-                self.tally.set_following(self.number, true);
+                self.tally.following[self.number as usize].store(monotonic(), Relaxed);
                 while let Some((position, line)) = lines.try_next().await? {
                     self.tally.follow(self.number, document, position.number(), line);
                     last = position;
@@ -55,7 +56,7 @@ impl Tab {
                 Err::<(), _>(Error::failed("the stream ended"))
             };
             following.await.err().inspect(|error| self.tally.error("follow", error));
-            self.tally.set_following(self.number, false);
+            self.tally.following[self.number as usize].store(0, Relaxed);
             self.pause().await;
         }
     }
@@ -66,9 +67,9 @@ impl Tab {
             match lobby.join(self.number, &inbox).await {
                 Ok(page) => {
                     *self.joined.lock() = Some((lobby.clone(), page));
-                    self.tally.joined.fetch_add(1, Relaxed);
+                    self.tally.joined[self.number as usize].store(monotonic(), Relaxed);
                     self.tally.error("lobby", &lobby.broken().await);
-                    self.tally.joined.fetch_sub(1, Relaxed);
+                    self.tally.joined[self.number as usize].store(0, Relaxed);
                 }
                 Err(error) => self.tally.error("join", &error),
             }

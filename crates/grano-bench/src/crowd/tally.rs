@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
 
 use bytemuck::Zeroable;
 use parking_lot::Mutex;
@@ -25,10 +25,9 @@ pub struct Times {
 
 pub struct Tally {
     pub times: Times,
-    /// The clients that are following their document, and those that have joined their lobby.
-    pub following: AtomicU64,
-    pub joined: AtomicU64,
-    pub is_following: Vec<AtomicBool>,
+    /// Since when each client has followed its document, and been in its lobby. Zero if it does not.
+    pub following: Vec<AtomicI64>,
+    pub joined: Vec<AtomicI64>,
     /// The shares whose givers have their outcome.
     pub ended: AtomicU32,
     /// The last line that each client has had.
@@ -42,15 +41,14 @@ pub struct Tally {
 
 impl Tally {
     pub fn new(clients: u32) -> Self {
-        let (following, joined, lines, delivered, errors, violations) = Default::default();
+        let (ended, lines, delivered, errors, violations) = Default::default();
+        let [following, joined] = [(); 2].map(|()| (0..clients).map(|_| AtomicI64::new(0)).collect());
         let positions = (0..clients).map(|_| AtomicU64::new(0)).collect();
-        let (is_following, ended) = ((0..clients).map(|_| false.into()).collect(), 0.into());
         Self {
             times: Times::zeroed(),
-            is_following,
-            ended,
             following,
             joined,
+            ended,
             positions,
             lines,
             delivered,
@@ -59,16 +57,8 @@ impl Tally {
         }
     }
 
-    pub fn is_in(&self, client: u32) -> bool {
-        self.is_following[client as usize].load(Relaxed)
-    }
-
-    pub fn set_following(&self, client: u32, is_following: bool) {
-        match (self.is_following[client as usize].swap(is_following, Relaxed), is_following) {
-            (false, true) => _ = self.following.fetch_add(1, Relaxed),
-            (true, false) => _ = self.following.fetch_sub(1, Relaxed),
-            _ => {}
-        }
+    pub fn followers(&self) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.following).filter(|(_, since)| since.load(Relaxed) > 0).map(|(client, _)| client)
     }
 
     pub fn error(&self, during: &str, error: &grano::Error) {

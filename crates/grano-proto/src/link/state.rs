@@ -128,6 +128,8 @@ pub(crate) struct Link<H: Host> {
     /// The link whose certificate made us dial this one, until it has answered.
     pub sponsor: Option<LinkId>,
     pub meeting: Meeting,
+    /// One of its nodes has a crowd. See [`Config::eager_links`](crate::Config::eager_links).
+    pub is_patient: bool,
     /// Known once the other side has answered.
     pub terms: Option<Terms>,
 
@@ -243,6 +245,7 @@ impl<H: Host> Link<H> {
             is_wanted: false,
             sponsor: None,
             meeting: Meeting::default(),
+            is_patient: node.asks_patience_of(&remote),
             terms: None,
             lease: Lease::new(now, node.config.lease),
             log: Log::default(),
@@ -371,9 +374,10 @@ impl<H: Host> Link<H> {
         Some((Lane { session, object: H::object_id(&cap)? }, cap))
     }
 
-    /// The longest silence that heartbeats explain, if one of them is lost and has to be missed.
+    /// The longest silence that heartbeats explain, if one of them is lost and has to be missed, or two on a
+    /// patient link.
     pub fn patience(&self, our_lease: Duration) -> Duration {
-        self.heartbeat(our_lease) * 9 / 5
+        self.heartbeat(our_lease) * if self.is_patient { 15 } else { 9 } / 5
     }
 
     #[inline]

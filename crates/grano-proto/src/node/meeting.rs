@@ -186,7 +186,8 @@ impl<H: Host> Endpoint<H> {
         };
         let nonce = (!self.node.closing.has_begun()).then(offer).flatten();
         let nonce = nonce.ok_or_else(|| Error::overloaded("this node takes no link just now"))?;
-        Ok(fresh_hello(&self.node, nonce, hello.nonce, now).to_bytes())
+        let asks_patience = self.node.asks_patience_of(&remote);
+        Ok(Hello { asks_patience, ..fresh_hello(&self.node, nonce, hello.nonce, now) }.to_bytes())
     }
 
     /// Attaches a connection to the link that was offered on it, unless things have changed since.

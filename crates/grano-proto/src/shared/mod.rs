@@ -41,6 +41,12 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// Whether a new link to `node` should be [patient](Config::eager_links).
+    pub fn asks_patience_of(&self, node: &PublicKey) -> bool {
+        let directory = self.directory.lock();
+        directory.open_len() >= self.config.eager_links && !directory.room.neighbours.contains(node)
+    }
+
     pub fn new(config: Config, key: PublicKey, hints: &[String], hasher: Hasher) -> Shared {
         let (closing, totals, ready) = Default::default();
         Shared {

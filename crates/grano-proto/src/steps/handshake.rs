@@ -31,6 +31,7 @@ pub(crate) fn fresh_hello(node: &Shared, nonce: u128, knows: u128, stamp: Time) 
         hints,
         process,
         took_flight: false,
+        asks_patience: false,
         pass: None,
         return_after: None,
         features,
@@ -73,8 +74,14 @@ impl<H: Host> Link<H> {
         self.stamp();
         let hello = fresh_hello(&self.node, self.nonce, knows, self.lease.last_stamp);
         let pass = self.node.directory.lock().room.own_passes.get(&self.remote).copied();
-        Hello { pass, received: self.arrivals.accepted(), took_flight: self.meeting.taken.is_some(), ..hello }
-            .to_bytes()
+        Hello {
+            pass,
+            asks_patience: self.is_patient,
+            received: self.arrivals.accepted(),
+            took_flight: self.meeting.taken.is_some(),
+            ..hello
+        }
+        .to_bytes()
     }
 
     /// Notes that a hello's stamp may be echoed.
@@ -126,6 +133,7 @@ impl<H: Host> Link<H> {
             // The first echo gets a whole lease, however long the dialling took.
             self.lease.deliver_until = now + self.node.config.lease;
             self.terms = Some(Terms { nonce, lease, cert_ttl, process });
+            self.is_patient |= hello.asks_patience;
             self.lanes.set_upload_window(upload_window.into());
             // Later stamps count only in batches, behind all that was sent before them.
             self.lease.count(Heard { stamp, at: now });

@@ -35,12 +35,14 @@ pub struct LinkStatus {
     pub until_overdue: Duration,
     /// The longest that it stays quiet while it is healthy.
     pub heartbeat: Duration,
+    /// One of its nodes has a crowd. See [`Config::eager_links`](crate::Config::eager_links).
+    pub is_patient: bool,
 }
 
 impl LinkStatus {
     /// Whether a heartbeat is missing. It may only have been lost, so this comes before the link is overdue.
     pub fn has_missed_a_heartbeat(&self) -> bool {
-        self.silence >= self.heartbeat * 7 / 5
+        self.silence >= self.heartbeat * if self.is_patient { 11 } else { 7 } / 5
     }
 }
 
@@ -68,6 +70,7 @@ impl<H: Host> Link<H> {
             urgency: self.cadence.urgency(),
             silence,
             until_overdue: self.patience(self.node.config.lease).saturating_sub(silence),
+            is_patient: self.is_patient,
             heartbeat: self.heartbeat(self.node.config.lease),
         }
     }

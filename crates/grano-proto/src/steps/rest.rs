@@ -104,7 +104,7 @@ impl<H: Host> Link<H> {
             Some(self.lease.deliver_until),
             // A batch that has been asked for is sealed in a step.
             self.cadence.urgency().is_none().then(|| self.lease.next_heartbeat(period)),
-            self.lease.next_question(lease, period),
+            self.lease.next_question(lease, period).filter(|_| !self.is_patient),
             (self.is_idle() && self.is_at_rest()).then(|| self.end_of_idleness()),
             (self.promises.len() > 0).then(|| next_second(self.ticked_at)),
             self.parked.first_barrier().map(|expiry| expiry.max(self.barrier_expiry(self.lease.last_bulk))),
