@@ -11,7 +11,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 
-use crate::operations::{LOOPS, Operation};
+use crate::operations::Operation;
 
 /// The same as the `grano` command's.
 #[global_allocator]
@@ -19,10 +19,12 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Two runs of different lengths have the same start and end, which their difference leaves out.
 const ROUNDS: [usize; 2] = [8, 24];
-const ALLOWED_RISE: f64 = 1.1;
+const ALLOWED_RISE: f64 = 1.05;
+/// The allocator tidies its caches by the real clock, and so the more often the slower valgrind runs.
+const TIMELESS_ALLOCATOR: &str = "experimental_tcache_gc:false,dirty_decay_ms:-1,muzzy_decay_ms:-1";
 const EXPECTED: &str = include_str!("../expected.toml");
 
-/// Fails if an operation takes over 10% more instructions than expected.toml says. It needs valgrind, and a build
+/// Fails if an operation takes over 5% more instructions than expected.toml says. It needs valgrind, and a build
 /// with `--profile dist`.
 ///
 /// What it prints is a new expected.toml
@@ -33,7 +35,7 @@ struct Args {
     /// Keep callgrind's profiles in this folder, as OPERATION.ROUNDS
     #[arg(long, value_name = "FOLDER")]
     profiles: Option<PathBuf>,
-    /// Only perform the operations, this many times 1,024
+    /// Only perform the operations, for this many rounds
     #[arg(long)]
     rounds: Option<usize>,
 }
@@ -47,22 +49,26 @@ fn main() -> Result<()> {
     let (expected, temporary) = (toml::from_str::<BTreeMap<String, u64>>(EXPECTED)?, tempfile::tempdir()?);
     let (folder, mut risen) = (profiles.as_deref().unwrap_or(temporary.path()), Vec::new());
     std::fs::create_dir_all(folder)?;
-    let names = Vec::from_iter(operations.iter().map(|operation| format!("{operation:?}").to_lowercase()));
     let counts = std::thread::scope(|scope| {
-        let runs = Vec::from_iter(names.iter().map(|name| scope.spawn(|| count_one(name, folder))));
+        let runs = Vec::from_iter(operations.iter().map(|it| scope.spawn(|| count_one(*it, folder))));
         runs.into_iter().map(|run| run.join().expect("counting does not panic")).collect::<Result<Vec<_>>>()
     })?;
-    for (name, count) in names.into_iter().zip(counts) {
+    for (name, count) in operations.iter().copied().map(name).zip(counts) {
         println!("{name} = {count} # {:.2} times what was expected", count as f64 / expected[&name] as f64);
         risen.extend((count as f64 > ALLOWED_RISE * expected[&name] as f64).then_some(name));
     }
-    ensure!(risen.is_empty(), "these take over 10% more instructions than expected: {}", risen.join(", "));
+    ensure!(risen.is_empty(), "these take over 5% more instructions than expected: {}", risen.join(", "));
     Ok(())
 }
 
-fn count_one(operation: &str, folder: &Path) -> Result<u64> {
-    let [few, many] = ROUNDS;
-    Ok((count(operation, many, folder)? - count(operation, few, folder)?) / ((many - few) * LOOPS) as u64)
+fn name(operation: Operation) -> String {
+    operation.to_possible_value().expect("none is hidden").get_name().to_owned()
+}
+
+fn count_one(operation: Operation, folder: &Path) -> Result<u64> {
+    let ([few, many], name) = (ROUNDS, name(operation));
+    let more = count(&name, many, folder)? - count(&name, few, folder)?;
+    Ok(more / ((many - few) * operation.in_a_round()) as u64)
 }
 
 fn count(operation: &str, rounds: usize, folder: &Path) -> Result<u64> {
@@ -71,6 +77,7 @@ fn count(operation: &str, rounds: usize, folder: &Path) -> Result<u64> {
         .args(["--quiet", "--tool=callgrind", &format!("--callgrind-out-file={}", profile.display())])
         .arg(std::env::current_exe()?)
         .args([operation, &format!("--rounds={rounds}")])
+        .env("_RJEM_MALLOC_CONF", TIMELESS_ALLOCATOR)
         .status()
         .context("cannot run valgrind")?;
     ensure!(status.success(), "{operation} failed");

@@ -7,7 +7,9 @@ use grano::{Bytes, Peer, Ref};
 use crate::nodes::Nodes;
 
 /// Loops that run side by side, so that batches are full.
-pub const LOOPS: usize = 1024;
+const LOOPS: usize = 1024;
+/// The operations of a round, when each has its packets to itself.
+const LONE_LAPS: usize = 64;
 const BYTES: usize = 64;
 /// One-way messages between two calls that check how many have arrived.
 const TRAIN: usize = 256;
@@ -19,6 +21,24 @@ pub enum Operation {
     Share,
     Create,
     Local,
+    LoneCall,
+    LoneShare,
+}
+
+impl Operation {
+    /// How many loops run side by side, and how many laps each makes in a round.
+    fn shape(self) -> (usize, usize) {
+        match self {
+            Self::Oneway => (LOOPS / TRAIN, TRAIN),
+            Self::LoneCall | Self::LoneShare => (1, LONE_LAPS),
+            Self::Call | Self::Share | Self::Create | Self::Local => (LOOPS, 1),
+        }
+    }
+
+    pub fn in_a_round(self) -> usize {
+        let (loops, laps) = self.shape();
+        loops * laps
+    }
 }
 
 #[derive(Default)]
@@ -54,16 +74,15 @@ async fn grant(host: &Peer, holder: &Peer) -> Result<Ref<Object>> {
     Ok(give(host, &host.host(Object::default()).revocable()?.0, holder).await?)
 }
 
-/// Does `LOOPS * rounds` operations, and lets the nodes clean up after them.
+/// Does `rounds` rounds, and lets the nodes clean up after them.
 pub fn perform(operation: Operation, rounds: usize) -> Result<()> {
     let mut nodes = Nodes::new();
     let (alice, bob) = (nodes.peer(0), nodes.peer(1));
     let carol = nodes.peer(if operation == Operation::Local { 0 } else { 2 });
     nodes.run(async {
         let (carols, bobs) = (grant(&carol, &alice).await?, grant(&bob, &alice).await?);
-        let (loops, laps) =
-            if operation == Operation::Oneway { (LOOPS / TRAIN, rounds * TRAIN) } else { (LOOPS, rounds) };
-        let spawn = |_| alice.spawn(repeat(operation, laps, carols.clone(), bobs.clone()));
+        let (loops, laps) = operation.shape();
+        let spawn = |_| alice.spawn(repeat(operation, rounds * laps, carols.clone(), bobs.clone()));
         for task in (0..loops).map(spawn).collect::<Vec<_>>() {
             task.await??;
         }
@@ -79,8 +98,8 @@ async fn repeat(operation: Operation, laps: usize, carols: Ref<Object>, bobs: Re
         message[..8].copy_from_slice(&(lap as u64).to_le_bytes());
         let message = &message[..];
         let reply = match operation {
-            Operation::Call | Operation::Local => carols.echo(message).await?,
-            Operation::Share => bobs.take(&own, message).await?,
+            Operation::Call | Operation::LoneCall | Operation::Local => carols.echo(message).await?,
+            Operation::Share | Operation::LoneShare => bobs.take(&own, message).await?,
             Operation::Create => carols.create().echo(message).await?,
             Operation::Oneway => {
                 own.oneway().discard(message)?;
