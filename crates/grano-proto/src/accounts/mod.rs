@@ -35,6 +35,8 @@ pub struct Accounts {
     /// What everyone used when it last looked, and all that it has taken since. It looks again at `next_look`.
     estimate: usize,
     next_look: usize,
+    /// For each kind, as of that look.
+    bounds: [Bounds; KINDS],
     pool_size: usize,
     quotas: Quotas,
 }
@@ -42,7 +44,8 @@ pub struct Accounts {
 impl Accounts {
     pub(crate) fn new(config: &Config) -> Accounts {
         let (pool_size, quotas) = (config.memory_budget / 2, config.quotas.clone());
-        Accounts { books: Books::new(), estimate: 0, next_look: 0, pool_size, quotas }
+        let bounds = Pools { kinds: [0; KINDS], pool_size }.bounds();
+        Accounts { books: Books::new(), estimate: 0, next_look: 0, bounds, pool_size, quotas }
     }
 
     /// The same accounts, for another worker.
@@ -98,7 +101,8 @@ impl Accounts {
     /// Call it every tick too, or a worker that takes nothing would never learn what the others have.
     #[cold]
     pub(crate) fn look(&mut self) {
-        self.estimate = self.total();
+        let pools = self.pools();
+        (self.estimate, self.bounds) = (pools.kinds.iter().sum(), pools.bounds());
         self.next_look = self.estimate + LUMP;
     }
 
@@ -119,9 +123,11 @@ impl Accounts {
     /// Whether `owner` may take `count` more, and still hold less than is free.
     #[inline(always)]
     pub fn admit_many(&self, owner: PeerId, resource: Resource, count: usize, culprit: usize) -> Result<()> {
-        // It may, if it could even with all that everyone has.
-        let most = (self.estimate + MARGIN + resource.bytes(count)).saturating_add(culprit);
-        if most < self.pool_size / 4 && most / resource.bytes(1) < resource.quota(&self.quotas).0 {
+        // It may, if it could even with all that everyone has of that kind.
+        let (kind, price) = resource.price();
+        let (Bounds { most, room }, more) = (self.bounds[kind as usize], count * price);
+        if (2 * more).saturating_add(culprit) < room && (most + more) / price < resource.quota(&self.quotas).0
+        {
             return Ok(());
         }
         self.admit_exactly(owner, resource, count, culprit)
@@ -204,6 +210,15 @@ impl Accounts {
     }
 }
 
+/// What holds for every account until the next look, in bytes of one kind.
+#[derive(Clone, Copy)]
+struct Bounds {
+    /// None has more.
+    most: usize,
+    /// One that had so much would still be this far from every limit but its quota.
+    room: usize,
+}
+
 /// What everyone uses at one moment.
 struct Pools {
     kinds: [usize; KINDS],
@@ -219,6 +234,16 @@ impl Pools {
         self.pool_size / 16 * count
     }
 
+    fn bounds(&self) -> [Bounds; KINDS] {
+        Kind::ALL.map(|kind| {
+            let most = self.of(kind) + MARGIN;
+            let left = |limit, taken| self.sixteenths(limit).saturating_sub(taken + MARGIN);
+            let own_reserve =
+                self.reserve_of(kind).map_or(usize::MAX, |(taken, start, _)| left(start, taken));
+            Bounds { most, room: left(15, self.taken(kind.pool()) + most).min(own_reserve) }
+        })
+    }
+
     /// Messages that have yet to reach other nodes, which may be dead.
     fn outgoing(&self) -> usize {
         self.of(Kind::Waiting) + self.of(Kind::Output)
@@ -230,13 +255,18 @@ impl Pools {
             taken + more < self.sixteenths(start)
                 || taken + own.saturating_mul(SMALL_SHARE) < self.sixteenths(end)
         };
+        self.reserve_of(kind).is_none_or(|(taken, start, end)| spares(taken, start, end))
+            && spares(self.taken(kind.pool()), 15, 16)
+    }
+
+    /// For a kind that must leave room for others: what counts, and the sixteenths at which its reserve starts and ends.
+    fn reserve_of(&self, kind: Kind) -> Option<(usize, usize, usize)> {
         // No tenant answers for a link's gates, and a dead node's messages stay for a whole lease.
-        let spares_other_kinds = match kind {
-            Kind::Gates => spares(self.of(Kind::Gates), 8, 10),
-            Kind::Waiting => spares(self.outgoing(), 12, 14),
-            _ => true,
-        };
-        spares_other_kinds && spares(self.taken(kind.pool()), 15, 16)
+        match kind {
+            Kind::Gates => Some((self.of(Kind::Gates), 8, 10)),
+            Kind::Waiting => Some((self.outgoing(), 12, 14)),
+            _ => None,
+        }
     }
 
     /// Replies and links' output never keep others from the last eighth.
@@ -319,6 +349,28 @@ mod tests {
         assert_eq!((first.total(), first.admit(peer, Resource::InboxBytes, 0)), (together - alone, Ok(())));
         first.close(peer);
         assert_eq!((second.open(), second.used(peer, Resource::InboxBytes), second.total()), (peer, 0, 0));
+    }
+
+    #[test]
+    fn the_quick_answer_is_never_kinder_than_the_exact_one() {
+        let mut accounts = Accounts::new(&Config { memory_budget: 128 << 20, ..Config::default() });
+        let peers = [(); 3].map(|()| accounts.open());
+        let (mut random, mut refused) = (fastrand::Rng::with_seed(1), 0);
+        for _ in 0..200_000 {
+            let (peer, resource) =
+                (peers[random.usize(..3)], Resource::ALL[random.usize(..Resource::ALL.len())]);
+            let (count, culprit) = (random.usize(..1 << 18) / resource.bytes(1), random.usize(..1 << 20));
+            let exact = accounts.admit_exactly(peer, resource, count, culprit);
+            assert_eq!(accounts.admit_many(peer, resource, count, culprit), exact);
+            match exact {
+                Ok(()) => accounts.add(peer, resource, count),
+                Err(_) => refused += 1,
+            }
+            if random.usize(..500) == 0 {
+                Resource::ALL.into_iter().for_each(|it| accounts.sub(peer, it, accounts.used(peer, it)));
+            }
+        }
+        assert!((10_000..190_000).contains(&refused), "{refused}");
     }
 
     #[test]

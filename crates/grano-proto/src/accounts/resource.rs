@@ -61,6 +61,16 @@ pub(super) enum Kind {
 pub(super) const KINDS: usize = Kind::Replies as usize + 1;
 
 impl Kind {
+    pub(super) const ALL: [Kind; KINDS] = [
+        Kind::References,
+        Kind::Calls,
+        Kind::Gates,
+        Kind::Messages,
+        Kind::Waiting,
+        Kind::Output,
+        Kind::Replies,
+    ];
+
     #[inline]
     pub(super) const fn pool(self) -> Pool {
         match self {
