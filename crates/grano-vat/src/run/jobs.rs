@@ -53,6 +53,11 @@ impl Vat {
         self.run_jobs(|done, now| done == 0 || now < end || done < FEW_JOBS && now < latest, next_job)
     }
 
+    /// The same, however few jobs that leaves to share packets.
+    pub fn run_strictly_until(&self, end: Time) -> usize {
+        self.run_jobs(|done, now| done == 0 || now < end, next_job)
+    }
+
     /// Like [`Vat::run`], but only for the protocol's own work, which keeps links alive and cannot block.
     pub fn run_protocol(&self, max_jobs: usize) -> usize {
         self.run_jobs(
