@@ -8,8 +8,6 @@ use crate::nodes::Nodes;
 
 /// Loops that run side by side, so that batches are full.
 const LOOPS: usize = 1024;
-/// The operations of a round, when each has its packets to itself.
-const LONE_LAPS: usize = 64;
 const BYTES: usize = 64;
 /// One-way messages between two calls that check how many have arrived.
 const TRAIN: usize = 256;
@@ -30,7 +28,9 @@ impl Operation {
     fn shape(self) -> (usize, usize) {
         match self {
             Self::Oneway => (LOOPS / TRAIN, TRAIN),
-            Self::LoneCall | Self::LoneShare => (1, LONE_LAPS),
+            // The shorter run lasts until the path has proved clean, and needs no parity.
+            Self::LoneCall => (1, 256),
+            Self::LoneShare => (1, 64),
             Self::Call | Self::Share | Self::Create | Self::Local => (LOOPS, 1),
         }
     }
