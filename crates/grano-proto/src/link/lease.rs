@@ -64,6 +64,12 @@ impl Lease {
         Lease { last_heard: now, deliver_until: now + lease, ..Lease::default() }
     }
 
+    /// A time before which the lease surely lasts. The first echo can shorten it.
+    #[inline]
+    pub fn assured_until(&self) -> Option<Time> {
+        self.has_echo.then_some(self.deliver_until)
+    }
+
     /// Any sign of life.
     #[inline]
     pub fn hear(&mut self, stamp: Time, now: Time) {

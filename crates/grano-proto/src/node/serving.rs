@@ -6,6 +6,7 @@ use crate::accounts::Resource;
 use crate::host::Host;
 use crate::ids::SessionId;
 use crate::node::endpoint::Endpoint;
+use crate::permit::{Disturbances, Permit};
 use crate::receipt::{Receipt, Start, Verdict};
 use crate::session::running::Activity;
 use crate::steps::cancelling::caller_cut_off;
@@ -28,6 +29,11 @@ impl<H: Host> Endpoint<H> {
         self.on(session.link, |link| link.still_delivers(session, party, now)).unwrap_or_default()
     }
 
+    /// What a [`Permit`] of this node is judged by.
+    pub fn disturbances(&self) -> Disturbances {
+        self.node.disturbances.clone()
+    }
+
     /// Says that a queued message waits at its object, and no longer for its peer.
     pub fn set_aside(&mut self, receipt: &mut Receipt) {
         self.on(receipt.session.link, |link| link.set_aside(receipt));
@@ -36,17 +42,18 @@ impl<H: Host> Endpoint<H> {
     /// Consumes a message that has been cleared, and returns its options. A leaver waits for it until
     /// [`Self::end_start`], so as not to report a break before the method's first line.
     #[inline]
-    pub fn start(&mut self, receipt: Receipt) -> (Start, Option<Box<CallOptions>>) {
+    pub fn start(&mut self, receipt: Receipt) -> (Start, Permit, Option<Box<CallOptions>>) {
         let begun = self.on(receipt.session.link, |link| {
             link.begin_start(&receipt);
             if !receipt.is_call {
                 link.begin_deciding(receipt.session);
             }
+            link.permit(&receipt).unwrap_or_default()
         });
         if begun.is_none() {
             self.refund(&receipt);
         }
-        (Start::of(&receipt), receipt.options)
+        (Start::of(&receipt), begun.unwrap_or_default(), receipt.options)
     }
 
     /// The method has returned, or has come to its first wait.

@@ -18,6 +18,7 @@ use self::directory::{Directory, usable_hints};
 use self::peers::Peers;
 use crate::config::Config;
 use crate::ids::LinkId;
+use crate::permit::Disturbances;
 use crate::slab::Hasher;
 use crate::stats::Stats;
 
@@ -30,6 +31,7 @@ pub struct Shared {
     pub directory: CachePadded<Mutex<Directory>>,
     pub beacons: CachePadded<Mutex<Beacons>>,
     pub closing: Closing,
+    pub disturbances: Disturbances,
     /// The totals that belong to no link, or to one that has gone.
     pub totals: Mutex<Stats>,
     /// For each worker, the links that its transport should look at.
@@ -48,6 +50,7 @@ impl Shared {
             beacons: Mutex::new(Beacons::new(&hasher)).into(),
             hasher,
             closing,
+            disturbances: Disturbances::default(),
             totals,
             ready,
         }

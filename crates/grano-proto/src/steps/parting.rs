@@ -78,6 +78,7 @@ impl<H: Host> Link<H> {
         (self.id.life, self.terms) = (self.id.life + 1, None);
         self.idleness.end_proposal();
         self.cadence.take_prompted(u64::MAX);
+        self.node.disturbances.add();
         self.lease = Lease::new(self.host.now(), self.node.config.lease);
         self.meeting = Meeting::default();
         (self.mandates, self.far_forwards, self.words, self.has_heard_all) = Default::default();

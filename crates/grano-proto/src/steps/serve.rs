@@ -23,6 +23,7 @@ use crate::link::log::Urgency;
 use crate::link::references::Reference;
 use crate::link::state::Link;
 use crate::link::uploads::{Download, Large, Upload};
+use crate::permit::Permit;
 use crate::receipt::{Receipt, Start, Verdict};
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
@@ -372,6 +373,15 @@ impl<H: Host> Link<H> {
         }
         (self.sessions[s].is_live() && self.is_open() && party.is_none_or(|it| self.admits(it, now)))
             || !Rule::PurgeQueues.holds()
+    }
+
+    /// For as long as it holds, [`Self::still_delivers`] would say yes. Whatever changes that must add a disturbance.
+    #[inline]
+    pub(crate) fn permit(&self, receipt: &Receipt) -> Option<Permit> {
+        let s = self.sessions.live(receipt.session)?;
+        let is_plain =
+            self.is_open() && self.terms.is_some() && !self.is_suspended(s) && receipt.party().is_none();
+        self.lease.assured_until().filter(|_| is_plain).map(|until| self.node.disturbances.permit(until))
     }
 
     /// Gives back a message's memory and credit. A flush or a leaver waits for it until [`Self::end_start`].

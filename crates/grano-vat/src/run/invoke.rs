@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use grano_proto::{Duty, PeerId, Reason, Resource, Start, WorkerId};
+use grano_proto::{Duty, PeerId, Permit, Reason, Resource, Start, WorkerId};
 use grano_wire::{CallOptions, Error, ErrorKind, ObjectId, Result};
 
 use crate::call::{Recipient, Responder, Upstream};
@@ -124,13 +124,14 @@ pub(crate) fn open<'a>(
         ..
     } = delivery;
     let (cost, mut from, mut provenance) = (payload.cost(), ObjectId::default(), None);
+    let mut permit = Permit::default();
     let (stake, is_for_share, responder, origin, options, underway);
     match source {
         Source::Remote(session, receipt) => {
             let question = receipt.is_call.then_some(receipt.number);
             stake = receipt.stake;
             let start = state.start(receipt);
-            (underway, options) = (Underway::Remote(start.0), start.1);
+            (underway, permit, options) = (Underway::Remote(start.0), start.1, start.2);
             // Another node's call may be a long poll, and is owed only its start.
             token = token.filter(|_| stake.is_one_way());
             is_for_share = options.as_ref().is_some_and(|it| it.is_for_share);
@@ -173,6 +174,7 @@ pub(crate) fn open<'a>(
         target,
         origin,
         options,
+        permit,
         tally: Tally::new(came, provenance, token),
     }));
     run(state, context, Call { method: 0, payload, responder }, underway);

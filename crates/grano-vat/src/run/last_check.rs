@@ -39,6 +39,12 @@ impl Turn {
             return Poll::Ready(Ok(()));
         }
         let (now, has_broken) = match &self.origin {
+            Origin::Remote(session, ..)
+                if let now = session.vat.now()
+                    && session.vat.disturbances.have_spared(self.permit, now) =>
+            {
+                (now, false)
+            }
             Origin::Remote(session, ..) => {
                 let mut state = session.vat.lock();
                 let now = session.vat.now();

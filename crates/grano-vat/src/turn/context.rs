@@ -47,6 +47,7 @@ pub(crate) struct Turn {
     pub target: Cap,
     pub origin: Origin,
     pub options: Option<Box<CallOptions>>,
+    pub permit: grano_proto::Permit,
     pub tally: Tally,
 }
 
