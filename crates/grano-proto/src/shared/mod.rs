@@ -21,6 +21,7 @@ use self::peers::Peers;
 use self::rota::Rota;
 use crate::config::Config;
 use crate::ids::LinkId;
+use crate::permit::Disturbances;
 use crate::slab::Hasher;
 use crate::stats::Stats;
 
@@ -34,6 +35,7 @@ pub struct Shared {
     pub beacons: CachePadded<Mutex<Beacons>>,
     pub rota: CachePadded<Rota>,
     pub closing: Closing,
+    pub disturbances: Disturbances,
     /// The totals that belong to no link, or to one that has gone.
     pub totals: Mutex<Stats>,
     /// For each worker, the links that its transport should look at.
@@ -59,6 +61,7 @@ impl Shared {
             hasher,
             rota: CachePadded::default(),
             closing,
+            disturbances: Disturbances::default(),
             totals,
             ready,
         }
