@@ -30,12 +30,17 @@ pub struct Config {
     ///
     /// Half is for tables and half for messages. A peer may grow only while it uses less of a half than is
     /// still free there, so one peer gets at most a quarter of this, and many leave room for one more.
+    ///
+    /// Links and their sockets may take as much again, which bounds how many clients a node holds.
     pub memory_budget: usize,
     /// Further limits on each peer.
     pub quotas: Quotas,
     /// How many messages its links may bring at once, in equal parts, beyond what their paces earn. A simulator lowers it.
     #[doc(hidden)]
     pub credit_pool: u32,
+    /// Links beyond this many, other than neighbours', are *patient*: silence brings few more packets, and a late
+    /// dial. So a node that falls behind is not buried by its crowd.
+    pub eager_links: usize,
     /// What hellos say of this process. A node sets it itself, from the lock on its data folder.
     #[doc(hidden)]
     pub process: Option<Process>,
@@ -52,6 +57,7 @@ impl Default for Config {
             memory_budget: 1 << 31,
             quotas: Quotas::default(),
             credit_pool: 1 << 14,
+            eager_links: 2048,
             process: None,
         }
     }

@@ -37,6 +37,10 @@ pub struct Sent {
 }
 
 impl Sent {
+    fn is_upkeep(&self) -> bool {
+        self.pieces.iter().all(|piece| piece.purpose == Purpose::Upkeep)
+    }
+
     /// When its acknowledgement is due, less the round trip.
     fn due(&self) -> Time {
         self.at + self.ack_delay + self.parity_delay
@@ -69,6 +73,8 @@ pub struct Flight {
     pub patience: Duration,
     /// See [`crate::queue::Queue::least_silence`].
     pub least_silence: Duration,
+    /// On a patient link, the time between probes. While anybody waits they begin at a tenth of that.
+    pub patient_gap: Duration,
 }
 
 impl Flight {
@@ -175,6 +181,13 @@ impl Flight {
         let usual = rtt.smoothed + (4 * rtt.variation).max(2 * GRANULARITY);
         let wait = (usual + self.patience).max(self.least_silence);
         let longest = (LONGEST_PROBE_GAP.max(usual) + self.patience / 2).max(self.least_silence);
+        let (wait, longest) = match self.patient_gap {
+            Duration::ZERO => (wait, longest),
+            gap if self.has_few() && self.sent.iter().all(Sent::is_upkeep) => {
+                (wait.max(gap), longest.max(gap))
+            }
+            gap => (wait.max(gap / 10), longest.max(gap)),
+        };
         Some(match self.probes {
             0 => self.first_due()?.0 + wait,
             probes => self.last_probe + (wait * (1 << probes.min(8))).min(longest),

@@ -33,8 +33,12 @@ impl NodeConfig {
         let text = std::fs::read_to_string(&path).map_err(Failure::io("read", &path))?;
         let mut document: toml_edit::DocumentMut =
             text.parse().map_err(|error| Failure::new(Exit::Config, error))?;
-        document["advertise"] =
-            toml_edit::value(toml_edit::Array::from_iter(advertise.iter().map(Hint::to_string)));
+        // A proxy's URL does not move with the node.
+        let is_url = |hint: &&Hint| matches!(hint, Hint::WebSocket(_));
+        let kept =
+            self.advertise.iter().filter(|old| is_url(old) && !advertise.iter().any(|new| is_url(&new)));
+        let hints = advertise.iter().chain(kept).map(Hint::to_string);
+        document["advertise"] = toml_edit::value(toml_edit::Array::from_iter(hints));
         if listen != self.listen {
             document["listen"] = toml_edit::value(listen.to_string());
             // Its default follows `listen`, and whatever watches the node does not.

@@ -64,6 +64,12 @@ impl Lease {
         Lease { last_heard: now, deliver_until: now + lease, ..Lease::default() }
     }
 
+    /// A time before which the lease surely lasts. The first echo can shorten it.
+    #[inline]
+    pub fn assured_until(&self) -> Option<Time> {
+        self.has_echo.then_some(self.deliver_until)
+    }
+
     /// Any sign of life.
     #[inline]
     pub fn hear(&mut self, stamp: Time, now: Time) {
@@ -157,6 +163,14 @@ impl Lease {
             self.wary_until = now + lease * WARY_LEASES;
         }
         now < self.wary_until && is_older_than(period * 3 / 4) && now >= self.last_batch + period / 5
+    }
+
+    /// When that may next be so, or may change anything.
+    pub fn next_question(&self, lease: Duration, period: Duration) -> Option<Time> {
+        let at_age = |age| Time((self.deliver_until + age).0.saturating_sub(lease.as_nanos() as u64));
+        let if_wary = at_age(period * 3 / 4).max(self.last_batch + period / 5);
+        let stale = at_age(period * 8 / 5);
+        self.has_echo.then(|| if if_wary < self.wary_until { if_wary.min(stale) } else { stale })
     }
 
     /// Whether the other side has gone unusually long without an echo, as after an outage.

@@ -7,6 +7,8 @@ pub mod closing;
 pub mod directory;
 pub mod load;
 pub mod peers;
+pub mod room;
+pub mod rota;
 
 use crossbeam_queue::SegQueue;
 use crossbeam_utils::CachePadded;
@@ -18,8 +20,10 @@ use self::closing::Closing;
 use self::directory::{Directory, usable_hints};
 use self::load::Load;
 use self::peers::Peers;
+use self::rota::Rota;
 use crate::config::Config;
 use crate::ids::LinkId;
+use crate::permit::Disturbances;
 use crate::slab::Hasher;
 use crate::stats::Stats;
 
@@ -31,8 +35,10 @@ pub struct Shared {
     pub peers: Peers,
     pub directory: CachePadded<Mutex<Directory>>,
     pub beacons: CachePadded<Mutex<Beacons>>,
+    pub rota: CachePadded<Rota>,
     pub closing: Closing,
     pub load: CachePadded<Load>,
+    pub disturbances: Disturbances,
     /// The totals that belong to no link, or to one that has gone.
     pub totals: Mutex<Stats>,
     /// For each worker, the links that its transport should look at.
@@ -40,18 +46,26 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// Whether a new link to `node` should be [patient](Config::eager_links).
+    pub fn asks_patience_of(&self, node: &PublicKey) -> bool {
+        let directory = self.directory.lock();
+        directory.open_len() >= self.config.eager_links && !directory.room.neighbours.contains(node)
+    }
+
     pub fn new(config: Config, key: PublicKey, hints: &[String], hasher: Hasher) -> Shared {
         let (closing, totals, ready) = Default::default();
         Shared {
-            config,
             key,
             hints: usable_hints(hints.iter().map(String::as_str)).join(" "),
             peers: Peers::new(&hasher),
-            directory: Mutex::new(Directory::new(&hasher)).into(),
+            directory: Mutex::new(Directory::new(config.memory_budget, &hasher)).into(),
+            config,
             beacons: Mutex::new(Beacons::new(&hasher)).into(),
             hasher,
+            rota: CachePadded::default(),
             closing,
             load: Load::default().into(),
+            disturbances: Disturbances::default(),
             totals,
             ready,
         }

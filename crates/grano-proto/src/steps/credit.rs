@@ -319,6 +319,10 @@ impl<H: Host> Link<H> {
                     .begin_turn(s, &self.sessions[s].usage, self.sessions[s].waiters, mean)
                     .unwrap_or(TURN)
             });
+            if self.outlet.is_host_behind() && !self.outlet.places.contains_key(&self.sessions.id(s)) {
+                // A wait for `ready` may have begun before there were places to give out.
+                self.host.has_room(&self.sessions[s].shared);
+            }
             if self.pump_some(s, Some(turn)) {
                 self.lap.left = Lap::WHOLE;
             } else if (self.log.pace.is_full_of_messages || !self.outlet.has_credit()) && self.has_credit(s) {
