@@ -69,6 +69,9 @@ pub struct Outlet {
     is_short: bool,
     lap: u16,
     last_turn: SessionSlot,
+    /// How many ticks have begun since that, and how far beyond its credit the last did.
+    turnless_ticks: u16,
+    overdraft: u64,
     /// Counts the ticks from a shortage until it has caught up, which takes `unrest` more.
     ticks: u16,
     unrest: u16,
@@ -103,6 +106,8 @@ impl Outlet {
             is_short: false,
             lap: 0,
             last_turn: SessionSlot::default(),
+            turnless_ticks: 0,
+            overdraft: 0,
             ticks: CALM_TICKS + 1,
             unrest: 0,
             unrest_since: 0,
@@ -211,6 +216,7 @@ impl Outlet {
     ) -> Option<usize> {
         (self.is_short || !self.quotas.is_empty()).then(|| {
             self.lap = self.lap.wrapping_add((s <= std::mem::replace(&mut self.last_turn, s)).into());
+            self.turnless_ticks = 0;
             let least = if usage.is_refused { 1 } else { LIGHT.into() };
             MESSAGE * (least + (usize::from(LIGHT) - 1) * waiters / (mean_waiters + 1))
         })
@@ -218,7 +224,11 @@ impl Outlet {
 
     /// Whether a session with that `tenant` may send `count` messages ahead of those that wait.
     pub fn may_draw(&self, usage: &Usage, tenant: u32, class: Class, count: usize) -> bool {
-        let (most, reserves) = if class == Class::Share { (SHARES, 2) } else { (LIGHT, 1) };
+        let (most, reserves) = match class {
+            Class::Share => (SHARES, 2),
+            Class::Plain if usage.is_refused => return false,
+            Class::Plain => (LIGHT, 1),
+        };
         let drawn = if usage.lap == self.lap { usage.drawn[class as usize] } else { 0 };
         let Admission { limit, reserve, .. } = self.admission;
         let fits = |it: &Allotment| {
@@ -228,6 +238,11 @@ impl Outlet {
         usize::from(drawn) + count <= most.into()
             && self.written + count as u64 <= limit.saturating_add(reserves * u64::from(reserve))
             && self.quotas.get(&tenant).is_none_or(fits)
+    }
+
+    /// Whether a session whose tenant's quota is used up may have its turn all the same, as a light one.
+    pub fn may_catch_up(&self, usage: &Usage, tenant: u32, waiters: usize) -> bool {
+        !usage.is_refused && self.may_draw(&Usage::default(), tenant, Class::Plain, waiters)
     }
 
     pub fn draw(&self, usage: &mut Usage, class: Class) {
@@ -262,7 +277,8 @@ impl Outlet {
         self.admission.is_full
             && !self.is_after_outage
             && TICK * usage.peaks.into() > delay
-            && waiters as f32 >= crate::knob!("LEAST", 2) as f32 + self.served(usage) / 2.
+            && waiters as f32
+                >= crate::knob!("LEAST", 0) as f32 + self.served(usage) / crate::knob!("DIV", 3) as f32
     }
 
     pub fn note_refusal(&mut self, usage: &mut Usage) {
@@ -315,7 +331,13 @@ impl Outlet {
         }
         self.unrest = self.unrest.checked_sub(1)?;
         (self.ticks, self.behind_ticks) = (self.ticks.wrapping_add(1), self.behind_ticks.saturating_sub(1));
-        self.lap = self.lap.wrapping_add((!self.is_short).into());
+        // While the host works off a backlog, light sessions must not run out for want of laps.
+        let overdraft = self.written.saturating_sub(self.admission.limit);
+        let before = std::mem::replace(&mut self.overdraft, overdraft);
+        let is_recovering =
+            self.turnless_ticks > 0 && (self.turnless_ticks <= UNSEEN_TICKS || overdraft < before);
+        self.turnless_ticks = if self.is_short { self.turnless_ticks.saturating_add(1) } else { 0 };
+        self.lap = self.lap.wrapping_add((!self.is_short || is_recovering).into());
         self.is_after_outage = is_after_outage;
         let backlog = if is_wanting && !is_after_outage { waiters } else { 0 };
         if self.unrest == 0 {

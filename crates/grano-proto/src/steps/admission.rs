@@ -32,7 +32,10 @@ impl<H: Host> Link<H> {
 
     /// Whether it may send one more message in such a turn.
     pub(crate) fn has_credit_in_turn(&self, s: SessionSlot) -> bool {
-        self.outlet.has_credit() && !self.outlet.is_held(self.sessions[s].parties.remote)
+        let (session, outlet) = (&self.sessions[s], &self.outlet);
+        let tenant = session.parties.remote;
+        outlet.has_credit()
+            && (!outlet.is_held(tenant) || outlet.may_catch_up(&session.usage, tenant, session.waiters))
     }
 
     /// Whether a new message may go all the same.
