@@ -17,6 +17,8 @@ const MESSAGE: usize = 256;
 /// How many messages a session may send in a lap without waiting, and how many more for its shares.
 const LIGHT: u8 = 4;
 const SHARES: u8 = 64;
+/// A session may queue what it could send in a tick's laps, up to this many. More may be of those that send nothing.
+const MOST_LAPS: u16 = 8;
 /// A host is found to be behind only after this many ticks, in which its senders have outpaced it already.
 const UNSEEN_TICKS: u16 = 2;
 /// A link or a session has caught up once it has not been short for this many ticks.
@@ -38,12 +40,13 @@ pub struct Usage {
     /// What it has drawn from the two reserves in that lap.
     lap: u16,
     drawn: [u8; 2],
-    /// The last tick in which it had to wait, and the last in which its queue reached a new `peak`.
-    last_wait: u16,
+    /// The last tick in which its queue reached a new `peak`, or it was refused.
     last_peak: u16,
     peak: u32,
     /// In how many ticks that has happened.
     peaks: u16,
+    /// It began to as soon as the host said that it was behind.
+    is_first: bool,
     /// It has been refused since its queue began to grow.
     is_refused: bool,
     /// About how many have left that queue in the four ticks up to `last_served`.
@@ -68,6 +71,8 @@ pub struct Outlet {
     /// It has run out of credit, and not every session that waited has been served since.
     is_short: bool,
     lap: u16,
+    /// `lap` at the last tick, and how many that tick had.
+    laps: (u16, u16),
     last_turn: SessionSlot,
     /// How many ticks have begun since that, and how far beyond its credit the last did.
     turnless_ticks: u16,
@@ -105,6 +110,7 @@ impl Outlet {
             batch: 0,
             is_short: false,
             lap: 0,
+            laps: (0, 0),
             last_turn: SessionSlot::default(),
             turnless_ticks: 0,
             overdraft: 0,
@@ -265,24 +271,24 @@ impl Outlet {
     /// host is overloaded, and that queue is long and has kept growing for `delay`. A burst does not grow so, and nor
     /// does a fixed number of calls in flight.
     pub fn is_greedy(&self, usage: &mut Usage, waiters: usize, delay: Duration) -> bool {
-        let gap = self.ticks.wrapping_sub(std::mem::replace(&mut usage.last_wait, self.ticks));
-        if gap > CALM_TICKS && waiters == 0 {
-            let is_first = self.ticks.wrapping_sub(self.unrest_since) <= 1 && self.is_host_behind();
-            (usage.peak, usage.peaks, usage.is_refused) = (0, if is_first { UNSEEN_TICKS } else { 0 }, false);
+        let is_forgiven = self.ticks.wrapping_sub(usage.last_peak) > CALM_TICKS;
+        if waiters == 0 && (is_forgiven || !usage.is_refused) {
+            (usage.peak, usage.peaks, usage.is_refused) = (0, 0, false);
+            usage.is_first = self.ticks.wrapping_sub(self.unrest_since) <= 1 && self.is_host_behind();
         }
         if waiters > (usage.peak + usage.peak / 16) as usize {
             let is_new_tick = std::mem::replace(&mut usage.last_peak, self.ticks) != self.ticks;
             (usage.peak, usage.peaks) = (waiters as u32, usage.peaks.saturating_add(is_new_tick.into()));
         }
+        let unseen = if usage.is_first && usage.peak as usize > JAM_DEPTH { UNSEEN_TICKS } else { 0 };
         self.admission.is_full
             && !self.is_after_outage
-            && TICK * usage.peaks.into() > delay
-            && waiters as f32
-                >= crate::knob!("LEAST", 0) as f32 + self.served(usage) / crate::knob!("DIV", 3) as f32
+            && TICK * usage.peaks.saturating_add(unseen).into() > delay
+            && waiters as f32 >= (self.served(usage) / 3.).max(self.laps.1.min(MOST_LAPS).into())
     }
 
     pub fn note_refusal(&mut self, usage: &mut Usage) {
-        (self.has_refused, usage.is_refused) = (true, true);
+        (self.has_refused, usage.is_refused, usage.last_peak) = (true, true, self.ticks);
     }
 
     /// How many places `ready` gets in a tick, behind so many `waiters`. That aims at a queue of a tick's work.
@@ -338,6 +344,7 @@ impl Outlet {
             self.turnless_ticks > 0 && (self.turnless_ticks <= UNSEEN_TICKS || overdraft < before);
         self.turnless_ticks = if self.is_short { self.turnless_ticks.saturating_add(1) } else { 0 };
         self.lap = self.lap.wrapping_add((!self.is_short || is_recovering).into());
+        self.laps = (self.lap, self.lap.wrapping_sub(self.laps.0));
         self.is_after_outage = is_after_outage;
         let backlog = if is_wanting && !is_after_outage { waiters } else { 0 };
         if self.unrest == 0 {
