@@ -40,7 +40,9 @@ pub struct Usage {
     /// What it has drawn from the two reserves in that lap.
     lap: u16,
     drawn: [u8; 2],
-    /// The last tick in which its queue reached a new `peak`, or it was refused.
+    /// The last tick in which it had to wait.
+    last_wait: u16,
+    /// The last in which its queue reached a new `peak`, or it was refused.
     last_peak: u16,
     peak: u32,
     /// In how many ticks that has happened.
@@ -248,7 +250,9 @@ impl Outlet {
 
     /// Whether a session whose tenant's quota is used up may have its turn all the same, as a light one.
     pub fn may_catch_up(&self, usage: &Usage, tenant: u32, waiters: usize) -> bool {
-        !usage.is_refused && self.may_draw(&Usage::default(), tenant, Class::Plain, waiters)
+        !usage.is_refused
+            && waiters <= 4 * usize::from(LIGHT)
+            && self.may_draw(&Usage::default(), tenant, Class::Plain, 1)
     }
 
     pub fn draw(&self, usage: &mut Usage, class: Class) {
@@ -271,8 +275,9 @@ impl Outlet {
     /// host is overloaded, and that queue is long and has kept growing for `delay`. A burst does not grow so, and nor
     /// does a fixed number of calls in flight.
     pub fn is_greedy(&self, usage: &mut Usage, waiters: usize, delay: Duration) -> bool {
-        let is_forgiven = self.ticks.wrapping_sub(usage.last_peak) > CALM_TICKS;
-        if waiters == 0 && (is_forgiven || !usage.is_refused) {
+        let last_wait = std::mem::replace(&mut usage.last_wait, self.ticks);
+        let last_trouble = if usage.is_refused { usage.last_peak } else { last_wait };
+        if waiters == 0 && self.ticks.wrapping_sub(last_trouble) > CALM_TICKS {
             (usage.peak, usage.peaks, usage.is_refused) = (0, 0, false);
             usage.is_first = self.ticks.wrapping_sub(self.unrest_since) <= 1 && self.is_host_behind();
         }
@@ -288,6 +293,18 @@ impl Outlet {
     }
 
     pub fn note_refusal(&mut self, usage: &mut Usage) {
+        if crate::knob!("REF", 0) == 1 && !usage.is_refused {
+            eprintln!(
+                "REF t {} peak {} peaks {} served {} short {} laps {:?} quotas {}",
+                self.ticks,
+                usage.peak,
+                usage.peaks,
+                usage.served,
+                self.is_short,
+                self.laps,
+                self.quotas.len()
+            );
+        }
         (self.has_refused, usage.is_refused, usage.last_peak) = (true, true, self.ticks);
     }
 
