@@ -25,7 +25,6 @@ mod host;
 mod ids;
 mod index;
 pub mod interlude;
-mod knob;
 mod lent;
 mod link;
 mod list;

@@ -13,6 +13,8 @@ use crate::receipt::Place;
 use crate::shared::load::Demand;
 use crate::slab::{Hasher, Map};
 
+/// A host that is behind keeps this much work waiting, so that it does not idle while credit travels.
+const SHORT_WAIT: Duration = Duration::from_millis(20);
 /// A longer round trip is not made up for.
 const LONGEST_PATH: Duration = Duration::from_secs(1);
 /// A link keeps to a small part of the pool for this many ticks after its host was behind, or all that waits at its
@@ -50,7 +52,7 @@ impl Part {
     fn quota(&self, given: u32) -> Option<Quota> {
         let (waiting, gone) = (i64::from(self.waiting), i64::from(self.gone));
         let has_run_dry = waiting <= gone / 16;
-        let aim = if has_run_dry { 2 * gone } else { gone / crate::knob!("AIM", 2) as i64 };
+        let aim = if has_run_dry { 2 * gone } else { gone / 2 };
         let messages = gone + (aim - waiting) / 2;
         // The host lets light sessions pass that first backlog, so they are held only for what they add to it.
         let added = (waiting - gone - i64::from(self.first_backlog)).max(0);
@@ -207,11 +209,11 @@ impl Intake {
 
     /// What the host takes from the link in this time, and the short wait that keeps it busy.
     fn work(&self, pace: u64, path: Duration) -> u32 {
-        (pace as f32 * (path + Duration::from_millis(crate::knob!("WAIT", 20))).div_duration_f32(TICK)) as u32
+        (pace as f32 * (path + SHORT_WAIT).div_duration_f32(TICK)) as u32
     }
 
     fn least_floor(&self) -> u32 {
-        self.floor.min(crate::knob!("TIGHT", FIRST_CREDIT as u64) as u32)
+        self.floor.min(FIRST_CREDIT)
     }
 
     /// What the link may have waiting here and on its way. While the host keeps up, that lets its pace double.
@@ -257,21 +259,6 @@ impl Intake {
         self.is_behind = self.low_water > tight / 4;
         let slack = if self.wary_ticks > 0 { self.slack.saturating_sub(taken / 2) } else { self.waiting };
         self.wary_ticks = if self.is_behind { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
-        if crate::knob!("SAY", 0) == 1 && self.waiting + self.queued.0.messages > 100 {
-            eprintln!(
-                "SAY intake pace {} waiting {} low {} behind {} window {} rtt {:?} queued {:?} slow {}/{} full {}",
-                self.pace,
-                self.waiting,
-                self.low_water,
-                self.is_behind,
-                self.window(),
-                self.round_trip,
-                self.queued,
-                self.parts.values().filter(|it| it.is_slow()).count(),
-                self.parts.values().filter(|it| it.is_slow()).map(|it| it.waiting).sum::<u32>(),
-                self.told.is_full
-            );
-        }
         if self.is_behind {
             self.find_slow(taken < tight);
         }

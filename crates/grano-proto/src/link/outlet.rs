@@ -276,10 +276,11 @@ impl Outlet {
     /// does a fixed number of calls in flight.
     pub fn is_greedy(&self, usage: &mut Usage, waiters: usize, delay: Duration) -> bool {
         let last_wait = std::mem::replace(&mut usage.last_wait, self.ticks);
-        let last_trouble = if usage.is_refused { usage.last_peak } else { last_wait };
-        if waiters == 0 && self.ticks.wrapping_sub(last_trouble) > CALM_TICKS {
+        let since = |tick| self.ticks.wrapping_sub(tick);
+        let is_forgiven = usage.is_refused && since(usage.last_peak) > 2 * CALM_TICKS;
+        if waiters == 0 && (is_forgiven || since(last_wait) > CALM_TICKS) {
             (usage.peak, usage.peaks, usage.is_refused) = (0, 0, false);
-            usage.is_first = self.ticks.wrapping_sub(self.unrest_since) <= 1 && self.is_host_behind();
+            usage.is_first = since(self.unrest_since) <= 1 && self.is_host_behind();
         }
         if waiters > (usage.peak + usage.peak / 16) as usize {
             let is_new_tick = std::mem::replace(&mut usage.last_peak, self.ticks) != self.ticks;
@@ -293,18 +294,6 @@ impl Outlet {
     }
 
     pub fn note_refusal(&mut self, usage: &mut Usage) {
-        if crate::knob!("REF", 0) == 1 && !usage.is_refused {
-            eprintln!(
-                "REF t {} peak {} peaks {} served {} short {} laps {:?} quotas {}",
-                self.ticks,
-                usage.peak,
-                usage.peaks,
-                usage.served,
-                self.is_short,
-                self.laps,
-                self.quotas.len()
-            );
-        }
         (self.has_refused, usage.is_refused, usage.last_peak) = (true, true, self.ticks);
     }
 

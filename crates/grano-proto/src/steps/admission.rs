@@ -177,7 +177,6 @@ impl<H: Host> Link<H> {
             return;
         }
         let (pool, load) = (self.node.config.credit_pool, &self.node.load);
-        let pool = crate::knob!("POOL", 0).try_into().ok().filter(|it| *it > 0).unwrap_or(pool);
         let floor = (pool / load.links() as u32).max(pool.clamp(1, FIRST_CREDIT));
         if let Some(admission) = self.intake.news(floor, load.is_full()) {
             self.tell(&Frame::Admit { admission });
