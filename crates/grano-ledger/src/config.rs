@@ -45,6 +45,12 @@ pub trait Transport: Send + Sync + 'static {
     fn lacks_room(&self, _spare: &Member) -> BoxFuture<'static, bool> {
         Box::pin(async { false })
     }
+
+    /// Completes when the process of `home` has ended. Its keepers then wait only for its lease, and not for an outage
+    /// to pass. So silence and refusals must not count. A mistake costs a needless takeover, and never safety.
+    fn end_of(&self, _home: &Member) -> BoxFuture<'static, ()> {
+        Box::pin(std::future::pending())
+    }
 }
 
 /// Which groups a node takes part in.

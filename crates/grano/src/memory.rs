@@ -8,7 +8,7 @@ use grano_vat::{Config, Cursor, Env, LinkId, PublicKey, SecretKey, TICK, Time, V
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -54,6 +54,8 @@ struct Station {
     /// Links that other nodes have dialled, on their way into `ends`.
     accepted: Mutex<Vec<(LinkId, Connection)>>,
     sync_time: watch::Sender<Duration>,
+    /// The keepers that are told if it is killed.
+    watchers: Mutex<BTreeMap<PublicKey, oneshot::Sender<()>>>,
 }
 
 /// The same link as the other node sees it.
@@ -125,6 +127,14 @@ impl Medium {
         self.faults.lock().insert(fault);
     }
 
+    pub fn kill(&self, node: PublicKey) {
+        let watchers = self.station(&node).map(|it| std::mem::take(&mut *it.watchers.lock()));
+        for (_, told) in watchers.into_iter().flatten().filter(|(keeper, _)| self.carries(node, *keeper)) {
+            let _ = told.send(());
+        }
+        self.add(Fault::Isolated(node));
+    }
+
     pub fn heal(&self) {
         self.faults.lock().clear();
         self.stations.lock().values().filter_map(Weak::upgrade).for_each(|station| station.wake());
@@ -166,8 +176,8 @@ impl Port {
         let clock = Arc::new(Clock { start, start_date: start_date.into(), runtime, news, rng });
         let key = secret.public();
         let vat = Vat::new(config, secret, vec!["test.invalid:1".into()], clock.clone());
-        let (ends, accepted, sync_time) = Default::default();
-        let station = Arc::new(Station { key, vat, clock, medium, ends, accepted, sync_time });
+        let (ends, accepted, sync_time, watchers) = Default::default();
+        let station = Arc::new(Station { key, vat, clock, medium, ends, accepted, sync_time, watchers });
         station.medium.stations.lock().insert(key, Arc::downgrade(&station));
         Ok(Self { task: tokio::spawn(station.clone().run()).abort_handle(), station })
     }
@@ -183,6 +193,17 @@ impl Port {
         sync_time.send_replace(if has_folder { SYNC_TIME } else { Duration::ZERO });
         let (runtime, seed) = (clock.runtime.clone(), clock.random());
         grano_ledger::TestBed { runtime, seed, sync_time: sync_time.subscribe() }
+    }
+
+    #[cfg(feature = "ledger")]
+    pub fn vigils(&self) -> crate::durable::Vigils {
+        use grano_runtime::VigilOutcome::{Ended, Over};
+        let (medium, keeper) = (self.station.medium.clone(), self.station.key);
+        Arc::new(move |home| {
+            let (tell, told) = oneshot::channel();
+            medium.station(&home.key).map(|station| station.watchers.lock().insert(keeper, tell));
+            Box::pin(async { told.await.map_or(Over, |()| Ended) })
+        })
     }
 
     /// Gets what the node has accepted to where it was going, and drops its objects.

@@ -12,6 +12,18 @@ fn id(site: &Site, node: usize) -> String {
     site.run(&format!("id -c node{node}")).text().trim().to_owned()
 }
 
+/// A keeper that knew only of silence would wait for 4.35 s at least.
+#[test]
+fn a_keeper_serves_three_seconds_after_a_kill() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    sleep(Duration::from_secs(1));
+    let killed = std::time::Instant::now();
+    site.stop(0, Signal::KILL);
+    site.run("call plan.ticket append later").text();
+    assert!(killed.elapsed() < Duration::from_secs(3), "it took {:?}", killed.elapsed());
+}
+
 #[test]
 fn a_keeper_that_refuses_the_ledger_is_counted_as_unreachable() {
     let mut site = Site::running(3);

@@ -12,7 +12,7 @@ use crate::{
     Member, MemberId,
     raft::{self, Raft},
     rule::Rule,
-    time::{ELECTION, Time, ms},
+    time::{BUSY_TICK, ELECTION, Time, ms},
     wire::{Ballot, Report},
 };
 
@@ -41,15 +41,15 @@ impl Candidacy {
         Self { term: Some(term), ..Self::default() }
     }
 
-    /// Returns whether the group has a leader.
+    /// Returns whether the group has a leader, which is not known to have ended.
     pub(super) async fn step(&mut self, group: &Group, raft: &Raft) -> bool {
         group.check_on_leader().await;
         let (now, term) = (group.host.now(), group.log.term());
         let vote = group.log.vote();
         let has_leader = vote.is_some_and(|vote| vote.committed);
-        if has_leader && group.state.lock().heard.is_some_and(|(_, time)| now < time + ELECTION) {
+        if has_leader && let Some(leader) = group.leader_heard_within(ELECTION) {
             *self = Self::led_in(term);
-            return true;
+            return !group.has_ended(leader);
         }
         if self.term.replace(term).is_some_and(|seen| seen != term) {
             (self.next_try, self.deferring_since) = (self.next_try.max(now + BALLOT), None);
@@ -59,7 +59,12 @@ impl Candidacy {
         }
         let reports = group.canvass().await;
         let now = group.host.now();
-        self.next_try = now + ASK_AGAIN * if reports.len() > 1 { 1 } else { 3 };
+        self.next_try = match reports.len() {
+            1 => now + 3 * ASK_AGAIN,
+            // The other keeper's loyalty is about to end too.
+            _ if group.has_ended(group.home) => now + BUSY_TICK,
+            _ => now + ASK_AGAIN,
+        };
         // A leader counts as heard only once its entries are synced, and it waits for that too.
         if group.log.vote() != vote || !group.log.is_synced() || !group.would_win(&reports) {
             self.deferring_since = None;
@@ -129,7 +134,9 @@ impl Group {
 
     async fn canvass(&self) -> Reports {
         let members = self.members();
-        let mut reports = self.survey(members.clone()).await;
+        // A new process of the home calls as it starts, and is then asked again.
+        let living = members.iter().filter(|member| !self.has_ended(member.id)).cloned().collect();
+        let mut reports = self.survey(living).await;
         let history = self.state.lock().history.clone().unwrap_or_default();
         // The best log at the start may itself have been lost since. Hearing everyone again is as
         // safe as starting again, and keeps the group from waiting for a log that nobody holds.

@@ -98,9 +98,9 @@ impl Office {
             if now + LAST_CALL < lease_over() {
                 return false;
             }
-            let home_is_back = holder.id == group.home && now < lease_over() + HOME_GRACE && {
-                group.home_still_serves(tenure.epoch).await
-            };
+            let may_be_back = holder.id == group.home && !group.has_ended(group.home);
+            let home_is_back =
+                may_be_back && now < lease_over() + HOME_GRACE && group.home_still_serves(tenure.epoch).await;
             if home_is_back || group.host.now() < lease_over() {
                 return false;
             }
@@ -119,16 +119,17 @@ impl State {
 
 impl Group {
     /// At a keeper that all the others follow in `term`: when none has heard from the home for longer than its
-    /// lease, and than an outage.
+    /// lease, and than an outage unless its process has ended.
     fn home_gone_at(&self, term: u64) -> Option<Time> {
         let (members, state) = (self.members(), self.state.lock());
-        let own = Some(state.home_silent_since() + TAKEOVER).filter(|_| !self.is_home())?;
+        // A long path takes longer to recover.
+        let patience = |round_trip| if state.home_has_ended() { LEASE_WAIT } else { TAKEOVER + round_trip };
+        let own = Some(state.home_silent_since() + patience(Duration::ZERO)).filter(|_| !self.is_home())?;
         let mut others = members.iter().filter(|it| ![self.home, self.me()].contains(&it.id));
         others.try_fold(own, |latest, keeper| {
             let ack = state.acks.get(&keeper.id).filter(|ack| ack.term == term)?;
-            // A long path takes longer to recover.
-            let patience = TAKEOVER + (ack.received - ack.sent);
-            let theirs = (ack.received + patience).saturating_sub(ack.stance.home_silence);
+            let theirs =
+                (ack.received + patience(ack.received - ack.sent)).saturating_sub(ack.stance.home_silence);
             Some(if Rule::HearEveryKeeper.holds() { latest.max(theirs) } else { latest })
         })
     }

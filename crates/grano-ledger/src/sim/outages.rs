@@ -64,6 +64,40 @@ fn a_home_that_is_slow_to_answer_after_its_outage_keeps_its_leadership() {
 }
 
 #[test]
+fn a_keeper_serves_once_the_lease_of_an_ended_process_is_over() {
+    for_each_seed(true, |sim| {
+        sim.net.longest_delay = 5;
+        sim.kill(HOME);
+        sim.report_end_of_home(&[1, 2]);
+        sim.expect_within(2800, "a keeper serves", |sim| sim.checker.leaderships == 2);
+        expect_write(sim, 1000, &[1, 2]);
+    });
+}
+
+/// The checker sees to it that the home, which still runs, has lost its lease by then.
+#[test]
+fn a_false_report_of_an_end_costs_only_an_early_takeover() {
+    for_each_seed(true, |sim| {
+        sim.net.isolate(HOME);
+        sim.report_end_of_home(&[1, 2]);
+        sim.expect_within(3500, "a keeper serves", |sim| sim.checker.leaderships == 2);
+    });
+}
+
+#[test]
+fn a_report_of_an_end_is_forgotten_once_the_home_is_heard() {
+    for_each_seed(true, |sim| {
+        sim.report_end_of_home(&[1, 2]);
+        sim.run(2000);
+        sim.net.isolate(HOME);
+        sim.run(4000);
+        sim.settle();
+        sim.run(10_000);
+        sim.expect(sim.checker.leaderships == 1, "the first leadership goes on");
+    });
+}
+
+#[test]
 fn a_keeper_serves_within_five_seconds_and_hands_back() {
     for_each_seed(true, |sim| {
         // A longer path adds two round trips.

@@ -141,6 +141,26 @@ fn random_faults_among_spares_lose_nothing() {
     assert!(changed >= (seeds().end - seeds().start) / 5, "a spare stepped in for only {changed} seeds");
 }
 
+/// The word of an end comes with most faults here, so it is usually false.
+#[test]
+fn random_faults_among_reports_of_the_homes_end_lose_nothing() {
+    let failure = |seed: u64| {
+        let mut sim = Sim::new(seed, !seed.is_multiple_of(4));
+        sim.net.longest_delay = [5, 20, 100][sim.rng.usize(..3)];
+        let (backups, amnesiac) = Default::default();
+        let mut storm = Storm { sim, backups, amnesiac, has_replaced: false, stops_cleanly: seed % 2 == 1 };
+        for _ in 0..FAULTS {
+            storm.strike();
+            let keepers = Vec::from_iter((1..NODES).filter(|_| storm.sim.rng.u8(0..4) > 0));
+            storm.sim.report_end_of_home(&keepers);
+            storm.wait();
+        }
+        Some(format!("seed {seed} {}", storm.sim.finish().err()?))
+    };
+    let failures: Vec<_> = seeds().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     seeds().take(12).for_each(|seed| assert_eq!(storm(seed, false), storm(seed, false), "seed {seed}"));

@@ -40,7 +40,12 @@ pub struct LinkStatus {
 impl LinkStatus {
     /// Whether a heartbeat is missing. It may only have been lost, so this comes before the link is overdue.
     pub fn has_missed_a_heartbeat(&self) -> bool {
-        self.silence >= self.heartbeat * 7 / 5
+        self.until_missed().is_zero()
+    }
+
+    /// How soon that will be so, unless the other side is heard. With the default lease, it is as a keeper can first serve.
+    pub fn until_missed(&self) -> Duration {
+        (self.heartbeat * 9 / 8).saturating_sub(self.silence)
     }
 }
 

@@ -20,6 +20,7 @@ use super::flight::Flight;
 use super::framing;
 use super::portion::Portion;
 use super::stream::Stream;
+use super::vigil::{self, VIGIL};
 use crate::socket;
 use crate::stats::Counters;
 use crate::websocket::Upgrade;
@@ -72,6 +73,8 @@ enum Phase {
     /// They dialled, and we wait for their hello.
     Answering,
     Open(LinkId, Cursor),
+    /// They dialled to keep a [`vigil`].
+    Watched(PublicKey),
     /// We have said our last. Closing with input unread would reset the connection and could lose it.
     /// It may hold the answer to the link's goodbye.
     Closing(Instant, Option<LinkId>),
@@ -109,7 +112,7 @@ impl Connection {
     pub(super) fn link(&self) -> Option<LinkId> {
         match self.phase {
             Phase::Dialling(link, _) | Phase::Greeted(link) | Phase::Open(link, _) => Some(link),
-            Phase::Answering | Phase::Closing(..) => None,
+            Phase::Answering | Phase::Watched(_) | Phase::Closing(..) => None,
         }
     }
 
@@ -121,6 +124,10 @@ impl Connection {
         }
         self.is_undecided = false;
         Some(first == *b"G")
+    }
+
+    pub(super) fn watcher(&self) -> Option<PublicKey> {
+        if let Phase::Watched(node) = self.phase { Some(node) } else { None }
     }
 
     pub(super) fn into_upgrade(self) -> Upgrade {
@@ -154,6 +161,9 @@ impl Connection {
             }
             reply = Some(context.vat.links().hello(*link).ok_or_else(not_needed)?);
             *phase = Phase::Greeted(*link);
+        }
+        if let Phase::Watched(_) = phase {
+            reply = Some(vigil::answer(self.address));
         }
         if let Some(reply) = &reply {
             stream.queue_hello(reply)?;
@@ -288,6 +298,10 @@ impl Phase {
             Self::Greeted(link) => {
                 *self = Self::Open(link, vat.links().confirm(link, record).map_err(io::Error::other)?);
             }
+            Self::Answering if record == VIGIL => {
+                vat.links().open_link(&remote).ok_or_else(|| io::Error::other("a vigil needs a link"))?;
+                *self = Self::Watched(remote);
+            }
             Self::Answering => {
                 let accepted = vat.links().accept(remote, record);
                 *reply = Some(accepted.reply);
@@ -297,7 +311,7 @@ impl Phase {
                 };
             }
             Self::Dialling(..) => return Err(io::Error::other("the other end spoke before our hello")),
-            Self::Closing(_, None) => {}
+            Self::Watched(_) | Self::Closing(_, None) => {}
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use grano_vat::{PublicKey, SecretKey};
 
 use super::tls::{Tls, proven_key};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// Strangers choose the hints, and each takes a thread.
 const AT_ONCE: usize = 16;
 
@@ -41,7 +41,7 @@ fn identify(hint: &str, may_dial: &dyn Fn(IpAddr) -> bool) -> Option<PublicKey> 
 }
 
 /// A stream that cannot be read after a deadline. What a handshake writes fits its buffer.
-struct Until(TcpStream, Instant);
+pub(super) struct Until(pub TcpStream, pub Instant);
 
 impl Read for Until {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

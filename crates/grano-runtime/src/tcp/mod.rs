@@ -10,6 +10,8 @@ mod randomness;
 mod stream;
 mod tls;
 mod transport;
+mod vigil;
 
 pub use self::identify::Identifier;
 pub(crate) use self::transport::{Change, TcpTransport};
+pub use self::vigil::{Vigil, VigilOutcome};

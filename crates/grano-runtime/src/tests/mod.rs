@@ -7,4 +7,5 @@ mod driver;
 mod relay;
 mod support;
 mod threads;
+mod vigils;
 mod websockets;

@@ -127,7 +127,7 @@ impl Vat {
         drop(state);
         move || {
             // Two nodes that linger together must not each wait for messages that the other will never start.
-            tenants.iter().for_each(|peer| drop(peer.empty_mailbox()));
+            tenants.iter().for_each(|peer| peer.empty_mailbox());
             let has_unsent = guests
                 .iter()
                 .any(|guest| !guest.is_removed() && guest.owed.tokens.count(|it| it.reach.is_promised()) > 0);

@@ -100,12 +100,6 @@ impl Vat {
     pub fn begin_move(self: &Arc<Self>, tenure: Arc<Tenure>, tenants: &[Arc<Peer>]) -> Drain {
         Drain::begin(self, Extent::Ledger { tenure, tenants: tenants.iter().map(|it| it.id).collect() })
     }
-
-    /// Like [`Vat::remove_peer`], but its one-way messages to other nodes still arrive.
-    pub fn remove_moved_peer(&self, peer: &Arc<Peer>) {
-        self.lock().mark_moved(peer.id);
-        self.remove_peer(peer);
-    }
 }
 
 impl Drain {

@@ -7,6 +7,7 @@ pub(crate) mod invoke;
 pub(crate) mod jobs;
 pub(crate) mod last_check;
 pub(crate) mod schedule;
+pub(crate) mod shifts;
 pub(crate) mod spawn;
 pub(crate) mod tasks;
 pub(crate) mod throttle;

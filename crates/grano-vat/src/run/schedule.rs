@@ -27,6 +27,8 @@ pub(crate) struct Tenant {
     pub remains: Vec<Box<dyn Send>>,
     /// Whether it is in each of [`Tables::runnable`].
     pub is_listed: [bool; 3],
+    /// See [`shifts`](super::shifts).
+    pub is_guest: bool,
     /// Takes its kinds of work in turn.
     pub rotation: u8,
     /// How many more polls come before its next message.
@@ -176,7 +178,7 @@ fn next_in_line<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> 
         } else if tables.visits[LINE].is_over(now) {
             tables.runnable[LINE].pop_front();
             tables.line_up(LINE, peer);
-            tables.visits[LINE].finish();
+            tables.end_visit::<LINE>();
             continue;
         }
         if let Some(kind) = tables.tenant(peer).choose_work::<LINE>(now)
@@ -193,7 +195,7 @@ fn next_in_line<const LINE: usize>(state: &mut State, now: Time) -> Option<Job> 
         tenant.is_listed[LINE] = false;
         let throttled = tenant.throttled_until(now).filter(|_| tenant.has_mail());
         tables.runnable[LINE].pop_front();
-        tables.visits[LINE].finish();
+        tables.end_visit::<LINE>();
         throttled.into_iter().for_each(|due| tables.sleep(peer, due));
         forget_if_done(state, peer);
     }
@@ -221,7 +223,8 @@ pub(crate) fn forget_if_done(state: &mut State, peer: PeerId) {
 impl Tenant {
     pub fn for_new_worker(&self) -> Option<Box<Tenant>> {
         let (peer, throttle, ending) = (self.peer.clone(), self.throttle.clone(), self.ending.clone());
-        (peer.strong_count() > 0).then(|| Box::new(Tenant { peer, throttle, ending, ..Tenant::default() }))
+        let tenant = Tenant { peer, throttle, ending, is_guest: self.is_guest, ..Tenant::default() };
+        (tenant.peer.strong_count() > 0).then(|| Box::new(tenant))
     }
 
     #[inline]
@@ -329,11 +332,23 @@ impl Tables {
 
     #[inline]
     fn line_up(&mut self, line: usize, peer: PeerId) {
-        let peers = &mut self.runnable[line];
+        let rests = line == ALL && self.tenant(peer).is_guest != self.shifts.is_for_guests;
+        let peers = if rests { &mut self.shifts.resting } else { &mut self.runnable[line] };
         if self.own_peer == Some(peer) {
             peers.insert(peers.len().min(AHEAD_OF_OWN_PEER), peer);
         } else {
             peers.push_back(peer);
+        }
+        if rests && self.runnable[ALL].is_empty() {
+            self.change_shift_if_due();
+        }
+    }
+
+    #[inline(always)]
+    fn end_visit<const LINE: usize>(&mut self) {
+        self.visits[LINE].finish();
+        if LINE == ALL {
+            self.change_shift_if_due();
         }
     }
 

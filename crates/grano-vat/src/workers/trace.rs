@@ -54,7 +54,8 @@ impl Vat {
     pub fn queues(&self) -> Vec<Queues> {
         let of = |links: Links<'_>| {
             let tables = &links.host;
-            let (effects, tenants) = (tables.effects.len(), tables.runnable[ALL].len());
+            let (effects, tenants) =
+                (tables.effects.len(), tables.runnable[ALL].len() + tables.shifts.resting.len());
             let mut queues = Queues { effects, tenants, ..Queues::default() };
             for tenant in tables.tenants.iter().flatten() {
                 queues.messages += tenant.mailbox.len();

@@ -9,7 +9,7 @@ use crate::node::key;
 use crate::stage::WORK;
 
 /// Each of its calls takes [`WORK`].
-struct Desk(Box<dyn Fn(std::time::Duration) + Send + Sync>);
+pub struct Desk(pub Box<dyn Fn(std::time::Duration) + Send + Sync>);
 
 impl Servant for Desk {
     fn method(&self, _: &str) -> Option<Method> {

@@ -3,6 +3,7 @@
 #[expect(dead_code)]
 #[path = "../short_steps/doc.rs"]
 mod doc;
+mod guests;
 mod heartbeats;
 #[expect(dead_code)]
 #[path = "../short_steps/net.rs"]

@@ -247,9 +247,11 @@ impl NodeBuilder {
         let settings = match &transport {
             Transport::Sockets(driver) => {
                 self.relaying.premises.open(driver);
-                settings.trusting(Arc::new(driver.trusting()))
+                settings
+                    .trusting(Arc::new(driver.trusting()))
+                    .keeping(crate::durable::vigils_over_tcp(key.clone()))
             }
-            Transport::Memory(_) => settings,
+            Transport::Memory(port) => settings.keeping(port.vigils()),
         };
         #[cfg(feature = "ledger")]
         let bed = match &transport {

@@ -73,7 +73,7 @@ pub(super) async fn seeds_say_removed(peer: &Peer, ticket: &Ticket, known: &[Add
     join_all(seeds.into_iter().map(&says_so)).await.contains(&true)
 }
 
-fn answers(vat: &Vat, node: &Contact) -> bool {
+pub(crate) fn answers(vat: &Vat, node: &Contact) -> bool {
     let link = vat.links().open_link(&node.key);
     node.key == vat.key() || link.is_some_and(|link| !is_silent(vat, link))
 }

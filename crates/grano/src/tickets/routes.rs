@@ -12,13 +12,12 @@ use parking_lot::{Mutex, RwLock};
 
 use super::Ticket;
 use super::address::Address;
+use super::vacancy::Vacancies;
 
 /// The most entries in each map.
 const MAX_ROUTES: usize = 4096;
 /// For how long it goes by who last answered at an address.
 const IDENTIFY_AGAIN: Duration = Duration::from_secs(5);
-/// A link that falls silent is noticed within this time, which is before a keeper serves.
-const LOOK_AGAIN: Duration = Duration::from_millis(750);
 
 type Identity = BoxFuture<'static, Option<PublicKey>>;
 /// Finds the key of whichever node answers at a hint.
@@ -34,6 +33,7 @@ pub(crate) struct Routes {
     pub fleet_seeds: RwLock<Vec<Contact>>,
     pub identify: OnceLock<Identify>,
     identities: Mutex<HashMap<String, (Time, Shared<Identity>)>>,
+    pub(super) vacancies: Vacancies,
     silences: Mutex<HashMap<LinkId, WeakShared<BoxFuture<'static, ()>>>>,
 }
 
@@ -105,8 +105,8 @@ impl Routes {
         let mut silences = routes.silences.lock();
         silences.get(&link).and_then(WeakShared::upgrade).unwrap_or_else(|| {
             let waiting = async move {
-                while !is_silent(&vat, link) {
-                    vat.sleep_until(vat.now() + LOOK_AGAIN).await;
+                while let Some(span) = until_silent(&vat, link) {
+                    vat.sleep_until(vat.now() + span).await;
                 }
             };
             let waiting = waiting.boxed().shared();
@@ -118,6 +118,10 @@ impl Routes {
 
 /// Whether the other node has yet to answer, has missed a heartbeat, or has gone.
 pub(crate) fn is_silent(vat: &Vat, link: LinkId) -> bool {
-    let status = vat.links().status(link);
-    status.is_none_or(|it| it.is_closed || !it.is_bound || it.has_missed_a_heartbeat())
+    until_silent(vat, link).is_none()
+}
+
+fn until_silent(vat: &Vat, link: LinkId) -> Option<Duration> {
+    let status = vat.links().status(link).filter(|it| !it.is_closed && it.is_bound)?;
+    Some(status.until_missed()).filter(|span| !span.is_zero())
 }

@@ -43,6 +43,7 @@ mod saved_refs;
 mod senders;
 mod sites;
 mod stopping;
+mod takeovers;
 mod tickets;
 mod unfinished;
 mod updates;

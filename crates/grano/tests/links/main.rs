@@ -12,3 +12,5 @@ mod routes;
 mod support;
 #[cfg(feature = "ledger")]
 mod tickets;
+#[cfg(feature = "ledger")]
+mod vigils;

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result, SecretKey, Vat};
+use grano_vat::{Contact, Error, ErrorKind, PEERS_AT_ONCE, PublicKey, Result, SecretKey, Vat};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -14,7 +14,7 @@ use crate::durable::grants::record::GrantKey;
 use crate::durable::leadership::hand_over::PutOff;
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::leadership::{bootstrap, stays};
-use crate::durable::moves::RollCall;
+use crate::durable::moves::{Arrival, RollCall};
 use crate::durable::objects::finding::Loaded;
 use crate::durable::records::{ObjectName, Space};
 use crate::durable::slots::Slots;
@@ -227,8 +227,9 @@ impl Group {
         stays::allow_for_unmet(self, &term);
         let keys = term.peer_keys()?;
         self.evict(|name, peer| keys.get(name).is_none_or(|key| key.public() != peer.key()));
-        for (name, key) in keys {
-            self.adopt(&term, name, key)?;
+        let mut keys = keys.into_iter();
+        while keys.len() > 0 {
+            self.adopt_few(&term, keys.by_ref().take(PEERS_AT_ONCE).collect())?;
         }
         self.term.send_if_modified(|serving| {
             let starts = matches!(serving, Serving::No);
@@ -271,22 +272,51 @@ impl Group {
 
     /// Hosts a peer whose key `term` has found in the ledger, unless it is here already.
     pub fn adopt(self: &Arc<Self>, term: &LeaderTerm, name: String, key: SecretKey) -> Result<Peer> {
+        Ok(self.adopt_few(term, vec![(name, key)])?.pop().expect("there is one for each key"))
+    }
+
+    fn adopt_few(self: &Arc<Self>, term: &LeaderTerm, keys: Vec<(String, SecretKey)>) -> Result<Vec<Peer>> {
         let mut peers = self.peers.lock();
         if term.is_ended() {
             return Err(moved());
         }
-        let arrival = term.arrival(&key.public())?;
-        if let Some(peer) = peers.get(&name) {
-            term.take_in(peer.raw(), arrival);
-            return Ok(peer.clone());
-        }
-        let raw = self.services.core.add_peer(key.clone());
+        let arrivals = keys.iter().map(|(_, key)| term.arrival(&key.public())).collect::<Result<Vec<_>>>()?;
+        let absent =
+            Vec::from_iter(keys.iter().filter(|(name, _)| !peers.contains_key(name)).map(|it| it.1.clone()));
+        // That stops every worker.
+        let added = (!absent.is_empty()).then(|| self.services.core.add_peers(absent, !self.is_own()));
+        let mut added = added.into_iter().flatten();
+        let adopt = |((name, key), arrival): ((String, _), Arrival)| {
+            if let Some(peer) = peers.get(&name) {
+                term.take_in(peer.raw(), arrival);
+                return peer.clone();
+            }
+            let peer = self.lodge(term, added.next().expect("it was absent"), name.clone(), key, arrival);
+            // These handles are the peer's own, even if a shared call has asked for it.
+            peer.raw().enter(|| {
+                peers.insert(name, peer.clone());
+                self.services.announce(&PeerEvent::Arrived(peer.clone()));
+            });
+            peer
+        };
+        Ok(keys.into_iter().zip(arrivals).map(adopt).collect())
+    }
+
+    /// Makes a tenant of a peer that has just been added.
+    fn lodge(
+        self: &Arc<Self>,
+        term: &LeaderTerm,
+        raw: Arc<grano_vat::Peer>,
+        name: String,
+        key: SecretKey,
+        arrival: Arrival,
+    ) -> Peer {
         term.take_in(&raw, arrival);
         if !self.is_own() {
             raw.keep_for(term.tenure.clone());
         }
         let tenant = Arc::new(Tenant {
-            name: name.clone(),
+            name,
             key: raw.key(),
             space: Space::of(&raw.key()),
             group: self.clone(),
@@ -297,18 +327,12 @@ impl Group {
         });
         raw.extension().get_or_init(|| Box::new(tenant.clone()));
         bootstrap::install(&raw, tenant);
-        let peer = Peer::from_raw(raw);
-        // These handles are the peer's own, even if a shared call has asked for it.
-        peer.raw().enter(|| {
-            peers.insert(name, peer.clone());
-            self.services.announce(&PeerEvent::Arrived(peer.clone()));
-        });
-        Ok(peer)
+        Peer::from_raw(raw)
     }
 
     /// For peers that have been removed.
     pub fn evict(&self, leaves: impl FnMut(&str, &Peer) -> bool) {
-        self.let_go(leaves, Vat::remove_peer);
+        self.let_go(leaves, |core, peers| peers.iter().for_each(|peer| core.remove_peer(peer)));
     }
 
     /// For a peer that is leaving its ledger. It fails if a later term may have taken the peer up.
@@ -322,10 +346,10 @@ impl Group {
         moved.retain(|peer| peer.strong_count() > 0);
         let leaves =
             |_: &str, peer: &Peer| has_moved(peer).then(|| moved.push(Arc::downgrade(peer.raw()))).is_some();
-        self.let_go(leaves, |core, peer| {
+        self.let_go(leaves, |core, peers| {
             // A node that is stopping starts none of its methods, and has yet to deliver what it has sent.
             if !core.has_stopped_work() {
-                core.remove_moved_peer(peer);
+                core.remove_moved_peers(peers);
             }
         });
     }
@@ -353,10 +377,10 @@ impl Group {
         peer.end_flushes();
     }
 
-    fn let_go(&self, mut leaves: impl FnMut(&str, &Peer) -> bool, remove: fn(&Vat, &Arc<grano_vat::Peer>)) {
+    fn let_go(&self, mut leaves: impl FnMut(&str, &Peer) -> bool, remove: fn(&Vat, &[Arc<grano_vat::Peer>])) {
         let left: Vec<_> = self.peers.lock().extract_if(|name, peer| leaves(name, peer)).collect();
+        remove(&self.services.core, &Vec::from_iter(left.iter().map(|(_, peer)| peer.raw().clone())));
         for (_, peer) in left {
-            remove(&self.services.core, peer.raw());
             self.services.announce(&PeerEvent::Left(peer));
         }
     }

@@ -15,3 +15,4 @@ pub(super) mod stays;
 pub(super) mod sweep;
 pub(super) mod tenancy;
 pub(super) mod term;
+pub(super) mod vigil;

@@ -18,6 +18,7 @@ use crate::durable::fleet::seeds::{self, ANNOUNCE};
 use crate::durable::leadership::group::{Group, Groups};
 use crate::durable::leadership::hand_over::{PUT_OFF, hear_put_off};
 use crate::durable::leadership::quorum::OUTLOOK;
+use crate::durable::leadership::vigil::{self, Vigils};
 use crate::durable::leadership::{peers, removal, stays};
 use crate::durable::moves::{LOST, hear_of_losses};
 use crate::durable::records::Space;
@@ -328,7 +329,12 @@ pub(in crate::durable) fn target(own: &Arc<Peer>, node: &Contact, length: usize)
 }
 
 /// Sends the ledger's messages over the node's links.
-pub(in crate::durable) struct Links(pub Arc<Peer>, pub Arc<Directory>, pub OnceLock<Weak<Groups>>);
+pub(in crate::durable) struct Links(
+    pub Arc<Peer>,
+    pub Arc<Directory>,
+    pub OnceLock<Weak<Groups>>,
+    pub Option<Vigils>,
+);
 
 impl Transport for Links {
     fn call(
@@ -345,6 +351,11 @@ impl Transport for Links {
                 .map(Vec::from)
                 .map_err(|error| error.to_string())
         })
+    }
+
+    fn end_of(&self, home: &Member) -> grano_ledger::BoxFuture<'static, ()> {
+        let Some(vigils) = self.3.clone() else { return Box::pin(std::future::pending()) };
+        Box::pin(vigil::end_of(contact(home.clone()), self.0.vat().clone(), self.1.clone(), vigils))
     }
 
     fn lacks_room(&self, spare: &Member) -> grano_ledger::BoxFuture<'static, bool> {
@@ -434,6 +445,7 @@ mod tests {
             home.raw().clone(),
             Arc::new(Directory::load(&Default::default(), home.key())),
             OnceLock::new(),
+            None,
         );
         let send = |length| links.call(&member(vat.contact()), vec![0; length]);
         send(1).await.unwrap();

@@ -3,10 +3,8 @@
 use std::fmt;
 use std::marker::PhantomData;
 use std::panic::{RefUnwindSafe, UnwindSafe};
-use std::pin::pin;
 use std::sync::Arc;
 
-use futures_util::future;
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Parts, Result, turn};
 use tokio::sync::oneshot;
@@ -23,6 +21,7 @@ use crate::durable::records::{self, Space};
 use crate::durable::state::SavedId;
 use crate::post::Addressee;
 use crate::tickets::requests::REOPEN;
+use crate::tickets::vacancy::taken_over;
 use crate::{Interface, Peer, Promise, Ref, Ticket};
 
 /// A reference that a saved object can hold, from [`Ref::save`]. It works after any restart or takeover, on either side.
@@ -158,10 +157,10 @@ impl Handle {
             }
             return reference.clone().renewed();
         }
-        let (_watching, forgotten) = oneshot::channel();
+        let (watching, forgotten) = oneshot::channel();
         let reference = self.open(forgotten).unwrap_or_else(Cap::broken);
         let broken =
-            live.insert(self.pin.id, Live { reference: reference.clone(), idle_sweeps: 0, _watching });
+            live.insert(self.pin.id, Live { reference: reference.clone(), idle_sweeps: 0, watching });
         // An object's `Drop` may ask for one.
         drop((live, broken));
         reference
@@ -188,17 +187,18 @@ impl Handle {
         }
         let (watching, forgotten) = oneshot::channel();
         if let Some(live) = self.term.memory(self.space).saved_refs.live.lock().get_mut(&self.pin.id) {
-            live._watching = watching;
+            live.watching = watching;
         }
         self.open(forgotten).unwrap_or_else(Cap::broken)
     }
 
-    fn open(self: &Arc<Self>, forgotten: oneshot::Receiver<()>) -> Result<Cap> {
+    fn open(self: &Arc<Self>, mut forgotten: oneshot::Receiver<()>) -> Result<Cap> {
         let row = self.row()?;
         let peer = Peer::from_raw(self.term.core.peer(&row.holder).ok_or_else(moved)?);
         let (tenant, (promise, resolver)) = (Tenant::of(&peer)?, Cap::promise());
         resolver.belong_to(peer.raw());
-        let (handle, host) = (self.clone(), row.ticket()?.host());
+        let (handle, ticket, holder) = (self.clone(), row.ticket()?, peer.clone());
+        let (host, term, space, id) = (ticket.host(), Arc::downgrade(&self.term), self.space, self.pin.id);
         // Later calls share it, so it must be no part of the one that is running.
         peer.spawn_own(async move {
             let reference = reopen(tenant, row).await.unwrap_or_else(Cap::broken);
@@ -211,7 +211,18 @@ impl Handle {
             // A host tells of an end only if it is asked to, and the next `get` must know.
             let ended = reference.when_broken();
             drop(reference);
-            future::select(pin!(ended), forgotten).await;
+            tokio::select! {
+                biased;
+                _ = ended => return,
+                _ = &mut forgotten => return,
+                Some(_) = taken_over(&holder, &ticket, REOPEN) => drop(forgotten),
+            }
+            // Nothing more can start through the old reference, so the next `get` need not wait for its link to end.
+            let memory = term.upgrade().and_then(|term| term.memory_in_use(space));
+            let mut live = memory.as_ref().map(|memory| memory.saved_refs.live.lock());
+            let old = live.as_mut().filter(|it| it.get(&id).is_some_and(|it| it.watching.is_closed()));
+            let old = old.and_then(|live| live.remove(&id));
+            drop((live, old));
         });
         Ok(promise.hosted_by(host))
     }
@@ -222,7 +233,7 @@ impl<T: ?Sized> SavedRef<T> {
     ///
     /// No call is repeated: one that meets a break fails, as on any reference. After a revocation calls fail with
     /// [`ErrorKind::Revoked`]. It gives the same reference, and so keeps calls in order, until that breaks or nobody
-    /// has asked for it for 30 s. While its host is about to stop or to move, calls wait here and then follow it.
+    /// has asked for it for 30 s. If its host falls silent, that is as soon as a keeper serves. While its host is about to stop or to move, calls wait here and then follow it.
     pub fn get(&self) -> Promise<T> {
         Promise::to_the_end(self.handle.get())
     }

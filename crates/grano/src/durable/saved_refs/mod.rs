@@ -67,7 +67,7 @@ struct Live {
     reference: Cap,
     idle_sweeps: u8,
     /// Its host is watched until this is dropped.
-    _watching: oneshot::Sender<()>,
+    watching: oneshot::Sender<()>,
 }
 
 impl SavedRefs {

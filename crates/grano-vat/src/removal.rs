@@ -1,0 +1,84 @@
+//! Removing peers. Each step holds every worker, so a whole ledger's go a few to a step.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use grano_proto::rules::Rule;
+
+use crate::mailbox::queue::Deliver;
+use crate::peer::Peer;
+use crate::vat::Vat;
+use crate::wait::notify_all;
+use crate::workers::Whole;
+
+/// How many peers one step should add or remove.
+pub const PEERS_AT_ONCE: usize = 32;
+
+impl Vat {
+    /// Breaks every reference to the peer's objects, and every one that it holds on other nodes.
+    ///
+    /// That waits for turns which other threads are starting: see [`Peer::removed`].
+    pub fn remove_peer(&self, peer: &Arc<Peer>) {
+        self.remove_few(std::slice::from_ref(peer), false);
+    }
+
+    /// Like [`Vat::remove_peer`], but its one-way messages to other nodes still arrive.
+    pub fn remove_moved_peer(&self, peer: &Arc<Peer>) {
+        self.remove_moved_peers(std::slice::from_ref(peer));
+    }
+
+    /// The same for any number.
+    pub fn remove_moved_peers(&self, peers: &[Arc<Peer>]) {
+        peers.chunks(PEERS_AT_ONCE).for_each(|few| self.remove_few(few, true));
+    }
+
+    fn remove_few(&self, peers: &[Arc<Peer>], have_moved: bool) {
+        assert!(peers.iter().all(|peer| std::ptr::eq(self, &*peer.vat)), "the peer is on another node");
+        let (mut state, mut stopped) = (self.lock_all(), Vec::new());
+        for peer in peers {
+            if have_moved {
+                state.mark_moved(peer.id);
+            }
+            state.unlist_peer(peer.id);
+            let (ending, peer) = (state.end_turns(peer.id), peer.clone());
+            let mut last = ending.lock();
+            if last.starting > 0 && Rule::RemovalAwaitsTurns.holds() {
+                last.then.push(Box::new(move || peer.vat.retire(std::slice::from_ref(&peer))));
+            } else {
+                stopped.push(peer);
+            }
+        }
+        drop(state);
+        self.retire(&stopped);
+    }
+
+    /// Breaks every reference to and from them.
+    pub(crate) fn retire(&self, peers: &[Arc<Peer>]) {
+        for few in peers.chunks(PEERS_AT_ONCE) {
+            // First, so that each waiting call is told for certain that it did not run.
+            let mut state = self.empty_mailboxes(few);
+            few.iter().for_each(|peer| peer.is_removed.store(true, SeqCst));
+            few.iter().for_each(|peer| state.remove_peer(peer.id));
+            drop(state);
+            for peer in few {
+                peer.end_presence();
+                peer.clear_root();
+                peer.close_gates();
+                notify_all(&peer.removal);
+            }
+        }
+    }
+
+    /// Starts no more of their messages, and refuses them in slices. Returns the lock under which none is left.
+    pub(crate) fn empty_mailboxes(&self, peers: &[Arc<Peer>]) -> Whole<'_> {
+        loop {
+            let mut state = self.lock_all();
+            peers.iter().for_each(|peer| drop(state.end_turns(peer.id)));
+            if peers.iter().all(|peer| state.states_mut().all(|state| state.empty_mailbox(peer.id)))
+                && !state.has_mail()
+            {
+                return state;
+            }
+        }
+    }
+}

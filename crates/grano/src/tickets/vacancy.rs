@@ -1,0 +1,97 @@
+//! A *vacancy* lasts from when the node that serves a ledger falls silent until it is heard again, or another serves.
+//!
+//! Thousands of opens may wait for its end. One task asks the members for them all, so that the keeper which is about to
+//! take over is left in peace. Its answer only says when to ask: each open still gets its own verdict.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::select_all;
+use grano_vat::{Cap, Contact, PublicKey, Result};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::address::Address;
+use super::follow::answers;
+use super::requests::served_by_call;
+use super::{Routes, Ticket};
+use crate::{Peer, data};
+
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+
+/// By a ticket's whole address, so that one ticket cannot hold up another. Each is closed at its end.
+#[derive(Default)]
+pub(super) struct Vacancies(Mutex<HashMap<Address, watch::Sender<()>>>);
+
+impl Routes {
+    pub(super) fn is_vacant(&self, ticket: &Ticket) -> bool {
+        self.vacancies.0.lock().contains_key(ticket.address())
+    }
+
+    /// Returns once the ticket's nodes may have something new to say.
+    pub(super) async fn outlast_vacancy(self: &Arc<Self>, peer: &Peer, ticket: &Ticket) {
+        let (sender, mut over) = {
+            let mut vacancies = self.vacancies.0.lock();
+            let is_first = !vacancies.contains_key(ticket.address());
+            let sender = vacancies.entry(ticket.address().clone()).or_default();
+            (is_first.then(|| sender.clone()), sender.subscribe())
+        };
+        if let Some(sender) = sender {
+            let address = ticket.address().clone();
+            let listed =
+                scopeguard::guard(self.clone(), move |it| drop(it.vacancies.0.lock().remove(&address)));
+            let (asker, ticket) = (peer.clone(), ticket.clone());
+            peer.spawn_own(async move {
+                let _listed = listed;
+                tokio::select! {
+                    () = ask_until_filled(&asker, &ticket) => {}
+                    () = sender.closed() => {}
+                }
+            });
+        }
+        let _ = over.changed().await;
+    }
+}
+
+/// Returns as soon as a member says anything but that a silent one serves, or none can be reached.
+async fn ask_until_filled(peer: &Peer, ticket: &Ticket) {
+    let nodes = ticket.nodes();
+    let unreachable = Mutex::new(vec![false; nodes.len()]);
+    let is_silent = |server: &Contact| nodes.contains(server) && !answers(peer.raw().vat(), server);
+    let ask = async |index: usize, node: &Contact| loop {
+        let named = server_named_by(peer, ticket, node).await;
+        unreachable.lock()[index] = named.is_err();
+        let goes_on = match named {
+            Ok(server) => server.is_some_and(|server| server.key != node.key && is_silent(&server)),
+            Err(error) => error.is_broken() && unreachable.lock().contains(&false),
+        };
+        if !goes_on {
+            return;
+        }
+        peer.sleep(ASK_AGAIN).await;
+    };
+    select_all(nodes.iter().enumerate().map(|(index, node)| Box::pin(ask(index, node)))).await;
+}
+
+/// Who serves the ticket's host, as far as `node` knows.
+pub(super) async fn server_named_by(peer: &Peer, ticket: &Ticket, node: &Contact) -> Result<Option<Contact>> {
+    let named = peer.raw().root_of(node, node.key).call(served_by_call(ticket)).await;
+    Ok(named.and_then(data::decode::<Option<_>>)?.map(|(key, hints)| Contact { key: PublicKey(key), hints }))
+}
+
+/// Shows the ticket to a keeper, once the node that last opened it has fallen silent. Its link ends only seconds later.
+///
+/// `None` if no keeper can take that node's place, or none has.
+pub(crate) async fn taken_over(peer: &Peer, ticket: &Ticket, method: &'static str) -> Option<Cap> {
+    let vat = peer.raw().vat();
+    let link = Routes::link_for(vat, ticket)?;
+    loop {
+        Routes::silence(vat, link).await;
+        let opened = peer.ask_host(ticket, method).settled().await.ok()?;
+        if Routes::link_for(vat, ticket) != Some(link) {
+            return Some(opened);
+        }
+        peer.sleep(ASK_AGAIN).await;
+    }
+}
