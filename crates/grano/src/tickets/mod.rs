@@ -8,6 +8,7 @@ pub(crate) mod redact;
 pub(crate) mod requests;
 mod routes;
 mod ticket;
+mod turnstile;
 pub(crate) mod vacancy;
 
 pub(crate) use self::routes::{Routes, install_routes};

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::Ticket;
 use super::address::Address;
+use super::turnstile::Turnstiles;
 use super::vacancy::Vacancies;
 
 /// The most entries in each map.
@@ -33,6 +34,7 @@ pub(crate) struct Routes {
     pub fleet_seeds: RwLock<Vec<Contact>>,
     pub identify: OnceLock<Identify>,
     identities: Mutex<HashMap<String, (Time, Shared<Identity>)>>,
+    pub(super) turnstiles: Turnstiles,
     pub(super) vacancies: Vacancies,
     silences: Mutex<HashMap<LinkId, WeakShared<BoxFuture<'static, ()>>>>,
 }

@@ -1,10 +1,12 @@
 //! How soon tickets, `keep_open` and saved references follow a takeover, on virtual time.
 
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use grano::testing::Network;
 use grano::{Contact, Node, Peer, Reconnecting, Ref, Result, Ticket};
+use grano_vat::untyped::Raw;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -34,7 +36,9 @@ impl Scene {
     /// The seed also says how long the links have been idle.
     async fn new(seed: u64) -> Result<Self> {
         let (network, folder) = (Network::seeded(seed), TempDir::new().unwrap());
-        let builder = |name, key| register(builder()).key(key).data_dir(folder.path().join(name));
+        let builder = |name, key| {
+            register(builder()).restore_with(restore_slowly).key(key).data_dir(folder.path().join(name))
+        };
         let key = network.key();
         let home = [Contact { key: key.public(), hints: vec!["test.invalid:1".into()] }];
         let keepers = [
@@ -132,5 +136,40 @@ async fn opens_that_wait_for_a_takeover_do_not_each_poll_the_keepers() -> Result
     try_join_all((0..500).map(|_| it.alice.open::<Paper>(&it.ticket).read())).await?;
     // Each still asks both, every two seconds, whether the host has moved.
     assert!(started() - before < 500 * 8, "the keepers got {} calls", started() - before);
+    Ok(())
+}
+
+static RESTORING: AtomicUsize = AtomicUsize::new(0);
+static MOST_RESTORING: AtomicUsize = AtomicUsize::new(0);
+
+struct Slow;
+
+#[grano::object]
+impl Slow {}
+
+async fn restore_slowly(_: Peer, _: String) -> Result<Slow> {
+    MOST_RESTORING.fetch_max(RESTORING.fetch_add(1, SeqCst) + 1, SeqCst);
+    sleep(ms(20)).await;
+    RESTORING.fetch_sub(1, SeqCst);
+    Ok(Slow)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_opens_waits_at_its_own_node_for_a_keeper_and_not_for_a_home() -> Result<()> {
+    let it = Scene::new(0).await?;
+    let carol = it.home.as_ref().unwrap().peer("carol").await?;
+    let grants = try_join_all((0..2000).map(|key| carol.mint::<Slow>(&key.to_string()).outright())).await?;
+    let most_at_once = async || {
+        try_join_all(grants.iter().map(|grant| it.alice.open::<Slow>(grant.ticket()))).await?;
+        Ok::<_, grano::Error>(MOST_RESTORING.swap(0, SeqCst))
+    };
+    let at_home = most_at_once().await?;
+    it.network.isolate(it.home.as_ref().unwrap());
+    sleep(ms(6000)).await;
+    let at_keeper = most_at_once().await?;
+    assert!(
+        at_home > 256 && at_keeper <= 128,
+        "{at_home} at once at the home, and {at_keeper} at the keeper"
+    );
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Follows the ledger's leaderships, and serves each as a term.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use grano_ledger::{Leadership, Ledger};
 use grano_vat::{LONGEST_LAPSE, PublicKey, Result};
 use tokio::task::JoinSet;
 
+use crate::Peer;
 use crate::durable::leadership::group::{Group, Groups};
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::leadership::{hand_over, stays, sweep};
@@ -15,6 +17,9 @@ use crate::durable::{fleet, grants, moves, records};
 
 /// How long an outdated member lets opens search on, before it serves the types that it can.
 const FOR_A_NEWER_MEMBER: Duration = Duration::from_secs(3);
+
+/// How many of a keeper's guests leave between two rests.
+const LEAVE_AT_ONCE: usize = 256;
 
 pub(in crate::durable) async fn run(ledger: Ledger, groups: Arc<Groups>) {
     let mut serving = JoinSet::new();
@@ -37,18 +42,26 @@ async fn serve(groups: Arc<Groups>, group: Arc<Group>, leadership: Leadership) {
     }
     group.stop_serving();
     if !group.is_own() {
-        see_off(&group);
+        see_off(&group).await;
     }
 }
 
 /// At home the peers stay, because their other objects need no ledger.
-fn see_off(group: &Arc<Group>) {
-    let peers = group.peers();
+///
+/// Removing them holds every worker, so it rests for half the time. It does not if a removal elsewhere may be about to
+/// count on their having gone.
+async fn see_off(group: &Arc<Group>) {
+    let (core, peers) = (&group.services.core, group.peers());
     let outstayed = peers.iter().filter_map(|peer| peer.raw().outstays_at());
-    let expiry = outstayed.fold(group.services.core.now() + LONGEST_LAPSE, Ord::min);
-    let leaving = peers.iter().map(|peer| Arc::downgrade(peer.raw())).collect();
-    group.evict_moved(|_| true);
-    stays::keep_leased(group, leaving, expiry, None);
+    let expiry = outstayed.fold(core.now() + LONGEST_LAPSE, Ord::min);
+    for some in peers.chunks(LEAVE_AT_ONCE) {
+        let (began, keys) = (core.now(), HashSet::<_>::from_iter(some.iter().map(Peer::key)));
+        group.evict_moved(|peer| keys.contains(&peer.key()));
+        stays::keep_leased(group, some.iter().map(|peer| Arc::downgrade(peer.raw())).collect(), expiry, None);
+        if some.len() == LEAVE_AT_ONCE && core.now() + LONGEST_LAPSE / 2 < expiry {
+            tokio::time::sleep(core.now() - began).await;
+        }
+    }
 }
 
 /// A member with a newer program may have migrated a type while it served. Then that member should go on.
