@@ -1,9 +1,10 @@
 //! A node's connections: which one a datagram is for, which one carries a link, and their timers.
 
 mod detached;
+mod reviews;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,17 +31,13 @@ use crate::target::{Label, Target};
 
 /// Connections that one link may have. Crossed dials give it two.
 const MAX_CONNECTIONS: usize = 4;
-/// How long a connection stays: after its link has ended, unheard while another carries the link, and unheard.
+/// How long a connection stays after its link has ended.
 const CLOSING: Duration = Duration::from_secs(2);
-const SUPERSEDED: Duration = Duration::from_secs(3);
-const SILENT: Duration = Duration::from_secs(60);
 /// A guest that attaches has sent a datagram within this time, unless its call came by TCP.
 const LOCATED_FOR: Duration = Duration::from_secs(5);
 const TIDY_GAP: Duration = Duration::from_secs(1);
-/// After this many datagrams a connection asks to be replaced, and after twice as many nearly, it ends.
-const WORN: u32 = 1 << 31;
-const WORN_OUT: u32 = u32::MAX - (1 << 28);
-/// It also asks once its keys are this old. The end that did not dial waits longer, since it may be unable to.
+/// A connection asks to be replaced once its keys are this old. The end that did not dial waits longer, since it may
+/// be unable to.
 pub const KEY_LIFETIME: Duration = Duration::from_secs(180);
 const RESPONDER_GRACE: Duration = Duration::from_secs(60);
 /// A node that is behind serves this many timers between two readings, so that hand-offs wait for no more.
@@ -79,6 +76,8 @@ struct Entry {
     connection: Connection,
     /// The time of its entry in `timers`. Any others are stale.
     timer: Time,
+    /// The time of its entry in `reviews`. Any others are stale.
+    review: Time,
     /// The other end seems to have forgotten it.
     is_reset: bool,
     /// When its keys should be replaced, or `None` once that time has come.
@@ -104,6 +103,7 @@ pub struct Transport {
     away: HashMap<ConnectionId, LinkId>,
     addresses_away: HashMap<LinkId, Address>,
     timers: BinaryHeap<Reverse<(Time, ConnectionId)>>,
+    reviews: BTreeSet<(Time, ConnectionId)>,
     next_tidy: Time,
     changed: VecDeque<LinkId>,
     resets: Rate,
@@ -135,6 +135,7 @@ impl Transport {
             away: HashMap::default(),
             addresses_away: HashMap::default(),
             timers: BinaryHeap::new(),
+            reviews: BTreeSet::new(),
             next_tidy: Time(0),
             changed: VecDeque::new(),
             resets: Rate::new(RESET_GAP, RESET_BURST),
@@ -259,7 +260,9 @@ impl Transport {
         self.handshakes.stop_dialling(link);
         self.flush(socket, now, link, true);
         for id in self.links.get(&link).cloned().unwrap_or_default() {
-            self.entries.get_mut(&id).expect("a link's connections exist").closing.get_or_insert(now);
+            let entry = self.entries.get_mut(&id).expect("a link's connections exist");
+            entry.closing.get_or_insert(now);
+            entry.review_by(Time(0), id, &mut self.reviews);
         }
         self.drop_if_done(socket, now, link);
     }
@@ -389,6 +392,9 @@ impl Transport {
         }
         let has_data = entry.connection.receive(&mut (&*self.vat, link), context, way, plain);
         entry.is_reset = false;
+        if !entry.connection.receiver.reassembly.is_empty() {
+            entry.review_by(Time(0), id, &mut self.reviews);
+        }
         entry.is_stalled = entry.is_stalled && entry.connection.sender.is_stalled();
         entry.set_timer(id, &mut self.timers);
         if entry.closing.is_some() {
@@ -421,6 +427,9 @@ impl Transport {
         let status = self.vat.links().status(link);
         let remote = status.map(|status| status.remote);
         connection.sender.set_heartbeat(status.map(|status| status.heartbeat).unwrap_or_default());
+        if status.is_some_and(|status| status.is_patient) {
+            connection.sender.be_patient();
+        }
         debug!(node = ?remote, address = %connection.way.address.remote, is_relayed = connection.way.label.is_some(), "connected");
         // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
         let follows = remote.is_some_and(|remote| remote.0 < self.vat.key().0);
@@ -436,6 +445,7 @@ impl Transport {
             wears_at,
             connection,
             timer: Time::NEVER,
+            review: Time::NEVER,
             is_reset: false,
             is_stalled: false,
             closing: None,
@@ -463,6 +473,7 @@ impl Transport {
             let entry = self.entries.get_mut(&each).expect("a link's connections exist");
             entry.connection.sender.carry((each == id).then_some(cursor));
             entry.set_timer(each, &mut self.timers);
+            entry.review_by(Time(0), each, &mut self.reviews);
         }
     }
 
@@ -578,28 +589,7 @@ impl Transport {
         self.switchboard
             .lock()
             .tidy(now, |link| self.vat.links().status(link).is_some_and(|it| !it.is_closed));
-        let mut ids: Vec<_> = self.entries.keys().copied().collect();
-        // In one order, so that a simulation repeats.
-        ids.sort_unstable();
-        for id in ids {
-            let Some(Entry { link, connection, closing, wears_at, .. }) =
-                self.entries.get_mut(&id).map(|it| &mut **it)
-            else {
-                continue;
-            };
-            let (link, number) = (*link, connection.sender.header().number);
-            connection.receiver.reassembly.tidy(&(&*self.vat, link));
-            let patience = if connection.sender.is_carrying() { SILENT } else { SUPERSEDED };
-            // A new connection starts each batch afresh, so it waits for a lull if one comes.
-            let delay = if connection.is_amid_batches() { KEY_LIFETIME } else { Duration::ZERO };
-            if closing.is_some() {
-                self.drop_if_done(socket, now, link);
-            } else if now > connection.last_heard + patience || number > WORN_OUT {
-                self.remove(id);
-            } else if wears_at.take_if(|time| number >= WORN || now >= *time + delay).is_some() {
-                self.changed.push_back(link);
-            }
-        }
+        self.review_connections(socket, now);
     }
 }
 

@@ -52,11 +52,13 @@ use crate::session::questions::{ImportedPromise, Question, Watch};
 use crate::session::table::Sessions;
 use crate::shared::Shared;
 use crate::shared::directory::{MAX_HINTS, usable_hints};
+use crate::shared::room::Crowding;
+use crate::shared::rota::Rest;
 use crate::stats::Stats;
 use crate::tab::Charge;
 
 /// How long an ended link stays for the sake of its goodbye.
-const FAREWELL: Duration = Duration::from_secs(1);
+pub const FAREWELL: Duration = Duration::from_secs(1);
 
 /// What a link that has ended still has to say.
 #[derive(Clone, Copy)]
@@ -101,7 +103,12 @@ pub(crate) struct Link<H: Host> {
     pub carrier: WorkerId,
     pub charges: Charges,
     pub totals: Stats,
+    /// The time of the node's last tick, and of the last that was for this link.
     pub last_tick: Time,
+    pub ticked_at: Time,
+    pub rest: Rest,
+    /// As it was at its last tick.
+    pub crowding: Crowding,
 
     // What the present step has left: for other links, for its worker, and for its own end.
     pub errands: VecDeque<Errand<H>>,
@@ -121,6 +128,8 @@ pub(crate) struct Link<H: Host> {
     /// The link whose certificate made us dial this one, until it has answered.
     pub sponsor: Option<LinkId>,
     pub meeting: Meeting,
+    /// One of its nodes has a crowd. See [`Config::eager_links`](crate::Config::eager_links).
+    pub is_patient: bool,
     /// Known once the other side has answered.
     pub terms: Option<Terms>,
 
@@ -223,6 +232,9 @@ impl<H: Host> Link<H> {
             charges: Charges::new(account),
             totals: Stats::default(),
             last_tick: now,
+            ticked_at: now,
+            rest: None,
+            crowding: Crowding::default(),
             errands: VecDeque::default(),
             later: VecDeque::default(),
             lines: VecDeque::default(),
@@ -233,6 +245,7 @@ impl<H: Host> Link<H> {
             is_wanted: false,
             sponsor: None,
             meeting: Meeting::default(),
+            is_patient: node.asks_patience_of(&remote),
             terms: None,
             lease: Lease::new(now, node.config.lease),
             log: Log::default(),
@@ -361,9 +374,10 @@ impl<H: Host> Link<H> {
         Some((Lane { session, object: H::object_id(&cap)? }, cap))
     }
 
-    /// The longest silence that heartbeats explain, if one of them is lost and has to be missed.
+    /// The longest silence that heartbeats explain, if one of them is lost and has to be missed, or two on a
+    /// patient link.
     pub fn patience(&self, our_lease: Duration) -> Duration {
-        self.heartbeat(our_lease) * 9 / 5
+        self.heartbeat(our_lease) * if self.is_patient { 15 } else { 9 } / 5
     }
 
     #[inline]

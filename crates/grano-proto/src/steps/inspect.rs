@@ -35,6 +35,8 @@ pub struct LinkStatus {
     pub until_overdue: Duration,
     /// The longest that it stays quiet while it is healthy.
     pub heartbeat: Duration,
+    /// One of its nodes has a crowd. See [`Config::eager_links`](crate::Config::eager_links).
+    pub is_patient: bool,
 }
 
 impl LinkStatus {
@@ -45,7 +47,8 @@ impl LinkStatus {
 
     /// How soon that will be so, unless the other side is heard. With the default lease, it is as a keeper can first serve.
     pub fn until_missed(&self) -> Duration {
-        (self.heartbeat * 9 / 8).saturating_sub(self.silence)
+        let longest = if self.is_patient { self.heartbeat * 11 / 5 } else { self.heartbeat * 9 / 8 };
+        longest.saturating_sub(self.silence)
     }
 }
 
@@ -73,6 +76,7 @@ impl<H: Host> Link<H> {
             urgency: self.cadence.urgency(),
             silence,
             until_overdue: self.patience(self.node.config.lease).saturating_sub(silence),
+            is_patient: self.is_patient,
             heartbeat: self.heartbeat(self.node.config.lease),
         }
     }
