@@ -182,6 +182,12 @@ rules! {
     ClaimObjects,
     /// A worker takes in what others have left for it before it queues another message.
     OpenMailFirst,
+    /// A step on a link comes after those that other workers have left for it.
+    EmptyTrayFirst,
+    /// A sender who is shut counts the one-way messages that have been left for her link.
+    ShutEmptiesTray,
+    /// A promise settles on an import only behind the messages that have been left for that.
+    SettleBehindTray,
     /// A message does not start at a free object ahead of that one's backlog.
     QueueBehindBacklog,
     /// No turn starts at a paused object.

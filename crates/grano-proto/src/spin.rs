@@ -42,6 +42,23 @@ pub fn waited_for(kind: Guarded) -> Duration {
     WAITED.with(|waited| waited[kind as usize].get())
 }
 
+/// Spins until `is_done`, but for no longer than most batches take. Returns whether it is.
+pub fn briefly(is_done: impl Fn() -> bool) -> bool {
+    let attempt = |_| {
+        std::hint::spin_loop();
+        is_done()
+    };
+    let began = Instant::now();
+    let outcome = loop {
+        let is_done = (0..TRIES_PER_READING).any(attempt);
+        if is_done || began.elapsed() > 2 * LONG {
+            break is_done;
+        }
+    };
+    WAITED.with(|waited| waited[Guarded::Link as usize].update(|it| it + began.elapsed()));
+    outcome
+}
+
 #[inline(always)]
 pub fn lock<T>(mutex: &Mutex<T>, kind: Guarded) -> MutexGuard<'_, T> {
     mutex.try_lock().unwrap_or_else(|| wait(mutex, kind))

@@ -8,7 +8,7 @@ use grano_vat::rules::{self, Rule};
 const SEEDS: u64 = 50_000;
 
 /// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
-const STAGED: [Rule; 13] = [
+const STAGED: [Rule; 16] = [
     // Random worlds do, but some then wait for an object that a held-up thread is in.
     Rule::ClaimObjects,
     Rule::LastCheck,
@@ -16,6 +16,9 @@ const STAGED: [Rule; 13] = [
     Rule::ExpiryAtSpending,
     Rule::OneExport,
     Rule::OpenMailFirst,
+    Rule::EmptyTrayFirst,
+    Rule::ShutEmptiesTray,
+    Rule::SettleBehindTray,
     Rule::PauseHoldsObject,
     Rule::AwaitClearedTurns,
     Rule::RemovalAwaitsTurns,

@@ -80,7 +80,7 @@ impl Peer {
     pub fn stats(&self) -> PeerStats {
         let (mut inbox_messages, mut delivered) = (0, 0);
         for worker in self.vat.workers.iter() {
-            let mut state = Links::of(worker);
+            let mut state = Links::with_mail(worker);
             state.obey();
             let mailbox = &state.host.tenant(self.id).mailbox;
             (inbox_messages, delivered) = (inbox_messages + mailbox.len(), delivered + mailbox.delivered);

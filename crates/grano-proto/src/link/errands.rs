@@ -10,6 +10,7 @@ use crate::host::Host;
 use crate::ids::{Import, LinkId, LinkKey, PeerId, SessionId};
 use crate::link::log::Urgency;
 use crate::link::references::Reference;
+use crate::steps::honouring::Presented;
 
 pub type Errands<H> = VecDeque<Errand<H>>;
 
@@ -26,6 +27,8 @@ pub enum Errand<H: Host> {
     Redeem(Box<Redeem<H>>),
     /// Back to the giver's session, which has counted the gift meanwhile.
     Redeemed(SessionId),
+    /// At the host, from the recipient's link to the worker that owns the giver's.
+    Examine(Presented, Vec<u8>),
     /// At the host, from the giver's link to the recipient's.
     Give { session: SessionId, question: u64, result: Result<H::Cap> },
     /// From the link on which a gate was named to its maker's.
@@ -41,6 +44,7 @@ impl<H: Host> Errand<H> {
             Errand::Resolve { .. } => "Resolve",
             Errand::Redeem { .. } => "Redeem",
             Errand::Redeemed { .. } => "Redeemed",
+            Errand::Examine { .. } => "Examine",
             Errand::Give { .. } => "Give",
             Errand::Hold { .. } => "Hold",
         }

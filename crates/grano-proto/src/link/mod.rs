@@ -36,6 +36,7 @@ pub mod starts;
 pub mod state;
 pub mod suspensions;
 pub mod sweeps;
+pub mod tray;
 pub mod turns;
 pub mod uploads;
 pub mod warnings;

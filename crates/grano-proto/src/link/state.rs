@@ -11,7 +11,7 @@ use crate::allowance::Allowance;
 use crate::config::heartbeat;
 use crate::effort::{Deque, Sorted};
 use crate::host::Host;
-use crate::ids::{Lane, LinkId, LinkKey, PeerId, SessionId, SessionSlot, WorkerId};
+use crate::ids::{Lane, LinkId, LinkKey, PeerId, SessionId, SessionSlot};
 use crate::lent::Lent;
 use crate::link::arrivals::Arrivals;
 use crate::link::backlogs::Backlogs;
@@ -41,6 +41,7 @@ use crate::link::shutters::Shutters;
 use crate::link::starts::{LastBatches, Sent, Words};
 use crate::link::suspensions::Suspensions;
 use crate::link::sweeps::Sweeps;
+use crate::link::tray::Tray;
 use crate::link::turns::{Lanes, Lap};
 use crate::link::uploads::Uploads;
 use crate::link::warnings::Warnings;
@@ -97,8 +98,8 @@ pub(crate) struct Link<H: Host> {
     /// These two are those of the worker that is taking a step.
     pub host: Lent<H>,
     pub accounts: Lent<Accounts>,
-    /// The worker whose transport sends its output.
-    pub carrier: WorkerId,
+    /// It says which worker owns the link, and has what others have left for that one.
+    pub tray: Arc<Tray<H>>,
     pub charges: Charges,
     pub totals: Stats,
     pub last_tick: Time,
@@ -212,6 +213,7 @@ impl<H: Host> Link<H> {
         now: Time,
         node: &Arc<Shared>,
         account: PeerId,
+        tray: Arc<Tray<H>>,
     ) -> Self {
         let hasher = &node.hasher;
         Link {
@@ -219,7 +221,7 @@ impl<H: Host> Link<H> {
             node: node.clone(),
             host: Lent::AWAY,
             accounts: Lent::AWAY,
-            carrier: WorkerId::default(),
+            tray,
             charges: Charges::new(account),
             totals: Stats::default(),
             last_tick: now,

@@ -8,8 +8,11 @@ use grano_wire::{
 use crate::accounts::Resource;
 use crate::host::Host;
 use crate::ids::LinkKey;
+use crate::link::errands::Errand;
 use crate::link::state::Link;
+use crate::link::tray::Left;
 use crate::node::endpoint::Endpoint;
+use crate::node::owners::Kind;
 use crate::steps::honouring::{Presented, link_is_over, refuse};
 
 /// A signature to check. Bring the verdict to [`Endpoint::checked`].
@@ -24,7 +27,7 @@ pub struct Check {
 
 enum Subject {
     Vouch,
-    Redemption { question: u64, body: Vec<u8> },
+    Redemption { claim: Presented, body: Vec<u8> },
 }
 
 impl Check {
@@ -51,11 +54,16 @@ impl<H: Host> Endpoint<H> {
     /// Whether [`Self::next_check`] has anything to do.
     #[inline]
     pub fn has_checks(&self) -> bool {
-        !self.agenda.redemptions.is_empty() || !self.agenda.in_arrears[0].is_empty()
+        !self.agenda.redemptions.is_empty()
+            || !self.agenda.in_arrears[0].is_empty()
+            || self.has_company() && (!self.agenda.presented.is_empty() || self.has_trays())
     }
 
     /// Takes the next step that a hand-off may be waiting for. If that is a signature, it is left to the host.
     pub fn next_check(&mut self) -> Option<Check> {
+        if self.has_trays() {
+            self.empty_trays();
+        }
         // A redemption is cheap to turn away, and there are few newcomers.
         if self.agenda.in_arrears[0].is_empty() { self.next_redemption() } else { self.next_arrears(0) }
     }
@@ -73,11 +81,18 @@ impl<H: Host> Endpoint<H> {
 
     /// Goes on with whatever waited for a signature.
     pub fn checked(&mut self, Check { key, message, link, subject, .. }: Check, is_signed: bool) {
-        let Subject::Redemption { question, body } = subject else {
+        let Subject::Redemption { claim, body } = subject else {
             self.on(link, |link| link.vouch_checked(&key, is_signed));
             return;
         };
-        let Some(claim) = self.on(link, |link| link.claim(question)) else { return };
+        // Asking again only spares the certificate of a recipient who has gone meanwhile.
+        let question = claim.question;
+        let claim = if self.leaves(link, Kind::Redemption) {
+            Some(Ok(claim))
+        } else {
+            self.on(link, |link| link.claim(question))
+        };
+        let Some(claim) = claim else { return };
         let (redemption, certificate) = read_redemption(&body).expect("it has been examined");
         let root = (!redemption.path.is_empty()).then_some(message);
         let honoured = if is_signed {
@@ -98,6 +113,10 @@ impl<H: Host> Endpoint<H> {
 
     /// Looks at the next redemption. If its signature must be checked, that is left to the host.
     fn next_redemption(&mut self) -> Option<Check> {
+        if let Some((claim, body)) = self.agenda.presented.pop_front() {
+            let check = self.examine(claim, body);
+            return self.or_refuse(claim.session.link, claim.question, check)?;
+        }
         let (link, question, body) = self.agenda.redemptions.pop_front()?;
         let claim = self.on(link, |link| {
             link.accounts.sub(link.charges.account(), Resource::LinkBytes, body.len());
@@ -112,14 +131,24 @@ impl<H: Host> Endpoint<H> {
 
     fn examine(&mut self, claim: Presented, body: Vec<u8>) -> Result<Option<Check>> {
         let (redemption, certificate) = read_redemption(&body)?;
+        if self.has_company()
+            && let Some(giver) = self.giver(&certificate).filter(|&it| self.leaves(it, Kind::Redemption))
+        {
+            self.leave_step(giver, Left::Errand(Errand::Examine(claim, body)));
+            return Ok(None);
+        }
         let Some((key, message)) =
             self.on_giver(&certificate, |giver| giver.examine(claim, &redemption, &certificate))?
         else {
             return Ok(None);
         };
         let signature = redemption.signature.ok_or_else(unsigned)?.into_array();
-        let subject = Subject::Redemption { question: claim.question, body };
+        let subject = Subject::Redemption { claim, body };
         Ok(Some(Check { key, message, signature, link: claim.session.link, subject }))
+    }
+
+    fn giver(&self, certificate: &Certificate<'_>) -> Option<LinkKey> {
+        self.node.directory.lock().with_nonce(certificate.link)
     }
 
     fn on_giver<R>(
@@ -127,8 +156,7 @@ impl<H: Host> Endpoint<H> {
         certificate: &Certificate<'_>,
         step: impl FnOnce(&mut Link<H>) -> Result<R>,
     ) -> Result<R> {
-        let giver = self.node.directory.lock().with_nonce(certificate.link);
-        giver.and_then(|giver| self.on(giver, step)).ok_or_else(link_is_over)?
+        self.giver(certificate).and_then(|giver| self.on(giver, step)).ok_or_else(link_is_over)?
     }
 
     fn or_refuse<R>(&mut self, link: LinkKey, question: u64, outcome: Result<R>) -> Option<R> {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::mem::{replace, swap};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use grano_wire::{PublicKey, Time};
 
@@ -16,8 +17,11 @@ use crate::link::chores::Later;
 use crate::link::errands::Errands;
 use crate::link::state::Link;
 use crate::node::table::Links;
+use crate::rules::Rule;
 use crate::shared::Shared;
 use crate::slab::Hasher;
+use crate::steps::honouring::Presented;
+use crate::steps::left::abandon;
 
 /// A turn at long work.
 #[derive(Clone, Copy)]
@@ -33,6 +37,8 @@ pub(super) enum Task {
 pub(super) struct Agenda {
     /// Each with its question and its body.
     pub redemptions: VecDeque<(LinkKey, u64, Vec<u8>)>,
+    /// Those that have come on other workers' links, for certificates of this one's.
+    pub presented: VecDeque<(Presented, Vec<u8>)>,
     /// Links with a few arrears, and those with many.
     pub in_arrears: [VecDeque<LinkKey>; 2],
     pub tasks: VecDeque<Task>,
@@ -47,7 +53,7 @@ pub struct Endpoint<H: Host> {
     /// The host charges its own queues here too.
     pub accounts: Lent<Accounts>,
     pub(super) node: Arc<Shared>,
-    links: Arc<Links<H>>,
+    pub(super) links: Arc<Links<H>>,
     worker: WorkerId,
     pub(super) agenda: Agenda,
     /// Empty between calls, unless a simulator [holds](Self::hold_errands) them.
@@ -66,10 +72,12 @@ impl<H: Host> Endpoint<H> {
 
     /// One more worker of the same node. There can be 256.
     pub fn another(&self, host: H) -> Self {
+        self.node.has_several_workers.store(true, Relaxed);
         Self::join(host, self.accounts.another(), self.node.clone(), self.links.clone())
     }
 
     fn join(host: H, accounts: Accounts, node: Arc<Shared>, links: Arc<Links<H>>) -> Self {
+        node.trays.push(Default::default());
         let worker = WorkerId(node.ready.push(Default::default()).try_into().expect("there are few workers"));
         let (agenda, errands, defers_errands) = Default::default();
         let (last_tick, host, accounts) = (host.now(), Lent::new(host), Lent::new(accounts));
@@ -82,8 +90,13 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Takes a step on a link, or on `None` if that has gone. Then it lets go, and carries the step's errands.
+    ///
+    /// The steps that have been left for the link come first.
     #[inline(always)]
     pub(super) fn with<R>(&mut self, key: LinkKey, step: impl FnOnce(Option<&mut Link<H>>) -> R) -> R {
+        if self.has_company() && self.links.tray(key).has_any() && Rule::EmptyTrayFirst.holds() {
+            self.empty_tray(key);
+        }
         self.pass_interlude();
         let mut slot = self.links.lock(key);
         let mut loan = slot
@@ -99,6 +112,25 @@ impl<H: Host> Endpoint<H> {
             self.carry_errands();
         }
         result
+    }
+
+    /// Takes the steps that have been left in a link's slot, whichever link has that now.
+    #[inline(never)]
+    pub(super) fn empty_tray(&mut self, key: LinkKey) {
+        self.pass_interlude();
+        let mut slot = self.links.lock(key);
+        if let Some(link) = slot.as_deref_mut() {
+            let loan = Loan::new(link, &mut self.host, &mut self.accounts);
+            loan.link.empty_tray();
+        } else {
+            let (host, accounts, errands) = (&mut *self.host, &mut self.accounts, &mut self.errands);
+            self.links.tray(key).empty(|_, step| abandon(step, host, accounts, errands));
+        }
+        let dismantled =
+            take_leavings(&mut slot, &mut self.agenda, &mut self.errands, || self.host.wake(self.worker));
+        drop(slot);
+        dismantled.into_iter().for_each(|link| self.forget(&link));
+        self.carry_errands();
     }
 
     /// Looks at a link's own tables, unless it has gone. The link is lent no host and no accounts.
@@ -131,8 +163,8 @@ impl<H: Host> Endpoint<H> {
         prepare: impl FnOnce(&mut Link<H>),
     ) -> LinkKey {
         let key = self.links.new_key();
-        let mut link =
-            Box::new(Link::new(key, node, nonce, self.host.now(), &self.node, self.accounts.open()));
+        let (now, tray) = (self.host.now(), self.links.tray(key).clone());
+        let mut link = Box::new(Link::new(key, node, nonce, now, &self.node, self.accounts.open(), tray));
         prepare(&mut link);
         self.links.lock(key).insert(link).list();
         key
@@ -143,6 +175,7 @@ impl<H: Host> Endpoint<H> {
         self.node.directory.lock().forget(link.id.key);
         self.node.totals.lock().add_totals(&link.totals);
         self.accounts.close(link.charges.account());
+        link.tray.set_owner(WorkerId::default());
         self.links.free(link.id.key);
     }
 }

@@ -11,6 +11,7 @@ use crate::ids::LinkKey;
 use crate::link::errands::{AskMaker, Awaiting, Errand, Redeem, Unwritten};
 use crate::link::references::Reference;
 use crate::node::endpoint::Endpoint;
+use crate::node::owners::Kind;
 
 impl<H: Host> Endpoint<H> {
     /// Carries them all, and those that they lead to.
@@ -18,7 +19,8 @@ impl<H: Host> Endpoint<H> {
     pub(super) fn carry_errands(&mut self) {
         if !replace(&mut self.defers_errands, true) {
             while let Some(errand) = self.errands.pop_front() {
-                self.carry_one(errand);
+                let errand = if self.has_company() { self.leave_errand(errand) } else { Some(errand) };
+                errand.into_iter().for_each(|errand| self.carry_one(errand));
             }
             self.defers_errands = false;
         }
@@ -28,8 +30,23 @@ impl<H: Host> Endpoint<H> {
         match errand {
             Errand::Certify(mut unwritten) => {
                 let Unwritten { session, recipient, references, frame } = &mut *unwritten;
-                self.certify(session.link, *recipient, references, matches!(frame, Awaiting::Resolution(_)));
-                self.errands.push_front(Errand::Write(unwritten));
+                // The first is this worker's to do. From another's link on, the rest are a new errand.
+                let mut links = references
+                    .iter()
+                    .enumerate()
+                    .filter_map(|(at, it)| Some((at, it.certifier(session.link)?)));
+                let rest = links
+                    .next()
+                    .and_then(|_| links.find(|it| self.leaves(it.1, Kind::Errand)))
+                    .map(|it| it.0);
+                let (end, has_waited) =
+                    (rest.unwrap_or(references.len()), matches!(frame, Awaiting::Resolution(_)));
+                self.certify(session.link, *recipient, &mut references[..end], has_waited);
+                self.errands.push_front(if rest.is_some() {
+                    Errand::Certify(unwritten)
+                } else {
+                    Errand::Write(unwritten)
+                });
             }
             Errand::Write(unwritten) => {
                 _ = self.on(unwritten.session.link, |link| link.write_certified(*unwritten))
@@ -47,6 +64,11 @@ impl<H: Host> Endpoint<H> {
                 }
             }
             Errand::Redeemed(giver) => _ = self.on(giver.link, |link| link.end_gift(giver)),
+            Errand::Examine(claim, body) => {
+                self.agenda.presented.push_back((claim, body));
+                let worker = self.worker();
+                self.host.wake(worker);
+            }
             Errand::Give { session, question, result } => {
                 _ = self.on(session.link, |link| link.answer_redemption(session, question, result))
             }

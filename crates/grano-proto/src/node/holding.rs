@@ -7,6 +7,7 @@ use crate::gatekeeper::{Change, Named};
 use crate::host::{Host, Promised};
 use crate::ids::{HoldId, Import, LinkId, PeerId, SessionId, WatchId, WatchedSet};
 use crate::link::errands::Redeem;
+use crate::link::tray::Left;
 use crate::node::endpoint::Endpoint;
 use crate::steps::crossing::write_gates;
 use crate::steps::giving::Place;
@@ -19,6 +20,9 @@ impl<H: Host> Endpoint<H> {
 
     /// One handle from [`Host::import`] has been dropped.
     pub fn drop_import(&mut self, import: Import) {
+        if self.other_owner(import.session.link).is_some() {
+            return self.post(import.session.link, Left::DropImport(import));
+        }
         self.on(import.session.link, |link| link.drop_import(import));
     }
 

@@ -13,20 +13,25 @@ use crate::steps::transmit::LARGEST_CHUNK;
 impl<H: Host> Endpoint<H> {
     /// A link of this worker's that is new, has new or more urgent output, or has ended. One may come twice.
     pub fn next_ready_link(&mut self) -> Option<LinkId> {
+        if self.has_trays() {
+            self.empty_trays();
+        }
         loop {
             let link = self.node.ready[self.worker().0.into()].pop()?;
-            let carrier = self.on(link.key, |link| link.carrier).filter(|&it| it != self.worker());
-            let Some(other) = carrier else { return Some(link) };
+            let other = self.links.tray(link.key).owner();
+            if other == self.worker() {
+                return Some(link);
+            }
             self.node.ready[other.0.into()].push(link);
             self.host.wake(other);
         }
     }
 
-    /// Makes this worker the one whose transport sends the link's output. The first worker does until then.
+    /// Makes this worker the link's owner, whose transport sends its output. The first worker is until then.
     pub fn carry(&mut self, link: LinkId) {
         let worker = self.worker();
         self.on_served(link, |link| {
-            link.carrier = worker;
+            link.tray.set_owner(worker);
             link.announce();
         });
     }

@@ -5,6 +5,7 @@ use grano_wire::{CallOptions, Error, ObjectId, PartyId, Payload, Ration, Result,
 use crate::accounts::Resource;
 use crate::host::Host;
 use crate::ids::SessionId;
+use crate::link::tray::Left;
 use crate::node::endpoint::Endpoint;
 use crate::receipt::{Receipt, Start, Verdict};
 use crate::session::running::Activity;
@@ -14,11 +15,17 @@ impl<H: Host> Endpoint<H> {
     /// Judges a queued message just before it would start. `now` must be a fresh reading of the clock.
     #[inline]
     pub fn clear(&mut self, receipt: &Receipt, now: Time, peer: Activity) -> Verdict {
-        self.on(receipt.session.link, |link| link.clear(receipt, now, peer)).unwrap_or(Verdict::Drop)
+        let link = receipt.session.link;
+        if self.is_busy(link) && !self.is_free_soon(link, receipt.peer) {
+            return Verdict::Hold;
+        }
+        self.on(link, |link| link.clear(receipt, now, peer)).unwrap_or(Verdict::Drop)
     }
 
-    /// If a queued message will never run, whatever it waits for, what its caller has yet to be told.
+    /// If a queued message will never run, whatever it waits for, what its caller has yet to be told. A link that is busy
+    /// is not asked.
     pub fn fate(&self, receipt: &Receipt, now: Time) -> Option<Option<Error>> {
+        (!self.is_busy(receipt.session.link)).then_some(())?;
         self.peek(receipt.session.link, |link| link.fate(receipt, now)).unwrap_or(Some(None))
     }
 
@@ -28,22 +35,24 @@ impl<H: Host> Endpoint<H> {
         self.on(session.link, |link| link.still_delivers(session, party, now)).unwrap_or_default()
     }
 
-    /// Says that a queued message waits at its object, and no longer for its peer.
+    /// Says that a queued message waits at its object, and no longer for its peer. If its link is busy, it goes on
+    /// counting in its session's window.
     pub fn set_aside(&mut self, receipt: &mut Receipt) {
-        self.on(receipt.session.link, |link| link.set_aside(receipt));
+        let link = receipt.session.link;
+        if !self.is_busy(link) || self.is_free_soon(link, receipt.peer) {
+            self.on(link, |link| link.set_aside(receipt));
+        }
     }
 
     /// Consumes a message that has been cleared, and returns its options. A leaver waits for it until
     /// [`Self::end_start`], so as not to report a break before the method's first line.
     #[inline]
     pub fn start(&mut self, receipt: Receipt) -> (Start, Option<Box<CallOptions>>) {
-        let begun = self.on(receipt.session.link, |link| {
-            link.begin_start(&receipt);
-            if !receipt.is_call {
-                link.begin_deciding(receipt.session);
-            }
-        });
-        if begun.is_none() {
+        if self.is_busy(receipt.session.link) {
+            let started = (Start::of(&receipt), receipt.options.clone());
+            self.leave_step(receipt.session.link, Left::Start(receipt));
+            return started;
+        } else if self.on(receipt.session.link, |link| link.start_turn(&receipt)).is_none() {
             self.refund(&receipt);
         }
         (Start::of(&receipt), receipt.options)
@@ -52,6 +61,9 @@ impl<H: Host> Endpoint<H> {
     /// The method has returned, or has come to its first wait.
     #[inline]
     pub fn end_start(&mut self, start: Start) {
+        if self.leaves_answers(start.session) {
+            return self.leave_step(start.session.link, Left::EndStart(start));
+        }
         self.on(start.session.link, |link| link.end_start(start));
     }
 
@@ -61,11 +73,8 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// A message will never start. Its sender is told `error`, unless the endpoint itself has dropped it.
-    #[inline]
     pub fn refuse_arrival(&mut self, receipt: Receipt, error: Option<Error>) {
-        if self.on(receipt.session.link, |link| link.refuse(&receipt, error)).is_none() {
-            self.refund(&receipt);
-        }
+        self.post(receipt.session.link, Left::Refuse(receipt, error));
     }
 
     /// For a message whose link has gone.
@@ -86,7 +95,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Gives a session its ration for one object or for all the others, or ends that. It must be renewed each tick.
     pub fn give_ration(&mut self, session: SessionId, object: Option<ObjectId>, ration: Option<Ration>) {
-        self.on(session.link, |link| link.give_ration(session, object, ration));
+        self.post(session.link, Left::Ration(session, object, ration));
     }
 
     /// Completes `watcher` with an error if the caller of a running call cancels it or is cut off, and with an

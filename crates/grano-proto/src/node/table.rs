@@ -1,5 +1,7 @@
 //! A node's links, each behind its own lock. Finding one writes to nothing that other links share.
 
+use std::sync::Arc;
+
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -7,13 +9,26 @@ use crate::effort::touch;
 use crate::host::Host;
 use crate::ids::LinkKey;
 use crate::link::state::Link;
+use crate::link::tray::Tray;
 use crate::slab::Id;
 
 /// It may hold a later link than the one that was asked for.
-type Slot<H> = Option<Box<Link<H>>>;
+pub(super) struct Slot<H: Host> {
+    link: CachePadded<Mutex<Option<Box<Link<H>>>>>,
+    /// Other workers read this for each message, so it is kept apart from the lock.
+    pub tray: Arc<Tray<H>>,
+}
+
+impl<H: Host> Slot<H> {
+    #[inline(always)]
+    pub fn lock(&self) -> MutexGuard<'_, Option<Box<Link<H>>>> {
+        touch(1);
+        crate::spin::lock(&self.link, crate::spin::Guarded::Link)
+    }
+}
 
 pub(super) struct Links<H: Host> {
-    slots: boxcar::Vec<CachePadded<Mutex<Slot<H>>>>,
+    slots: boxcar::Vec<Slot<H>>,
     /// The names that empty slots will have next.
     free: Mutex<Vec<LinkKey>>,
     /// Whoever makes or binds a link holds this, and takes it before any link's lock.
@@ -26,14 +41,29 @@ impl<H: Host> Links<H> {
     }
 
     #[inline(always)]
-    pub fn lock(&self, key: LinkKey) -> MutexGuard<'_, Slot<H>> {
-        touch(1);
-        crate::spin::lock(&self.slots[key.0.slot as usize], crate::spin::Guarded::Link)
+    pub fn slot(&self, key: LinkKey) -> &Slot<H> {
+        &self.slots[key.0.slot as usize]
+    }
+
+    #[inline(always)]
+    pub fn lock(&self, key: LinkKey) -> MutexGuard<'_, Option<Box<Link<H>>>> {
+        self.slot(key).lock()
+    }
+
+    #[inline(always)]
+    pub fn tray(&self, key: LinkKey) -> &Arc<Tray<H>> {
+        &self.slot(key).tray
+    }
+
+    #[inline]
+    pub fn is_held(&self, key: LinkKey) -> bool {
+        self.slot(key).link.is_locked()
     }
 
     /// A name that no link has had, for a slot that is empty.
     pub fn new_key(&self) -> LinkKey {
-        let grow = || LinkKey(Id { slot: self.slots.push(CachePadded::default()) as u32, generation: 0 });
+        let empty = || Slot { link: CachePadded::default(), tray: Arc::new(Tray::new()) };
+        let grow = || LinkKey(Id { slot: self.slots.push(empty()) as u32, generation: 0 });
         self.free.lock().pop().unwrap_or_else(grow)
     }
 

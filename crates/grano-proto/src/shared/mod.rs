@@ -7,6 +7,8 @@ pub mod closing;
 pub mod directory;
 pub mod peers;
 
+use std::sync::atomic::AtomicBool;
+
 use crossbeam_queue::SegQueue;
 use crossbeam_utils::CachePadded;
 use grano_wire::PublicKey;
@@ -17,7 +19,7 @@ use self::closing::Closing;
 use self::directory::{Directory, usable_hints};
 use self::peers::Peers;
 use crate::config::Config;
-use crate::ids::LinkId;
+use crate::ids::{LinkId, LinkKey};
 use crate::slab::Hasher;
 use crate::stats::Stats;
 
@@ -34,11 +36,15 @@ pub struct Shared {
     pub totals: Mutex<Stats>,
     /// For each worker, the links that its transport should look at.
     pub ready: boxcar::Vec<SegQueue<LinkId>>,
+    /// And those of its links for which others have left steps.
+    pub trays: boxcar::Vec<SegQueue<LinkKey>>,
+    pub has_several_workers: AtomicBool,
+    pub variant: Vec<u8>,
 }
 
 impl Shared {
     pub fn new(config: Config, key: PublicKey, hints: &[String], hasher: Hasher) -> Shared {
-        let (closing, totals, ready) = Default::default();
+        let (closing, totals, ready, trays, has_several_workers) = Default::default();
         Shared {
             config,
             key,
@@ -50,6 +56,9 @@ impl Shared {
             closing,
             totals,
             ready,
+            trays,
+            has_several_workers,
+            variant: std::env::var("GRANO_TRAYS").unwrap_or("aaaaaa".into()).into_bytes(),
         }
     }
 }

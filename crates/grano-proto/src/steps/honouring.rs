@@ -18,7 +18,7 @@ use crate::rules::{Rule, mark};
 
 /// Who has presented a certificate, and to whom.
 #[derive(Clone, Copy)]
-pub(crate) struct Presented {
+pub struct Presented {
     pub session: SessionId,
     pub question: u64,
     pub claimant: PublicKey,

@@ -33,6 +33,7 @@ pub mod handshake;
 pub mod honouring;
 pub mod inspect;
 mod leave;
+pub mod left;
 mod lines;
 mod loans;
 mod look_ahead;

@@ -84,7 +84,7 @@ impl<H: Host> Link<H> {
         self.names.unlearn_all(&self.node.hasher, self.last_tick);
         self.log.begin_again();
         self.lanes.set_upload_window(0);
-        self.carrier = WorkerId::default();
+        self.tray.set_owner(WorkerId::default());
         self.totals.links_broken += 1;
         self.list();
         self.announce();

@@ -374,6 +374,14 @@ impl<H: Host> Link<H> {
             || !Rule::PurgeQueues.holds()
     }
 
+    #[inline(always)]
+    pub(crate) fn start_turn(&mut self, receipt: &Receipt) {
+        self.begin_start(receipt);
+        if !receipt.is_call {
+            self.begin_deciding(receipt.session);
+        }
+    }
+
     /// Gives back a message's memory and credit. A flush or a leaver waits for it until [`Self::end_start`].
     #[inline(always)]
     pub(crate) fn begin_start(&mut self, receipt: &Receipt) {

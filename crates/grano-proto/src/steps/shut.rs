@@ -1,5 +1,7 @@
 //! A sender whose host is about to stop or to move. `shutting` is the host's side.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use grano_wire::Frame;
 
 use crate::host::Host;
@@ -12,6 +14,7 @@ use crate::steps::shutting_lanes::MOST_HOPS;
 
 impl<H: Host> Link<H> {
     pub(crate) fn on_shut(&mut self, parties: Parties, number: u64, is_shut: bool, asks_facets: bool) {
+        self.named_session(parties).into_iter().for_each(|s| self.take_no_more_left(s));
         let held = |s: SessionSlot| {
             self.sessions[s].imports + self.sessions[s].promises + self.sessions[s].questions
         };
@@ -63,6 +66,7 @@ impl<H: Host> Link<H> {
             self.sessions.hold(s);
             let session = &self.sessions[s];
             self.host.set_shut(&session.shared, true);
+            H::asks_first(&session.shared).store(true, Relaxed);
             let waiting = session.gifts.as_ref().map(|it| it.waiting.clone()).unwrap_or_default();
             let feeds = H::shut_feeds(&session.shared, None, MOST_HOPS);
             self.shutters.shut.insert(s, Shut { number: None, said: None, has_told: false, waiting, feeds });

@@ -98,7 +98,8 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn announce(&mut self) {
-        self.node.ready[self.carrier.0.into()].push(self.id);
-        self.host.wake(self.carrier);
+        let owner = self.tray.owner();
+        self.node.ready[owner.0.into()].push(self.id);
+        self.host.wake(owner);
     }
 }

@@ -267,6 +267,12 @@ impl Promise {
         }
     }
 
+    /// For the owner of its route's link, since other workers leave the piping to that one.
+    fn pipe_parked(self: &Arc<Self>) {
+        let (_section, mut pending) = (Section::locked(), self.pending.lock());
+        pending.pipe(self);
+    }
+
     /// Returns whether any message has taken the route.
     pub fn clear_route(&self) -> bool {
         let _section = Section::locked();
@@ -305,6 +311,7 @@ impl Promise {
         static JOINING: Mutex<()> = Mutex::new(());
         self.decided_at.fetch_min(gate::moment(), Relaxed);
         let _done = loop {
+            target.empty_tray();
             let joining = target.is_pending().then(|| JOINING.lock());
             let end = target.shortened();
             let cyclic = matches!(&end.end().0, Kind::Promise(promise) if Arc::ptr_eq(promise, self));
@@ -410,7 +417,16 @@ impl Pending {
                     let sent = message.payload.caps[*place].own_promise()?;
                     Some((Arc::as_ptr(sent).addr(), (sent.clone(), original.clone())))
                 }));
-                let pipe = |message| session.vat.lock().pipe(session.id, *question, message);
+                let pipe = |message| {
+                    let mut state = session.vat.lock();
+                    let Some(owner) = state.piper(session.id) else {
+                        return state.pipe(session.id, *question, message);
+                    };
+                    let promise = promise.clone();
+                    let pipe_there = Command::Chore(Box::new(move || promise.pipe_parked()));
+                    session.vat.command_at(session.vat.workers.get(owner), pipe_there);
+                    Err(message)
+                };
                 session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
             }
             // What stays parked is bounded, and slows its sender.

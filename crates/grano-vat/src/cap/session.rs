@@ -34,6 +34,8 @@ pub struct Session {
     pub(crate) piped_sends_resume: AtomicU64,
     /// Its other peer is about to stop or to move, and accepts no new one-way messages.
     pub(crate) is_shut: AtomicBool,
+    /// See [`Host::asks_first`](grano_proto::Host::asks_first).
+    pub(crate) asks_first: AtomicBool,
     /// See `drain::unsent`.
     pub(crate) unsent: AtomicU32,
     pub(crate) opens: AtomicU32,

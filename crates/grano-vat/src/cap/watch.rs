@@ -188,7 +188,7 @@ impl Cap {
                     // It takes its place in the ration last, so that it takes only one.
                     let mut is_ready = true;
                     let has_room = || {
-                        let mut state = vat.lock();
+                        let mut state = vat.lock_for(import.session);
                         is_ready = remote.session.local.is_removed() || state.has_shared_room(import);
                         remote.session.failure.get().is_some()
                             || state.has_room(import)

@@ -121,7 +121,7 @@ impl Vat {
         let mut tenants = self.peers();
         tenants.retain(|peer| peer.id != own.id);
         let (vat, ids) = (self.clone(), guests.iter().map(|guest| guest.id).collect::<BTreeSet<_>>());
-        let mut state = self.lock();
+        let mut state = self.lock_all();
         state.leave_all_but(own.id, members);
         state.sends_of(|peer| ids.contains(&peer), true);
         drop(state);

@@ -20,7 +20,7 @@ const LEAST_WORK: Duration = Duration::from_secs(1);
 /// The best pace halves in about 14 s.
 const KEPT_PER_TICK: f32 = 0.995;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Fullness {
     growth: Growth,
     /// How many messages a second it has started in the last few ticks, and the most that this has been lately.

@@ -30,7 +30,7 @@ const UNSENT_TICKS: u8 = 3;
 const SHARES: u32 = 2;
 
 /// For how many ticks a backlog has grown.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Growth {
     peak: u64,
     ticks: f32,

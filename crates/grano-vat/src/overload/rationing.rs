@@ -9,17 +9,25 @@ use grano_wire::{ObjectId, Ration, Result, Unsent};
 use crate::mailbox::{Backlogs, Delivery, Line, Sender, Source};
 use crate::overload::fullness::{Fullness, Reading};
 use crate::overload::meter::{Crowd, Meter, Word};
-use crate::vat::Vat;
-use crate::workers::Whole;
+use crate::vat::{State, Tables, Vat};
 
 /// What a tick has found at all the peers so far.
 #[derive(Default)]
-struct Review {
-    node: Reading,
+pub(crate) struct Review {
+    pub node: Reading,
     words: BTreeMap<(SessionId, Option<ObjectId>), Option<Ration>>,
 }
 
 impl Review {
+    /// Adds another worker's, apart from its count of starts.
+    pub fn add(&mut self, Review { node, words }: Review) {
+        self.node.backlog += node.backlog;
+        self.node.flood += node.flood;
+        self.node.has_moved |= node.has_moved;
+        self.node.is_firm |= node.is_firm;
+        words.into_iter().for_each(|((session, object), ration)| self.tell(session, object, ration));
+    }
+
     /// A sender whose messages wait at several workers gets the sum of their rations.
     fn tell(&mut self, session: SessionId, object: Option<ObjectId>, ration: Option<Ration>) {
         let word = self.words.entry((session, object)).or_default();
@@ -32,21 +40,24 @@ impl Review {
     }
 }
 
-/// Call it every tick.
-pub(crate) fn tick(vat: &Vat, state: &mut Whole<'_>) {
-    let (mut fullness, mut review) = (vat.fullness.lock(), Review::default());
+/// One worker's part of a tick.
+pub(crate) fn review(vat: &Vat, tables: &mut Tables) -> Review {
+    let (fullness, mut review) = (vat.fullness.lock().clone(), Review::default());
     let queue_delay = vat.config.quotas.queue_delay;
-    for tables in state.tables_mut() {
-        for (peer, tenant) in (0..).map(PeerId).zip(&mut tables.tenants) {
-            review.node.started += tenant.as_ref().map_or(0, |it| it.mailbox.delivered);
-            if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {
-                // The ledger sizes its own messages, and must never be refused.
-                let queue_delay = if tables.own_peer == Some(peer) { Duration::MAX } else { queue_delay };
-                tenant.mailbox.backlogs.review(tables.awake, queue_delay, &fullness, &mut review);
-            }
+    for (peer, tenant) in (0..).map(PeerId).zip(&mut tables.tenants) {
+        review.node.started += tenant.as_ref().map_or(0, |it| it.mailbox.delivered);
+        if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {
+            // The ledger sizes its own messages, and must never be refused.
+            let queue_delay = if tables.own_peer == Some(peer) { Duration::MAX } else { queue_delay };
+            tenant.mailbox.backlogs.review(tables.awake, queue_delay, &fullness, &mut review);
         }
     }
-    fullness.note(&review.node, state.host.last_seen, queue_delay);
+    review
+}
+
+/// Ends a tick, with the sum of all the workers' parts.
+pub(crate) fn conclude(vat: &Vat, state: &mut State, review: Review) {
+    vat.fullness.lock().note(&review.node, state.host.last_seen, vat.config.quotas.queue_delay);
     for ((session, object), ration) in review.words {
         state.give_ration(session, object, ration);
     }

@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use async_task::Runnable;
 use grano_proto::{HoldId, Import, PeerId, Resource, WatchId};
+use grano_wire::Error;
 
 use crate::cap::object::{BUSY, PAUSED, READ};
 use crate::cap::{Method, Object};
+use crate::mailbox::Delivery;
+use crate::mailbox::queue::Deliver;
 use crate::peer::Peer;
 use crate::run::Effect;
 use crate::run::schedule::forget_if_done;
@@ -29,6 +32,9 @@ pub(crate) enum Command {
     Unpause(Arc<Object>),
     /// Each worker gets one, and the last to be done with the peer frees its number.
     ForgetPeer(Arc<PeerId>),
+    /// A message that another worker has left was beyond its ration.
+    Refuse(PeerId, Box<(Delivery, Error)>),
+    Tick,
     Chore(Box<dyn FnOnce() + Send>),
 }
 
@@ -57,6 +63,8 @@ fn obey_some(state: &mut State) -> bool {
             Command::DropImport(import) => state.drop_import(import),
             Command::Unwatch(watch) => state.unwatch(watch),
             Command::Chore(work) => state.host.push(Effect::Chore(work)),
+            Command::Refuse(peer, refused) => state.refuse(peer, refused.0, Some(refused.1)),
+            Command::Tick => state.host.vat.upgrade().into_iter().for_each(|vat| vat.tick_worker(state)),
             Command::Unhold(hold) => state.unhold(hold),
             Command::Task(None, task) => state.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
             Command::Task(Some(peer), task)

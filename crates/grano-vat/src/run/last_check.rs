@@ -40,7 +40,7 @@ impl Turn {
         }
         let (now, has_broken) = match &self.origin {
             Origin::Remote(session, ..) => {
-                let mut state = session.vat.lock();
+                let mut state = session.vat.lock_for(session.id);
                 let now = session.vat.now();
                 (now, !state.still_delivers(session.id, self.party(), now))
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crossbeam_queue::SegQueue;
 use grano_proto::{Hand, PeerId, SessionId, WorkerId};
-use grano_wire::{ObjectId, Unsent};
+use grano_wire::{Error, ObjectId, Unsent};
 use parking_lot::Mutex;
 
 use crate::env::Env;
@@ -25,6 +25,8 @@ pub(crate) struct Inbox {
 pub(crate) enum Mail {
     /// It has claimed its object.
     Message(Delivery),
+    /// The same for one from this node, which has yet to take its ration.
+    Local(Delivery),
     /// See [`Host::handed`](grano_proto::Host::handed).
     Handed {
         object: ObjectId,
@@ -117,10 +119,28 @@ impl Tables {
         }
     }
 
+    /// Queues a message from this node, unless it is beyond its ration. It must then be refused.
+    #[inline(always)]
+    pub(crate) fn post_local(&mut self, peer: PeerId, delivery: Delivery) -> Result<(), (Delivery, Error)> {
+        let mailbox = &mut self.tenant(peer).mailbox;
+        mailbox.from_here += 1;
+        match mailbox.backlogs.take_ration(&delivery) {
+            Ok(()) => self.post(peer, delivery),
+            Err(why) => return Err((delivery, why)),
+        }
+        Ok(())
+    }
+
     #[inline(always)]
     fn open(&mut self, peer: PeerId, mail: Mail) {
         match mail {
             Mail::Message(delivery) => self.post(peer, delivery),
+            Mail::Local(delivery) => {
+                if let Err((delivery, why)) = self.post_local(peer, delivery) {
+                    self.inbox.commands.push(Command::Refuse(peer, Box::new((delivery, why))));
+                    self.env.wake();
+                }
+            }
             Mail::Handed { object, hands, has_sent } => {
                 if self.note_handed(peer, object, hands.map(Into::into), has_sent)
                     && matches!(hands[1], Hand::ThisNode)

@@ -6,6 +6,8 @@
 
 mod claims;
 mod inbox;
+mod owners;
+mod tick;
 mod trace;
 mod whole;
 
@@ -21,6 +23,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 pub(crate) use self::claims::Claims;
 pub(crate) use self::inbox::{Inbox, Mail};
+pub(crate) use self::tick::Reviews;
 pub use self::trace::{Queues, Standstills};
 pub(crate) use self::whole::Whole;
 use crate::env::Env;
@@ -91,6 +94,16 @@ impl Worker {
     }
 }
 
+impl Links<'_> {
+    /// Whatever has been left for the worker is then in its mailboxes.
+    #[inline(always)]
+    pub(crate) fn with_mail(worker: &Worker) -> Links<'_> {
+        let mut state = Links::of(worker);
+        state.host.open_mail();
+        state
+    }
+}
+
 impl Workers {
     pub fn new(first: State) -> Workers {
         Workers { first: Worker::new(first), others: Default::default(), standstills: OnceLock::new() }
@@ -110,6 +123,11 @@ impl Workers {
     #[inline]
     pub fn current(&self) -> &Worker {
         self.get(CURRENT.get())
+    }
+
+    #[inline]
+    pub fn are_several(&self) -> bool {
+        !self.first.is_alone.load(Relaxed)
     }
 
     fn others(&self) -> impl Iterator<Item = &Worker> {
@@ -149,13 +167,22 @@ impl Vat {
     /// Takes its lock.
     #[inline]
     pub(crate) fn lock_at(&self, object: ObjectId) -> Links<'_> {
-        Links::of(self.worker_at(object))
+        Links::with_mail(self.worker_at(object))
     }
 
     /// Claims an object, for this thread's worker if it is free, and takes the lock of the one that has it.
     #[inline]
     pub(crate) fn claim(&self, object: ObjectId) -> Links<'_> {
         // The thread may work for another node, under a number that this one lacks.
-        Links::of(self.workers.get(self.common.claims.take(object, self.workers.current().id)))
+        Links::with_mail(self.workers.get(self.common.claims.take(object, self.workers.current().id)))
+    }
+
+    /// Claims an object likewise, but takes the lock of this thread's worker. Returns the one that has the object too.
+    #[inline]
+    pub(crate) fn claim_from_here(&self, object: ObjectId) -> (Links<'_>, WorkerId) {
+        let own = self.workers.current();
+        let (mut state, holder) = (Links::of(own), self.common.claims.take(object, own.id));
+        state.host.open_mail();
+        (state, holder)
     }
 }

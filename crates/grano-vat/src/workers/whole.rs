@@ -36,7 +36,12 @@ impl Vat {
 
 impl Whole<'_> {
     /// Has the workers agree on the time and the count of messages, and tells the first what the others have noted.
+    ///
+    /// No step is left in a link's tray afterwards.
     fn gather(&mut self) {
+        while !self.others.is_empty() && self.states_mut().fold(false, |any, state| any | state.empty_trays())
+        {
+        }
         let (now, mut awake, mut posted) = (self.host.env.now(), self.host.awake, 0);
         for tables in self.tables_mut() {
             tables.advance(now);

@@ -1,0 +1,217 @@
+//! Keeping out of the way of a link's *owner*, the worker that carries it.
+//!
+//! Another worker leaves its step in the link's [tray](crate::link::tray). So it does not wait for an owner that has lost
+//! its core, and cannot hold the owner up by losing its own. See `journal/link-owners.md`.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use grano_wire::{ExportId, Payload, Result};
+
+use crate::accounts::Resource;
+use crate::duty::Stake;
+use crate::host::{Host, Message};
+use crate::ids::{Import, LinkKey, PeerId, SessionId, WorkerId};
+use crate::link::errands::Errand;
+use crate::link::lanes::INLINE_BYTES;
+use crate::link::tray::Left;
+use crate::node::endpoint::Endpoint;
+use crate::spin;
+use crate::steps::left::abandon;
+
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
+    Send,
+    Answer,
+    Errand,
+    Redemption,
+    Pipe,
+}
+
+impl<H: Host> Endpoint<H> {
+    /// Whether the node has other workers. If not, nothing is ever left.
+    #[inline(always)]
+    pub fn has_company(&self) -> bool {
+        self.node.has_several_workers.load(Relaxed)
+    }
+
+    /// The link's owner, if that is another worker. A node that is closing may not have one any more.
+    #[inline(always)]
+    pub(super) fn other_owner(&self, key: LinkKey) -> Option<WorkerId> {
+        self.has_company().then_some(())?;
+        Some(self.links.tray(key).owner()).filter(|&it| it != self.worker() && !self.node.closing.has_begun())
+    }
+
+    #[inline(always)]
+    pub(super) fn leaves(&self, key: LinkKey, kind: Kind) -> bool {
+        self.other_owner(key).is_some()
+            && match self.node.variant[kind as usize] {
+                b'a' => true,
+                b'f' => self.links.is_held(key),
+                _ => false,
+            }
+    }
+
+    /// Whether somebody is at a link that is another worker's.
+    #[inline(always)]
+    pub(super) fn is_busy(&self, key: LinkKey) -> bool {
+        self.other_owner(key).is_some() && self.links.is_held(key) && self.node.variant[5] != b'n'
+    }
+
+    #[inline]
+    fn put<T>(
+        &mut self,
+        (key, bytes): (LinkKey, usize),
+        wanted: impl FnOnce() -> bool,
+        value: T,
+        make: impl FnOnce(T) -> Left<H>,
+    ) -> Result<(), T> {
+        let tray = self.links.tray(key);
+        if tray.put((key, bytes), wanted, value, make)? {
+            let owner = tray.owner();
+            self.node.trays[owner.0.into()].push(key);
+            self.host.wake(owner);
+        }
+        Ok(())
+    }
+
+    /// For a step that takes no room.
+    #[inline(never)]
+    pub(super) fn leave_step(&mut self, key: LinkKey, step: Left<H>) {
+        let outcome = self.put((key, 0), || true, step, |step| step);
+        debug_assert!(outcome.is_ok());
+    }
+
+    /// Takes such a step, or leaves it for another owner.
+    pub(super) fn post(&mut self, key: LinkKey, step: Left<H>) {
+        if self.other_owner(key).is_some() && self.node.variant[5] != b'n' {
+            self.leave_step(key, step);
+        } else if let Err(step) = self.on_with(key, step, |link, step| link.take_left(step)) {
+            abandon(step, &mut *self.host, &mut self.accounts, &mut self.errands);
+            self.carry_errands();
+        }
+    }
+
+    /// Whether [`Self::leave_send`] is worth trying.
+    #[inline(always)]
+    pub fn leaves_sends(&self, session: SessionId) -> bool {
+        self.leaves(session.link, Kind::Send)
+    }
+
+    /// Leaves a new message for its link's owner, unless that must judge it now. Nobody may need its number.
+    ///
+    /// A one-way message is accepted by this. So its session must be one that the link has not told to
+    /// [ask first](Host::asks_first).
+    pub fn leave_send(
+        &mut self,
+        (import, target): (Import, &H::Cap),
+        (sender, session): (PeerId, &H::Session),
+        message: Message<H>,
+    ) -> Result<(), Message<H>> {
+        let (cost, is_call) = (message.payload.cost(), message.caller.is_some());
+        let may_leave = matches!(message.duty.stake, Stake::Call | Stake::Send)
+            && !message.duty.is_accepted
+            && import.export != ExportId::ROOT
+            && message.payload.bytes.len() <= INLINE_BYTES
+            && self.accounts.admit_many(sender, Resource::WaitingBytes, cost, 0).is_ok();
+        if !may_leave {
+            return Err(message);
+        }
+        let (wanted, target) = (|| is_call || !H::asks_first(session).load(Relaxed), target.clone());
+        self.accounts.add(sender, Resource::WaitingBytes, cost);
+        let step = |message| Left::Send { import, target, message, sender };
+        self.put((import.session.link, cost), wanted, message, step)
+            .inspect_err(|_| self.accounts.sub(sender, Resource::WaitingBytes, cost))
+    }
+
+    /// For a session that asks first, once its link has taken a one-way message.
+    pub fn take_left_again(&mut self, session: SessionId) {
+        self.on(session.link, |link| link.sessions.live(session).map(|s| link.take_left_again(s)));
+    }
+
+    /// Whether [`Self::leave_answer`] is worth trying.
+    #[inline(always)]
+    pub fn leaves_answers(&self, session: SessionId) -> bool {
+        self.leaves(session.link, Kind::Answer)
+    }
+
+    /// Leaves a reply for its link's owner, unless it is long.
+    pub fn leave_answer(
+        &mut self,
+        session: SessionId,
+        question: u64,
+        result: Result<Payload<H::Cap>>,
+    ) -> Result<(), Result<Payload<H::Cap>>> {
+        let cost = result.as_ref().map_or(0, Payload::cost);
+        let step = |result| Left::Answer { session, question, result };
+        self.put((session.link, cost), || cost <= INLINE_BYTES, result, step)
+    }
+
+    /// The worker that should [pipe](Self::pipe) a session's messages, if it is another.
+    #[inline(always)]
+    pub fn piper(&self, session: SessionId) -> Option<WorkerId> {
+        self.leaves(session.link, Kind::Pipe).then(|| self.links.tray(session.link).owner())
+    }
+
+    /// Gives an errand back, unless the link that it needs next is another worker's.
+    pub(super) fn leave_errand(&mut self, errand: Errand<H>) -> Option<Errand<H>> {
+        let key = match &errand {
+            Errand::Certify(it) => it.references.iter().find_map(|cap| cap.certifier(it.session.link)),
+            Errand::Write(unwritten) => Some(unwritten.session.link),
+            Errand::Pass { import, .. } => Some(import.session.link),
+            Errand::Resolve { link, .. } => Some(*link),
+            Errand::Redeem(gift) => self.open_key(&gift.node),
+            Errand::Redeemed(session) | Errand::Give { session, .. } => Some(session.link),
+            Errand::Examine(..) | Errand::Hold(_) => None,
+        };
+        let Some(key) = key.filter(|&key| self.leaves(key, Kind::Errand)) else { return Some(errand) };
+        self.leave_step(key, Left::Errand(errand));
+        None
+    }
+
+    /// Whether a busy link is let go of within a moment. If not, the peer is resumed once it is.
+    #[inline(never)]
+    pub(super) fn is_free_soon(&mut self, key: LinkKey, peer: PeerId) -> bool {
+        let tray = self.links.tray(key);
+        let is_free = !tray.is_stuck.load(Relaxed) && spin::briefly(|| !self.links.is_held(key));
+        if !is_free {
+            tray.is_stuck.store(true, Relaxed);
+            self.leave_step(key, Left::Resume(peer));
+        }
+        is_free
+    }
+
+    /// For a step that cannot be left. If its link is busy, this waits for that, and needs no worker's lock meanwhile.
+    #[inline(always)]
+    pub fn wait_for_link(&self, session: SessionId) -> Option<impl FnOnce() + use<H>> {
+        let links = self.is_busy(session.link).then(|| self.links.clone())?;
+        Some(move || drop(links.lock(session.link)))
+    }
+
+    /// Whether others have left steps for this worker's links.
+    #[inline(always)]
+    pub fn has_trays(&self) -> bool {
+        self.has_company() && !self.node.trays[self.worker().0.into()].is_empty()
+    }
+
+    /// Takes those, though not all that come meanwhile. Returns whether there were any.
+    #[inline(never)]
+    pub fn empty_trays(&mut self) -> bool {
+        let count = self.node.trays[self.worker().0.into()].len();
+        for _ in 0..count {
+            let key = self.node.trays[self.worker().0.into()].pop().expect("only this worker takes them");
+            self.catch_up_with(key);
+        }
+        count > 0
+    }
+
+    /// Takes whatever has been left for a session's link.
+    pub fn empty_tray_of(&mut self, session: SessionId) {
+        self.catch_up_with(session.link);
+    }
+
+    fn catch_up_with(&mut self, key: LinkKey) {
+        if self.links.tray(key).has_any() {
+            self.empty_tray(key);
+        }
+    }
+}
