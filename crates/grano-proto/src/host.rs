@@ -45,6 +45,10 @@ pub trait Host: Gatekeeper + Sized {
     /// A link that this worker carries has output, or the worker has a check or a chore.
     fn wake(&mut self, worker: WorkerId);
 
+    /// The steps that follow are another worker's, and may have come in the middle of the host's look at a message. So
+    /// what they bring for a mailbox must wait until that is over. Returns the last setting.
+    fn set_interrupted(&mut self, is_interrupted: bool) -> bool;
+
     /// Signs as the node.
     fn sign(&self, domain: &str, message: &[u8]) -> Signature;
     /// The local peer's signature of the node's key, in [`VOUCH_DOMAIN`](grano_wire::VOUCH_DOMAIN).

@@ -38,6 +38,8 @@ pub enum Left<H: Host> {
     Resume(PeerId),
     Ration(SessionId, Option<ObjectId>, Option<Ration>),
     DropImport(Import),
+    /// With the number of the node's links.
+    Tick(usize),
     Errand(Errand<H>),
 }
 

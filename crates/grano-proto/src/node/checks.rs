@@ -56,14 +56,11 @@ impl<H: Host> Endpoint<H> {
     pub fn has_checks(&self) -> bool {
         !self.agenda.redemptions.is_empty()
             || !self.agenda.in_arrears[0].is_empty()
-            || self.has_company() && (!self.agenda.presented.is_empty() || self.has_trays())
+            || !self.agenda.presented.is_empty()
     }
 
     /// Takes the next step that a hand-off may be waiting for. If that is a signature, it is left to the host.
     pub fn next_check(&mut self) -> Option<Check> {
-        if self.has_trays() {
-            self.empty_trays();
-        }
         // A redemption is cheap to turn away, and there are few newcomers.
         if self.agenda.in_arrears[0].is_empty() { self.next_redemption() } else { self.next_arrears(0) }
     }

@@ -118,7 +118,7 @@ impl<H: Host> Endpoint<H> {
     #[inline(never)]
     pub(super) fn empty_tray(&mut self, key: LinkKey) {
         self.pass_interlude();
-        let mut slot = self.links.lock(key);
+        let (mut slot, was_interrupted) = (self.links.lock(key), self.host.set_interrupted(true));
         if let Some(link) = slot.as_deref_mut() {
             let loan = Loan::new(link, &mut self.host, &mut self.accounts);
             loan.link.empty_tray();
@@ -131,6 +131,7 @@ impl<H: Host> Endpoint<H> {
         drop(slot);
         dismantled.into_iter().for_each(|link| self.forget(&link));
         self.carry_errands();
+        self.host.set_interrupted(was_interrupted);
     }
 
     /// Looks at a link's own tables, unless it has gone. The link is lent no host and no accounts.

@@ -36,6 +36,13 @@ impl<H: Host> Endpoint<H> {
         });
     }
 
+    /// The same for each link whose place among them all is `chosen`.
+    #[doc(hidden)]
+    pub fn carry_each(&mut self, chosen: impl Fn(usize) -> bool) {
+        let links = self.on_each(|link| link.id).into_iter().enumerate();
+        links.filter(|it| chosen(it.0)).for_each(|(_, link)| self.carry(link));
+    }
+
     /// The next packet for a connection: an unacknowledged batch that it has not sent, or else a new one.
     pub fn transmit(&mut self, link: LinkId, cursor: &mut Cursor) -> Option<Transmit> {
         self.transmit_chunked(link, cursor, LARGEST_CHUNK)

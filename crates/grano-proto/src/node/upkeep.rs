@@ -1,6 +1,7 @@
 //! What time does, and work that is done in slices.
 
 use crate::host::Host;
+use crate::link::tray::Left;
 use crate::node::endpoint::{Endpoint, Task};
 use crate::slice::Slice;
 
@@ -15,7 +16,8 @@ impl<H: Host> Endpoint<H> {
         self.accounts.look();
         self.expire_flushes(now);
         let links = self.node.directory.lock().len();
-        self.on_each(|link| link.tick(links));
+        let keys = self.node.directory.lock().links(|_| true);
+        keys.into_iter().for_each(|key| self.post(key, Left::Tick(links)));
     }
 
     /// Whether [`Self::do_chores`] has anything to do.

@@ -40,6 +40,7 @@ impl<H: Host> Link<H> {
             Left::Resume(peer) => self.host.resume(peer),
             Left::Ration(session, object, ration) => self.give_ration(session, object, ration),
             Left::DropImport(import) => self.drop_import(import),
+            Left::Tick(links) => self.tick(links),
             Left::Errand(errand) => self.errands.push_back(errand),
         }
     }
@@ -103,6 +104,6 @@ pub(crate) fn abandon<H: Host>(
         }
         Left::Resume(peer) => host.resume(peer),
         Left::Errand(errand) => errands.push_back(errand),
-        Left::Answer { .. } | Left::EndStart(_) | Left::Ration(..) | Left::DropImport(_) => {}
+        Left::Answer { .. } | Left::EndStart(_) | Left::Ration(..) | Left::DropImport(_) | Left::Tick(_) => {}
     }
 }

@@ -249,7 +249,7 @@ impl Network for Batches {
 
     fn flush(&mut self, node: usize, machines: &[Machine], now: Duration) {
         let Ready { unconnected, urgent, ordinary } =
-            Ready::take(&machines[node].vat, &mut self.ports[node].output, |_| Default::default());
+            Ready::take(&machines[node], &mut self.ports[node].output, |_| Default::default());
         unconnected.iter().for_each(|&link| self.dial(node, link, machines, now));
         let due = [unconnected, urgent, ordinary].concat();
         self.ports[node].is_blocked = false;

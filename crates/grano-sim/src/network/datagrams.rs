@@ -140,7 +140,7 @@ impl Network for Datagrams {
         let Some(station) = &mut self.stations[node] else { return };
         let (vat, socket) = (&*machines[node].vat, &mut self.medium.socket(node, now));
         let Ready { unconnected, urgent, ordinary } =
-            Ready::take(vat, &mut station.output, |link| station.transport.path(vat.now(), link));
+            Ready::take(&machines[node], &mut station.output, |link| station.transport.path(vat.now(), link));
         urgent.into_iter().for_each(|link| station.transport.flush(socket, vat.now(), link, true));
         unconnected.into_iter().for_each(|link| station.look_after(link, (vat, machines), socket, now));
         ordinary.into_iter().for_each(|link| station.transport.flush(socket, vat.now(), link, false));

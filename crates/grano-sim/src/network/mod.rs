@@ -78,9 +78,10 @@ struct Ready {
 }
 
 impl Ready {
-    fn take(vat: &Vat, output: &mut OutputRule<LinkId>, path: impl Fn(LinkId) -> Path) -> Ready {
-        let mut ready = Ready::default();
-        while let Some(link) = { vat.links().next_ready_link() } {
+    fn take(machine: &Machine, output: &mut OutputRule<LinkId>, path: impl Fn(LinkId) -> Path) -> Ready {
+        let (vat, mut ready) = (&machine.vat, Ready::default());
+        let next_at = |owner| grano_vat::as_worker(owner, || vat.links().next_ready_link());
+        while let Some(link) = next_at(Default::default()).or_else(|| next_at(machine.reader)) {
             match { vat.links().status(link) }.filter(|status| status.is_bound && !status.is_closed) {
                 Some(status) => {
                     status.urgency.into_iter().for_each(|it| output.offer(vat.now(), link, it, path(link)))

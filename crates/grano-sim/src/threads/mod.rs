@@ -144,6 +144,11 @@ impl World {
         })
     }
 
+    /// Has the first worker take the steps that others have left for its links.
+    pub fn empty_trays(&mut self, node: usize) {
+        as_worker(WorkerId(0), || self.machines[node].vat.links().empty_trays());
+    }
+
     /// Carries one of them.
     pub fn carry_errand(&mut self, node: usize, index: usize) {
         self.note_step(node, format_args!("errand {index} of {:?}", self.errands(node)));
@@ -156,6 +161,10 @@ impl World {
         let machine = &mut self.machines[node];
         if worker != machine.reader && !as_worker(machine.reader, || machine.vat.has_results()) {
             machine.reader = worker;
+            // At random the first keeps every other link, so that the two have errands for each other.
+            let is_kept = |place| self.interleaves && place % 2 == 0;
+            as_worker(WorkerId(0), || machine.vat.links().carry_each(|_| true));
+            as_worker(worker, || machine.vat.links().carry_each(|place| !is_kept(place)));
         }
     }
 

@@ -13,6 +13,7 @@ fn send_order_a_message_stays_behind_one_whose_thread_is_fetching_a_certificate(
                 let daves = open(world, ALICE, DAVE);
                 world.keep_errands(ALICE.0, true);
                 let first = as_worker(SECOND, || world.send(object, Op::Echo, &[daves], 0));
+                world.empty_trays(ALICE.0);
                 (0..carried).for_each(|_| world.carry_errand(ALICE.0, 0));
                 assert_eq!(world.errands(ALICE.0), [["Certify", "Write"][carried]]);
                 let second = echo(world, object);
@@ -93,6 +94,7 @@ fn barrier_at_alice_a_share_stays_behind_a_write_that_waits_for_credit_or_for_a_
                 let write = world.send(object, Op::Echo, &[daves], 0);
                 let held = world.errands(ALICE.0).len();
                 as_worker(SECOND, || world.send(bob, Op::Echo, &[object], 0));
+                world.empty_trays(ALICE.0);
                 while world.errands(ALICE.0).len() > held {
                     world.carry_errand(ALICE.0, held);
                 }

@@ -98,7 +98,7 @@ impl Vat {
     /// Whether [`Vat::run_urgent`] may.
     pub fn has_urgent_jobs(&self) -> bool {
         let state = self.workers.current().lock();
-        state.has_checks() || !state.host.runnable[URGENT].is_empty()
+        state.has_checks() || state.has_trays() || !state.host.runnable[URGENT].is_empty()
     }
 
     fn run_jobs(
@@ -107,13 +107,18 @@ impl Vat {
         next: impl Fn(&mut State, Time) -> Option<Job>,
     ) -> usize {
         let (mut done, mut effects, mut state) = (0, Vec::new(), self.links());
+        // Once for a run of jobs, so that each link's lock is taken for many steps.
+        if state.has_trays() {
+            state.empty_trays();
+        }
         loop {
             let (now, has_more) = (state.host.last_seen, state.obey());
             if now >= state.host.next_wake {
                 state.host.wake_sleepers(false);
             }
             let job = if goes_on(done, now) { next(&mut state, now) } else { return done };
-            let Some(job) = job.or(has_more.then_some(Job::Done)) else { return done };
+            let mut is_more = || has_more || state.has_trays() && state.empty_trays() || state.host.inbox.has_mail();
+            let Some(job) = job.or_else(|| is_more().then_some(Job::Done)) else { return done };
             done += if matches!(job, Job::Slice | Job::Check(_)) { 1 + HEAVY_JOB } else { 1 };
             match job {
                 Job::Done | Job::Slice => state.unlocked(|| ()),

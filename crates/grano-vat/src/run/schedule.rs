@@ -79,7 +79,7 @@ pub(crate) enum Job {
 }
 
 pub(crate) fn has_protocol_jobs(state: &State) -> bool {
-    state.has_checks() || state.has_chores() || state.has_slow_checks()
+    state.has_checks() || state.has_trays() || state.has_chores() || state.has_slow_checks()
 }
 
 #[inline(always)]

@@ -78,7 +78,7 @@ impl Tables {
     /// Gives news to a worker, which may be this one.
     #[inline(always)]
     pub(crate) fn tell(&mut self, worker: WorkerId, peer: PeerId, mail: Mail) {
-        if worker == self.id {
+        if worker == self.id && !self.is_interrupted {
             self.open_mail();
             self.open(peer, mail);
         } else {

@@ -3,6 +3,7 @@
 //!
 //! The clock moves only when a test moves it, so a slow machine changes nothing but the interleaving.
 
+mod owners;
 mod staged;
 
 use std::pin::pin;
@@ -27,6 +28,7 @@ struct Clock(AtomicU64);
 
 impl Env for Clock {
     fn now(&self) -> Time {
+        owners::note_reading();
         Time(self.0.load(SeqCst))
     }
 
