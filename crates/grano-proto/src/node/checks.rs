@@ -12,7 +12,6 @@ use crate::link::errands::Errand;
 use crate::link::state::Link;
 use crate::link::tray::Left;
 use crate::node::endpoint::Endpoint;
-use crate::node::owners::Kind;
 use crate::steps::honouring::{Presented, link_is_over, refuse};
 
 /// A signature to check. Bring the verdict to [`Endpoint::checked`].
@@ -84,11 +83,8 @@ impl<H: Host> Endpoint<H> {
         };
         // Asking again only spares the certificate of a recipient who has gone meanwhile.
         let question = claim.question;
-        let claim = if self.leaves(link, Kind::Redemption) {
-            Some(Ok(claim))
-        } else {
-            self.on(link, |link| link.claim(question))
-        };
+        let claim =
+            if self.is_anothers(link) { Some(Ok(claim)) } else { self.on(link, |link| link.claim(question)) };
         let Some(claim) = claim else { return };
         let (redemption, certificate) = read_redemption(&body).expect("it has been examined");
         let root = (!redemption.path.is_empty()).then_some(message);
@@ -129,7 +125,7 @@ impl<H: Host> Endpoint<H> {
     fn examine(&mut self, claim: Presented, body: Vec<u8>) -> Result<Option<Check>> {
         let (redemption, certificate) = read_redemption(&body)?;
         if self.has_company()
-            && let Some(giver) = self.giver(&certificate).filter(|&it| self.leaves(it, Kind::Redemption))
+            && let Some(giver) = self.giver(&certificate).filter(|&it| self.is_anothers(it))
         {
             self.leave_step(giver, Left::Errand(Errand::Examine(claim, body)));
             return Ok(None);

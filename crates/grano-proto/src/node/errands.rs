@@ -11,7 +11,6 @@ use crate::ids::LinkKey;
 use crate::link::errands::{AskMaker, Awaiting, Errand, Redeem, Unwritten};
 use crate::link::references::Reference;
 use crate::node::endpoint::Endpoint;
-use crate::node::owners::Kind;
 
 impl<H: Host> Endpoint<H> {
     /// Carries them all, and those that they lead to.
@@ -35,10 +34,7 @@ impl<H: Host> Endpoint<H> {
                     .iter()
                     .enumerate()
                     .filter_map(|(at, it)| Some((at, it.certifier(session.link)?)));
-                let rest = links
-                    .next()
-                    .and_then(|_| links.find(|it| self.leaves(it.1, Kind::Errand)))
-                    .map(|it| it.0);
+                let rest = links.next().and_then(|_| links.find(|it| self.is_anothers(it.1))).map(|it| it.0);
                 let (end, has_waited) =
                     (rest.unwrap_or(references.len()), matches!(frame, Awaiting::Resolution(_)));
                 self.certify(session.link, *recipient, &mut references[..end], has_waited);

@@ -20,8 +20,8 @@ impl<H: Host> Endpoint<H> {
 
     /// One handle from [`Host::import`] has been dropped.
     pub fn drop_import(&mut self, import: Import) {
-        if self.other_owner(import.session.link).is_some() {
-            return self.post(import.session.link, Left::DropImport(import));
+        if self.is_anothers(import.session.link) {
+            return self.leave_step(import.session.link, Left::DropImport(import));
         }
         self.on(import.session.link, |link| link.drop_import(import));
     }

@@ -18,15 +18,6 @@ use crate::node::endpoint::Endpoint;
 use crate::spin;
 use crate::steps::left::abandon;
 
-#[derive(Clone, Copy)]
-pub(super) enum Kind {
-    Send,
-    Answer,
-    Errand,
-    Redemption,
-    Pipe,
-}
-
 impl<H: Host> Endpoint<H> {
     /// Whether the node has other workers. If not, nothing is ever left.
     #[inline(always)]
@@ -42,19 +33,20 @@ impl<H: Host> Endpoint<H> {
     }
 
     #[inline(always)]
-    pub(super) fn leaves(&self, key: LinkKey, kind: Kind) -> bool {
+    pub(super) fn is_anothers(&self, key: LinkKey) -> bool {
         self.other_owner(key).is_some()
-            && match self.node.variant[kind as usize] {
-                b'a' => true,
-                b'f' => self.links.is_held(key),
-                _ => false,
-            }
+    }
+
+    /// The owner of a session's link, if that is another worker.
+    #[inline(always)]
+    pub fn other_owner_of(&self, session: SessionId) -> Option<WorkerId> {
+        self.other_owner(session.link)
     }
 
     /// Whether somebody is at a link that is another worker's.
     #[inline(always)]
     pub(super) fn is_busy(&self, key: LinkKey) -> bool {
-        self.other_owner(key).is_some() && self.links.is_held(key) && self.node.variant[5] != b'n'
+        self.is_anothers(key) && self.links.is_held(key)
     }
 
     #[inline]
@@ -83,18 +75,12 @@ impl<H: Host> Endpoint<H> {
 
     /// Takes such a step, or leaves it for another owner.
     pub(super) fn post(&mut self, key: LinkKey, step: Left<H>) {
-        if self.other_owner(key).is_some() && self.node.variant[5] != b'n' {
+        if self.is_anothers(key) {
             self.leave_step(key, step);
         } else if let Err(step) = self.on_with(key, step, |link, step| link.take_left(step)) {
             abandon(step, &mut *self.host, &mut self.accounts, &mut self.errands);
             self.carry_errands();
         }
-    }
-
-    /// Whether [`Self::leave_send`] is worth trying.
-    #[inline(always)]
-    pub fn leaves_sends(&self, session: SessionId) -> bool {
-        self.leaves(session.link, Kind::Send)
     }
 
     /// Leaves a new message for its link's owner, unless that must judge it now. Nobody may need its number.
@@ -128,12 +114,6 @@ impl<H: Host> Endpoint<H> {
         self.on(session.link, |link| link.sessions.live(session).map(|s| link.take_left_again(s)));
     }
 
-    /// Whether [`Self::leave_answer`] is worth trying.
-    #[inline(always)]
-    pub fn leaves_answers(&self, session: SessionId) -> bool {
-        self.leaves(session.link, Kind::Answer)
-    }
-
     /// Leaves a reply for its link's owner, unless it is long.
     pub fn leave_answer(
         &mut self,
@@ -144,12 +124,6 @@ impl<H: Host> Endpoint<H> {
         let cost = result.as_ref().map_or(0, Payload::cost);
         let step = |result| Left::Answer { session, question, result };
         self.put((session.link, cost), || cost <= INLINE_BYTES, result, step)
-    }
-
-    /// The worker that should [pipe](Self::pipe) a session's messages, if it is another.
-    #[inline(always)]
-    pub fn piper(&self, session: SessionId) -> Option<WorkerId> {
-        self.leaves(session.link, Kind::Pipe).then(|| self.links.tray(session.link).owner())
     }
 
     /// Gives an errand back, unless the link that it needs next is another worker's.
@@ -163,7 +137,7 @@ impl<H: Host> Endpoint<H> {
             Errand::Redeemed(session) | Errand::Give { session, .. } => Some(session.link),
             Errand::Examine(..) | Errand::Hold(_) => None,
         };
-        let Some(key) = key.filter(|&key| self.leaves(key, Kind::Errand)) else { return Some(errand) };
+        let Some(key) = key.filter(|&key| self.is_anothers(key)) else { return Some(errand) };
         self.leave_step(key, Left::Errand(errand));
         None
     }

@@ -61,7 +61,7 @@ impl<H: Host> Endpoint<H> {
     /// The method has returned, or has come to its first wait.
     #[inline]
     pub fn end_start(&mut self, start: Start) {
-        if self.leaves_answers(start.session) {
+        if self.is_anothers(start.session.link) {
             return self.leave_step(start.session.link, Left::EndStart(start));
         }
         self.on(start.session.link, |link| link.end_start(start));

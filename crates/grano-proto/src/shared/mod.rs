@@ -39,7 +39,6 @@ pub struct Shared {
     /// And those of its links for which others have left steps.
     pub trays: boxcar::Vec<SegQueue<LinkKey>>,
     pub has_several_workers: AtomicBool,
-    pub variant: Vec<u8>,
 }
 
 impl Shared {
@@ -58,7 +57,6 @@ impl Shared {
             ready,
             trays,
             has_several_workers,
-            variant: std::env::var("GRANO_TRAYS").unwrap_or("aaaaaa".into()).into_bytes(),
         }
     }
 }

@@ -67,8 +67,9 @@ fn budget_two_workers_do_not_each_admit_a_whole_quota() {
             let bobs = open(world, ALICE, BOB);
             let turns = [(FIRST, carols), (SECOND, bobs)].into_iter().cycle().take(60);
             // A call with a promise is admitted by the worker that makes it.
-            let calls: Vec<_> =
-                turns.map(|(worker, on)| as_worker(worker, || world.pipeline(on, Op::Later, &[]).0)).collect();
+            let calls: Vec<_> = turns
+                .map(|(worker, on)| as_worker(worker, || world.pipeline(on, Op::Later, &[]).0))
+                .collect();
             world.advance(secs(0.5));
             assert_eq!(calls.iter().filter(|&&call| world.delivered(call)).count(), 20);
         });

@@ -117,7 +117,8 @@ impl Vat {
                 state.host.wake_sleepers(false);
             }
             let job = if goes_on(done, now) { next(&mut state, now) } else { return done };
-            let mut is_more = || has_more || state.has_trays() && state.empty_trays() || state.host.inbox.has_mail();
+            let mut is_more =
+                || has_more || state.has_trays() && state.empty_trays() || state.host.inbox.has_mail();
             let Some(job) = job.or_else(|| is_more().then_some(Job::Done)) else { return done };
             done += if matches!(job, Job::Slice | Job::Check(_)) { 1 + HEAVY_JOB } else { 1 };
             match job {

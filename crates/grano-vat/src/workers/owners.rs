@@ -62,7 +62,7 @@ impl Session {
         target: &Cap,
         mut message: Outgoing,
     ) -> Result<(), (Outgoing, Error)> {
-        let (is_one_way, may_leave) = (message.caller.is_none(), state.leaves_sends(self.id));
+        let (is_one_way, may_leave) = (message.caller.is_none(), state.other_owner_of(self.id).is_some());
         // A sender who may know that the reference has ended must be told at once.
         let is_sound = || {
             self.failure.get().is_none()
@@ -92,7 +92,7 @@ impl Session {
         question: u64,
         mut result: Result<Payload>,
     ) {
-        if state.leaves_answers(self.id) {
+        if state.other_owner_of(self.id).is_some() {
             result.iter().for_each(|payload| self.adopt(payload));
             match state.leave_answer(self.id, question, result) {
                 Ok(()) => return,

@@ -199,7 +199,10 @@ fn a_frozen_worker_delays_only_its_own_links_and_objects() {
         star.settle(&[NORTH, SOUTH]);
         let late = got_replies.recv().unwrap().into_iter().chain(across);
         late.for_each(|reply| _ = now_or_never(reply).expect("it has been answered").unwrap());
-        assert_eq!([cold_log.read(), our_log.read(), their_log.read()], [&[0, 1][..], &[0, 1, 2], &[0, 1, 2, 3]]);
+        assert_eq!(
+            [cold_log.read(), our_log.read(), their_log.read()],
+            [&[0, 1][..], &[0, 1, 2], &[0, 1, 2, 3]]
+        );
     }
 }
 
