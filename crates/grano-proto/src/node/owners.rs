@@ -142,9 +142,14 @@ impl<H: Host> Endpoint<H> {
         None
     }
 
-    /// Whether a busy link is let go of within a moment. If not, the peer is resumed once it is.
+    /// Whether a link stays busy for more than a moment. If so, the peer is resumed once it is free.
+    #[inline(always)]
+    pub(super) fn is_stuck(&mut self, key: LinkKey, peer: PeerId) -> bool {
+        self.is_busy(key) && !self.is_free_soon(key, peer)
+    }
+
     #[inline(never)]
-    pub(super) fn is_free_soon(&mut self, key: LinkKey, peer: PeerId) -> bool {
+    fn is_free_soon(&mut self, key: LinkKey, peer: PeerId) -> bool {
         let tray = self.links.tray(key);
         let is_free = !tray.is_stuck.load(Relaxed) && spin::briefly(|| !self.links.is_held(key));
         if !is_free {

@@ -7,6 +7,7 @@ use crate::host::Host;
 use crate::ids::SessionId;
 use crate::link::tray::Left;
 use crate::node::endpoint::Endpoint;
+use crate::permit::{Disturbances, Permit};
 use crate::receipt::{Receipt, Start, Verdict};
 use crate::session::running::Activity;
 use crate::steps::cancelling::caller_cut_off;
@@ -16,7 +17,7 @@ impl<H: Host> Endpoint<H> {
     #[inline]
     pub fn clear(&mut self, receipt: &Receipt, now: Time, peer: Activity) -> Verdict {
         let link = receipt.session.link;
-        if self.is_busy(link) && !self.is_free_soon(link, receipt.peer) {
+        if self.is_stuck(link, receipt.peer) {
             return Verdict::Hold;
         }
         self.on(link, |link| link.clear(receipt, now, peer)).unwrap_or(Verdict::Drop)
@@ -35,11 +36,16 @@ impl<H: Host> Endpoint<H> {
         self.on(session.link, |link| link.still_delivers(session, party, now)).unwrap_or_default()
     }
 
+    /// What a [`Permit`] of this node is judged by.
+    pub fn disturbances(&self) -> Disturbances {
+        self.node.disturbances.clone()
+    }
+
     /// Says that a queued message waits at its object, and no longer for its peer. If its link is busy, it goes on
     /// counting in its session's window.
     pub fn set_aside(&mut self, receipt: &mut Receipt) {
         let link = receipt.session.link;
-        if !self.is_busy(link) || self.is_free_soon(link, receipt.peer) {
+        if !self.is_stuck(link, receipt.peer) {
             self.on(link, |link| link.set_aside(receipt));
         }
     }
@@ -47,15 +53,21 @@ impl<H: Host> Endpoint<H> {
     /// Consumes a message that has been cleared, and returns its options. A leaver waits for it until
     /// [`Self::end_start`], so as not to report a break before the method's first line.
     #[inline]
-    pub fn start(&mut self, receipt: Receipt) -> (Start, Option<Box<CallOptions>>) {
-        if self.is_busy(receipt.session.link) {
-            let started = (Start::of(&receipt), receipt.options.clone());
-            self.leave_step(receipt.session.link, Left::Start(receipt));
+    pub fn start(&mut self, receipt: Receipt) -> (Start, Permit, Option<Box<CallOptions>>) {
+        let link = receipt.session.link;
+        if self.is_stuck(link, receipt.peer) {
+            let started = (Start::of(&receipt), Permit::default(), receipt.options.clone());
+            self.leave_step(link, Left::Start(receipt));
             return started;
-        } else if self.on(receipt.session.link, |link| link.start_turn(&receipt)).is_none() {
+        }
+        let begun = self.on(link, |link| {
+            link.start_turn(&receipt);
+            link.permit(&receipt).unwrap_or_default()
+        });
+        if begun.is_none() {
             self.refund(&receipt);
         }
-        (Start::of(&receipt), receipt.options)
+        (Start::of(&receipt), begun.unwrap_or_default(), receipt.options)
     }
 
     /// The method has returned, or has come to its first wait.

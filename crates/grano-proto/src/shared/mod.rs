@@ -20,6 +20,7 @@ use self::directory::{Directory, usable_hints};
 use self::peers::Peers;
 use crate::config::Config;
 use crate::ids::{LinkId, LinkKey};
+use crate::permit::Disturbances;
 use crate::slab::Hasher;
 use crate::stats::Stats;
 
@@ -32,6 +33,7 @@ pub struct Shared {
     pub directory: CachePadded<Mutex<Directory>>,
     pub beacons: CachePadded<Mutex<Beacons>>,
     pub closing: Closing,
+    pub disturbances: Disturbances,
     /// The totals that belong to no link, or to one that has gone.
     pub totals: Mutex<Stats>,
     /// For each worker, the links that its transport should look at.
@@ -53,6 +55,7 @@ impl Shared {
             beacons: Mutex::new(Beacons::new(&hasher)).into(),
             hasher,
             closing,
+            disturbances: Disturbances::default(),
             totals,
             ready,
             trays,
