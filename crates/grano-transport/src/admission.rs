@@ -11,9 +11,6 @@ use crate::datagram::{ConnectionId, Mac};
 use crate::secret::Secret;
 use crate::socket::Way;
 
-/// Initiations are answered this often at most, which takes about a sixth of a core, after a burst of this many.
-const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
-const HANDSHAKE_BURST: u32 = 256;
 /// With this many waiting, one more needs a cookie.
 const CROWD: usize = 32;
 const MAX_WAITING: usize = 1024;
@@ -62,16 +59,12 @@ pub fn host(address: SocketAddr) -> IpAddr {
 }
 
 /// Initiations that wait to be answered. Hosts take turns, so a crowd behind one address delays only itself.
+///
+/// A turn answers one, after it has served the live links. So handshakes get the time that those leave.
+#[derive(Default)]
 pub struct Admission {
     /// By the round in which each is answered. A host has one in each round.
     waiting: VecDeque<(u64, Initiation)>,
-    rate: Rate,
-}
-
-impl Default for Admission {
-    fn default() -> Self {
-        Self { waiting: VecDeque::new(), rate: Rate::new(HANDSHAKE_GAP, HANDSHAKE_BURST) }
-    }
 }
 
 impl Admission {
@@ -100,19 +93,13 @@ impl Admission {
     }
 
     /// The next initiation. One that `is_answered` already costs nothing, and any other needs `may_work`.
-    pub fn next(
-        &mut self,
-        now: Time,
-        may_work: bool,
-        is_answered: impl Fn(&Initiation) -> bool,
-    ) -> Option<Initiation> {
-        let first =
-            self.waiting.pop_front_if(|(_, first)| is_answered(first) || may_work && self.rate.take(now));
+    pub fn next(&mut self, may_work: bool, is_answered: impl Fn(&Initiation) -> bool) -> Option<Initiation> {
+        let first = self.waiting.pop_front_if(|(_, first)| may_work || is_answered(first));
         first.map(|(_, initiation)| initiation)
     }
 
     pub fn deadline(&self) -> Time {
-        self.waiting.front().map_or(Time::NEVER, |_| self.rate.next())
+        self.waiting.front().map_or(Time::NEVER, |_| Time(0))
     }
 }
 
@@ -134,8 +121,7 @@ mod tests {
             admit(Mac::default()).map(admit);
         }
         assert_eq!(admission.waiting.len(), MAX_WAITING, "one host may use the room that others leave");
-        std::iter::from_fn(|| admission.next(Time(1), true, |_| true))
-            .position(|it| it.way.address.remote == other)
+        std::iter::from_fn(|| admission.next(true, |_| true)).position(|it| it.way.address.remote == other)
     }
 
     #[test]

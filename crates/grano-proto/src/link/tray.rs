@@ -13,6 +13,8 @@ use crate::host::{Host, Message};
 use crate::ids::{Import, LinkKey, PeerId, SessionId, WorkerId};
 use crate::link::errands::Errand;
 use crate::receipt::{Receipt, Start};
+use crate::shared::room::Crowding;
+use crate::shared::rota::Rest;
 
 /// The bytes of messages and replies that may wait in one tray. That lasts a busy link through 200 ms without its owner.
 pub const ROOM: usize = 4 << 20;
@@ -38,8 +40,7 @@ pub enum Left<H: Host> {
     Resume(PeerId),
     Ration(SessionId, Option<ObjectId>, Option<Ration>),
     DropImport(Import),
-    /// With the number of the node's links.
-    Tick(usize),
+    Tick(Rest, Crowding),
     Errand(Errand<H>),
 }
 

@@ -19,6 +19,7 @@ use crate::link::state::Link;
 use crate::node::table::Links;
 use crate::rules::Rule;
 use crate::shared::Shared;
+use crate::shared::rota::Rest;
 use crate::slab::Hasher;
 use crate::steps::honouring::Presented;
 use crate::steps::left::abandon;
@@ -30,6 +31,8 @@ pub(super) enum Task {
     Chore(LinkKey),
     /// Breaking the sessions of a peer that has been removed.
     RemovePeer(PeerId),
+    /// The links that the last tick has yet to reach.
+    Tick,
 }
 
 /// What this worker's steps have left for it.
@@ -42,6 +45,8 @@ pub(super) struct Agenda {
     /// Links with a few arrears, and those with many.
     pub in_arrears: [VecDeque<LinkKey>; 2],
     pub tasks: VecDeque<Task>,
+    /// The links that are due a tick.
+    pub due: VecDeque<(LinkKey, Rest)>,
 }
 
 /// One worker's hold on the CapTP state of a node. Others get theirs from [`Self::another`].
@@ -168,6 +173,7 @@ impl<H: Host> Endpoint<H> {
         let mut link = Box::new(Link::new(key, node, nonce, now, &self.node, self.accounts.open(), tray));
         prepare(&mut link);
         self.links.lock(key).insert(link).list();
+        self.node.rota.list(key, None, None);
         key
     }
 
@@ -193,6 +199,9 @@ impl<'a, H: Host> Loan<'a, H> {
     fn new(link: &'a mut Link<H>, host: &'a mut Lent<H>, accounts: &'a mut Lent<Accounts>) -> Self {
         let mut loan = Loan { link, host, accounts };
         loan.exchange();
+        if loan.link.rest.is_some() {
+            loan.link.catch_up_on_ticks();
+        }
         loan
     }
 

@@ -14,6 +14,7 @@ mod owners;
 mod packets;
 mod peers;
 mod reports;
+mod room;
 mod serving;
 mod table;
 mod upkeep;

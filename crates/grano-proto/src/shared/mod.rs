@@ -6,6 +6,8 @@ pub mod beacons;
 pub mod closing;
 pub mod directory;
 pub mod peers;
+pub mod room;
+pub mod rota;
 
 use std::sync::atomic::AtomicBool;
 
@@ -18,6 +20,7 @@ use self::beacons::Beacons;
 use self::closing::Closing;
 use self::directory::{Directory, usable_hints};
 use self::peers::Peers;
+use self::rota::Rota;
 use crate::config::Config;
 use crate::ids::{LinkId, LinkKey};
 use crate::permit::Disturbances;
@@ -32,6 +35,7 @@ pub struct Shared {
     pub peers: Peers,
     pub directory: CachePadded<Mutex<Directory>>,
     pub beacons: CachePadded<Mutex<Beacons>>,
+    pub rota: CachePadded<Rota>,
     pub closing: Closing,
     pub disturbances: Disturbances,
     /// The totals that belong to no link, or to one that has gone.
@@ -44,16 +48,23 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// Whether a new link to `node` should be [patient](Config::eager_links).
+    pub fn asks_patience_of(&self, node: &PublicKey) -> bool {
+        let directory = self.directory.lock();
+        directory.open_len() >= self.config.eager_links && !directory.room.neighbours.contains(node)
+    }
+
     pub fn new(config: Config, key: PublicKey, hints: &[String], hasher: Hasher) -> Shared {
         let (closing, totals, ready, trays, has_several_workers) = Default::default();
         Shared {
-            config,
             key,
             hints: usable_hints(hints.iter().map(String::as_str)).join(" "),
             peers: Peers::new(&hasher),
-            directory: Mutex::new(Directory::new(&hasher)).into(),
+            directory: Mutex::new(Directory::new(config.memory_budget, &hasher)).into(),
+            config,
             beacons: Mutex::new(Beacons::new(&hasher)).into(),
             hasher,
+            rota: CachePadded::default(),
             closing,
             disturbances: Disturbances::default(),
             totals,

@@ -11,6 +11,7 @@ mod idle_links;
 mod links;
 #[path = "../threads/needs.rs"]
 mod needs;
+mod patient_links;
 mod promises;
 mod rounds;
 mod slow_paths;

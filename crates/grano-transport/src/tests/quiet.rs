@@ -137,3 +137,20 @@ fn a_node_that_is_behind_answers_at_once_but_only_once_in_a_hold_and_not_at_the_
         assert_eq!(pair.sent - before, 6);
     }
 }
+
+#[test]
+fn a_patient_link_sends_little_into_silence() {
+    let probes = |is_patient: bool, purpose| {
+        let mut pair = acquainted();
+        if is_patient {
+            pair.ends[0].connection.sender.be_patient();
+        }
+        let before = pair.ends[0].shared.sent[PacketCause::Repair as usize];
+        pair.conditions.loss = 1.0;
+        pair.offer_for(0, 50, purpose);
+        pair.run(ms(5000));
+        pair.ends[0].shared.sent[PacketCause::Repair as usize] - before
+    };
+    assert!(probes(false, Purpose::Upkeep) > 12 && probes(false, Purpose::Call) > 16);
+    assert_eq!((probes(true, Purpose::Upkeep), probes(true, Purpose::Call)), (3, 7));
+}

@@ -65,7 +65,8 @@ impl Transport {
                 entry.connection.sender.carry(None);
             }
             ids.insert(0, id);
-            entry.timer = Time::NEVER;
+            (entry.timer, entry.review) = (Time::NEVER, Time::NEVER);
+            entry.review_by(Time(0), id, &mut self.reviews);
             entry.set_timer(id, &mut self.timers);
             self.entries.insert(id, entry);
         }
