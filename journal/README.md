@@ -227,6 +227,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [0.4.0, measured](the-release-measured.md)
 - [What 0.5.0's fixes cost calls and shares](cost-of-the-fixes.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Three limits at a peak](three-limits-at-a-peak.md), whose changes are not yet in the product
 
 ## Faults that were traced

@@ -5,3 +5,64 @@
 On the brief's 1,000 small machines, with its whole load, what does a share wait for, and which machines set its p99? What gives first at twice the load, and when machines die?
 
 One machine cannot say. There a node has a dozen busy links and a fast kernel, and here it has hundreds of quiet links and one core for everything. No build since `c7a24b3`, which failed, has run on more than 500.
+
+**1,000 machines were refused again, so these runs had 500,** the most that could be had. They carried the whole load, so each had twice its part.
+
+## Method
+
+The build is 17d12099's `dist`, with default settings. The workload is `federation` with `nodes = 500`: 2,000 tenants, 6 million objects, and 300,000 messages and 20,000 shares a second, in three regions with 1% loss.
+The twelve busiest nodes had four cores, and the rest one. They were virtual machines, whose packets crossed a tunnel on the same cores, at a 1,500-byte MTU. A fixed loop took 22 ms on the fastest and 60 on the slowest.
+
+Each column is one run. A script on each machine read the node's phase from its records four times a second. It read `/proc/stat`, `/proc/diskstats` and each thread's `schedstat` at about the 10th and the 36th second of load.
+*Excess* is a share's time beyond the delay that the network adds. Clocks agreed within 9 ms, but only within 166 ms in the run with faults.
+
+## The table
+
+| | The load, 40 s, seed 52061 | Twice the rates, 40 s, seed 52063 | With faults, 80 s, seed 52062 |
+|---|---|---|---|
+| **A share: median; p99** | 51; 328 ms | 46; 311 ms | 35; 463 ms |
+| **Its excess: median; 90%; p99** | 5.1; 49; **287 ms** | 2.8; 33; **274 ms** | 3.9; 37; **430 ms** |
+| The limit of that excess: median; p99 | 4.4; 66 ms | Not measured | |
+| The p99 to Bob; from there to his reply | 139; 182 ms | 119; 176 ms | 141; 215 ms |
+| On a new link: median; p99 | 35; 336 ms | 29; 311 ms | 29; 217 ms |
+| Each machine's own p99 as Bob: half; 90%; the worst | 172; 344; 2,195 ms | 154; 336; 2,097 ms | 184; 508 ms; errors |
+| A call: median; p99 | 45; 512 ms | 54; 565 ms | 39; 598 ms |
+| Bystanders' errors; broken references | 0; 0 | 0; 0 | **32,403; 45,563** |
+| The checker's violations | 0 | 0 | **4 of early freeing** |
+| Cores: grano's processes; the machines | 69; 195 | 90; 252 | 73; not measured |
+| grano's packets a second | 507,000 | 792,000 | 530,000 |
+| **Phases: half of the machines; 90%; the last** | | | |
+| Setting up, from launch | 9.0; 10.6; 12.0 s | 6.3; 8.1; 9.3 s | 5.0; 5.8; 7.1 s |
+| Letting go and trying every ticket, from the load's end | 23.2; 30.6; 32.7 s | 24.1; 30.8; 32.9 s | 24.4; 31.2; 34.0 s |
+| The last object is freed, from the load's end | 38.9; 39.1; 39.4 s | 39.4; 39.6; 39.8 s | 44.1; 44.3; 44.6 s |
+| **A one-core machine's time: the least loaded 90%; the other 10%** | | | |
+| Computing, in grano and the generator | 9%; 9% | 12%; 11% | Not measured |
+| Sending and receiving: grano's system calls | 4%; 4% | 5%; 5% | |
+| Sending and receiving: outside the process | **25%**; 23% | **32%**; 26% | |
+| Waiting for the disk | 0.1%; 0.1% | 0.1%; 0.1% | |
+| Waiting for the host to run the machine | 12%; **46%** | 6%; **41%** | |
+| Idle, waiting for the next packet or arrival | 51%; 19% | 45%; 17% | |
+| Of all that time, grano's worker was ready but had no core | 16%; 41% | 22%; 44% | |
+
+**The limit** is measured. The same machines ran three hops over bare UDP, at 600 messages a second each, evenly spread, with no delay, loss, acknowledgement or cipher. That is the median machine's figure, and nine in ten had a p99 under 109 ms.
+It kept the median machine 39% busy, where grano kept it 35% busy. On perfect machines the excess would be 0.02 ms.
+
+So the median share is at the limit. The median machine's p99 is 2.6 times the limit, and the whole fleet's is 4.3 times. The probe's p99 for the whole fleet was not recorded, and would be higher than 66 ms.
+The load is open, so it ends on every machine at once. The later phases have tails of 3 s or less, and mostly wait for probes that let a certificate's 30 s run out. "Outside the process" is the machine's busy time less grano's, which is nearly all the tunnel and the kernel.
+
+## Why the last were last
+
+- **With no fault, they were slower machines.** Each node notes its slowest share of each second. Of the 2,444 of those that were above the p99, 63% went through one of six machines, whose hosts took 56 to 74% of their time. grano used a tenth of a core there.
+  A machine's p99 goes with the time that its host takes (a correlation of 0.57 with its logarithm), and not with its packets (-0.06). New links made only 6% of the shares above the p99.
+- **At twice the rates, more work mattered too.** The two busiest nodes, with 11,000 packets a second each, were in about a third of the slowest. The hosts took less during that run, which is why it looks no worse. Twice the load found no limit.
+- **With faults, it was a bystander that drowned.** Ten nodes were killed from 14 to 24 s, and a region was paused from 36 to 50 s. The first errors came at 46 s, from node 1: it had restarted at 24 s, and still did not have its tenants back ([4.75](bugs/4.75-hand-back-put-off-under-load.md)). The pause broke 5.1 million references.
+  When the region woke, node 21, which has one core and keeps a paused node's ledger, fell over 12 s behind and lost its links. It was in 44% of the slowest shares, and node 3, another such keeper, in a further 26%.
+  The victims' success *fell* after the fault, from 99.5% at 50 s to 77% at 64 s, and was 96% at the end. The checker's four violations were at node 21 too, and are [12.181](bugs/12.181-freed-while-counted-as-held.md).
+
+## What follows
+
+| Finding | Remedy |
+|---|---|
+| A packet costs about 200 µs outside the process, for both ends together, which is twice all that grano does for it. | Send fewer. Parity, upkeep, acknowledgements, repairs and handshakes are 30% of them. Fewer instructions gain little on such machines. |
+| Six slow machines of 500 set the p99. | Move tenants off a node whose messages wait. No copy of an object exists elsewhere, so its work cannot be repeated there. |
+| After a long fault, repairs drown the keepers. | Bound what a node takes in, and serve its leases first. |
