@@ -45,6 +45,10 @@ pub trait Host: Gatekeeper + Sized {
     /// A link that this worker carries has output, or the worker has a check or a chore.
     fn wake(&mut self, worker: WorkerId);
 
+    /// The steps that follow are another worker's, and may have come in the middle of the host's look at a message. So
+    /// what they bring for a mailbox must wait until that is over. Returns the last setting.
+    fn set_interrupted(&mut self, is_interrupted: bool) -> bool;
+
     /// Signs as the node.
     fn sign(&self, domain: &str, message: &[u8]) -> Signature;
     /// The local peer's signature of the node's key, in [`VOUCH_DOMAIN`](grano_wire::VOUCH_DOMAIN).
@@ -60,6 +64,8 @@ pub trait Host: Gatekeeper + Sized {
     fn session_broke(&mut self, session: &Self::Session, error: &Error);
     /// [`Endpoint::import_failure`](crate::Endpoint) has something to say of one of the session's imports.
     fn import_broke(&mut self, session: &Self::Session);
+    /// While this is set, the session's one-way messages must be judged by their link before they are accepted.
+    fn asks_first(session: &Self::Session) -> &AtomicBool;
     /// Some lane of the session has room again.
     fn has_room(&mut self, session: &Self::Session);
     /// Whether any one-way message waits for the answer that it was sent on, and so may yet be sent.
