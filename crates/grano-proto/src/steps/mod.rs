@@ -34,6 +34,7 @@ pub mod handshake;
 pub mod honouring;
 pub mod inspect;
 mod leave;
+pub mod left;
 mod lines;
 mod loans;
 mod look_ahead;

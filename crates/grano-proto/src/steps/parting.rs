@@ -100,7 +100,7 @@ impl<H: Host> Link<H> {
         self.outlet.begin_again();
         self.intake = Intake::new(&self.node.hasher);
         self.lanes.set_upload_window(0);
-        self.carrier = WorkerId::default();
+        self.tray.set_owner(WorkerId::default());
         self.totals.links_broken += 1;
         self.list();
         self.announce();

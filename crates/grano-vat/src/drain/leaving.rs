@@ -121,13 +121,13 @@ impl Vat {
         let mut tenants = self.peers();
         tenants.retain(|peer| peer.id != own.id);
         let (vat, ids) = (self.clone(), guests.iter().map(|guest| guest.id).collect::<BTreeSet<_>>());
-        let mut state = self.lock();
+        let mut state = self.lock_all();
         state.leave_all_but(own.id, members);
         state.sends_of(|peer| ids.contains(&peer), true);
         drop(state);
         move || {
             // Two nodes that linger together must not each wait for messages that the other will never start.
-            tenants.iter().for_each(|peer| drop(peer.empty_mailbox()));
+            tenants.iter().for_each(|peer| peer.empty_mailbox());
             let has_unsent = guests
                 .iter()
                 .any(|guest| !guest.is_removed() && guest.owed.tokens.count(|it| it.reach.is_promised()) > 0);

@@ -4,6 +4,7 @@
 #[path = "../short_steps/doc.rs"]
 mod doc;
 mod far;
+mod guests;
 mod heartbeats;
 mod links;
 #[expect(dead_code)]
