@@ -14,7 +14,7 @@ use crate::shared::load::Demand;
 use crate::slab::{Hasher, Map};
 
 /// A host that is behind keeps this much work waiting, so that it does not idle while credit travels.
-const SHORT_WAIT: Duration = Duration::from_millis(20);
+const SHORT_WAIT: Duration = Duration::from_millis(5);
 /// A longer round trip is not made up for.
 const LONGEST_PATH: Duration = Duration::from_secs(1);
 /// A link keeps to a small part of the pool for this many ticks after its host was behind, or all that waits at its

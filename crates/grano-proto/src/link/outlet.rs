@@ -225,7 +225,7 @@ impl Outlet {
         (self.is_short || !self.quotas.is_empty()).then(|| {
             self.lap = self.lap.wrapping_add((s <= std::mem::replace(&mut self.last_turn, s)).into());
             self.turnless_ticks = 0;
-            let least = if usage.is_refused { 1 } else { LIGHT.into() };
+            let least = if usage.is_refused { 1 } else { 2 };
             MESSAGE * (least + (usize::from(LIGHT) - 1) * waiters / (mean_waiters + 1))
         })
     }
