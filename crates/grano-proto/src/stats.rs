@@ -30,7 +30,8 @@ impl Default for Waits {
 
 impl Waits {
     pub(crate) fn record(&mut self, wait: Duration) {
-        self.at_most.iter_mut().for_each(|(bound, count)| *count += usize::from(wait <= *bound));
+        let first = self.at_most.partition_point(|(bound, _)| *bound < wait);
+        self.at_most[first..].iter_mut().for_each(|(_, count)| *count += 1);
         self.count += 1;
         self.total += wait;
     }

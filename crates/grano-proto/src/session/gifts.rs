@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use grano_wire::{ObjectId, Time};
+use smallvec::SmallVec;
 
 /// A period is about a second.
 const PERIOD_SHIFT: u32 = 30;
@@ -21,16 +22,26 @@ pub struct Gifts {
     pub waiting: BTreeMap<ObjectId, u32>,
 }
 
+/// In rising order. Most sessions have one, and none has more than a certificate lasts.
 #[derive(Default)]
-pub struct Periods(BTreeMap<u64, (u32, Time)>);
+pub struct Periods(SmallVec<[(u64, (u32, Time)); 1]>);
 
 impl Periods {
     /// That of certificates with this expiry. The periods that are over go.
     pub fn of(&mut self, expiry: Time, now: Time) -> &mut (u32, Time) {
-        while let Some(over) = self.0.first_entry().filter(|it| *it.key() < now.0 >> PERIOD_SHIFT) {
-            over.remove();
+        let (current, period) = (now.0 >> PERIOD_SHIFT, expiry.0 >> PERIOD_SHIFT);
+        if self.0.first().is_some_and(|it| it.0 < current) {
+            self.0.retain(|it| it.0 >= current);
         }
-        self.0.entry(expiry.0 >> PERIOD_SHIFT).or_default()
+        let place = self.find(period).unwrap_or_else(|place| {
+            self.0.insert(place, (period, Default::default()));
+            place
+        });
+        &mut self.0[place].1
+    }
+
+    fn find(&self, period: u64) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&period, |it| it.0)
     }
 
     pub fn count(&mut self, expiry: Time, now: Time) {
@@ -39,15 +50,19 @@ impl Periods {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Time, u32, Time)> {
-        self.0.iter().map(|(&period, &(count, time))| (Time(period << PERIOD_SHIFT), count, time))
+        self.0.iter().map(|&(period, (count, time))| (Time(period << PERIOD_SHIFT), count, time))
     }
 }
 
 impl Gifts {
     /// Present if a recipient has yet to come.
     pub fn awaited_until(&self, now: Time) -> Option<Time> {
-        let redeemed = |period| self.redeemed.0.get(period).map_or(0, |it| it.0);
-        let open = self.told.0.range(now.0 >> PERIOD_SHIFT..).filter(|(period, it)| redeemed(*period) < it.0);
+        let redeemed = |period| self.redeemed.find(period).map_or(0, |place| self.redeemed.0[place].1.0);
+        let open = self
+            .told
+            .0
+            .iter()
+            .filter(|(period, it)| *period >= now.0 >> PERIOD_SHIFT && redeemed(*period) < it.0);
         open.map(|(_, it)| it.1).max().filter(|&until| now < until)
     }
 }
