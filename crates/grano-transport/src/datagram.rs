@@ -3,7 +3,7 @@
 use std::ops::BitXorAssign;
 
 use grano_vat::PublicKey;
-use grano_vat::wire::{Beacon, Bytes, Pulse, each};
+use grano_vat::wire::{Beacon, Bytes, Pulse, Record, enums, structs};
 use serde::{Deserialize, Serialize};
 
 use crate::haste::Haste;
@@ -174,7 +174,7 @@ pub struct Ack<'a> {
 impl Ack<'_> {
     /// The first and last number of each run that arrived, highest first.
     pub fn runs(&self) -> impl Iterator<Item = (u32, u32)> {
-        let (mut counts, mut last) = (each::<u32>(self.runs).map_while(Result::ok), Some(self.highest));
+        let (mut counts, mut last) = (u32::each(self.runs).map_while(Result::ok), Some(self.highest));
         std::iter::from_fn(move || {
             let run = (last?.checked_sub(counts.next()?.checked_sub(1)?)?, last?);
             last = counts.next().and_then(|gap| run.0.checked_sub(gap)?.checked_sub(1));
@@ -220,12 +220,61 @@ pub const CHALLENGE_SIZE: usize = 9;
 /// The most that a [`Body::Parity`] adds to its XOR.
 pub const PARITY_OVERHEAD: usize = 25;
 
+// What every datagram has does without serde.
+structs! {
+    Header { to, from, number as u32 }
+    Ack<'a> { highest, delay, rebuilt, runs }
+}
+
+enums! {
+    Datagram<'a> { 0 Sealed(header), }
+    Body<'a> { 0 Data { group, floor, haste, lag, ack }, }
+    Haste { 0 Lazy, 1 Slow, 2 Usual, 3 Soon, 4 Prompt, }
+    Item<'a> { 0 End, 1 Whole { batch, bytes }, }
+}
+
 /// A record, and the bytes behind it.
-pub fn split<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
-    postcard::take_from_bytes(bytes).ok()
+#[inline(always)]
+pub fn split<'a, T: Record<'a>>(mut bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
+    T::take(&mut bytes).map(|record| (record, bytes))
 }
 
 /// The items behind a [`Body::Data`], up to the padding or the first that does not parse.
 pub fn items(bytes: &[u8]) -> impl Iterator<Item = Item<'_>> {
-    each(bytes).map_while(Result::ok).take_while(|item| !matches!(item, Item::End))
+    Item::each(bytes).map_while(Result::ok).take_while(|item| !matches!(item, Item::End))
+}
+
+#[cfg(test)]
+mod tests {
+    use grano_vat::wire::encode;
+
+    use super::*;
+
+    /// Both ways must agree on the bytes, and on what is left of them after any one is changed or cut off.
+    macro_rules! assert_same {
+        ($type:ident: $record:expr) => {{
+            let bytes = encode(&$record);
+            assert_eq!($record.encode(), bytes);
+            for place in 0..bytes.len() {
+                let altered = (0..=255).map(|byte| [&bytes[..place], &[byte], &bytes[place + 1..]].concat());
+                for bytes in altered.chain([bytes[..place].to_vec()]) {
+                    let (ours, theirs) = (split::<$type<'_>>(&bytes), postcard::take_from_bytes(&bytes).ok());
+                    let [ours, theirs] = [ours, theirs].map(|it| it.map(|(it, rest)| (encode(&it), rest)));
+                    assert_eq!(ours, theirs, "{bytes:x?}");
+                }
+            }
+        }};
+    }
+
+    #[test]
+    fn headers_are_what_postcard_makes_of_them() {
+        assert_same!(Datagram: Datagram::Sealed(Header { to: [1, 2, 3, 4], from: [5, 6, 7, 8], number: 300 }));
+        assert_same!(Item: Item::Whole { batch: 1 << 20, bytes: b"a whole batch"[..].into() });
+        assert_same!(Item: Item::End);
+        for haste in [Haste::Lazy, Haste::Slow, Haste::Usual, Haste::Soon, Haste::Prompt] {
+            let ack = || Some(Ack { highest: u32::MAX, delay: 200, rebuilt: 255, runs: b"runs"[..].into() });
+            assert_same!(Body: Body::Data { group: Some(200), floor: 3, haste, lag: u16::MAX, ack: ack() });
+            assert_same!(Body: Body::Data { group: None, floor: 1 << 20, haste, lag: 0, ack: None });
+        }
+    }
 }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::datagram::Ack;
 use crate::haste::Haste;
 use crate::outbox::{Piece, Span};
-use crate::rtt::Rtt;
+use crate::rtt::{Rtt, nanos};
 
 /// Timers on a busy node are no finer than this.
 const GRANULARITY: Duration = Duration::from_millis(1);
@@ -30,17 +30,11 @@ pub struct Sent {
     /// The pieces that it has given up to a probe. It may have carried them all the same.
     pub lent: Vec<Span>,
     pub haste: Haste,
-    /// How long its acknowledgement may be held, and how long it may wait to be rebuilt.
-    pub ack_delay: Duration,
+    /// When its acknowledgement is due, less the round trip.
+    pub due: Time,
+    /// How long it may wait to be rebuilt.
     pub parity_delay: Duration,
     pub kind: Kind,
-}
-
-impl Sent {
-    /// When its acknowledgement is due, less the round trip.
-    fn due(&self) -> Time {
-        self.at + self.ack_delay + self.parity_delay
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,20 +85,22 @@ impl Flight {
 
     /// When an acknowledgement is first due, less the round trip, and the place of its datagram.
     pub fn first_due(&self) -> Option<(Time, usize)> {
-        let mut first = None;
-        for (place, sent) in
-            self.sent.iter().enumerate().filter(|it| it.1.kind != Kind::MtuProbe).take(FEW + 1)
-        {
-            if first.is_some_and(|(due, _)| due <= sent.at) {
+        let (mut first, mut left) = ((Time::NEVER, 0), FEW + 1);
+        for (place, sent) in self.sent.iter().enumerate() {
+            if left == 0 || first.0 <= sent.at {
                 break;
+            } else if sent.kind != Kind::MtuProbe {
+                (first, left) = (if sent.due < first.0 { (sent.due, place) } else { first }, left - 1);
             }
-            first = first.filter(|(due, _)| *due <= sent.due()).or(Some((sent.due(), place)));
         }
-        first
+        (left <= FEW).then_some(first)
     }
 
     /// The other end has spoken without acknowledging these, which should have reached it if they left by `then`.
     pub fn miss_unhurried(&mut self, then: Time) {
+        if self.sent.front().is_none_or(|first| first.at > then) {
+            return;
+        }
         let patience = self.patience.max(self.least_silence);
         let old = self.sent.iter().take(FEW).filter(|sent| sent.kind != Kind::MtuProbe);
         let old = old.take_while(|sent| sent.at + patience <= then);
@@ -137,13 +133,17 @@ impl Flight {
     }
 
     /// Passes on the datagrams that an acknowledgement is the first to cover, roughly the latest first.
-    pub fn acknowledge(&mut self, ack: &Ack<'_>, mut arrived: impl FnMut(Sent)) {
+    pub fn acknowledge(&mut self, ack: &Ack<'_>, mut arrived: impl FnMut(&Sent)) {
         let floor = self.floor().unwrap_or(u32::MAX);
         for (first, last) in ack.runs().take_while(|run| run.1 >= floor) {
             self.highest_arrived = self.highest_arrived.max(last);
             let start = self.sent.partition_point(|sent| sent.number < first);
             let end = self.sent.partition_point(|sent| sent.number <= last);
-            self.sent.drain(start..end).rev().for_each(&mut arrived);
+            (start..end).rev().for_each(|place| arrived(&self.sent[place]));
+            self.sent.drain(start..end);
+            if self.lost.is_empty() {
+                continue;
+            }
             let start = self.lost.partition_point(|lost| lost.0 < first);
             let end = self.lost.partition_point(|lost| lost.0 <= last);
             if self.lost.drain(start..end).len() > 0 {
@@ -164,21 +164,22 @@ impl Flight {
     }
 
     pub fn next_lost(&mut self, now: Time, rtt: &Rtt) -> Option<Sent> {
-        let memory = 2 * rtt.smoothed + self.slack(rtt);
-        while self.lost.pop_front_if(|lost| now - lost.1 > memory).is_some() {}
+        while self.lost.front().is_some_and(|lost| now - lost.1 > 2 * rtt.smoothed + self.slack(rtt)) {
+            self.lost.pop_front();
+        }
         self.loss_time(rtt).filter(|&time| time <= now)?;
         self.sent.pop_front().inspect(|sent| self.lost.push_back((sent.number, now)))
     }
 
     /// When to stop waiting in silence, and send something that must be acknowledged.
     fn probe_time(&self, rtt: &Rtt) -> Option<Time> {
-        let usual = rtt.smoothed + (4 * rtt.variation).max(2 * GRANULARITY);
-        let wait = (usual + self.patience).max(self.least_silence);
-        let longest = (LONGEST_PROBE_GAP.max(usual) + self.patience / 2).max(self.least_silence);
-        Some(match self.probes {
-            0 => self.first_due()?.0 + wait,
-            probes => self.last_probe + (wait * (1 << probes.min(8))).min(longest),
-        })
+        let since = if self.probes == 0 { self.first_due()?.0 } else { self.last_probe };
+        let (patience, least_silence) = (nanos(self.patience), nanos(self.least_silence));
+        let usual = nanos(rtt.smoothed) + (4 * nanos(rtt.variation)).max(2 * nanos(GRANULARITY));
+        let longest = || (nanos(LONGEST_PROBE_GAP).max(usual) + patience / 2).max(least_silence);
+        let wait = (usual + patience).max(least_silence);
+        let wait = if self.probes == 0 { wait } else { (wait << self.probes.min(8)).min(longest()) };
+        Some(Time(since.0.saturating_add(wait)))
     }
 
     /// If a probe is due, gives up the pieces of the datagram that has the oldest, for the probe to carry.

@@ -9,6 +9,7 @@ use grano_vat::Time;
 use grano_vat::rules::Rule;
 
 use crate::loss::Protection;
+use crate::rtt::nanos;
 
 /// The longest that ordinary output waits for company.
 pub const LONGEST_HOLD: Duration = Duration::from_millis(256);
@@ -39,7 +40,7 @@ pub struct Lag {
 impl Lag {
     /// This node's, as a datagram gives it.
     pub fn own_millis(&self) -> u16 {
-        self.own.as_micros().div_ceil(1000).try_into().unwrap_or(u16::MAX)
+        (nanos(self.own) / 1000).div_ceil(1000).try_into().unwrap_or(u16::MAX)
     }
 
     pub fn hear(&mut self, now: Time, millis: u16) {
@@ -49,7 +50,11 @@ impl Lag {
     /// How long ordinary output and acknowledgements wait for company.
     pub fn hold(&self, now: Time) -> Duration {
         let lag = if now < self.other.1 + FRESH { self.worse() } else { self.own };
-        if Rule::BoundHold.holds() { lag.min(LONGEST_HOLD).min(self.heartbeat / 8) } else { lag }
+        if !lag.is_zero() && Rule::BoundHold.holds() {
+            lag.min(LONGEST_HOLD).min(self.heartbeat / 8)
+        } else {
+            lag
+        }
     }
 
     fn worse(&self) -> Duration {
@@ -58,6 +63,9 @@ impl Lag {
 
     /// How much longer a silence must last before it means anything.
     pub fn patience(&self) -> Duration {
+        if self.worse().is_zero() {
+            return Duration::ZERO;
+        }
         let patience = GROWTH * self.worse();
         if Rule::BoundPatience.holds() { patience.min(self.heartbeat * 2 / 5) } else { patience }
     }

@@ -39,6 +39,9 @@ impl Link for (&Vat, LinkId) {
             let Some(batch) = links.transmit_chunked(self.1, cursor, chunk) else { return false };
             bytes = bytes.saturating_sub(batch.bytes.len());
             each(batch);
+            if bytes > 0 && cursor.is_at_end {
+                return false;
+            }
         }
         true
     }
@@ -52,9 +55,7 @@ impl Link for (&Vat, LinkId) {
     }
 
     fn take(&mut self, number: u64, batch: &[u8]) -> bool {
-        let mut links = self.0.links();
-        // A violation ends the link, which then needs nothing more.
-        links.receive(self.1, batch).is_err() || links.has_batch(self.1, number)
+        self.0.links().take_batch(self.1, number, batch)
     }
 
     fn pulse(&mut self) -> Option<Pulse> {

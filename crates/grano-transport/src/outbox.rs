@@ -8,7 +8,7 @@ use grano_vat::{Purpose, Time, Transmit};
 
 use crate::census::PacketCause;
 use crate::datagram::{Item, Place};
-use crate::secret::Secret;
+use crate::secret::Versions;
 
 /// A hand-off's batch that is larger than this has mostly other things in it.
 const SMALL_BATCH: usize = 8 << 10;
@@ -66,9 +66,9 @@ impl Piece {
     }
 
     /// Cuts off its first bytes.
-    fn cut(&mut self, length: usize, secret: &Secret) -> Self {
+    fn cut(&mut self, length: usize, versions: &Versions) -> Self {
         if self.is_whole() {
-            self.place.version = secret.fingerprint(&self.bytes);
+            self.place.version = versions.of(&self.bytes);
         }
         let place = Place { is_last: false, ..self.place };
         self.place.offset += length as u32;
@@ -131,26 +131,31 @@ impl Outbox {
         self.first = (self.first + 1) % self.queues.len();
     }
 
-    /// Takes up to `room` bytes of the next piece. Without `secret`, nobody can write two batches with one version.
-    pub fn pop(&mut self, room: usize, only_urgent: bool, secret: &Secret) -> Option<Piece> {
+    /// Takes up to `room` bytes of the next piece. Without their key, nobody can write two batches with one version.
+    pub fn pop(&mut self, room: usize, only_urgent: bool, versions: &Versions) -> Option<Piece> {
         let order = if only_urgent { &[0][..] } else { &[self.first, 0, 1, 2] };
         let queue = &mut self.queues[*order.iter().find(|&&queue| !self.queues[queue].is_empty())?];
         let first = queue.front_mut()?;
         self.bytes -= first.bytes.len().min(room);
-        if first.bytes.len() <= room { queue.pop_front() } else { Some(first.cut(room, secret)) }
+        if first.bytes.len() <= room { queue.pop_front() } else { Some(first.cut(room, versions)) }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use grano_vat::wire::crypto::Cipher;
+
     use super::*;
+    use crate::secret::Secret;
 
     /// XXH3 has collisions that hold under every seed, so a seed does not make it a keyed hash.
     #[test]
     fn a_batchs_version_is_its_keyed_hash() {
         let (mut outbox, bytes) = (Outbox::default(), Bytes::from(vec![7; 3000]));
         outbox.push(Transmit { number: 1, bytes: bytes.clone(), purpose: Purpose::Call });
-        let piece = outbox.pop(1000, false, &Secret::new([1; 32])).unwrap();
-        assert_eq!(piece.place.version.to_le_bytes(), blake3::keyed_hash(&[1; 32], &bytes).as_bytes()[..8]);
+        let piece = outbox.pop(1000, false, &Secret::new([1; 32]).versions()).unwrap();
+        let cipher =
+            Cipher::new(blake3::derive_key("grano transport versions", &[1; 32]).first_chunk().unwrap());
+        assert_eq!(piece.place.version.to_le_bytes(), cipher.seal([0; 12], &bytes, &mut [])[..8]);
     }
 }

@@ -63,6 +63,6 @@ impl Queue {
 
     /// The shortest silence that is worth a probe.
     pub fn least_silence(&self) -> Duration {
-        (GROWTH * self.length).min(self.most)
+        if self.is_long() { (GROWTH * self.length).min(self.most) } else { Duration::ZERO }
     }
 }

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use grano_vat::Time;
-use grano_vat::wire::put;
-use smallvec::SmallVec;
+use grano_vat::wire::Record;
 
 use crate::datagram::Ack;
 use crate::haste::Haste;
@@ -68,6 +67,10 @@ impl Received {
     pub fn insert(&mut self, number: u32) -> bool {
         let is_in_turn = number - 1 == self.highest;
         self.highest = self.highest.max(number);
+        if let Some(latest) = self.runs.back_mut().filter(|run| run.1 == number - 1) {
+            latest.1 = number;
+            return is_in_turn;
+        }
         let place = self.runs.partition_point(|run| run.1 < number);
         let next = self.runs.get(place).filter(|next| next.0 - 1 == number).copied();
         let last = next.and_then(|_| self.runs.remove(place)).map_or(number, |next| next.1);
@@ -122,14 +125,15 @@ impl Received {
     pub fn ack(&mut self, now: Time) -> Ack<'_> {
         (self.ack_due, self.is_awaited, self.prompt_bytes) = (Time::NEVER, false, 0);
         self.acknowledged = self.highest;
-        let (mut counts, mut above) = (SmallVec::<[u32; 2 * LISTED_RUNS]>::new(), None);
-        for &(first, last) in self.runs.iter().rev().take(LISTED_RUNS) {
-            counts.extend(above.replace(first).map(|above| above - last - 1));
-            counts.push(last - first.max(self.floor) + 1);
-        }
+        let mut above = None;
         self.listed.clear();
-        counts.iter().for_each(|count| put(count, &mut self.listed));
-        let delay = (now - self.latest.1).as_micros().try_into().unwrap_or(u32::MAX);
+        for &(first, last) in self.runs.iter().rev().take(LISTED_RUNS) {
+            if let Some(above) = above.replace(first) {
+                (above - last - 1).put(&mut self.listed);
+            }
+            (last - first.max(self.floor) + 1).put(&mut self.listed);
+        }
+        let delay = (now.0.saturating_sub(self.latest.1.0) / 1000).try_into().unwrap_or(u32::MAX);
         Ack { highest: self.highest, delay, rebuilt: self.rebuilt, runs: self.listed[..].into() }
     }
 }

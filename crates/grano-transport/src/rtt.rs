@@ -14,11 +14,18 @@ const AMPLE_QUEUE: Duration = Duration::from_millis(3);
 const PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_GUESS: Duration = Duration::from_millis(500);
 
+/// For the sums that every datagram needs. Multiplying or dividing a `Duration` takes dozens of instructions.
+#[inline]
+pub fn nanos(span: Duration) -> u64 {
+    span.as_nanos() as u64
+}
+
 #[derive(Clone)]
 pub struct Rtt {
     pub smoothed: Duration,
     pub variation: Duration,
-    recent: [Duration; RECENT],
+    /// In nanoseconds.
+    recent: [u64; RECENT],
     samples: usize,
     least: [Duration; 2],
     period_ends: Time,
@@ -31,7 +38,7 @@ impl Rtt {
         Self {
             smoothed: guess,
             variation: guess / 4,
-            recent: [Duration::ZERO; RECENT],
+            recent: [0; RECENT],
             samples: 0,
             least: [Duration::MAX; 2],
             period_ends: Time(0),
@@ -39,19 +46,20 @@ impl Rtt {
     }
 
     pub fn record(&mut self, sample: Duration, now: Time) {
-        let sample = sample.min(2 * self.smoothed + PAUSE);
+        let sample = nanos(sample).min(2 * nanos(self.smoothed) + nanos(PAUSE));
         if self.samples == 0 {
-            *self = Self::new(sample);
+            *self = Self::new(Duration::from_nanos(sample));
         }
         // It takes two samples, so that one datagram that took a short cut does not make all the others look queued.
         let earlier = self.recent[..self.samples.min(RECENT)].iter().min();
-        let least = earlier.map_or(Duration::MAX, |&earlier| earlier.max(sample));
+        let least = earlier.map_or(Duration::MAX, |&earlier| Duration::from_nanos(earlier.max(sample)));
         if now >= self.period_ends {
             (self.least, self.period_ends) = ([least, self.least[0]], now + PERIOD);
         }
         self.least[0] = self.least[0].min(least);
-        self.variation = (3 * self.variation + self.smoothed.abs_diff(sample)) / 4;
-        self.smoothed = (7 * self.smoothed + sample) / 8;
+        let (smoothed, variation) = (nanos(self.smoothed), nanos(self.variation));
+        self.variation = Duration::from_nanos((3 * variation + smoothed.abs_diff(sample)) / 4);
+        self.smoothed = Duration::from_nanos((7 * smoothed + sample) / 8);
         self.recent[self.samples % RECENT] = sample;
         self.samples += 1;
     }
@@ -62,7 +70,7 @@ impl Rtt {
     }
 
     pub fn latest(&self) -> Duration {
-        self.recent[(self.samples + RECENT - 1) % RECENT]
+        Duration::from_nanos(self.recent[(self.samples + RECENT - 1) % RECENT])
     }
 
     pub fn least(&self) -> Duration {
@@ -76,7 +84,7 @@ impl Rtt {
 
     /// How long datagrams are waiting somewhere on the path.
     pub fn queue(&self) -> Duration {
-        self.recent.into_iter().fold(Duration::MAX, Duration::min).saturating_sub(self.least())
+        Duration::from_nanos(self.recent.into_iter().fold(u64::MAX, u64::min)).saturating_sub(self.least())
     }
 
     /// Whether the queue is long enough to explain a loss, and stands out from the jitter.

@@ -1,5 +1,9 @@
 //! Values that nobody else can guess, from one random key.
 
+use std::sync::Arc;
+
+use grano_vat::wire::crypto::Cipher;
+
 use crate::datagram::Mac;
 
 pub struct Secret {
@@ -18,19 +22,25 @@ impl Secret {
         *self.mac(&self.counter.to_le_bytes()).first_chunk().expect("at most 16 bytes are asked for")
     }
 
-    /// Another secret, whose values tell nothing of this one's.
-    pub fn fork(&self) -> Self {
-        Self::new(blake3::derive_key("grano transport fork", &self.key))
+    /// They tell nothing of its own values.
+    pub fn versions(&self) -> Versions {
+        let key = blake3::derive_key("grano transport versions", &self.key);
+        Versions(Arc::new(Cipher::new(key.first_chunk().expect("it has 32 bytes"))))
     }
 
     /// The same value for the same `bytes`.
     pub fn mac(&self, bytes: &[u8]) -> Mac {
         mac(&self.key, bytes)
     }
+}
 
-    /// Half of that.
-    pub fn fingerprint(&self, bytes: &[u8]) -> u64 {
-        u64::from_le_bytes(*self.mac(bytes).first_chunk().expect("it has 16 bytes"))
+/// A keyed hash of whole batches. GCM-SIV's tag is one, even with a fixed nonce, and is five times as quick as BLAKE3.
+#[derive(Clone)]
+pub struct Versions(Arc<Cipher>);
+
+impl Versions {
+    pub fn of(&self, batch: &[u8]) -> u64 {
+        u64::from_le_bytes(*self.0.seal([0; 12], batch, &mut []).first_chunk().expect("it has 16 bytes"))
     }
 }
 

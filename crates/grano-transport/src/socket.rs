@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use grano_vat::wire::put;
+use grano_vat::wire::{Record, put};
 
 use crate::datagram::{Datagram, ENVELOPE, HEADER, Header, Seal, TAG};
 use crate::noise::Key;
@@ -116,7 +116,7 @@ impl<'a> Train<'a> {
 
     /// Starts a datagram. The caller appends its body to `bytes`.
     pub fn begin(&mut self, header: Header) {
-        put(&Datagram::Sealed(header), self.bytes);
+        Datagram::Sealed(header).put(self.bytes);
     }
 
     pub fn body(&self) -> &[u8] {

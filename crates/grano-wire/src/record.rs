@@ -58,19 +58,20 @@ pub trait Record<'a>: Sized {
 }
 
 #[cold]
-fn put_rare(record: &impl serde::Serialize, out: &mut Vec<u8>) {
+pub fn put_rare(record: &impl serde::Serialize, out: &mut Vec<u8>) {
     put(record, out);
 }
 
 #[cold]
-fn take_rare<'a, T: serde::Deserialize<'a>>(input: &'a [u8]) -> Option<(T, &'a [u8])> {
+pub fn take_rare<'a, T: serde::Deserialize<'a>>(input: &'a [u8]) -> Option<(T, &'a [u8])> {
     postcard::take_from_bytes(input).ok()
 }
 
 /// One line for each type: how `$it` is written to `$out`, and how one is read from `$input`.
+#[macro_export]
 macro_rules! records {
     ($it:ident, $out:ident, $input:ident; $($type:ty: $put:expr, $take:expr;)*) => {$(
-        impl<'a> Record<'a> for $type {
+        impl<'a> $crate::Record<'a> for $type {
             #[inline(always)]
             fn put(&self, $out: &mut Vec<u8>) {
                 let $it = self;
@@ -86,26 +87,28 @@ macro_rules! records {
 }
 
 /// Each struct's fields, in order. `as` names a fixed-width integer.
+#[macro_export]
 macro_rules! structs {
     ($($name:ident$(<$life:lifetime>)? { $($field:ident $(as $fixed:ty)?),* })*) => {
-        records! { it, out, input; $(
+        $crate::records! { it, out, input; $(
             $name$(<$life>)?:
-                { $(structs!(@put it.$field, out $(, $fixed)?);)* },
-                Some($name { $($field: structs!(@take input $(, $fixed)?)),* });
+                { $($crate::structs!(@put it.$field, out $(, $fixed)?);)* },
+                Some($name { $($field: $crate::structs!(@take input $(, $fixed)?)),* });
         )*}
     };
     (@put $value:expr, $out:ident) => { $value.put($out) };
     (@put $value:expr, $out:ident, $fixed:ty) => { $out.extend_from_slice(&$value.to_le_bytes()) };
     (@take $input:ident) => { Record::take($input)? };
-    (@take $input:ident, $fixed:ty) => { <$fixed>::from_le_bytes(take_array($input)?) };
+    (@take $input:ident, $fixed:ty) => { <$fixed>::from_le_bytes($crate::record::take_array($input)?) };
 }
 
 /// Each enum's common variants, with their tags.
+#[macro_export]
 macro_rules! enums {
     ($($name:ident$(<$life:lifetime>)? {
         $($tag:literal $variant:ident $({ $($field:ident),* })? $(($only:ident))?,)*
     })*) => {
-        records! { it, out, input; $(
+        $crate::records! { it, out, input; $(
             $name$(<$life>)?:
                 match it {
                     $($name::$variant $({ $($field),* })? $(($only))? => {
@@ -113,7 +116,7 @@ macro_rules! enums {
                         $($($field.put(out);)*)? $($only.put(out);)?
                     })*
                     #[allow(unreachable_patterns)]
-                    rare => put_rare(rare, out),
+                    rare => $crate::record::put_rare(rare, out),
                 },
                 match **input {
                     $([$tag, ref rest @ ..] => {
@@ -121,26 +124,44 @@ macro_rules! enums {
                         $($(let $field = Record::take(input)?;)*)? $(let $only = Record::take(input)?;)?
                         Some($name::$variant $({ $($field),* })? $(($only))?)
                     })*
-                    _ => take_rare(input).map(|(record, rest)| (*input = rest, record).1),
+                    _ => $crate::record::take_rare(input).map(|(record, rest)| (*input = rest, record).1),
                 };
         )*}
     };
 }
 
 #[inline(always)]
-fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+pub fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     let (array, rest) = input.split_first_chunk()?;
     *input = rest;
     Some(*array)
 }
 
 #[inline(always)]
-fn put_varint(mut number: u64, out: &mut Vec<u8>) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
+fn put_varint(number: u64, out: &mut Vec<u8>) {
+    match number {
+        ..0x80 => out.push(number as u8),
+        0x80..0x4000 => out.extend_from_slice(&[number as u8 | 0x80, (number >> 7) as u8]),
+        _ => put_long_varint(number, out),
     }
-    out.push(number as u8);
+}
+
+/// In each byte of a word, the bit which says that another follows.
+const MORE: u64 = 0x8080_8080_8080_8080;
+
+/// Writes eight bytes at once, since times and identifiers take most of those.
+#[inline(never)]
+fn put_long_varint(number: u64, out: &mut Vec<u8>) {
+    let halves = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
+    let quarters = halves & 0x0000_3fff_0000_3fff | (halves & 0x0fff_c000_0fff_c000) << 2;
+    let bytes = quarters & 0x007f_007f_007f_007f | (quarters & 0x3f80_3f80_3f80_3f80) << 1;
+    if number >> 56 > 0 {
+        out.extend_from_slice(&(bytes | MORE).to_le_bytes());
+        return put_varint(number >> 56, out);
+    }
+    let unused = bytes.leading_zeros() / 8;
+    out.extend_from_slice(&(bytes | MORE >> 8 >> (8 * unused)).to_le_bytes());
+    out.truncate(out.len() - unused as usize);
 }
 
 /// It may have no more than `BITS` bits.
@@ -158,6 +179,16 @@ fn take_varint<const BITS: u32>(input: &mut &[u8]) -> Option<u64> {
 /// Returns its length too.
 #[inline(never)]
 fn take_long_varint<const BITS: u32>(input: &[u8]) -> Option<(u64, usize)> {
+    if let Some(word) = input.first_chunk().map(|word| u64::from_le_bytes(*word))
+        && let last @ ..64 = (!word & MORE).trailing_zeros()
+    {
+        let (bytes, len) = (word & u64::MAX >> (63 - last), last / 8 + 1);
+        let quarters = bytes & 0x007f_007f_007f_007f | (bytes & 0x7f00_7f00_7f00_7f00) >> 1;
+        let halves = quarters & 0x0000_3fff_0000_3fff | (quarters & 0x3fff_0000_3fff_0000) >> 2;
+        let number = halves & 0x0fff_ffff | (halves & 0x0fff_ffff_0000_0000) >> 4;
+        return (len <= BITS.div_ceil(7) && number <= u64::MAX >> (64 - BITS))
+            .then_some((number, len as usize));
+    }
     let mut number = 0;
     for index in 0..BITS.div_ceil(7) {
         let (byte, shift) = (u64::from(*input.get(index as usize)?), 7 * index);
@@ -173,6 +204,7 @@ fn take_long_varint<const BITS: u32>(input: &[u8]) -> Option<(u64, usize)> {
 records! { it, out, input;
     u8: out.push(*it), take_array(input).map(|[byte]| byte);
     bool: out.push(u8::from(*it)), u8::take(input).filter(|&byte| byte <= 1).map(|byte| byte == 1);
+    u16: put_varint(u64::from(*it), out), take_varint::<16>(input).map(|number| number as u16);
     u32: put_varint(u64::from(*it), out), take_varint::<32>(input).map(|number| number as u32);
     u64: put_varint(*it, out), take_varint::<64>(input);
     Bytes<'a>:
@@ -189,6 +221,7 @@ records! { it, out, input;
     &'a str: Bytes::from(it.as_bytes()).put(out), str::from_utf8(Bytes::take(input)?).ok();
     ByteArray<64>: Bytes::from(&it[..]).put(out), Some(ByteArray::new(Bytes::take(input)?[..].try_into().ok()?));
     PublicKey: Bytes::from(&it.0[..]).put(out), Bytes::take(input)?[..].try_into().ok().map(PublicKey);
+    [u8; 4]: out.extend_from_slice(it), take_array(input);
     Beacon: out.extend_from_slice(&it.0), take_array(input).map(Beacon);
     Time: it.0.put(out), u64::take(input).map(Time);
     GuardId: it.0.put(out), u64::take(input).map(GuardId);
@@ -274,6 +307,23 @@ mod tests {
     fn assert_read_alike<'a, T: Record<'a> + serde::Deserialize<'a> + PartialEq + Debug>(bytes: &'a [u8]) {
         let mut rest = bytes;
         assert_eq!(T::take(&mut rest).map(|record| (record, rest)), take_rare(bytes), "{bytes:x?}");
+    }
+
+    #[test]
+    fn numbers_of_every_length_are_what_postcard_makes_of_them() {
+        for number in (0..64).flat_map(|bit| [1 << bit, u64::MAX >> bit, 0x9e37_79b9_7f4a_7c15 >> bit]) {
+            assert_eq!(number.encode(), encode(&number));
+            for (after, byte) in [0, 9].into_iter().flat_map(|after| [(after, 0), (after, 0xff)]) {
+                let bytes = [encode(&number), vec![byte; after]].concat();
+                let padded =
+                    [bytes.iter().map(|byte| byte | 0x80).take(4).collect(), vec![0; after]].concat();
+                for bytes in [bytes, padded] {
+                    assert_read_alike::<u16>(&bytes);
+                    assert_read_alike::<u32>(&bytes);
+                    assert_read_alike::<u64>(&bytes);
+                }
+            }
+        }
     }
 
     const KEY: PublicKey = PublicKey([7; 32]);

@@ -77,6 +77,14 @@ impl<H: Host> Endpoint<H> {
             .ok_or_else(|| Error::not_delivered("the link is over"))?
     }
 
+    /// The same for a batch with this number. Returns whether that is [needed no more](Self::has_batch).
+    pub fn take_batch(&mut self, link: LinkId, number: u64, batch: &[u8]) -> bool {
+        // A violation ends the link, which then needs nothing more.
+        let step =
+            |link: &mut Link<H>| link.receive(batch).is_err() || !link.is_open() || link.arrivals.has(number);
+        self.on_served(link, step).unwrap_or(true)
+    }
+
     /// A stamp and an echo, for a connection that is behind with the link's batches.
     pub fn pulse(&mut self, link: LinkId) -> Option<Pulse> {
         self.on_served(link, |link| link.pulse())?

@@ -132,7 +132,7 @@ impl<H: Host> Link<H> {
         self.lease.hear(stamp, now);
         self.learn_hints(hello.hints);
         self.list();
-        let cursor = Cursor { sent: hello.received.min(self.log.sealed), said_goodbye: false };
+        let cursor = Cursor { sent: hello.received.min(self.log.sealed), ..Cursor::default() };
         self.want_flush(Urgency::Normal);
         Ok(cursor)
     }

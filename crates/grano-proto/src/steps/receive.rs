@@ -242,10 +242,11 @@ impl<H: Host> Link<H> {
     }
 
     fn run_ordered(&mut self, batch: &Batch<'_>) -> Result<(), Malformed> {
-        if !batch.ordered.is_empty() {
-            // Messages that were waiting for an earlier batch come before these frames.
-            self.unblock(batch.number);
+        if batch.ordered.is_empty() {
+            return Ok(());
         }
+        // Messages that were waiting for an earlier batch come before these frames.
+        self.unblock(batch.number);
         self.run_section(batch, batch.ordered, 0, true).map(drop)
     }
 

@@ -4,7 +4,7 @@ mod precautions;
 
 use std::time::Duration;
 
-use grano_vat::wire::put;
+use grano_vat::wire::{Record, put};
 use grano_vat::{Cursor, TICK, Time};
 use smallvec::SmallVec;
 
@@ -24,8 +24,8 @@ use crate::queue::Queue;
 use crate::reading::PathReading;
 use crate::reassembly::Held;
 use crate::received::Received;
-use crate::rtt::Rtt;
-use crate::secret::Secret;
+use crate::rtt::{Rtt, nanos};
+use crate::secret::{Secret, Versions};
 use crate::socket::Train;
 use crate::stall::Stall;
 
@@ -56,7 +56,7 @@ const OUTAGE: u32 = 3;
 pub struct Shared {
     pub secret: Secret,
     /// For the versions of batches, which the other node sees.
-    versions: Secret,
+    versions: Versions,
     /// How far behind this node is.
     pub lag: Duration,
     pub pool: Pool,
@@ -70,13 +70,13 @@ impl Shared {
     pub fn new(random: [u8; 32]) -> Self {
         let (lag, pool, held) = Default::default();
         let secret = Secret::new(random);
-        let versions = secret.fork();
+        let versions = secret.versions();
         Self { secret, versions, lag, pool, held, lost: 0, sent: Census::default() }
     }
 
     /// A batch keeps its version when its connection moves, and the limit on what is held is the node's.
     pub fn sibling(&self, random: [u8; 32]) -> Self {
-        Self { versions: self.secret.fork(), held: self.held.clone(), ..Self::new(random) }
+        Self { versions: self.versions.clone(), held: self.held.clone(), ..Self::new(random) }
     }
 }
 
@@ -262,7 +262,7 @@ impl Sender {
         let (mut datagrams, mut bytes, mut latest) = (0, 0, None);
         let mut lent = Vec::new();
         self.flight.acknowledge(ack, |sent| {
-            release(&sent, &mut self.congestion, &mut self.express);
+            release(sent, &mut self.congestion, &mut self.express);
             self.stall.arrived(now, sent.size);
             lent.extend_from_slice(&sent.lent);
             latest = latest.max(Some((sent.number, sent.at)));
@@ -273,8 +273,8 @@ impl Sender {
             (datagrams, bytes) = (datagrams + 1, bytes + sent.charge);
         });
         self.flight.patience = self.lag.patience();
-        self.flight
-            .miss_unhurried(earlier(now, 2 * self.rtt.smoothed + 4 * self.rtt.variation + 10 * PARITY_DELAY));
+        let ample = 2 * nanos(self.rtt.smoothed) + 4 * nanos(self.rtt.variation) + 10 * nanos(PARITY_DELAY);
+        self.flight.miss_unhurried(Time(now.0.saturating_sub(ample)));
         let Some((last, sent)) = latest else { return };
         if last > self.proven.0 {
             let delay = Duration::from_micros(ack.delay.into());
@@ -385,7 +385,7 @@ impl Sender {
         }
         if bytes > 0 {
             let gap = (now - self.gap.1).min(4 * PARITY_DELAY);
-            self.gap = ((7 * self.gap.0 + gap) / 8, now);
+            self.gap = (Duration::from_nanos((7 * nanos(self.gap.0) + nanos(gap)) / 8), now);
         }
         // On a quiet link nothing else is likely to join the group.
         if self.group.as_ref().is_some_and(|&(_, due)| due <= now + self.gap.0 / 2) {
@@ -438,7 +438,7 @@ impl Sender {
         let floor = number - self.flight.floor().unwrap_or(number);
         turn.train.begin(self.header);
         let (lag, ack) = (self.lag.own_millis(), has_ack.then(|| turn.received.ack(turn.now)));
-        put(&Body::Data { group, floor, haste, lag, ack }, turn.train.bytes);
+        Body::Data { group, floor, haste, lag, ack }.put(turn.train.bytes);
         self.notice.take().inspect(|notice| put(notice, turn.train.bytes));
         number
     }
@@ -468,7 +468,7 @@ impl Sender {
                 &turn.shared.versions,
             )
         {
-            put(&piece.item(), turn.train.bytes);
+            piece.item().put(turn.train.bytes);
             pieces.push(piece);
         }
         if let (Some(delay), Some((group, due))) = (parity_delay, &mut self.group) {
@@ -485,7 +485,8 @@ impl Sender {
             group.seals ^= seal;
         }
         // An echo leaves on the other end's tick, which may be late.
-        let ack_delay = haste.delay().unwrap_or(self.lag.heartbeat / 2 + 2 * TICK);
+        let ack_delay =
+            haste.delay().unwrap_or_else(|| Duration::from_nanos(nanos(self.lag.heartbeat) / 2) + 2 * TICK);
         let parity_delay = parity_delay.unwrap_or_default();
         self.flight.push(Sent {
             number,
@@ -495,7 +496,7 @@ impl Sender {
             pieces,
             lent: Vec::new(),
             haste,
-            ack_delay,
+            due: turn.now + ack_delay + parity_delay,
             parity_delay,
             kind,
         });
@@ -533,7 +534,7 @@ impl Sender {
                 pieces,
                 lent: Vec::new(),
                 haste,
-                ack_delay,
+                due: turn.now + ack_delay,
                 parity_delay,
                 kind,
             });
