@@ -78,6 +78,9 @@ pub trait Host: Gatekeeper + Sized {
     fn prefetch_target(packed: &Self::Packed);
     fn prefetch_caller(caller: &Self::Caller);
     fn prefetch_mailbox(&self, session: &Self::Session, peer: PeerId);
+    /// For what a target leads to, once that has been loaded.
+    fn prefetch_beyond(&self, packed: &Self::Packed);
+    fn whereabouts(session: &Self::Session) -> &crate::whereabouts::Whereabouts;
     /// Where an object's own state is, for the same purpose.
     fn state_of(packed: &Self::Packed) -> Option<*const ()>;
     fn unpack(packed: &Self::Packed) -> Self::Cap;

@@ -43,6 +43,7 @@ mod stats;
 mod steps;
 mod tab;
 mod table;
+mod whereabouts;
 
 pub use accounts::{Accounts, Resource};
 pub use allowance::{Allowance, Claim, Room};
@@ -81,3 +82,4 @@ pub use steps::shutting::{AwaitedSender, FOR_SENDERS_TO_FACETS, Opening};
 pub use steps::shutting_gates::AwaitedHolder;
 pub use steps::shutting_lanes::MOST_HOPS;
 pub use tab::{Charge, Tab};
+pub use whereabouts::Whereabouts;

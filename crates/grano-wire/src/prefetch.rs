@@ -27,7 +27,8 @@ pub fn shared<T>(value: &T) {
     lines(std::ptr::from_ref(value).cast::<u8>().wrapping_sub(COUNTS), COUNTS + size_of::<T>());
 }
 
+/// Starts to load `len` bytes, which need not be valid either.
 #[inline]
-fn lines(start: *const u8, len: usize) {
+pub fn lines(start: *const u8, len: usize) {
     (0..len).step_by(64).chain([len - 1]).for_each(|offset| line(start.wrapping_add(offset)));
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use grano_wire::{Frame, Malformed, Pair, PublicKey, Signature, Time};
+use grano_wire::{Frame, Malformed, Pair, PublicKey, Signature, Time, prefetch};
 
 use crate::link::log::Log;
 use crate::rules::Rule;
@@ -130,6 +130,12 @@ impl Names {
     #[inline]
     pub fn prefetch(&self, party: u32) {
         self.parties.prefetch(party);
+    }
+
+    #[inline]
+    pub fn prefetch_pair(&self, Pair { from, to }: Pair) {
+        let place = |name: u32| self.theirs.low.as_ptr().wrapping_add(name as usize);
+        [from, to].into_iter().for_each(|name| prefetch::line(place(name)));
     }
 
     pub fn is_vouched(&self, party: u32) -> bool {

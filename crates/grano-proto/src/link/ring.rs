@@ -82,6 +82,11 @@ impl<V: OfSession> Ring<V> {
         number as usize & (self.cells.len() - 1)
     }
 
+    #[inline]
+    pub fn prefetch(&self, number: u64) {
+        grano_wire::prefetch::value(&self.cells[self.place(number)]);
+    }
+
     #[inline(always)]
     pub fn get(&self, number: u64) -> Option<&V> {
         match &self.cells[self.place(number)] {

@@ -7,6 +7,7 @@ use grano_wire::{Frame, Target, prefetch};
 use smallvec::SmallVec;
 
 use crate::host::Host;
+use crate::ids::SessionSlot;
 use crate::link::state::Link;
 
 /// How many frames are looked at together.
@@ -15,6 +16,14 @@ pub(crate) const LOOK_AHEAD: usize = 12;
 type Few<T> = SmallVec<[T; LOOK_AHEAD]>;
 
 impl<H: Host> Link<H> {
+    /// Lets the session's next sender load its rows early.
+    #[inline]
+    pub(crate) fn note_whereabouts(&self, s: SessionSlot) {
+        let session = &self.sessions[s];
+        let rest = || [std::ptr::from_ref(session).cast(), self.accounts.address(session.peer)];
+        H::whereabouts(&session.shared).note(self.sessions.pointer_address(s), rest);
+    }
+
     /// Each pass needs what the one before has asked for.
     #[inline]
     pub(crate) fn look_ahead(&self, frames: &[Frame<'_>]) {
@@ -23,9 +32,19 @@ impl<H: Host> Link<H> {
             return;
         }
         for frame in frames {
-            if let Frame::Call { target: Target::Export(export), .. } | Frame::Release { export, .. } = *frame
-            {
-                self.exports.prefetch(export);
+            match *frame {
+                Frame::Call { session, number, target, asked, .. } => {
+                    self.names.prefetch_pair(session);
+                    if let Target::Export(export) = target {
+                        self.exports.prefetch(export);
+                    }
+                    if asked.is_some() {
+                        self.answers.prefetch(number);
+                    }
+                }
+                Frame::Release { export, .. } => self.exports.prefetch(export),
+                Frame::Return { question, .. } => self.questions.prefetch(question),
+                _ => {}
             }
         }
 
@@ -73,6 +92,7 @@ impl<H: Host> Link<H> {
         for session in called.iter().map(|row| &self.sessions[row.session()]) {
             self.host.prefetch_mailbox(&session.shared, session.peer);
         }
+        called.iter().for_each(|row| self.host.prefetch_beyond(row.target()));
         // Finding a state takes a lock, which would wait for the loads before it.
         let states: Few<_> = called.iter().filter_map(|row| H::state_of(row.target())).collect();
         states.into_iter().for_each(prefetch::line);

@@ -1,5 +1,6 @@
 //! References, and the objects that they lead to.
 
+mod ahead;
 pub(crate) mod cycles;
 pub(crate) mod dead;
 pub(crate) mod holder;

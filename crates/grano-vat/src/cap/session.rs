@@ -18,6 +18,7 @@ use crate::vat::Vat;
 pub struct Session {
     pub(crate) id: SessionId,
     pub(crate) link: LinkId,
+    pub(crate) whereabouts: grano_proto::Whereabouts,
     pub(crate) local: Arc<Peer>,
     /// The peer's own, which saves each message a read of the peer.
     pub(crate) vat: Arc<Vat>,

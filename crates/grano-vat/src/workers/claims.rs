@@ -38,6 +38,11 @@ impl Claims {
         &self.0[(object.0 >> 32) as usize & (self.0.len() - 1)]
     }
 
+    #[inline]
+    pub fn prefetch(&self, object: ObjectId) {
+        grano_wire::prefetch::line(self.row(object));
+    }
+
     /// Adds a claim, and returns the worker that has the object until that is released.
     #[inline]
     pub fn take(&self, object: ObjectId, preferred: WorkerId) -> WorkerId {
