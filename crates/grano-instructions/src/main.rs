@@ -21,7 +21,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 const ROUNDS: [usize; 2] = [8, 24];
 const ALLOWED_RISE: f64 = 1.05;
 /// The allocator tidies its caches by the real clock, and so the more often the slower valgrind runs.
-const TIMELESS_ALLOCATOR: &str = "experimental_tcache_gc:false,dirty_decay_ms:-1,muzzy_decay_ms:-1";
+const TIMELESS_ALLOCATOR: &str = "tcache_gc_incr_bytes:1099511627776,dirty_decay_ms:-1,muzzy_decay_ms:-1";
 const EXPECTED: &str = include_str!("../expected.toml");
 
 /// Fails if an operation takes over 5% more instructions than expected.toml says. It needs valgrind, and a build
