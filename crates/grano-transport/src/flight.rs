@@ -37,6 +37,12 @@ pub struct Sent {
     pub kind: Kind,
 }
 
+impl Sent {
+    fn is_upkeep(&self) -> bool {
+        self.pieces.iter().all(|piece| piece.purpose == Purpose::Upkeep)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Data,
@@ -63,6 +69,8 @@ pub struct Flight {
     pub patience: Duration,
     /// See [`crate::queue::Queue::least_silence`].
     pub least_silence: Duration,
+    /// On a patient link, the time between probes. While anybody waits they begin at a tenth of that.
+    pub patient_gap: Duration,
 }
 
 impl Flight {
@@ -176,8 +184,10 @@ impl Flight {
         let since = if self.probes == 0 { self.first_due()?.0 } else { self.last_probe };
         let (patience, least_silence) = (nanos(self.patience), nanos(self.least_silence));
         let usual = nanos(rtt.smoothed) + (4 * nanos(rtt.variation)).max(2 * nanos(GRANULARITY));
-        let longest = || (nanos(LONGEST_PROBE_GAP).max(usual) + patience / 2).max(least_silence);
-        let wait = (usual + patience).max(least_silence);
+        let gap = nanos(self.patient_gap);
+        let longest = || (nanos(LONGEST_PROBE_GAP).max(usual) + patience / 2).max(least_silence).max(gap);
+        let is_only_upkeep = gap > 0 && self.has_few() && self.sent.iter().all(Sent::is_upkeep);
+        let wait = (usual + patience).max(least_silence).max(if is_only_upkeep { gap } else { gap / 10 });
         let wait = if self.probes == 0 { wait } else { (wait << self.probes.min(8)).min(longest()) };
         Some(Time(since.0.saturating_add(wait)))
     }

@@ -110,6 +110,18 @@ fn a_node_that_advertises_nine_addresses_is_followed_to_the_first() {
 }
 
 #[test]
+fn a_node_that_moves_keeps_its_url_unless_it_is_given_another() {
+    let site = Site::running(1);
+    for (to, given, expected) in
+        [(10, "wss://localhost/a", "/a"), (11, "", "/a"), (12, "wss://localhost/b", "/b")]
+    {
+        site.run(format!("readdress {} {given}", site.address(to)).trim()).text();
+        site.await_ready(0);
+        assert!(id(&site, 0).ends_with(&format!("{},wss://localhost{expected}", site.address(to))));
+    }
+}
+
+#[test]
 fn an_address_that_cannot_work_changes_nothing() {
     let site = Site::running(1);
     let (before, _taken) =

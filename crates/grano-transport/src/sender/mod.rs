@@ -171,6 +171,11 @@ impl Sender {
         (self.lag.heartbeat, self.queue) = (heartbeat, Queue::new(heartbeat));
     }
 
+    /// For a link of a node with a crowd, which would get ten times the datagrams just when it has fallen behind.
+    pub fn be_patient(&mut self) {
+        self.flight.patient_gap = self.lag.heartbeat * 2 / 5;
+    }
+
     pub fn header(&self) -> Header {
         self.header
     }
