@@ -138,30 +138,12 @@ pub fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
 }
 
 #[inline(always)]
-fn put_varint(number: u64, out: &mut Vec<u8>) {
-    match number {
-        ..0x80 => out.push(number as u8),
-        0x80..0x4000 => out.extend_from_slice(&[number as u8 | 0x80, (number >> 7) as u8]),
-        _ => put_long_varint(number, out),
+fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
     }
-}
-
-/// In each byte of a word, the bit which says that another follows.
-const MORE: u64 = 0x8080_8080_8080_8080;
-
-/// Writes eight bytes at once, since times and identifiers take most of those.
-#[inline(never)]
-fn put_long_varint(number: u64, out: &mut Vec<u8>) {
-    let halves = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
-    let quarters = halves & 0x0000_3fff_0000_3fff | (halves & 0x0fff_c000_0fff_c000) << 2;
-    let bytes = quarters & 0x007f_007f_007f_007f | (quarters & 0x3f80_3f80_3f80_3f80) << 1;
-    if number >> 56 > 0 {
-        out.extend_from_slice(&(bytes | MORE).to_le_bytes());
-        return put_varint(number >> 56, out);
-    }
-    let unused = bytes.leading_zeros() / 8;
-    out.extend_from_slice(&(bytes | MORE >> 8 >> (8 * unused)).to_le_bytes());
-    out.truncate(out.len() - unused as usize);
+    out.push(number as u8);
 }
 
 /// It may have no more than `BITS` bits.
@@ -179,16 +161,6 @@ fn take_varint<const BITS: u32>(input: &mut &[u8]) -> Option<u64> {
 /// Returns its length too.
 #[inline(never)]
 fn take_long_varint<const BITS: u32>(input: &[u8]) -> Option<(u64, usize)> {
-    if let Some(word) = input.first_chunk().map(|word| u64::from_le_bytes(*word))
-        && let last @ ..64 = (!word & MORE).trailing_zeros()
-    {
-        let (bytes, len) = (word & u64::MAX >> (63 - last), last / 8 + 1);
-        let quarters = bytes & 0x007f_007f_007f_007f | (bytes & 0x7f00_7f00_7f00_7f00) >> 1;
-        let halves = quarters & 0x0000_3fff_0000_3fff | (quarters & 0x3fff_0000_3fff_0000) >> 2;
-        let number = halves & 0x0fff_ffff | (halves & 0x0fff_ffff_0000_0000) >> 4;
-        return (len <= BITS.div_ceil(7) && number <= u64::MAX >> (64 - BITS))
-            .then_some((number, len as usize));
-    }
     let mut number = 0;
     for index in 0..BITS.div_ceil(7) {
         let (byte, shift) = (u64::from(*input.get(index as usize)?), 7 * index);
