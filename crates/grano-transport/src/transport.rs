@@ -76,6 +76,8 @@ struct Entry {
     connection: Connection,
     /// The time of its entry in `timers`. Any others are stale.
     timer: Time,
+    /// Its connection's, which every change to that renews. It is never before `timer`.
+    deadline: Time,
     /// The time of its entry in `reviews`. Any others are stale.
     review: Time,
     /// The other end seems to have forgotten it.
@@ -445,6 +447,7 @@ impl Transport {
             wears_at,
             connection,
             timer: Time::NEVER,
+            deadline: Time::NEVER,
             review: Time::NEVER,
             is_reset: false,
             is_stalled: false,
@@ -572,13 +575,14 @@ impl Transport {
     fn first_timer(&mut self) -> Time {
         while let Some(&Reverse((time, id))) = self.timers.peek() {
             let entry = self.entries.get_mut(&id).filter(|entry| entry.timer == time);
-            if entry.as_ref().is_some_and(|entry| entry.connection.deadline() <= time) {
+            debug_assert!(entry.as_ref().is_none_or(|it| it.deadline == it.connection.deadline()));
+            if entry.as_ref().is_some_and(|entry| entry.deadline <= time) {
                 return time;
             }
             self.timers.pop();
             if let Some(entry) = entry {
                 entry.timer = Time::NEVER;
-                entry.set_timer(id, &mut self.timers);
+                entry.list_timer(id, &mut self.timers);
             }
         }
         Time::NEVER
@@ -608,10 +612,14 @@ impl Entry {
     }
 
     fn set_timer(&mut self, id: ConnectionId, timers: &mut BinaryHeap<Reverse<(Time, ConnectionId)>>) {
-        let deadline = self.connection.deadline();
-        if deadline < self.timer {
-            self.timer = deadline;
-            timers.push(Reverse((deadline, id)));
+        self.deadline = self.connection.deadline();
+        self.list_timer(id, timers);
+    }
+
+    fn list_timer(&mut self, id: ConnectionId, timers: &mut BinaryHeap<Reverse<(Time, ConnectionId)>>) {
+        if self.deadline < self.timer {
+            self.timer = self.deadline;
+            timers.push(Reverse((self.deadline, id)));
         }
     }
 }
