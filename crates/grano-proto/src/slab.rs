@@ -172,12 +172,6 @@ impl<T, const N: usize> Slab<T, N> {
         self.cell(slot).into_iter().for_each(prefetch::value);
     }
 
-    /// Where the pointer to a row's page is, as a hint for the cache.
-    #[inline]
-    pub fn pointer_address(&self, slot: u32) -> *const u8 {
-        self.pages.as_ptr().wrapping_add(slot as usize / N).cast()
-    }
-
     #[inline(always)]
     pub fn get(&self, slot: u32) -> Option<&T> {
         self.cell(slot)?.row.as_ref()

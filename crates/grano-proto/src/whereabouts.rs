@@ -1,6 +1,4 @@
-//! Where a session's rows were last seen, so that a sender can load them all at once instead of one after another.
-//!
-//! These addresses are only ever prefetched, so a stale one does no harm.
+//! Where a session's row is, so that a sender can load all of it while it is still finding it.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,30 +7,19 @@ use grano_wire::prefetch;
 
 use crate::session::Session;
 
-/// The pointer to the session's row, that row, and its peer's account.
+/// The address is only ever prefetched, so it does no harm once the row has gone.
 #[derive(Default)]
-pub struct Whereabouts([AtomicUsize; 3]);
+pub struct Whereabouts(AtomicUsize);
 
 impl Whereabouts {
     #[inline]
     pub fn prefetch(&self) {
-        let [pointer, row, account] =
-            self.0.each_ref().map(|it| std::ptr::without_provenance::<u8>(it.load(Relaxed)));
-        prefetch::line(pointer);
+        let row = std::ptr::without_provenance::<u8>(self.0.load(Relaxed));
         // Its generation is in front of it or behind it.
         prefetch::lines(row.wrapping_sub(8), size_of::<Session<usize>>() + 16);
-        prefetch::lines(account, 128);
     }
 
-    /// A row stays where it is, but the pointers to a link's rows move as they become more.
-    #[inline]
-    pub(crate) fn note(&self, pointer: *const u8, rest: impl FnOnce() -> [*const u8; 2]) {
-        if self.0[0].load(Relaxed) != pointer.addr() {
-            let [row, account] = rest();
-            self.0
-                .iter()
-                .zip([pointer, row, account])
-                .for_each(|(own, address)| own.store(address.addr(), Relaxed));
-        }
+    pub(crate) fn note<S>(&self, row: &Session<S>) {
+        self.0.store(std::ptr::from_ref(row).addr(), Relaxed);
     }
 }

@@ -116,11 +116,6 @@ impl Books {
     }
 
     #[inline]
-    pub fn address(&self, owner: PeerId) -> *const u8 {
-        self.part(owner).map_or(std::ptr::null(), |part| part.as_ptr().cast())
-    }
-
-    #[inline]
     pub fn prefetch(&self, owner: PeerId) {
         self.part(owner).into_iter().for_each(grano_wire::prefetch::value);
     }

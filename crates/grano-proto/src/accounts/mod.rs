@@ -71,14 +71,8 @@ impl Accounts {
         self.books.close(owner);
     }
 
-    /// Where this worker counts for `owner`, as a hint for the cache.
     #[inline]
-    pub(crate) fn address(&self, owner: PeerId) -> *const u8 {
-        self.books.address(owner)
-    }
-
-    #[inline]
-    pub fn prefetch(&self, owner: PeerId) {
+    pub(crate) fn prefetch(&self, owner: PeerId) {
         self.books.prefetch(owner);
     }
 

@@ -80,11 +80,6 @@ impl<S> Sessions<S> {
         self.rows.prefetch(s.0);
     }
 
-    #[inline]
-    pub fn pointer_address(&self, s: SessionSlot) -> *const u8 {
-        self.rows.pointer_address(s.0)
-    }
-
     pub fn insert(&mut self, session: Session<S>) -> SessionSlot {
         let s = SessionSlot(self.rows.insert(session).slot);
         self.named.insert(self[s].parties, s);

@@ -7,7 +7,6 @@ use grano_wire::{Frame, Target, prefetch};
 use smallvec::SmallVec;
 
 use crate::host::Host;
-use crate::ids::SessionSlot;
 use crate::link::state::Link;
 
 /// How many frames are looked at together.
@@ -16,14 +15,6 @@ pub(crate) const LOOK_AHEAD: usize = 12;
 type Few<T> = SmallVec<[T; LOOK_AHEAD]>;
 
 impl<H: Host> Link<H> {
-    /// Lets the session's next sender load its rows early.
-    #[inline]
-    pub(crate) fn note_whereabouts(&self, s: SessionSlot) {
-        let session = &self.sessions[s];
-        let rest = || [std::ptr::from_ref(session).cast(), self.accounts.address(session.peer)];
-        H::whereabouts(&session.shared).note(self.sessions.pointer_address(s), rest);
-    }
-
     /// Each pass needs what the one before has asked for.
     #[inline]
     pub(crate) fn look_ahead(&self, frames: &[Frame<'_>]) {

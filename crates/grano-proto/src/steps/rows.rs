@@ -36,7 +36,9 @@ impl<H: Host> Link<H> {
         let shared = shared.inspect_err(|_| self.leave_unless_tied(peer))?;
         self.accounts.add(peer, Resource::Sessions, 1);
         self.names.hold(parties);
-        Ok(self.sessions.insert(Session::new(shared, peer, parties)))
+        let s = self.sessions.insert(Session::new(shared, peer, parties));
+        H::whereabouts(&self.sessions[s].shared).note(&self.sessions[s]);
+        Ok(s)
     }
 
     /// The host's own record of a session.
