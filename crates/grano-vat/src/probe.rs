@@ -12,7 +12,7 @@ use crate::cap::{Cap, Kind, Remote};
 pub use crate::flat::holds_one_lock;
 use crate::gate::{Gate, GateSpec};
 use crate::peer::Peer;
-use crate::sends::{Counted, Sends};
+use crate::sends::{Counted, SharedSends};
 use crate::turn::{Context, Late};
 
 fn remote(cap: &Cap) -> Result<&Remote> {
@@ -35,7 +35,7 @@ pub fn as_object<R>(peer: &Arc<Peer>, object: Option<ObjectId>, work: impl FnOnc
 }
 
 /// One one-way message's own counts.
-pub struct Fate(Arc<Sends>);
+pub struct Fate(SharedSends);
 
 impl Fate {
     /// What is known to be lost, once it has started or been counted.
@@ -46,7 +46,7 @@ impl Fate {
 
 /// Sends a one-way message that is counted apart from its reference's others.
 pub fn send_apart(cap: &Cap, payload: Payload) -> Result<Fate> {
-    let sends = Arc::<Sends>::default();
+    let sends = SharedSends::default();
     cap.post_own(payload, Responder(Recipient::Sending(Counted::of(sends.clone()))))?;
     Ok(Fate(sends))
 }

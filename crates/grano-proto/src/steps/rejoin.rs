@@ -42,6 +42,7 @@ impl<H: Host> Link<H> {
         self.fail_answers(s);
         self.move_charges(s, peer);
         let (below, session) = (self.take_number(), &mut self.sessions[s]);
+        H::whereabouts(&shared).note(session);
         let old = std::mem::replace(&mut session.shared, shared);
         self.host.supersede(&old);
         self.host.set_shut(&old, false);

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::call::held::{self, Held};
 use crate::call::{Message, Payload};
-use crate::cap::once_arc::OnceArc;
+use crate::cap::once_arc::Once;
 use crate::cap::{Cap, Kind, Session};
 use crate::drain::{KnownHost, UnsentSend};
 use crate::flat::{self, Section};
@@ -26,7 +26,7 @@ use crate::membrane::{Borrowing, Membrane, Offer};
 use crate::owed::{Account, Promised};
 use crate::peer::Peer;
 use crate::run::Command;
-use crate::sends::Sends;
+use crate::sends::SharedSends;
 use crate::wait::{notify_all, until};
 
 pub(crate) struct Promise {
@@ -48,7 +48,7 @@ pub(crate) struct Promise {
     /// It has resolved, its label has risen, or a message has come to wait on it.
     pub changed: Event,
     pub pending: Mutex<Pending>,
-    pub sends: OnceArc<Sends>,
+    pub sends: Once<SharedSends>,
 }
 
 pub(crate) enum Awaits {
@@ -142,7 +142,7 @@ impl Promise {
             is_shut: false.into(),
             changed: Event::new(),
             pending: Mutex::default(),
-            sends: OnceArc::default(),
+            sends: Once::default(),
         })
     }
 

@@ -6,28 +6,39 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire};
 use std::sync::{Arc, OnceLock};
 use std::{mem, ptr};
 
-/// Holds the bits of an `Arc<T>`, or null. It is set through `&self`, so like a `OnceLock` it must be invariant.
-pub(crate) struct OnceArc<T>(AtomicPtr<()>, PhantomData<OnceLock<Arc<T>>>);
+/// # Safety
+///
+/// It must be one pointer that is never null, and nothing else.
+pub(crate) unsafe trait Pointer: Clone {}
 
-impl<T> Default for OnceArc<T> {
+// SAFETY: each is a `NonNull`.
+unsafe impl<T> Pointer for Arc<T> {}
+unsafe impl<T> Pointer for triomphe::Arc<T> {}
+
+pub(crate) type OnceArc<T> = Once<Arc<T>>;
+
+/// Holds the bits of a `P`, or null. It is set through `&self`, so like a `OnceLock` it must be invariant.
+pub(crate) struct Once<P: Pointer>(AtomicPtr<()>, PhantomData<OnceLock<P>>);
+
+impl<P: Pointer> Default for Once<P> {
     fn default() -> Self {
-        const { assert!(size_of::<Arc<T>>() == size_of::<AtomicPtr<()>>()) };
-        OnceArc(AtomicPtr::default(), PhantomData)
+        const { assert!(size_of::<P>() == size_of::<AtomicPtr<()>>()) };
+        Once(AtomicPtr::default(), PhantomData)
     }
 }
 
-impl<T> OnceArc<T> {
+impl<P: Pointer> Once<P> {
     #[inline]
-    pub fn get(&self) -> Option<&Arc<T>> {
-        // SAFETY: a word that is not null holds the bits of an `Arc<T>` and is never written again, since a
+    pub fn get(&self) -> Option<&P> {
+        // SAFETY: a word that is not null holds the bits of a `P` and is never written again, since a
         // failed exchange writes nothing.
         (!self.0.load(Acquire).is_null()).then(|| unsafe { &*self.0.as_ptr().cast() })
     }
 
     /// Returns whether this call was the one to set it.
-    pub fn set(&self, value: &Arc<T>) -> bool {
+    pub fn set(&self, value: &P) -> bool {
         let value = value.clone();
-        // SAFETY: the sizes are equal, and an `Arc` is a pointer with no padding.
+        // SAFETY: the sizes are equal, and a `P` is a pointer with no padding.
         let bits: *mut () = unsafe { mem::transmute_copy(&value) };
         let won = self.0.compare_exchange(ptr::null_mut(), bits, AcqRel, Acquire).is_ok();
         if won {
@@ -37,11 +48,11 @@ impl<T> OnceArc<T> {
     }
 }
 
-impl<T> Drop for OnceArc<T> {
+impl<P: Pointer> Drop for Once<P> {
     fn drop(&mut self) {
         if !self.0.get_mut().is_null() {
-            // SAFETY: these are the bits of the `Arc` that `set` forgot, and they are dropped once.
-            unsafe { ptr::from_mut(self.0.get_mut()).cast::<Arc<T>>().drop_in_place() }
+            // SAFETY: these are the bits of the `P` that `set` forgot, and they are dropped once.
+            unsafe { ptr::from_mut(self.0.get_mut()).cast::<P>().drop_in_place() }
         }
     }
 }

@@ -8,13 +8,13 @@ use grano_proto::{Import, prefetch};
 use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
 
 use crate::call::{Awaits, Promise, Resolver};
-use crate::cap::once_arc::OnceArc;
+use crate::cap::once_arc::Once;
 use crate::cap::{Object, Servant, Session};
 use crate::gate::{Gate, Gates};
 use crate::membrane::{Membrane, Past};
 use crate::peer::Peer;
 use crate::run::Command;
-use crate::sends::Sends;
+use crate::sends::SharedSends;
 use crate::turn;
 
 /// A reference to an object: local, remote, promised or broken. Dropping the last copy releases it.
@@ -44,7 +44,7 @@ pub(crate) struct Gated {
     pub past: Past,
     /// The neighbour of its host that it was passed to. See `holder`.
     pub holder: Option<Arc<Peer>>,
-    pub sends: OnceArc<Sends>,
+    pub sends: Once<SharedSends>,
 }
 
 /// A reference with something that only its holder takes notice of.
@@ -67,7 +67,7 @@ pub(crate) struct Remote {
     pub session: Arc<Session>,
     pub export: ExportId,
     pub object: ObjectId,
-    pub sends: OnceArc<Sends>,
+    pub sends: Once<SharedSends>,
 }
 
 impl Cap {
@@ -300,7 +300,7 @@ impl Cap {
                 gates,
                 past,
                 holder: None,
-                sends: OnceArc::default(),
+                sends: Once::default(),
             }))),
         }
     }
@@ -358,7 +358,7 @@ impl fmt::Debug for Cap {
 
 impl Remote {
     pub fn cap(session: Arc<Session>, export: ExportId, object: ObjectId) -> Cap {
-        Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export, object, sends: OnceArc::default() })))
+        Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export, object, sends: Once::default() })))
     }
 
     fn failure(&self) -> Option<Error> {

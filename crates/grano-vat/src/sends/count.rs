@@ -11,6 +11,9 @@ use crate::cap::Object;
 use crate::cap::once_arc::OnceArc;
 use crate::owed::Account;
 
+/// With no weak count, it takes 32 bytes and not 48.
+pub(crate) type SharedSends = triomphe::Arc<Sends>;
+
 /// Millions of references may have one, and few lose anything.
 #[derive(Default)]
 pub(crate) struct Sends {
@@ -34,7 +37,7 @@ struct Rare {
     /// The most that its holder has been told of.
     told: Lost,
     /// Those of the promises that have settled on its reference.
-    parts: Vec<Arc<Sends>>,
+    parts: Vec<SharedSends>,
     is_part: bool,
 }
 
@@ -42,14 +45,14 @@ struct Rare {
 pub struct Counted(Option<Place>);
 
 enum Place {
-    Of(Arc<Sends>),
+    Of(SharedSends),
     /// A peer's own plain reference is just its object, which has no word to spare. It gets counts at its first loss.
     Own(Arc<Object>),
 }
 
 impl Counted {
     #[inline]
-    pub(crate) fn of(sends: Arc<Sends>) -> Counted {
+    pub(crate) fn of(sends: SharedSends) -> Counted {
         sends.pending.fetch_add(1, Relaxed);
         Counted(Some(Place::Of(sends)))
     }
@@ -120,7 +123,7 @@ impl Sends {
         let mut pending = self.pending.load(Acquire);
         for part in std::mem::take(&mut rare.parts) {
             // First, since nothing can add to a part that only this has.
-            let is_needed = Arc::strong_count(&part) > 1;
+            let is_needed = SharedSends::count(&part) > 1;
             let (mut theirs, more) = part.gather();
             rare.lost += std::mem::take(&mut theirs.lost);
             rare.told += std::mem::take(&mut theirs.told);
@@ -133,7 +136,7 @@ impl Sends {
     }
 
     /// Takes on the counts of a promise that has settled on its reference.
-    pub(super) fn adopt(&self, part: &Arc<Sends>) {
+    pub(super) fn adopt(&self, part: &SharedSends) {
         // Two promises in a chain may both pass it on.
         if std::mem::replace(&mut part.rare().is_part, true) {
             return;

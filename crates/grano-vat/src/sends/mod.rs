@@ -9,7 +9,7 @@ mod report;
 mod turn;
 
 pub use self::count::Counted;
-pub(crate) use self::count::Sends;
+pub(crate) use self::count::{Sends, SharedSends};
 pub use self::report::LaterLosses;
 pub(crate) use self::report::Reports;
 pub use self::turn::refuse_start;

@@ -9,22 +9,22 @@ use std::task::{Context, Poll};
 use grano_wire::{Error, ErrorKind, Result};
 use pin_project_lite::pin_project;
 
-use super::{Counted, Sends};
+use super::{Counted, Sends, SharedSends};
 use crate::call::{Payload, Promise, Recipient, Responder};
-use crate::cap::once_arc::OnceArc;
+use crate::cap::once_arc::Once;
 use crate::cap::{Cap, Kind, Object};
 use crate::flat::Section;
 use crate::owed::Account;
 use crate::turn;
 
-fn new_sends(sender: Option<&Arc<Account>>) -> Arc<Sends> {
+fn new_sends(sender: Option<&Arc<Account>>) -> SharedSends {
     let sends = Sends::default();
     sender.into_iter().for_each(|sender| _ = sends.sender.set(sender));
-    Arc::new(sends)
+    SharedSends::new(sends)
 }
 
 impl Object {
-    pub(super) fn sends(&self) -> Arc<Sends> {
+    pub(super) fn sends(&self) -> SharedSends {
         // No message is accepted for one with no host.
         self.keepsake_or(|host| new_sends(Some(&host.owed))).unwrap_or_default()
     }
@@ -51,7 +51,8 @@ impl Promise {
         if let Some(sender) = end.sender() {
             own.sender.set(sender);
         }
-        if let Some(theirs) = end.sends_or(|| own.clone()).filter(|theirs| !Arc::ptr_eq(theirs, own)) {
+        if let Some(theirs) = end.sends_or(|| own.clone()).filter(|theirs| !SharedSends::ptr_eq(theirs, own))
+        {
             theirs.adopt(own);
         }
         true
@@ -78,7 +79,7 @@ impl Cap {
 
     /// For a [counter](Self::counter).
     #[inline]
-    fn slot(&self) -> Option<&OnceArc<Sends>> {
+    fn slot(&self) -> Option<&Once<SharedSends>> {
         match &self.0 {
             Kind::Remote(remote) => Some(&remote.sends),
             Kind::Gated(gated) => Some(&gated.sends),
@@ -94,13 +95,13 @@ impl Cap {
         }
     }
 
-    fn known_sends(&self) -> Option<Arc<Sends>> {
+    fn known_sends(&self) -> Option<SharedSends> {
         let counter = self.counter();
         counter.slot().map_or_else(|| counter.keepsake(), |slot| slot.get().cloned())
     }
 
     /// Absent for a reference that was broken from the start.
-    fn sends_or(&self, new: impl Fn() -> Arc<Sends>) -> Option<Arc<Sends>> {
+    fn sends_or(&self, new: impl Fn() -> SharedSends) -> Option<SharedSends> {
         loop {
             let counter = self.counter();
             if let Kind::Object(object) = &counter.0 {
@@ -118,7 +119,7 @@ impl Cap {
         }
     }
 
-    fn sends(&self) -> Option<Arc<Sends>> {
+    fn sends(&self) -> Option<SharedSends> {
         let counter = self.counter();
         let sender = counter.sender().cloned().or_else(|| Some(turn::peer()?.owed.clone())).or_else(|| {
             let Kind::Promise(promise) = &counter.0 else { return None };
@@ -132,7 +133,7 @@ impl Cap {
     #[inline]
     pub(crate) fn count_send(&self) -> Option<Counted> {
         let counter = self.counter();
-        match (&counter.0, counter.slot().and_then(OnceArc::get)) {
+        match (&counter.0, counter.slot().and_then(Once::get)) {
             (_, Some(sends)) => Some(Counted::of(sends.clone())),
             (Kind::Object(object), _) => Some(Counted::own(object.clone())),
             _ => self.sends().map(Counted::of),
@@ -177,7 +178,7 @@ impl Cap {
 
     fn with_sends<F: Future, R, T>(&self, outcome: F, tell: T) -> WithSends<F, T>
     where
-        T: Fn(F::Output, Option<&Arc<Sends>>) -> R,
+        T: Fn(F::Output, Option<&SharedSends>) -> R,
     {
         let promise = self.is_pending().then(|| self.clone());
         WithSends { outcome, sends: promise.is_none().then(|| self.sends()).flatten(), promise, tell }
@@ -192,12 +193,12 @@ pin_project! {
         #[pin]
         outcome: F,
         promise: Option<Cap>,
-        sends: Option<Arc<Sends>>,
+        sends: Option<SharedSends>,
         tell: T,
     }
 }
 
-impl<F: Future, R, T: Fn(F::Output, Option<&Arc<Sends>>) -> R> Future for WithSends<F, T> {
+impl<F: Future, R, T: Fn(F::Output, Option<&SharedSends>) -> R> Future for WithSends<F, T> {
     type Output = R;
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<R> {
