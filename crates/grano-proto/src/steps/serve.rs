@@ -375,6 +375,14 @@ impl<H: Host> Link<H> {
             || !Rule::PurgeQueues.holds()
     }
 
+    #[inline(always)]
+    pub(crate) fn start_turn(&mut self, receipt: &Receipt) {
+        self.begin_start(receipt);
+        if !receipt.is_call {
+            self.begin_deciding(receipt.session);
+        }
+    }
+
     /// For as long as it holds, [`Self::still_delivers`] would say yes. Whatever changes that must add a disturbance.
     #[inline]
     pub(crate) fn permit(&self, receipt: &Receipt) -> Option<Permit> {
