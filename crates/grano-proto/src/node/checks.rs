@@ -29,6 +29,15 @@ enum Subject {
     Redemption { claim: Presented, body: Vec<u8> },
 }
 
+/// What a first look at a redemption has found.
+enum Examined {
+    Honoured,
+    /// Its giver's link is another worker's.
+    Anothers(LinkKey),
+    /// It is good if this key has signed this root.
+    Unchecked(PublicKey, Digest, Signature),
+}
+
 impl Check {
     /// What the message was signed for.
     pub fn domain(&self) -> &'static str {
@@ -106,38 +115,57 @@ impl<H: Host> Endpoint<H> {
 
     /// Looks at the next redemption. If its signature must be checked, that is left to the host.
     fn next_redemption(&mut self) -> Option<Check> {
-        if let Some((claim, body)) = self.agenda.presented.pop_front() {
-            let check = self.examine(claim, body);
-            return self.or_refuse(claim.session.link, claim.question, check)?;
-        }
-        let (link, question, body) = self.agenda.redemptions.pop_front()?;
-        let claim = self.on(link, |link| {
-            link.accounts.sub(link.charges.account(), Resource::LinkBytes, body.len());
-            if read_redemption(&body).is_ok_and(|(_, certificate)| !certificate.is_shut) {
-                link.begin_open_redemption(question);
-            }
-            link.claim(question)
+        let (link, question, body, claim) = match self.agenda.presented.pop_front() {
+            Some((claim, body)) => (claim.session.link, claim.question, body, Some(claim)),
+            None => self
+                .agenda
+                .redemptions
+                .pop_front()
+                .map(|(link, question, body)| (link, question, body, None))?,
+        };
+        let read = read_redemption(&body);
+        let claim = claim.map(Ok).or_else(|| {
+            self.on(link, |link| {
+                link.accounts.sub(link.charges.account(), Resource::LinkBytes, body.len());
+                if read.as_ref().is_ok_and(|(_, certificate)| !certificate.is_shut) {
+                    link.begin_open_redemption(question);
+                }
+                link.claim(question)
+            })
         })?;
-        let check = claim.and_then(|claim| self.examine(claim, body));
-        self.or_refuse(link, question, check)?
+        let examined = claim.and_then(|claim| match &read {
+            Ok((redemption, certificate)) => Ok((claim, self.examine(claim, redemption, certificate)?)),
+            Err(Malformed(why)) => Err(Malformed(why).into()),
+        });
+        match self.or_refuse(link, question, examined)? {
+            (_, Examined::Honoured) => None,
+            (claim, Examined::Anothers(giver)) => {
+                self.leave_step(giver, Left::Errand(Errand::Examine(claim, body)));
+                None
+            }
+            (claim, Examined::Unchecked(key, message, signature)) => {
+                Some(Check { key, message, signature, link, subject: Subject::Redemption { claim, body } })
+            }
+        }
     }
 
-    fn examine(&mut self, claim: Presented, body: Vec<u8>) -> Result<Option<Check>> {
-        let (redemption, certificate) = read_redemption(&body)?;
+    fn examine(
+        &mut self,
+        claim: Presented,
+        redemption: &Redemption<'_>,
+        certificate: &Certificate<'_>,
+    ) -> Result<Examined> {
         if self.has_company()
-            && let Some(giver) = self.giver(&certificate).filter(|&it| self.is_anothers(it))
+            && let Some(giver) = self.giver(certificate).filter(|&it| self.is_anothers(it))
         {
-            self.leave_step(giver, Left::Errand(Errand::Examine(claim, body)));
-            return Ok(None);
+            return Ok(Examined::Anothers(giver));
         }
-        let Some((key, message)) =
-            self.on_giver(&certificate, |giver| giver.examine(claim, &redemption, &certificate))?
-        else {
-            return Ok(None);
-        };
-        let signature = redemption.signature.ok_or_else(unsigned)?.into_array();
-        let subject = Subject::Redemption { claim, body };
-        Ok(Some(Check { key, message, signature, link: claim.session.link, subject }))
+        Ok(match self.on_giver(certificate, |giver| giver.examine(claim, redemption, certificate))? {
+            Some((key, root)) => {
+                Examined::Unchecked(key, root, redemption.signature.ok_or_else(unsigned)?.into_array())
+            }
+            None => Examined::Honoured,
+        })
     }
 
     fn giver(&self, certificate: &Certificate<'_>) -> Option<LinkKey> {
