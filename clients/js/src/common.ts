@@ -14,7 +14,7 @@ export {
   Revoked,
   TimedOut,
 } from './errors.js';
-export { type Call, currentCall } from './hosting.js';
+export { type Call, currentCall, type Roles } from './hosting.js';
 export { expose } from './methods.js';
 export * from './operations.js';
 export type { Items } from './sources.js';

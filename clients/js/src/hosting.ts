@@ -13,6 +13,9 @@ export const FREED = Symbol('freed');
 /** A method of the package's own returns this, and then answers through its `Serving`. */
 export const LATER = Symbol('later');
 
+/** The methods that each role allows. Every role allows those of `any`. */
+export type Roles<Method extends string = string> = Readonly<Record<string, readonly Method[]>>;
+
 interface Hosted {
   object: { [FREED]?(): void };
   methods: Callables;
@@ -123,10 +126,10 @@ export class Objects implements Hosting {
   readonly #objects = new Map<Id, Hosted>();
   readonly #calls = new Map<Id, Serving>();
 
-  host(engine: Engine, object: object): Handle {
+  host(engine: Engine, object: object, roles: Roles = {}): Handle {
     const methods = new Callables(object);
     const name = object.constructor?.name ?? 'Object';
-    const id = engine.make('Host', name, [...methods.offered.keys()], methods.withheld);
+    const id = engine.make('Host', name, [...methods.offered.keys()], methods.withheld, Object.entries(roles));
     this.#objects.set(id, { object, methods });
     return new Handle(engine, id);
   }

@@ -94,6 +94,18 @@ export async function identity(reference: Reference): Promise<Identity & { reado
   return Object.defineProperty(found, 'key', { value: `${found.node}/${found.object}` });
 }
 
+/** A reference that allows only what this role does, as does whatever comes out of it. Its host checks. */
+export function narrow<T>(reference: Reference<T>, role: string): Ref<T> {
+  const target = targetOf(reference);
+  return new Handle(target[ENGINE], target[ENGINE].make('Narrow', target[ID](), role)) as never;
+}
+
+/** A reference that is revoked this long from now, with whatever has crossed it. Its host checks. */
+export function expiresIn<T>(reference: Reference<T>, lifetimeMs: number): Ref<T> {
+  const target = targetOf(reference);
+  return new Handle(target[ENGINE], target[ENGINE].make('ExpiresIn', target[ID](), lifetimeMs)) as never;
+}
+
 /** Shares an object that this client hosts. Whatever crosses the share, either way, ends with it. */
 export function revocable<T>(reference: Reference<T>): [Ref<T>, Revoker] {
   const target = targetOf(reference);

@@ -2,7 +2,7 @@ import asyncio
 from collections.abc import AsyncIterable, Generator, Iterable, Sequence
 from typing import Any, Generic, Self, TypeVar, cast, overload
 
-from ._hosting import Objects
+from ._hosting import Objects, Roles
 from ._maker import Maker
 from ._references import AnyRef, Handle, Ref, Reply, ask, start_wait
 from ._streams import Stream
@@ -56,20 +56,22 @@ class Client:
         return Reconnecting(Handle(self._engine, self._engine.make("KeepOpen", ticket)))
 
     @overload
-    def host(self, hosted: object) -> AnyRef: ...
+    def host(self, hosted: object, *, roles: Roles | None = None) -> AnyRef: ...
     @overload
-    def host(self, hosted: object, kind: type[R]) -> R: ...
-    def host(self, hosted: object, kind: type[Ref] = AnyRef) -> Ref:
+    def host(self, hosted: object, kind: type[R], *, roles: Roles | None = None) -> R: ...
+    def host(self, hosted: object, kind: type[Ref] = AnyRef, *, roles: Roles | None = None) -> Ref:
         """Makes a reference to an object. Its holders can call each method that does not start with `_`.
 
         They can call an inherited one only if its class is marked `@grano.expose`.
+
+        `roles` lists the methods that each role allows, for `grano.narrow`. Every role allows those of "any".
         """
-        return self._objects.host(hosted)
+        return self._objects.host(hosted, roles or {})
 
     def stream(self, items: Iterable[T] | AsyncIterable[T]) -> Stream[T]:
         """Makes a stream to pass or return. Each item takes a round trip, so send a file in large chunks."""
         maker = Maker(items)
-        return cast(Stream[T], self._objects.host(maker, on_free=maker._let_go))
+        return cast(Stream[T], self._objects.host(maker, {"any": ["next"]}, on_free=maker._let_go))
 
     async def close(self) -> None:
         """Delivers the one-way messages, and then breaks all references to and from this client.

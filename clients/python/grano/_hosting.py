@@ -4,7 +4,7 @@ import asyncio
 import contextvars
 import inspect
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import TypeVar, cast
@@ -18,6 +18,8 @@ from ._methods import Methods
 from ._references import Handle, Pending, Ref, from_body, id_in, to_body
 
 R = TypeVar("R", bound=Ref)
+
+Roles = Mapping[str, Sequence[str]]
 
 _log = logging.getLogger("grano")
 
@@ -98,9 +100,9 @@ class Objects:
         self._on_free: dict[int, Callable[[], None]] = {}
         self._late: dict[int, tuple[_Call, asyncio.Task[None]]] = {}
 
-    def host(self, hosted: object, on_free: Callable[[], None] | None = None) -> Handle:
-        methods = Methods(hosted)
-        new = self.engine.make("Host", type(hosted).__name__, list(methods.offered), methods.withheld)
+    def host(self, hosted: object, roles: Roles, on_free: Callable[[], None] | None = None) -> Handle:
+        methods, name = Methods(hosted), type(hosted).__name__
+        new = self.engine.make("Host", name, list(methods.offered), methods.withheld, list(roles.items()))
         self._objects[new] = methods
         if on_free is not None:
             self._on_free[new] = on_free

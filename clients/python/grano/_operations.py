@@ -127,6 +127,18 @@ async def identity(reference: Ref) -> Identity:
     return Identity(fields["node"], tuple(fields["object"]))
 
 
+def narrow(reference: R, role: str) -> R:
+    """A reference that allows only what this role does, as does whatever comes out of it. Its host checks."""
+    engine = reference._engine
+    return cast(R, Handle(engine, engine.make("Narrow", _bare(reference)._get_id(), role)))
+
+
+def expires_in(reference: R, seconds: float) -> R:
+    """A reference that is revoked this long from now, with whatever has crossed it. Its host checks."""
+    engine = reference._engine
+    return cast(R, Handle(engine, engine.make("ExpiresIn", _bare(reference)._get_id(), seconds * 1e3)))
+
+
 def revocable(reference: R) -> tuple[R, Revoker]:
     """Shares an object that this client hosts. Whatever crosses the share, either way, ends with it."""
     engine = reference._engine

@@ -362,6 +362,9 @@ pub(crate) struct GrantOptions {
     /// Let the ticket expire after a time such as 90m or 7d
     #[arg(long, value_name = "TIME", value_parser = parse_lifetime)]
     pub expires_in: Option<Duration>,
+    /// Allow only what this role does, such as viewer or editor
+    #[arg(long, value_name = "NAME")]
+    pub role: Option<grano::Role>,
     /// Only introduce, as for an inbox: what is returned, minted or passed in through it outlasts its revocation
     #[arg(long)]
     pub first_contact: bool,

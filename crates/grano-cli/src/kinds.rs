@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use grano::{
-    Error, ErrorKind, Grant, GrantId, GrantInfo, Interface, Mint, NodeBuilder, Object, Peer, Result, Savable,
+    Error, ErrorKind, Grant, GrantId, GrantInfo, Interface, Mint, NodeBuilder, Object, Peer, Result, Role,
+    Savable,
 };
 use grano_vat::untyped::AsCap;
 
@@ -20,6 +21,7 @@ type Choice = fn(NodeBuilder) -> NodeBuilder;
 
 pub(crate) struct Kind {
     type_name: &'static str,
+    roles: &'static [Role],
     register: Box<dyn Fn(NodeBuilder) -> NodeBuilder + Send + Sync>,
     pub allow_saved_refs: Choice,
     pub show_holders: Choice,
@@ -75,6 +77,7 @@ impl Kind {
     ) -> Self {
         Self {
             type_name: <T::Interface as Interface>::NAME,
+            roles: <T::Interface as Interface>::ROLES,
             register: Box::new(register),
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
             show_holders: NodeBuilder::show_holders::<T::Interface>,
@@ -90,6 +93,15 @@ impl Kind {
         let mut minting = (self.mint)(&peer, &name).checked().label(options.label).outright();
         if let Some(lifetime) = options.expires_in {
             minting = minting.expires_in(lifetime);
+        }
+        if let Some(role) = options.role {
+            if !self.roles.contains(&role) {
+                let known = Vec::from_iter(self.roles.iter().map(Role::as_str)).join(", ");
+                let known = if known.is_empty() { "none" } else { &known };
+                let why = format_args!("a {} has no role {role:?}: it has {known}", self.type_name);
+                return Err(Error::new(ErrorKind::Invalid, why));
+            }
+            minting = minting.role(role);
         }
         if options.first_contact {
             minting = minting.first_contact();

@@ -202,6 +202,18 @@ fn catches_one_refused_hand_off_in_200() {
 }
 
 #[test]
+fn catches_a_share_that_has_lost_its_role() {
+    fails_with("LostRole", &["narrow_prob = 0.5"], &["P1"]);
+}
+
+#[test]
+fn narrowed_shares_work_and_forbid() {
+    let run = report_of(&mut bench(TempDir::new().unwrap().path(), "run", &["narrow_prob = 0.5"]));
+    assert_clean(&run);
+    assert!(number(&run.0["forbidden_calls"]) > 0);
+}
+
+#[test]
 fn catches_a_call_that_ran_but_was_answered_invalid() {
     fails_with("FalseInvalid", &[], &["P2"]);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano::internals::Codec;
-use grano::{Any, Data, Ref};
+use grano::{Any, Data, Ref, Role};
 use grano_vat::turn::{Options, Scope};
 use grano_vat::untyped::{Encode, IntoCap, Raw};
 use grano_vat::{Env, Error, ErrorKind, Payload, Result};
@@ -12,7 +12,7 @@ use grano_vat::{Env, Error, ErrorKind, Payload, Result};
 use crate::calls::Unsent;
 use crate::client::Client;
 use crate::closing::Closing;
-use crate::hosting::{Alive, Foreign};
+use crate::hosting::{Alive, Foreign, check_roles};
 use crate::seam::{Body, Command, Id};
 use crate::tables::Row;
 
@@ -102,12 +102,13 @@ impl Client {
                     Ref::try_identity(&reference)
                 });
             }
-            Command::Host { new, name: type_name, methods, withheld } => {
+            Command::Host { new, name: type_name, methods, withheld, roles } => {
+                check_roles(&roles, &methods)?;
                 let (host, tables, calls) = (self.host.clone(), tables.clone(), self.calls.clone());
                 let object = Arc::new(Alive { id: new, tables: tables.clone() });
                 let has_started = self.has_started.clone();
                 let object =
-                    Foreign { host, tables, calls, has_started, object, type_name, methods, withheld };
+                    Foreign { host, tables, calls, has_started, object, type_name, methods, withheld, roles };
                 name(new, self.peer.raw().host(Box::new(object)));
             }
             Command::Answer { call, result } => self.answer(call, result)?,
@@ -125,6 +126,13 @@ impl Client {
                     revoked.await;
                     Ok(())
                 });
+            }
+            Command::Narrow { new, reference, role } => {
+                name(new, typed(reference)?.narrow(Role::named(&role)?).into_cap())
+            }
+            Command::ExpiresIn { new, reference, lifetime_ms } => {
+                let lifetime = duration(Some(lifetime_ms))?.unwrap_or(Duration::MAX);
+                name(new, typed(reference)?.expires_in(lifetime).into_cap());
             }
             Command::Outright { new, reference } => name(new, Ref::outright(&typed(reference)?).into_cap()),
             Command::WhileShared { reference } => drop(Ref::while_shared(&typed(reference)?)),

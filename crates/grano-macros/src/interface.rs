@@ -63,7 +63,7 @@ impl Interface {
                 }
             }
         });
-        let constants = self.roles.constants();
+        let (constants, roles) = (self.roles.constants(), self.roles.values());
         let constants = (!self.roles.is_empty()).then(|| quote!(impl #params #ty #bounds { #(#constants)* }));
         let marker = quote!(::core::marker::PhantomData<fn() -> ::std::boxed::Box<#ty>>);
         let (calls, sends) = (methods().map(call), methods().map(send));
@@ -93,6 +93,7 @@ impl Interface {
                 type Poster = #poster #arguments;
 
                 const NAME: &'static str = #name;
+                const ROLES: &'static [::grano::Role] = &[#(#roles),*];
 
                 fn client(target: &::grano::glue::Target) -> &Self::Client {
                     // SAFETY: the client is a transparent wrapper around a `Target`.

@@ -123,13 +123,17 @@ impl Roles {
         }
     }
 
+    pub fn values(&self) -> impl Iterator<Item = TokenStream> {
+        self.names.iter().map(Ident::to_string).map(|name| quote!(::grano::Role::checked(#name).unwrap()))
+    }
+
     /// A constant for each role, so that a misspelt one does not compile.
     pub fn constants(&self) -> impl Iterator<Item = TokenStream> {
-        self.names.iter().map(|role| {
+        self.names.iter().zip(self.values()).map(|(role, value)| {
             let name = role.to_string();
             let (constant, doc) =
                 (format_ident!("{}", name.to_uppercase(), span = role.span()), format!("The role `{name}`."));
-            quote!(#[doc = #doc] pub const #constant: ::grano::Role = ::grano::Role::checked(#name).unwrap();)
+            quote!(#[doc = #doc] pub const #constant: ::grano::Role = #value;)
         })
     }
 }

@@ -126,8 +126,6 @@ rules! {
     ExpiryOnHostsClock,
     /// A call through a role restores nothing.
     RoleRestoresNothing,
-    /// Nor is another node's object restored to a guard that had a role, which no note can name.
-    NoNoteForRoles,
     /// A late reply does not cross a closed gate.
     CutLateReplies,
     /// Nor does it cross one whose ledger lacks its lease.

@@ -47,7 +47,7 @@ pub fn search(
     Ok(total)
 }
 
-/// Runs one seed to its end. A panic in a vat counts as a failure. Every fourth also has a run of membranes,
+/// Runs one seed to its end. A panic in a vat counts as a failure. Every fourth also has membranes and roles,
 /// another fourth long polls, another a heist and a chain of facets, and the last drains and first meetings.
 pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     let summary = judge(seed, || {
@@ -56,7 +56,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
         (run.world.finish(), run.world.summary())
     })?;
     Ok(match seed % 4 {
-        0 => summary + run_sharing_seed(seed, trace)?,
+        0 => summary + run_sharing_seed(seed, trace)? + run_narrowing_seed(seed, trace)?,
         1 => summary + judge(seed, || polls::play(seed, trace))? + judge(seed, || strain::play(seed, trace))?,
         2 => summary + run_heist_seed(seed, trace)? + run_forwards_seed(seed, trace)?,
         _ => summary + run_holds_seed(seed, trace)? + judge(seed, || meeting::play(seed, trace))?,
@@ -102,6 +102,11 @@ pub fn run_threads_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
 /// Runs only a seed's heist, in which a hostile holder tries to outlast its revocation.
 pub fn run_heist_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     judge(seed, || heist::play(seed, trace))
+}
+
+/// Runs only a seed's search for a narrowed reference that comes to allow more.
+pub fn run_narrowing_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
+    judge(seed, || crate::narrowing::play(seed, trace))
 }
 
 /// Runs only a seed's chain of facets.

@@ -23,6 +23,9 @@ pub trait Interface {
     /// The type's or trait's name, without its module. Tickets and saved state are filed under it.
     const NAME: &'static str;
 
+    /// The roles that it declares.
+    const ROLES: &'static [crate::Role] = &[];
+
     #[doc(hidden)]
     fn client(target: &Target) -> &Self::Client;
 

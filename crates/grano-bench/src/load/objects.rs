@@ -166,14 +166,16 @@ impl Thing {
     }
 }
 
-#[grano::object]
+#[grano::object(roles(guest))]
 impl Thing {
+    #[role(guest)]
     pub fn call(&mut self, request: Padded<Request>) -> Padded<Receipt> {
         self.witness(run(), &request.header.stamp);
         self.receipt(&request.header)
     }
 
     /// `call`, from the recipient of a share that followed a write.
+    #[role(guest)]
     pub fn call_after(&mut self, read: Padded<Read>) -> Padded<Receipt> {
         let (run, Read { write, request }) = (run(), read.header);
         let now = self.witness(run, &request.stamp);
@@ -182,6 +184,7 @@ impl Thing {
     }
 
     /// `call`, one-way.
+    #[role(guest)]
     pub fn tell(&mut self, notice: Padded<Notice>) {
         let run = run();
         if run.strikes(Plant::LostOneWay) {
@@ -194,6 +197,7 @@ impl Thing {
     }
 
     /// `call`, on a reference that came from the token of `grant`.
+    #[role(guest)]
     pub fn call_by_token(&mut self, request: Padded<Request>, grant: GrantId) -> Padded<Receipt> {
         let run = run();
         let stamp = request.header.stamp;
@@ -204,17 +208,24 @@ impl Thing {
     }
 
     /// The workload's `self`.
+    #[role(guest)]
     pub fn itself(&mut self, request: Padded<Request>) -> Ref<Thing> {
         self.witness(run(), &request.header.stamp);
         grano::this::<Thing>()
     }
 
+    #[role(guest)]
     pub fn mint(&mut self, request: Padded<Request>) -> Reply<Ticket> {
         self.witness(run(), &request.header.stamp);
         let (host, this, key) = (host(), grano::this::<Thing>(), self.id().to_string());
         Reply::later(async move {
             Ok(host.mint_for(&this, &key).under(&grano::access()?).await?.ticket().clone())
         })
+    }
+
+    /// No guest may call it.
+    pub fn administer(&mut self, request: Padded<Request>) {
+        self.witness(run(), &request.header.stamp);
     }
 }
 

@@ -29,6 +29,8 @@ pub enum Plant {
     LostOneWay,
     /// One in 200 hand-offs is refused.
     RefusedHandOff,
+    /// A share that should be narrowed is not.
+    LostRole,
     /// One in 200 calls runs, but is answered `Invalid`.
     FalseInvalid,
     /// A save is acknowledged, but not made.

@@ -1,6 +1,7 @@
 //! The main job: Alice hands Bob a reference to Carol's object, and Bob uses it.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use fastrand::Rng;
@@ -9,18 +10,23 @@ use grano::{Error, ErrorKind, Ref};
 use serde_json::json;
 
 use super::agenda::Chore;
-use super::objects::{SMALL, Thing, Write};
+use super::objects::{Request, SMALL, Thing, Write};
 use super::padded::Padded;
 use super::tenant::{Contact, Held, Label, Tenant};
 use super::{Plant, Run, Work, exponential};
 use crate::check::{
-    Claim, ClaimKind, Count, Kind, Latency, ObjectId, Operation, Promise, Sample, TimedShare,
+    Claim, ClaimKind, Count, Kind, Latency, ObjectId, Operation, Promise, Sample, Stamp, TimedShare,
 };
 use crate::clock::{NEVER, Nanos, SECOND, from_seconds};
 use crate::workload::{Cascade, WARM_UP_S, Workload};
 
 /// The most that a share's wait at its sender may add to an object's life.
 const LONGEST_QUEUE: Nanos = 15 * SECOND;
+
+/// When a narrowed share expires, which is long after any run.
+const NARROWED_FOR: Duration = Duration::from_secs(86_400);
+/// The recipient of one narrowed share in this many also tries what it forbids.
+const TRIES_FORBIDDEN: u8 = 16;
 
 /// What travels with a shared reference.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -34,6 +40,8 @@ pub struct Gift {
     generation: Generation,
     /// The number of the write that Alice sent first, or 0.
     write: u32,
+    /// 1 if Alice has narrowed it.
+    is_narrowed: u64,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -127,8 +135,14 @@ impl Run {
                 "write": write})
         });
         let unexpired_until = self.unexpired_until(alice, held);
-        let gift = Padded { header: Gift { operation, unexpired_until, object, generation, write }, size: 0 };
-        let sent = desk.oneway().accept(&held.reference, gift);
+        let narrows =
+            workload.narrow_prob > 0.0 && kind != Kind::Upkeep && random.f64() < workload.narrow_prob;
+        let narrowed = (narrows && !self.strikes(Plant::LostRole))
+            .then(|| held.reference.narrow(Thing::GUEST).expires_in(NARROWED_FOR));
+        let header =
+            Gift { operation, unexpired_until, object, generation, write, is_narrowed: narrows.into() };
+        let sent =
+            desk.oneway().accept(narrowed.as_ref().unwrap_or(&held.reference), Padded { header, size: 0 });
         let now = self.now();
         // A send that fails may have got as far as making its certificate.
         let claim = if sent.is_ok() { ClaimKind::Shared } else { ClaimKind::Used };
@@ -231,6 +245,16 @@ impl Run {
         let (scheduled, stale) = (operation.scheduled, operation.is_stale().into());
         let write = (gift.write != 0).then_some(Write { scheduled, alice, host, number: gift.write, stale });
         let reply = self.small_call(bob.index, &mut held, write);
+        if gift.is_narrowed != 0
+            && (random.u8(..TRIES_FORBIDDEN) == 0 || self.rig.plant == Some(Plant::LostRole))
+        {
+            self.records.count(Count::ForbiddenCalls);
+            // Its object judges it.
+            drop(
+                held.reference
+                    .administer(Request::small(Stamp::new(self.index, gift.object).forbidden(Promise::P1))),
+            );
+        }
         let has_desk = bob.desk_of(host).is_some_and(|(desk, _)| Ref::failure(&desk).is_none());
         let arrival = Arrival {
             gift,

@@ -39,6 +39,7 @@ impl Report {
                 saves: count(Count::Saves),
             },
             shares_after_writes: count(Count::WritesFirst),
+            forbidden_calls: count(Count::ForbiddenCalls),
             arrivals: Arrivals {
                 scheduled: count(Count::Scheduled),
                 issued: count(Count::Issued),

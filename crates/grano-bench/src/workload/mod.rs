@@ -33,6 +33,7 @@ pub struct Workload {
     pub share_rate: f64,
     pub give_away_prob: f64,
     pub write_first_prob: f64,
+    pub narrow_prob: f64,
     pub desk_membranes: bool,
     pub reshare: Reshare,
     pub cascades: Vec<Cascade>,

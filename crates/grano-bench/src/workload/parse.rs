@@ -98,6 +98,7 @@ impl Workload {
             share_rate,
             give_away_prob: keys.or("give_away_prob", 0.0)?,
             write_first_prob: keys.or("write_first_prob", 0.0)?,
+            narrow_prob: keys.or("narrow_prob", 0.0)?,
             desk_membranes: keys.or("desk_membranes", false)?,
             reshare: keys.or("reshare", Reshare { prob: 0.0, fanout: 0, max_depth: 1 })?,
             cascades: keys.or("cascades", vec![])?,
@@ -153,6 +154,7 @@ impl Workload {
             ("hot_objects", self.hot_objects.prob),
             ("give_away_prob", self.give_away_prob),
             ("write_first_prob", self.write_first_prob),
+            ("narrow_prob", self.narrow_prob),
             ("reshare", self.reshare.prob),
         ] {
             ensure!((0.0..=1.0).contains(&prob), "`{key}` needs a probability from 0 to 1, not {prob}");

@@ -33,6 +33,7 @@ fn errors_name_the_key() {
         "community = [50, 0.5, 1]",
         "give_away_prob = 1.5",
         "write_first_prob = -1",
+        "narrow_prob = 2",
         "msg_rate = nan",
         "msg_mix = []",
         "lifetime_mix = [[1, -2]]",

@@ -19,6 +19,7 @@ pub(crate) struct GrantRow {
     pub expires: Option<String>,
     pub state: String,
     pub first_contact: bool,
+    pub roles: Vec<String>,
     pub label: String,
     pub parents: Vec<String>,
 }
@@ -30,6 +31,12 @@ pub(super) fn date(time: SystemTime) -> String {
 }
 
 impl GrantRow {
+    /// Its roles and its expiry, as cells of a table.
+    pub(crate) fn limits(&self) -> (String, &str) {
+        let roles = if self.roles.is_empty() { "-".into() } else { self.roles.join("+") };
+        (roles, self.expires.as_deref().unwrap_or("never"))
+    }
+
     pub(super) fn new(grant: GrantInfo, kinds: &Kinds) -> Self {
         let expired = grant.expires.is_some_and(|expires| expires <= SystemTime::now());
         Self {
@@ -44,6 +51,7 @@ impl GrantRow {
             }
             .to_owned(),
             first_contact: grant.first_contact,
+            roles: grant.roles.iter().map(ToString::to_string).collect(),
             label: grant.label,
             parents: grant.parents.iter().map(ToString::to_string).collect(),
         }

@@ -137,13 +137,18 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
                 after = page.last().map(|grant| grant.id.parse()).transpose()?;
                 Ok(page)
             };
-            let row = |GrantRow { id, kind, name, expires, state, first_contact, label, .. }: &GrantRow| {
+            let row = |grant: &GrantRow| {
+                let (GrantRow { id, kind, name, state, first_contact, label, .. }, (roles, expires)) =
+                    (grant, grant.limits());
                 let membrane = if *first_contact { "no" } else { "yes" };
-                [id, kind, name, expires.as_deref().unwrap_or("never"), state, membrane, label]
-                    .map(String::from)
+                [id, kind, name, expires, state, membrane, &roles, label].map(String::from)
             };
             output
-                .show_pages(["GRANT", "KIND", "NAME", "EXPIRES", "STATE", "MEMBRANE", "LABEL"], row, next)
+                .show_pages(
+                    ["GRANT", "KIND", "NAME", "EXPIRES", "STATE", "MEMBRANE", "ROLE", "LABEL"],
+                    row,
+                    next,
+                )
                 .await
         }
         TicketCommand::Tree { tenant, grant } => {
@@ -152,9 +157,11 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
             let rows = answer(admin.grant_tree(tenant, root)).await?;
             let row = |TreeRow { depth, tenant, grant }: &TreeRow| {
                 let id = "  ".repeat(MAX_INDENT.min(*depth)) + &grant.id;
-                [&depth.to_string(), &id, tenant, &grant.kind, &grant.name, &grant.label].map(String::from)
+                let (roles, expires) = grant.limits();
+                [&depth.to_string(), &id, tenant, &grant.kind, &grant.name, &roles, expires, &grant.label]
+                    .map(String::from)
             };
-            let heading = ["DEPTH", "GRANT", "TENANT", "KIND", "NAME", "LABEL"];
+            let heading = ["DEPTH", "GRANT", "TENANT", "KIND", "NAME", "ROLE", "EXPIRES", "LABEL"];
             output.show_pages(heading, row, async || Ok(rows.next().await?)).await
         }
         TicketCommand::Revoke { tenant, grant } => {

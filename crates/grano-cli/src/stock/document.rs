@@ -23,9 +23,10 @@ fn without_mark(line: &str) -> &str {
 }
 
 /// Lines of text, saved in the ledger.
-#[grano::object]
+#[grano::object(roles(viewer < editor))]
 impl Document {
     /// The whole text.
+    #[role(viewer)]
     pub fn read(&self) -> String {
         // An earlier release kept the mark, which is in the way only at the very start.
         let mut lines = self.lines.iter().map(|(_, line)| &**line);
@@ -34,6 +35,7 @@ impl Document {
     }
 
     /// Adds a line, and returns its number once it is saved.
+    #[role(editor)]
     pub fn append(&mut self, line: String) -> Result<u64> {
         if line.contains('\n') {
             return Err(Error::failed("a line cannot hold a line break: append each line by itself"));
@@ -50,6 +52,7 @@ impl Document {
     }
 
     /// The lines after that position, or all, and then each new one. Each comes with its position.
+    #[role(viewer)]
     pub fn follow(&self, after: Option<Position>) -> Stream<(Position, String)> {
         let lines = self.lines.follow(after.unwrap_or_default());
         Stream::new(lines.map_ok(|(position, mut line)| {
@@ -59,6 +62,7 @@ impl Document {
     }
 
     /// A reference that can read and follow, but not append.
+    #[role(viewer)]
     pub fn read_only(&self) -> Result<Ref<Reader>> {
         for_caller(&Ref::new(Reader { document: grano::this::<Self>(), pace: self.pace.0.clone() }))
     }
@@ -73,19 +77,21 @@ pub struct Reader {
 }
 
 /// The read-only facet of a document.
-#[grano::object]
+#[grano::object(roles(viewer < editor))]
 impl Reader {
     pub(super) async fn restore(peer: Peer, name: String) -> Result<Self> {
         Ok(Self { document: peer.load::<Document>(&name).await?, pace: Pace::default() })
     }
 
     /// The whole text.
+    #[role(viewer)]
     pub async fn read(&mut self) -> Result<Reply<String>> {
         let document = for_caller(&self.document)?;
         Ok(Reply::later(self.pace.call(move || document.read(), String::len).await))
     }
 
     /// The lines after that position, or all, and then each new one. Each comes with its position.
+    #[role(viewer)]
     pub fn follow(&self, after: Option<Position>) -> Forward<Stream<(Position, String)>> {
         self.document.forward().follow(after)
     }

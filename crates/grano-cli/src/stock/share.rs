@@ -87,7 +87,7 @@ pub struct Entry {
 }
 
 /// Files under paths such as `reports/may.txt`, saved in the ledger.
-#[grano::object]
+#[grano::object(roles(viewer < editor))]
 impl Share {
     /// The path under which a file is stored, given that or its stand-in.
     fn find(&self, path: &str) -> Result<Option<String>> {
@@ -104,11 +104,13 @@ impl Share {
     }
 
     /// Stores a file, in place of any under that path.
+    #[role(editor)]
     pub fn put(&mut self, path: String, content: Bytes) -> Result<()> {
         self.store(self.begin(&path)?, Content::Put(content))
     }
 
     /// Like `put`, for a file of any size. It fails if a later write to that path ends first.
+    #[role(editor)]
     pub async fn upload(this: &This<Self>, path: String, bytes: Stream<Bytes>) -> Result<()> {
         check_new(checked(&path)?)?;
         let place = this.read(|share| share.begin(&path)).await??;
@@ -132,6 +134,7 @@ impl Share {
     }
 
     /// Moves a file to a path that is free. That is one step, so no revocation or crash can lose the file.
+    #[role(editor)]
     pub fn rename(&mut self, from: String, to: String) -> Result<()> {
         let from = self.find(&from)?.ok_or_else(no_such_file)?;
         if self.find(&to)?.is_some() {
@@ -164,6 +167,7 @@ impl Share {
     }
 
     /// The content of a file that was `put`.
+    #[role(viewer)]
     pub fn get(&self, path: String) -> Result<Bytes> {
         match self.content(&path)? {
             Content::Put(bytes) => Ok(bytes.clone()),
@@ -172,6 +176,7 @@ impl Share {
     }
 
     /// The content of any file.
+    #[role(viewer)]
     pub fn download(&self, path: String) -> Result<Stream<Bytes>> {
         Ok(match self.content(&path)? {
             Content::Put(bytes) => Stream::iter([bytes.clone()]),
@@ -184,6 +189,7 @@ impl Share {
     }
 
     /// Removes a file, and says whether it was there.
+    #[role(editor)]
     pub fn remove(&mut self, path: String) -> Result<bool> {
         let Some(path) = self.find(&path)? else { return Ok(false) };
         let content = self.files.remove(&path).expect("just found");
@@ -193,6 +199,7 @@ impl Share {
     }
 
     /// Every file, or every file at any depth in one folder.
+    #[role(viewer)]
     pub fn list(&self, folder: Option<String>) -> Result<Vec<Entry>> {
         let prefix = prefix_of(folder)?;
         let [whole, capped, shortest] = paths::LENGTHS;
@@ -216,6 +223,7 @@ impl Share {
     /// Keeps a link to an object on any node, in place of any under that path.
     ///
     /// It outlasts restarts and the caller's access to this share, and ends with her access to the object.
+    #[role(editor)]
     pub async fn link(this: &This<Self>, path: String, object: Ref<Any>) -> Result<()> {
         let path = check_new(checked(&path)?).and(checked(&path))?.to_owned();
         let place = this.read(|share| share.link_writes.begin(path)).await?;
@@ -233,11 +241,13 @@ impl Share {
     }
 
     /// The object that a link leads to.
+    #[role(viewer)]
     pub fn follow(&self, path: String) -> Result<Promise<Any>> {
         self.links.get(checked(&path)?).map(SavedRef::get).ok_or_else(|| Error::failed("no such link"))
     }
 
     /// The path of every link, or of every link at any depth in one folder.
+    #[role(viewer)]
     pub fn links(&self, folder: Option<String>) -> Result<Vec<String>> {
         let prefix = prefix_of(folder)?;
         let paths = self.links.range(prefix.clone()..).map_while(|(path, _)| path.strip_prefix(&prefix));
@@ -245,11 +255,13 @@ impl Share {
     }
 
     /// Removes a link, and says whether it was there.
+    #[role(editor)]
     pub fn unlink(&mut self, path: String) -> Result<bool> {
         Ok(self.links.remove(checked(&path)?).is_some())
     }
 
     /// A reference to one folder, which reaches nothing outside it.
+    #[role(viewer)]
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
         for_caller(&Ref::new(Folder::new(grano::this::<Self>(), checked(&path)?, self.family.0.clone())?))
     }
@@ -267,7 +279,7 @@ pub struct Folder {
 }
 
 /// One folder of a storage share.
-#[grano::object]
+#[grano::object(roles(viewer < editor))]
 impl Folder {
     fn new(share: Ref<Share>, path: &str, family: Family) -> Result<Self> {
         paths::check_length(path)?;
@@ -289,37 +301,44 @@ impl Folder {
     }
 
     /// Stores a file, in place of any under that path.
+    #[role(editor)]
     pub fn put(&self, path: String, content: Bytes) -> Result<Forward<()>> {
         Ok(self.share.forward().put(self.within(&path)?, content))
     }
 
     /// Like `put`, for a file of any size.
+    #[role(editor)]
     pub fn upload(&self, path: String, bytes: Stream<Bytes>) -> Result<Forward<()>> {
         Ok(self.share.forward().upload(self.within(&path)?, bytes))
     }
 
     /// The content of any file.
+    #[role(viewer)]
     pub fn download(&self, path: String) -> Result<Forward<Stream<Bytes>>> {
         Ok(self.share.forward().download(self.within(&path)?))
     }
 
     /// The content of a file that was `put`.
+    #[role(viewer)]
     pub async fn get(&mut self, path: String) -> Result<Reply<Bytes>> {
         let (share, path) = (for_caller(&self.share)?, self.within(&path)?);
         Ok(Reply::later(self.family.pace.call(move || share.get(path), Bytes::len).await))
     }
 
     /// Moves a file to a path that is free. That is one step, so no revocation or crash can lose the file.
+    #[role(editor)]
     pub fn rename(&self, from: String, to: String) -> Result<Forward<()>> {
         Ok(self.share.forward().rename(self.within(&from)?, self.within(&to)?))
     }
 
     /// Removes a file, and says whether it was there.
+    #[role(editor)]
     pub fn remove(&self, path: String) -> Result<Forward<bool>> {
         Ok(self.share.forward().remove(self.within(&path)?))
     }
 
     /// Every file, or every file at any depth in one folder.
+    #[role(viewer)]
     pub async fn list(&mut self, folder: Option<String>) -> Result<Reply<Vec<Entry>>> {
         let folder = folder.map_or_else(|| Ok(self.path.clone()), |folder| self.within(&folder))?;
         let bytes =
@@ -329,27 +348,32 @@ impl Folder {
     }
 
     /// Keeps a link to an object on any node, in place of any under that path.
+    #[role(editor)]
     pub fn link(&self, path: String, object: Ref<Any>) -> Result<Forward<()>> {
         Ok(self.share.forward().link(self.within(&path)?, Ref::outright(&object)))
     }
 
     /// The object that a link leads to.
+    #[role(viewer)]
     pub fn follow(&self, path: String) -> Result<Promise<Any>> {
         Ok(self.share.follow(self.within(&path)?))
     }
 
     /// The path of every link, or of every link at any depth in one folder.
+    #[role(viewer)]
     pub fn links(&self, folder: Option<String>) -> Result<Forward<Vec<String>>> {
         let folder = folder.map_or_else(|| Ok(self.path.clone()), |folder| self.within(&folder))?;
         Ok(self.share.forward().links(Some(folder)))
     }
 
     /// Removes a link, and says whether it was there.
+    #[role(editor)]
     pub fn unlink(&self, path: String) -> Result<Forward<bool>> {
         Ok(self.share.forward().unlink(self.within(&path)?))
     }
 
     /// A reference to one folder, which reaches nothing outside it.
+    #[role(viewer)]
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
         for_caller(&Ref::new(Folder::new(self.share.clone(), &self.within(&path)?, self.family.clone())?))
     }

@@ -187,7 +187,13 @@ impl Binding {
         object: impl Fn(&Arc<Self>, Delivery) + Send + Sync + 'static,
     ) -> Id {
         let methods = methods.iter().map(ToString::to_string).collect();
-        let id = self.make(|new| Command::Host { new, name: "Doc".into(), methods, withheld: Vec::new() });
+        let id = self.make(|new| Command::Host {
+            new,
+            name: "Doc".into(),
+            methods,
+            withheld: Vec::new(),
+            roles: Vec::new(),
+        });
         self.objects.lock().insert(id, Arc::new(object));
         id
     }

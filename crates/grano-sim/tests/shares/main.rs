@@ -5,6 +5,7 @@ mod held_gates;
 mod ledgers;
 mod replies;
 mod restoring;
+mod roles;
 
 use std::time::Duration;
 

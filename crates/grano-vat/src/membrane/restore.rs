@@ -104,6 +104,9 @@ impl Cap {
         let Membrane { peer, gates, object: by, .. } = membrane;
         if guard.is_empty() && self.gates().is_empty() && membrane.hosts(self) {
             return by.map_or(Past::Unknown, Past::Bare);
+        } else if guard.has_role() {
+            // It gains the guard's roles, and no role ever comes off.
+            return Past::Unknown;
         }
         // Whoever pays for the last record could vary that, and so have any number of these made.
         let charge = if let Past::Recorded(last) = self.past() { last.charge.as_ref() } else { None };
@@ -178,8 +181,8 @@ impl Membrane {
 
     /// For an import that is going out from behind `guard`.
     pub fn note_for(&self, import: &Cap, guard: &Gates) -> Option<Note> {
-        // It would be restored without the role, and so would narrow nothing that is sent on it.
-        if guard.has_role() && Rule::NoNoteForRoles.holds() {
+        // It gains the guard's roles, and no role ever comes off.
+        if guard.has_role() {
             return None;
         }
         let vat = &self.peer.vat;

@@ -139,7 +139,7 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
         // After a takeover or a reload the key restores a new instance, and the old one's references have broken.
         return Err(live.failure().unwrap_or_else(unnamed));
     }
-    let SavedAccess { parents, through } = tenant.save_access(&term, live.gates()).await?;
+    let SavedAccess { parents, through, limits } = tenant.save_access(&term, live.gates()).await?;
     let place = tenant.place(&term, &parents, &object).await?;
 
     let secret = Secret::random();
@@ -147,7 +147,7 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
     let record = GrantRecord {
         root: Some(place.root),
         hidden: Some(Hidden { through, holder }),
-        ..GrantRecord::new(proof, object, term.stamp(), tenant.key, parents)
+        ..GrantRecord::new(proof, object, term.stamp(), tenant.key, parents).limited(limits)
     };
     let mut batch = Batch::new();
     record.put(tenant.grant_key(id), &mut batch);

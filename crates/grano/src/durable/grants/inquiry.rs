@@ -5,11 +5,11 @@
 //! loops, and she can ask a further tenant only while the route to it stands.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use grano_vat::{Cap, Error, ErrorKind, Payload, PublicKey, Result, turn};
+use grano_vat::{Cap, Error, ErrorKind, Payload, PublicKey, Result, Role, turn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,12 @@ pub struct Share {
     /// Whom it is for. This and the type are empty unless its host is asking, or
     /// [shows](crate::NodeBuilder::show_holders) that type's holders.
     pub label: String,
+    /// It allows only what all of these do. Those of its ancestors are among them.
+    #[serde(default)]
+    pub roles: Vec<Role>,
+    /// When it ends by itself. One of its parents may end sooner.
+    #[serde(default)]
+    pub expires: Option<SystemTime>,
 }
 
 crate::data::serde::trusted!(Share: "share", MAP;);
@@ -119,6 +125,8 @@ impl Tenant {
             parents: record.access(key.host).parents.keys().map(|parent| parent.id).collect(),
             type_name: shown(&record.object.type_name),
             label: shown(&record.label),
+            roles: record.roles(),
+            expires: record.expiry(),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use grano_vat::Result;
+use grano_vat::{Result, Role};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,9 @@ pub struct GrantInfo {
     /// See [`Mint::first_contact`](super::Mint::first_contact).
     #[serde(default)]
     pub first_contact: bool,
+    /// It allows only what all of these [roles](super::Mint::role) do. Those of its ancestors are among them.
+    #[serde(default)]
+    pub roles: Vec<Role>,
 }
 
 crate::data::serde::trusted!(GrantInfo: "grant", MAP;);
@@ -289,8 +292,12 @@ impl Standing {
         let (GrantKey { host, id }, record) = grant;
         let parents = record.parents(host).map(|parent| parent.id);
         let parents = parents.chain(record.remote_parents.iter().map(RemoteParent::id)).collect();
+        let roles = record.roles();
         let GrantRecord { object: ObjectName { type_name, key }, label, first_contact, .. } = record.record;
-        Ok(Some((GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }, remote)))
+        Ok(Some((
+            GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact, roles },
+            remote,
+        )))
     }
 
     /// `None` unless it stands.

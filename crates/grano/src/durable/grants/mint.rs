@@ -9,10 +9,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
-use grano_vat::{Cap, Error, ErrorKind, Gates, Result, turn};
+use grano_vat::{Cap, Error, ErrorKind, Gates, Limit, Result, Role, turn};
 
-use super::Access;
 use super::inquiry::ended_meanwhile;
+use super::{Access, SavedLimits};
 use crate::durable::grants::record::GrantRecord;
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::LeaderTerm;
@@ -43,6 +43,7 @@ impl Peer {
                 .and_then(|it| it.union(&turn::gates()))
                 .unwrap_or_else(|_| turn::gates()),
             expires: None,
+            roles: Vec::new(),
             label: String::new(),
             first_contact: false,
             is_checked: false,
@@ -108,6 +109,7 @@ struct Request {
     came_through: Gates,
     /// Milliseconds since 1970.
     expires: Option<u64>,
+    roles: Vec<Limit>,
     label: String,
     first_contact: bool,
     is_checked: bool,
@@ -141,6 +143,14 @@ impl<State> Mint<State> {
             let now = it.peer.raw().vat().date().duration_since(UNIX_EPOCH).unwrap_or_default();
             it.expire_at(now.saturating_add(lifetime));
         })
+    }
+
+    /// Makes a ticket that allows only what this role does. See [`Ref::narrow`].
+    ///
+    /// It also has the roles and the expiry of the access that it is minted [`under`](Mint::under), so a viewer who asks
+    /// for an editor's ticket gets one that allows only what both roles do.
+    pub fn role(self, role: Role) -> Self {
+        self.with(|it| it.roles.push(Limit::Role(role)))
     }
 
     /// Notes whom or what the grant is for, in up to 1,024 bytes. Listings show it, and the ticket does not.
@@ -200,7 +210,8 @@ impl Request {
             check_hosted(&tenant, live)?;
             gates = gates.union(live.gates())?;
         }
-        let parents = tenant.parents_among(&term, &gates).await?;
+        let limits = SavedLimits::of(&gates.limited(&self.roles, &services.core)?, &services.core);
+        let parents = tenant.grants_among(&term, &gates).await?;
         for parent in &parents.remote {
             tenant.leave_stub(&term, parent).await.map_err(no_stub)?;
         }
@@ -225,7 +236,8 @@ impl Request {
             label: self.label,
             root: place.as_ref().map(|place| place.root),
             ..GrantRecord::new(proof, object, term.stamp(), tenant.key, parents)
-        };
+        }
+        .limited(limits);
         let mut batch = Batch::new();
         record.put(tenant.grant_key(id), &mut batch);
         record.index(tenant.grant_key(id), &mut batch);

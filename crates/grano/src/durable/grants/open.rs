@@ -199,12 +199,16 @@ impl Tenant {
         };
         let remote =
             record.remote_parents.iter().try_fold(Gates::default(), |set, it| set.union(&held[it]))?;
+        let mut parents = record.parents(key.host).try_fold(remote, |set, it| set.with(&made[&it]))?;
+        if let Some(limits) = &record.limits {
+            parents = limits.put_on(parents, &self.services().core)?;
+        }
         let gate = Gate::new(GateSpec {
             tenure: Some(tenure),
             expires: None,
             tag: key.id.gate_tag(),
             host: Some(key.host),
-            parents: record.parents(key.host).try_fold(remote, |set, it| set.with(&made[&it]))?,
+            parents,
             is_membrane: !record.first_contact,
         });
         let gate = term.gates.insert(key, record.needed_instance(), gate);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use grano_vat::{Error, ErrorKind, Gate, Gates, MAX_GATES, Result};
 use serde::{Deserialize, Serialize};
 
+use super::SavedLimits;
 use super::remote::{self, RemoteParent};
 use crate::durable::grants::record::GrantKey;
 use crate::durable::leadership::group::Tenant;
@@ -35,10 +36,24 @@ pub(in crate::durable) struct SavedAccess {
     pub parents: Parents,
     /// The tag of the gate that [`grant`](crate::grant) named.
     pub through: Option<u128>,
+    /// Records had none before format 7, so each keeps these in a place of its own.
+    #[serde(skip)]
+    pub limits: SavedLimits,
 }
 
 impl Tenant {
+    /// For a record that has no place for limits. Those that a grant accounts for come back with that.
     pub async fn parents_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
+        if gates.innermost().iter().any(|gate| gate.limit().is_some()) {
+            let why = "this reference came in through one that a holder has narrowed or given an expiry, so it cannot \
+                       be saved unless the method keeps it with `Ref::outright`";
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
+        self.grants_among(term, gates).await
+    }
+
+    /// It leaves out their limits, without which these grants may allow more.
+    pub(super) async fn grants_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
         let (mut parents, others) = local_parents(term, gates)?;
         for gate in others {
             parents.remote.push(match gate.held_as() {
@@ -50,7 +65,7 @@ impl Tenant {
     }
 
     pub async fn save_access(&self, term: &LeaderTerm, gates: &Gates) -> Result<SavedAccess> {
-        Ok(self.access_under(self.parents_among(term, gates).await?, gates))
+        Ok(self.access_under(self.grants_among(term, gates).await?, gates))
     }
 
     /// The same by the vouchers that came with the gates, for code that cannot wait for their makers.
@@ -64,7 +79,8 @@ impl Tenant {
     }
 
     fn access_under(&self, parents: Parents, gates: &Gates) -> SavedAccess {
-        SavedAccess { parents, through: serving::grant_among(gates, self.key).map(|id| id.gate_tag()) }
+        let through = serving::grant_among(gates, self.key).map(|id| id.gate_tag());
+        SavedAccess { parents, through, limits: SavedLimits::of(gates, &self.services().core) }
     }
 
     pub async fn gates_as_saved(
@@ -76,7 +92,8 @@ impl Tenant {
         // It counts as fetched through the same grant as before, and through none that another node put on it.
         let through = gates.iter().find(|gate| Some(gate.spec().tag) == access.through);
         let fetched = through.map_or(Ok(Gates::default()), |gate| Gates::default().with(gate))?;
-        if fetched.len() == gates.len() { Ok(fetched) } else { fetched.union(&gates.claimed()) }
+        let gates = if fetched.len() == gates.len() { fetched } else { fetched.union(&gates.claimed())? };
+        access.limits.put_on(gates, &self.services().core)
     }
 }
 
@@ -87,15 +104,10 @@ fn local_parents<'a>(term: &LeaderTerm, gates: &'a Gates) -> Result<(Parents, Ve
         return Err(Error::new(ErrorKind::Invalid, why));
     }
     let (mut parents, mut others) = (Parents::default(), Vec::new());
-    for gate in gates.innermost().into_iter().map(Gate::original) {
+    for gate in gates.innermost().into_iter().map(Gate::original).filter(|gate| gate.limit().is_none()) {
         if gate.held_as().is_some() {
             others.push(gate);
             continue;
-        }
-        if gate.limit().is_some() {
-            let why =
-                "this access was narrowed or given an expiry by a holder, and that cannot be saved here";
-            return Err(Error::new(ErrorKind::Invalid, why));
         }
         check(gate)?;
         match term.gates.grant_of(gate) {

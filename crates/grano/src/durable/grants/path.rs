@@ -23,7 +23,7 @@ impl Access {
     pub async fn path(&self) -> Result<Vec<Share>> {
         let tenant = Tenant::of(&self.peer)?;
         let term = tenant.serving().await?;
-        let innermost = tenant.parents_among(&term, &self.all_gates()?).await?;
+        let innermost = tenant.grants_among(&term, &self.all_gates()?).await?;
         tenant.path_to(&term, innermost).await.map_err(ended_meanwhile)
     }
 }
@@ -33,7 +33,8 @@ impl Peer {
     /// somebody with whom she has shared it. Returns whether there was such a grant.
     ///
     /// So a guest in a folder cannot revoke what the folder's owner or another guest has shared. Nothing counts as
-    /// minted under the access of a call that came through no grant.
+    /// minted under the access of a call that came through no grant, or through a reference that was
+    /// [narrowed](crate::Ref::narrow) to a role which none of its grants has: those grants are its giver's.
     pub async fn revoke_under(&self, access: &Access, id: GrantId) -> Result<bool> {
         let tenant = Tenant::of(self)?;
         let term = tenant.serving().await?;
@@ -41,7 +42,14 @@ impl Peer {
             // Its revocation may still be under way, and this waits for that.
             return self.revoke(id).await;
         };
-        let hers = tenant.parents_among(&term, &access.all_gates()?).await?;
+        let gates = access.all_gates()?;
+        let hers = tenant.grants_among(&term, &gates).await?;
+        if gates.innermost().iter().any(|gate| gate.role().is_some()) {
+            let path = tenant.path_to(&term, hers.clone()).await.map_err(ended_meanwhile)?;
+            if !gates.roles().all(|role| path.iter().any(|share| share.roles.contains(role))) {
+                return Ok(false);
+            }
+        }
         let parents = grant.access(tenant.key).parents;
         let mut ancestors: HashSet<_> = parents.keys().collect();
         if !hers.keys().all(|it| ancestors.contains(&it)) {
@@ -69,8 +77,8 @@ impl Parents {
 }
 
 fn lead_to(parent: &RemoteParent) -> Finding {
-    let (GrantKey { host, id }, (parents, type_name, label)) = (parent.key(), Default::default());
-    Finding::new(Share { host, id, parents, type_name, label }, Some(parent.ticket()))
+    let (GrantKey { host, id }, (parents, type_name, label, roles)) = (parent.key(), Default::default());
+    Finding::new(Share { host, id, parents, type_name, label, roles, expires: None }, Some(parent.ticket()))
 }
 
 impl Tenant {

@@ -3,10 +3,10 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use grano_ledger::Batch;
-use grano_vat::PublicKey;
+use grano_vat::{PublicKey, Role};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::durable::grants::{Parents, RemoteParent, Root, SavedAccess};
+use crate::durable::grants::{Parents, RemoteParent, Root, SavedAccess, SavedLimits};
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::recovery::closings::Stamp;
 use crate::tickets::GrantId;
@@ -66,6 +66,9 @@ pub(in crate::durable) struct GrantRecord {
     /// Present if it stands for a saved reference. It is then listed only among holders, and no ticket opens it.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub hidden: Option<Hidden>,
+    /// They spread to whatever comes out of it, even if it is for first contact. Their date is in `expires` too.
+    #[serde(deserialize_with = "super::limits::unless_record_ends")]
+    pub limits: Option<SavedLimits>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,13 +104,26 @@ impl GrantRecord {
             remote_parents: parents.remote,
             root: None,
             hidden: None,
+            limits: None,
         }
+    }
+
+    /// The same grant under these limits.
+    pub fn limited(self, limits: SavedLimits) -> Self {
+        let expires = self.expires.into_iter().chain(limits.until).min();
+        Self { expires, limits: Some(limits).filter(|it| !it.is_empty()), ..self }
+    }
+
+    /// Its own and its ancestors'.
+    pub fn roles(&self) -> Vec<Role> {
+        self.limits.as_ref().map(|it| it.roles.clone()).unwrap_or_default()
     }
 
     /// What a hidden grant of `host` opens through.
     pub fn access(&self, host: PublicKey) -> SavedAccess {
         let parents = Parents { local: self.parents(host).collect(), remote: self.remote_parents.clone() };
-        SavedAccess { parents, through: self.hidden.as_ref().and_then(|hidden| hidden.through) }
+        let through = self.hidden.as_ref().and_then(|hidden| hidden.through);
+        SavedAccess { parents, through, limits: self.limits.clone().unwrap_or_default() }
     }
 
     pub fn expiry(&self) -> Option<SystemTime> {

@@ -22,7 +22,9 @@ pub(in crate::durable) enum Whose {
 impl Whose {
     /// For an object that is minted through `gates`. `None` while a method has it to itself.
     pub fn of(object: &Cap, gates: &Gates) -> Option<Self> {
-        let is_revocable = |gate: &&Arc<Gate>| gate.is_first_contact() || gate.spec().is_membrane;
+        // All who have a role share its gate, so that says nothing of whose an object is.
+        let is_revocable =
+            |gate: &&Arc<Gate>| gate.is_first_contact() || gate.spec().is_membrane && gate.role().is_none();
         let grants: Vec<_> = gates.iter().filter(is_revocable).collect();
         let is_sharers =
             |held: &Cap| held.gates().iter().any(|gate| grants.iter().any(|it| Arc::ptr_eq(it, gate)));

@@ -43,6 +43,9 @@ impl Alarm {
     pub fn access(&self, term: &LeaderTerm, keys: Keys, id: AlarmId) -> Result<Option<SavedAccess>> {
         match &self.under {
             Under::Known(access) => Ok(Some(access.clone())),
+            Under::Limited(access, limits) => {
+                Ok(Some(SavedAccess { limits: limits.clone(), ..access.clone() }))
+            }
             Under::Vouched => Ok(term.read(&keys.access(id))?.flatten()),
         }
     }

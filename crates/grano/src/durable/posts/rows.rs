@@ -27,8 +27,8 @@ use grano_vat::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{Millis, millis};
-use crate::durable::grants::SavedAccess;
 use crate::durable::grants::record::absent_in_old_records;
+use crate::durable::grants::{SavedAccess, SavedLimits};
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
@@ -97,7 +97,7 @@ pub(super) struct Letter {
     /// Its method cannot mint for a caller, whose share it does not know.
     pub is_for_share: bool,
     pub content: Content,
-    /// The access of the alarm that it was. It follows the rest of the record, unless it is empty.
+    /// The grants of the alarm that it was. They follow the rest of the record, unless there are none.
     #[serde(skip)]
     pub under: SavedAccess,
 }
@@ -171,6 +171,16 @@ pub(super) enum Under {
     Known(SavedAccess),
     /// Up to format 5: other ledgers had to name their grants. It has a record of its own, which is `None` if they did not.
     Vouched,
+    Limited(SavedAccess, SavedLimits),
+}
+
+impl From<SavedAccess> for Under {
+    fn from(mut access: SavedAccess) -> Self {
+        match std::mem::take(&mut access.limits) {
+            limits if limits.is_empty() => Under::Known(access),
+            limits => Under::Limited(access, limits),
+        }
+    }
 }
 
 /// One of an object's alarms. They ring in this order.

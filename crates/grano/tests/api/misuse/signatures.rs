@@ -16,6 +16,15 @@ struct OnAStruct;
 #[grano::object(name = "other")] //~ the only option is a list of roles
 impl OnAStruct {}
 
+#[grano::object(roles(viewer))]
+trait Misspelt {
+    #[role(veiwer)] //~ no role `veiwer` is declared
+    fn read(&self);
+}
+
+#[grano::object(roles(viewer < editor, editor < viewer))] //~ this puts a role above itself
+trait Circular {}
+
 #[grano::object]
 trait Generic<T> {} //~ write one trait for each concrete type
 

@@ -1,0 +1,20 @@
+//! Roles and expiries, as a program would use them, on a paused clock.
+
+mod live;
+mod saved;
+
+use std::time::Duration;
+
+use grano::{ErrorKind, Result};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn kind<T>(result: Result<T>) -> Option<ErrorKind> {
+    result.err().map(|error| error.kind())
+}
+
+#[track_caller]
+fn assert_forbidden<T>(result: Result<T>) {
+    let error = result.err().expect("its role forbids it");
+    assert!(error.kind() == ErrorKind::Invalid && error.message().contains("does not allow"), "{error}");
+}
