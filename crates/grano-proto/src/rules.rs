@@ -126,6 +126,8 @@ rules! {
     ExpiryOnHostsClock,
     /// A call through a role restores nothing.
     RoleRestoresNothing,
+    /// A role that is put on a reference which has it already does not come off with an earlier crossing.
+    RoleOutlastsRestoring,
     /// A late reply does not cross a closed gate.
     CutLateReplies,
     /// Nor does it cross one whose ledger lacks its lease.

@@ -47,7 +47,7 @@ impl Ceiling {
         Ceiling { is_exact: false, ..self }
     }
 
-    /// An object that is given back what it handed out regains that with no expiry. But no role ever comes off.
+    /// An object that is given back what it handed out regains that with no expiry. But no holder's role comes off.
     pub fn given_back(self) -> Ceiling {
         Ceiling { roles: self.roles, ..Ceiling::ALL.at_most() }
     }

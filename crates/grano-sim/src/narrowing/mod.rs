@@ -152,7 +152,7 @@ impl Narrowing {
         let (_, argument, arguments_ceiling) = self.pick(Some(holder));
         let picks = [self.rng.usize(..3), self.rng.usize(..ROLES.len())];
         let claim = Claim { target: ceiling, argument: arguments_ceiling, picks, sent: None };
-        let (peer, deed) = (self.peer(holder), self.rng.u8(..32));
+        let (peer, deed) = (self.peer(holder), self.rng.u8(..34));
         self.world.shared.shadow.lock().log(format_args!("{holder:?} does {deed} on {cap:?}: {claim:?}"));
         let gained = probe::as_peer(&peer, || self.attempt(deed, (holder, &peer), cap, claim, argument));
         self.loot.extend(gained.map(|(cap, ceiling)| Loot { holder, cap, ceiling }));
@@ -195,6 +195,14 @@ impl Narrowing {
             20 => tell("subscribe", Some(self.inboxes[&(holder, holder)].clone())),
             21 => tell("announce", None),
             22 => tell("forward", None),
+            // What has a role only from its guard is narrowed to that role, and goes back to where it came from.
+            32 => {
+                let (narrowed, newest) = (ceiling.narrowed(pick), Claim { picks: [0, pick], ..claim });
+                let put = estate.payload("put", Claim { target: narrowed, ..claim }, Some(argument));
+                drop(cap.narrow(&role(pick)).call(put));
+                let item = cap.call_for_cap(estate.payload("item", newest, None)).narrow(&role(pick));
+                drop(cap.call(estate.payload("stamp", Claim { argument: narrowed, ..claim }, Some(item))));
+            }
             23..26 => {
                 let inbox = &self.inboxes[&(holder, self.holders[self.rng.usize(..self.holders.len())])];
                 drop(inbox.call(estate.payload(

@@ -21,6 +21,7 @@ fn each_rule_is_needed() {
         (Rule::NameLimits, "authority grew"),
         (Rule::ExpiryOnHostsClock, "authority grew"),
         (Rule::RoleRestoresNothing, "authority grew"),
+        (Rule::RoleOutlastsRestoring, "authority grew"),
         (Rule::GateResults, "authority grew"),
         (Rule::GateNotices, "authority grew"),
         (Rule::GuardArguments, "authority grew"),

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::atomic::Ordering::Acquire;
 use std::sync::{Arc, OnceLock};
 
+use grano_proto::rules::Rule;
 use grano_proto::{Import, prefetch};
 use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
 
@@ -288,8 +289,15 @@ impl Cap {
     pub(crate) fn gain(&self, added: &Gates, past: impl FnOnce() -> Past) -> Result<Cap> {
         let not_here = || Error::new(ErrorKind::Invalid, "only an object's host can put a gate on it");
         let (object, gates) = (self.object().ok_or_else(not_here)?, self.gates().union(added)?);
-        let is_new = gates.len() > self.gates().len();
-        Ok(if is_new { Cap::behind(object, past(), gates).held_by(self.holder()) } else { self.clone() })
+        let past = if gates.len() > self.gates().len() {
+            past()
+        } else if added.has_role() && *self.past() != Past::Unknown && Rule::RoleOutlastsRestoring.holds() {
+            // It may have that role only from a crossing that can be undone.
+            Past::Unknown
+        } else {
+            return Ok(self.clone());
+        };
+        Ok(Cap::behind(object, past, gates).held_by(self.holder()))
     }
 
     pub(crate) fn behind(object: &Arc<Object>, past: Past, gates: Gates) -> Cap {

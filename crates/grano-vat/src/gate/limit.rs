@@ -91,30 +91,23 @@ impl Gates {
         roles.into_iter().map(Limit::Role).chain(self.until().map(Limit::Until)).collect()
     }
 
-    /// This set, and those of `limits` that would narrow it.
+    /// This set under `limits` too.
     pub fn limited(&self, limits: &[Limit], vat: &Arc<Vat>) -> Result<Gates> {
-        self.union(&self.lacking(limits, Some(vat), None)?)
+        self.union(&self.gates_for(limits, Some(vat), None)?)
     }
 
-    /// Gates for those of `limits` that would narrow this set. `tab` pays if another node has asked for them.
-    pub(crate) fn lacking(
+    /// Gates for `limits`, less an expiry that would not narrow this set. `tab` pays if another node has asked.
+    pub(crate) fn gates_for(
         &self,
         limits: &[Limit],
         vat: Option<&Arc<Vat>>,
         tab: Option<&Tab>,
     ) -> Result<Gates> {
         limits.iter().try_fold(Gates::default(), |added, &limit| match (limit, vat) {
-            _ if self.implies(limit) || added.implies(limit) => Ok(added),
+            (Limit::Until(end), _) if self.until().is_some_and(|it| it <= end) => Ok(added),
             (Limit::Role(role), Some(vat)) => added.with(&vat.role_gate(role, tab)),
             _ => added.with(&Gate::of_limit(limit, tab.map(|it| it.charge(LIMIT_BYTES)))),
         })
-    }
-
-    fn implies(&self, limit: Limit) -> bool {
-        match limit {
-            Limit::Role(role) => self.roles().any(|it| *it == role),
-            Limit::Until(end) => self.until().is_some_and(|it| it <= end),
-        }
     }
 
     /// Fails unless each of its roles allows this method.

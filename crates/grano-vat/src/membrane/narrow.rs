@@ -94,7 +94,7 @@ impl Cap {
             }
             _ => {
                 let vat = self.hosted().map(|(_, host)| &host.vat);
-                self.gain(&self.gates().lacking(limits, vat, None)?, || Past::Unknown)
+                self.gain(&self.gates().gates_for(limits, vat, None)?, || Past::Unknown)
             }
         }
     }

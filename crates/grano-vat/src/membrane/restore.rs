@@ -9,7 +9,10 @@ use std::sync::Arc;
 
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Change, Charge, Tab};
-use grano_wire::{Error, GateName, Identity, KeptNote, Note, ObjectId, PublicKey, Result, encode};
+use grano_wire::{
+    Error, GateId, GateName, Identity, KeptNote, Limit, NamedGate, Note, ObjectId, PublicKey, Result, Role,
+    each, encode, put,
+};
 
 use crate::call::{Awaits, Promise};
 use crate::cap::{Cap, Kind, Object, Remote};
@@ -104,9 +107,6 @@ impl Cap {
         let Membrane { peer, gates, object: by, .. } = membrane;
         if guard.is_empty() && self.gates().is_empty() && membrane.hosts(self) {
             return by.map_or(Past::Unknown, Past::Bare);
-        } else if guard.has_role() {
-            // It gains the guard's roles, and no role ever comes off.
-            return Past::Unknown;
         }
         // Whoever pays for the last record could vary that, and so have any number of these made.
         let charge = if let Past::Recorded(last) = self.past() { last.charge.as_ref() } else { None };
@@ -152,6 +152,21 @@ fn name_of(gate: &Arc<Gate>) -> Option<GateName> {
     gate.name.get().map(|(name, _)| *name)
 }
 
+/// In a note's guard, this stands for the role that its hints name. Only the note's own writer reads it.
+const ROLE: GateName = GateName { maker: PublicKey([0; 32]), id: GateId(0) };
+
+/// A note's guard, as a run of the gates that have names, and its roles.
+fn split_roles(guard: &[u8]) -> Result<(Vec<u8>, Vec<Limit>)> {
+    let (mut named, mut roles) = (Vec::new(), Vec::new());
+    for gate in each::<NamedGate<'_>>(guard) {
+        match gate? {
+            NamedGate { name: ROLE, hints } => roles.push(Limit::Role(Role::named(hints)?)),
+            gate => put(&gate, &mut named),
+        }
+    }
+    Ok((named, roles))
+}
+
 /// The innermost gates, except roles, which go by value.
 fn nameable(gates: &Gates) -> impl Iterator<Item = &Arc<Gate>> {
     gates.innermost().into_iter().filter(|gate| gate.role().is_none())
@@ -181,13 +196,11 @@ impl Membrane {
 
     /// For an import that is going out from behind `guard`.
     pub fn note_for(&self, import: &Cap, guard: &Gates) -> Option<Note> {
-        // It gains the guard's roles, and no role ever comes off.
-        if guard.has_role() {
-            return None;
-        }
         let vat = &self.peer.vat;
         let run = |gates: Vec<_>| if gates.is_empty() { Vec::new() } else { vat.lock().note_guards(&gates) };
-        let guard = run(nameable(guard).map(|gate| (vat.name(gate), gate.clone())).collect());
+        let roles = guard.roles().map(|role| NamedGate { name: ROLE, hints: role.as_str() });
+        let mut guard = run(nameable(guard).map(|gate| (vat.name(gate), gate.clone())).collect());
+        roles.for_each(|role| put(&role, &mut guard));
         nameable(&self.gates).for_each(|gate| _ = vat.name(gate));
         let inherited = run(import.inherited().map(|it| vat.name_all(&it.guard.gates)).unwrap_or_default());
         let note = Note { guard, inherited, seal: [0; 16] };
@@ -206,8 +219,10 @@ impl Membrane {
             run => remote.session.vat.lock().noted_guards(remote.import(), run),
         };
         // The note says what it had inherited, since whoever brings it back may have left that out.
-        let (guard, inherited) = (hold(&note.guard)?, hold(&note.inherited)?);
+        let (named, roles) = split_roles(&note.guard)?;
+        let (guard, inherited) = (hold(&named)?, hold(&note.inherited)?);
         let gates = guard.iter().try_fold(Gates::default(), |gates, (_, gate)| gates.with(gate))?;
+        let gates = gates.limited(&roles, &self.peer.vat)?;
         if is_answered(&gates) {
             return Ok((self.peer.take_import(import, Some(Change::Back), inherited), gates));
         }

@@ -108,7 +108,7 @@ impl Site {
 
     async fn restart(&mut self) -> Result<()> {
         for node in std::mem::take(&mut self.nodes) {
-            node.shutdown().await?;
+            assert!(node.shutdown().await.is_empty());
         }
         for (index, key) in self.keys.iter().enumerate() {
             let builder =
@@ -123,7 +123,7 @@ impl Site {
     }
 
     fn open(&self, ticket: &Ticket) -> Ref<Page> {
-        self.alice.open(ticket).into_ref()
+        self.alice.open::<Page>(ticket).into_ref()
     }
 }
 
