@@ -170,6 +170,8 @@ impl Narrowing {
         let fetch = |method, with| cap.call_for_cap(estate.payload(method, claim, with));
         let tell = |method, with| drop(cap.call(estate.payload(method, claim, with)));
         let at_most = ceiling.at_most();
+        // An item must not be the result of a call that waits for that item, which no runtime could settle.
+        let item = Some(argument.clone()).filter(|it| claim.argument.is_exact || !it.is_pending());
         match deed {
             0..3 => return Some((cap.narrow(&role(pick)), ceiling.narrowed(pick))),
             3..5 => {
@@ -186,7 +188,7 @@ impl Narrowing {
             14 => return Some((fetch("echo_narrowed", Some(argument)), at_most.narrowed(pick))),
             15 => return Some((probe::take_gates_off(peer, &cap), at_most)),
             16 => return Some((probe::put_gate_on(peer, &cap, probe::gate_name(&self.grant)?), at_most)),
-            17 => tell("put", Some(argument)),
+            17 => tell("put", item),
             18 => tell("stamp", Some(argument)),
             19 => {
                 let claim = Claim { argument: ceiling, ..claim };
@@ -198,7 +200,7 @@ impl Narrowing {
             // What has a role only from its guard is narrowed to that role, and goes back to where it came from.
             32 => {
                 let (narrowed, newest) = (ceiling.narrowed(pick), Claim { picks: [0, pick], ..claim });
-                let put = estate.payload("put", Claim { target: narrowed, ..claim }, Some(argument));
+                let put = estate.payload("put", Claim { target: narrowed, ..claim }, item);
                 drop(cap.narrow(&role(pick)).call(put));
                 let item = cap.call_for_cap(estate.payload("item", newest, None)).narrow(&role(pick));
                 drop(cap.call(estate.payload("stamp", Claim { argument: narrowed, ..claim }, Some(item))));

@@ -201,7 +201,7 @@ async fn a_narrowed_share_takes_the_packets_of_a_plain_one() -> Result<()> {
     let inbox = give(&bob, &bob.host(Doc::default()), &alice).await?;
     inbox.review(&doc).await?;
     let mut costs = Vec::new();
-    for narrows in [false, false, true, false, true] {
+    for narrows in [false, false, true] {
         sleep(MINUTE).await;
         let counts = || nodes.iter().map(|node| node.stats().batches_sent).collect::<Vec<_>>();
         let (before, began) = (counts(), Instant::now());
@@ -215,8 +215,9 @@ async fn a_narrowed_share_takes_the_packets_of_a_plain_one() -> Result<()> {
             Vec::from_iter(counts().iter().zip(before).map(|(now, then)| now - then)),
         ));
     }
-    assert_eq!(costs[0], costs[1], "{costs:?}");
-    assert!(costs[0].1.iter().all(|&batches| batches >= 10), "{costs:?}");
+    // The first round only settles the links.
+    assert_eq!(costs[1], costs[2]);
+    assert!(costs[1].1.iter().all(|&batches| batches >= 10), "{costs:?}");
     Ok(())
 }
 
