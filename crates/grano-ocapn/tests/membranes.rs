@@ -16,8 +16,9 @@ struct Folder {
     watchers: Vec<Ref<Bot>>,
 }
 
-#[grano::object]
+#[grano::object(roles(viewer))]
 impl Folder {
+    #[role(viewer)]
     pub fn get(&self, index: usize) -> Ref<Doc> {
         self.docs[index].clone()
     }
@@ -85,6 +86,26 @@ async fn revoking_ends_all_that_a_foreign_peer_got_through_a_ticket() {
         }
         assert!(own.announce(0).await.is_err() && listener.take().await.unwrap().is_none());
     }
+}
+
+#[tokio::test]
+async fn a_role_binds_a_foreign_caller_and_allows_nothing_of_a_foreign_object() {
+    let (bob, carol, dave) = tokio::join!(Party::start(), Party::start(), Party::start());
+    let native = give(&dave.peer, &dave.peer.host(Doc::default()), &carol.peer).await.unwrap();
+    let foreign = carol.ocapn.open(&dave.ocapn.publish(&dave.peer.host(Doc::default()))).await.unwrap();
+    let docs = vec![carol.peer.host(Doc::default()), native.clone(), foreign];
+    let own = carol.peer.host(Folder { docs, watchers: vec![] });
+    let folder = bob.ocapn.open::<Folder>(&carol.ocapn.publish(&own.narrow(Folder::VIEWER)));
+    let narrowed = bob.ocapn.open::<Doc>(&carol.ocapn.publish(&native.narrow(Doc::VIEWER)));
+
+    let is_forbidden = |error: grano::Error| error.message().contains("does not allow");
+    for doc in [folder.get(0), folder.get(1), narrowed] {
+        doc.read().await.unwrap();
+        assert!(doc.append("mine").await.is_err_and(is_forbidden));
+    }
+    assert!(folder.give_away(0).await.is_err_and(is_forbidden));
+    assert!(folder.get(2).read().await.is_err_and(is_forbidden));
+    assert_eq!(dave.ocapn.stats().sessions, 1, "Bob was introduced");
 }
 
 #[tokio::test]

@@ -41,6 +41,31 @@ fn labels_stay_text_and_a_deleted_objects_grants_leave_the_list() {
     site.run("ticket tree carol files.ticket").fails(65, "has no grant");
 }
 
+#[test]
+fn a_ticket_with_a_role_is_read_only_and_is_listed_so() {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("ticket mint carol document plan --role viewer --expires-in 1d --out viewer.ticket").text();
+    site.run("call plan.ticket append hello").text();
+    assert!(site.run("call viewer.ticket read").text().contains("hello"));
+    site.run("call viewer.ticket append mine").fails(65, "does not allow Document.append");
+    site.run("ticket mint carol document plan --role veiwer").fails(65, "it has viewer, editor");
+    site.run("ticket mint carol document plan --role 'two words'").fails(2, "a role's name");
+
+    assert_eq!(
+        column(&site.run("ticket tree carol viewer.ticket --json").json(), "roles"),
+        [json!(["viewer"])]
+    );
+    for command in ["list carol", "tree carol"] {
+        let text = site.run(&format!("ticket {command}")).text();
+        assert_eq!(
+            text.lines().filter(|it| it.contains("viewer") && !it.contains("never")).count(),
+            1,
+            "{text}"
+        );
+    }
+}
+
 struct Club;
 
 #[grano::object]

@@ -22,12 +22,13 @@ pub struct Doc {
     census: Arc<()>,
 }
 
-#[grano::object]
+#[grano::object(roles(viewer))]
 impl Doc {
     pub fn append(&mut self, line: String) {
         self.lines.push(line);
     }
 
+    #[role(viewer)]
     pub fn read(&self) -> Vec<String> {
         self.lines.clone()
     }

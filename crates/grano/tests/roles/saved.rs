@@ -2,7 +2,8 @@
 
 use grano::testing::{Network, give};
 use grano::{
-    Data, ErrorKind, GrantId, Node, Peer, Promise, Ref, Result, Role, SavedRef, SecretKey, This, Ticket,
+    Contact, Data, ErrorKind, Fleet, GrantId, Node, Peer, Promise, Ref, Result, Role, SavedRef, SecretKey,
+    This, Ticket,
 };
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -110,10 +111,14 @@ impl Site {
         for node in std::mem::take(&mut self.nodes) {
             assert!(node.shutdown().await.is_empty());
         }
+        let contact = |key: &SecretKey| Contact { key: key.public(), hints: vec!["test.invalid:1".into()] };
         for (index, key) in self.keys.iter().enumerate() {
+            let fleet = Fleet { seeds: self.keys.iter().map(contact).collect(), nodes: Vec::new() };
             let builder =
                 Node::builder().key(key.clone()).data_dir(self.folder.path().join(index.to_string()));
-            self.nodes.push(self.network.node(builder.saved::<Page>().allow_saved_refs::<Page>()).await?);
+            self.nodes.push(
+                self.network.node(builder.fleet(fleet).saved::<Page>().allow_saved_refs::<Page>()).await?,
+            );
         }
         Ok(())
     }
@@ -237,5 +242,25 @@ async fn an_alarm_keeps_its_callers_role_and_ends_with_her_expiry() -> Result<()
     sleep(MINUTE * 20).await;
     assert_eq!(site.open(&carols).read().await?, 1000);
     assert_eq!(site.open(&carols).roles_in_alarm().await?, Some(true));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_widens_nothing() -> Result<()> {
+    let (site, [carols, daves]) = Site::new().await?;
+    let viewers = site.open(&daves).share(Some(Page::VIEWER), false).await?;
+    let narrowed = site.open(&daves).narrow(Page::VIEWER).resolved().await?;
+    let expiring = site.open(&daves).expires_in(MINUTE * 10).resolved().await?;
+    let opened = site.open(&viewers).resolved().await?;
+    site.open(&carols).link(&narrowed, true).await?;
+
+    site.nodes[1].move_peer(&site.owner(1).await?, site.nodes[0].key()).await?;
+    assert_views(&site.open(&viewers)).await?;
+    assert_views(&site.open(&carols).linked()).await?;
+    // Each has either broken, or followed with its limits.
+    assert!(narrowed.edit().await.is_err() && opened.edit().await.is_err());
+    sleep(MINUTE * 10).await;
+    assert!(expiring.edit().await.is_err());
+    assert_eq!(site.open(&daves).read().await?, 0);
     Ok(())
 }
