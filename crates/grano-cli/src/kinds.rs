@@ -43,6 +43,7 @@ impl Kind {
     pub(crate) fn saved<T: Savable + Default>() -> Self {
         Self {
             type_name: <T::Interface as Interface>::NAME,
+            roles: <T::Interface as Interface>::ROLES,
             register: Box::new(NodeBuilder::saved::<T>),
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
             show_holders: NodeBuilder::show_holders::<T::Interface>,
