@@ -129,7 +129,13 @@ export class Objects implements Hosting {
   host(engine: Engine, object: object, roles: Roles = {}): Handle {
     const methods = new Callables(object);
     const name = object.constructor?.name ?? 'Object';
-    const id = engine.make('Host', name, [...methods.offered.keys()], methods.withheld, Object.entries(roles));
+    const id = engine.make(
+      'Host',
+      name,
+      [...methods.offered.keys()],
+      methods.withheld,
+      Object.entries(roles),
+    );
     this.#objects.set(id, { object, methods });
     return new Handle(engine, id);
   }

@@ -14,7 +14,12 @@ export type Settings = [hints: string[], publicOnly: boolean, relays: readonly s
 export interface Makers {
   KeepOpen: [ticket: string];
   Pipe: [wait: Id];
-  Host: [name: string, methods: string[], withheld: string[], roles: [role: string, methods: readonly string[]][]];
+  Host: [
+    name: string,
+    methods: string[],
+    withheld: string[],
+    roles: [role: string, methods: readonly string[]][],
+  ];
   Narrow: [reference: Id, role: string];
   ExpiresIn: [reference: Id, lifetimeMs: number];
   Revocable: [revoker: Id, reference: Id];
