@@ -264,7 +264,7 @@ pub(crate) enum AdminCommand {
     Undrain,
     /// Move the node to another address. It updates its file and restarts itself, and tickets follow it
     Readdress {
-        /// Where others will reach it
+        /// Where others will reach it. It keeps its wss:// URLs, unless one is given too
         #[arg(required = true, value_name = "HOST:PORT", value_delimiter = ',')]
         advertise: Vec<Hint>,
         /// What to bind [default: that address, or its port if the node listens on every interface]

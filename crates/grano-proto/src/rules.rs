@@ -174,6 +174,10 @@ rules! {
     BoundHold,
     /// So does a probe.
     BoundPatience,
+    /// A step on a link that rests brings its deadline up to date.
+    StepsReviewRest,
+    /// A link's rest ends when one of its certificates expires.
+    RestEndsWithPins,
     /// A stamp counts only once every earlier batch has arrived.
     StampsInOrder,
     /// A name is repeated in each batch that uses it, until it is acknowledged.
@@ -198,6 +202,12 @@ rules! {
     ClaimObjects,
     /// A worker takes in what others have left for it before it queues another message.
     OpenMailFirst,
+    /// A step on a link comes after those that other workers have left for it.
+    EmptyTrayFirst,
+    /// A sender who is shut counts the one-way messages that have been left for her link.
+    ShutEmptiesTray,
+    /// A promise settles on an import only behind the messages that have been left for that.
+    SettleBehindTray,
     /// A message does not start at a free object ahead of that one's backlog.
     QueueBehindBacklog,
     /// No turn starts at a paused object.

@@ -11,7 +11,7 @@ use crate::allowance::Allowance;
 use crate::config::heartbeat;
 use crate::effort::{Deque, Sorted};
 use crate::host::Host;
-use crate::ids::{Lane, LinkId, LinkKey, PeerId, SessionId, SessionSlot, WorkerId};
+use crate::ids::{Lane, LinkId, LinkKey, PeerId, SessionId, SessionSlot};
 use crate::lent::Lent;
 use crate::link::arrivals::Arrivals;
 use crate::link::backlogs::Backlogs;
@@ -41,6 +41,7 @@ use crate::link::shutters::Shutters;
 use crate::link::starts::{LastBatches, Sent, Words};
 use crate::link::suspensions::Suspensions;
 use crate::link::sweeps::Sweeps;
+use crate::link::tray::Tray;
 use crate::link::turns::{Lanes, Lap};
 use crate::link::uploads::Uploads;
 use crate::link::warnings::Warnings;
@@ -52,11 +53,13 @@ use crate::session::questions::{ImportedPromise, Question, Watch};
 use crate::session::table::Sessions;
 use crate::shared::Shared;
 use crate::shared::directory::{MAX_HINTS, usable_hints};
+use crate::shared::room::Crowding;
+use crate::shared::rota::Rest;
 use crate::stats::Stats;
 use crate::tab::Charge;
 
 /// How long an ended link stays for the sake of its goodbye.
-const FAREWELL: Duration = Duration::from_secs(1);
+pub const FAREWELL: Duration = Duration::from_secs(1);
 
 /// What a link that has ended still has to say.
 #[derive(Clone, Copy)]
@@ -97,11 +100,16 @@ pub(crate) struct Link<H: Host> {
     /// These two are those of the worker that is taking a step.
     pub host: Lent<H>,
     pub accounts: Lent<Accounts>,
-    /// The worker whose transport sends its output.
-    pub carrier: WorkerId,
+    /// It says which worker owns the link, and has what others have left for that one.
+    pub tray: Arc<Tray<H>>,
     pub charges: Charges,
     pub totals: Stats,
+    /// The time of the node's last tick, and of the last that was for this link.
     pub last_tick: Time,
+    pub ticked_at: Time,
+    pub rest: Rest,
+    /// As it was at its last tick.
+    pub crowding: Crowding,
 
     // What the present step has left: for other links, for its worker, and for its own end.
     pub errands: VecDeque<Errand<H>>,
@@ -121,6 +129,8 @@ pub(crate) struct Link<H: Host> {
     /// The link whose certificate made us dial this one, until it has answered.
     pub sponsor: Option<LinkId>,
     pub meeting: Meeting,
+    /// One of its nodes has a crowd. See [`Config::eager_links`](crate::Config::eager_links).
+    pub is_patient: bool,
     /// Known once the other side has answered.
     pub terms: Option<Terms>,
 
@@ -212,6 +222,7 @@ impl<H: Host> Link<H> {
         now: Time,
         node: &Arc<Shared>,
         account: PeerId,
+        tray: Arc<Tray<H>>,
     ) -> Self {
         let hasher = &node.hasher;
         Link {
@@ -219,10 +230,13 @@ impl<H: Host> Link<H> {
             node: node.clone(),
             host: Lent::AWAY,
             accounts: Lent::AWAY,
-            carrier: WorkerId::default(),
+            tray,
             charges: Charges::new(account),
             totals: Stats::default(),
             last_tick: now,
+            ticked_at: now,
+            rest: None,
+            crowding: Crowding::default(),
             errands: VecDeque::default(),
             later: VecDeque::default(),
             lines: VecDeque::default(),
@@ -233,6 +247,7 @@ impl<H: Host> Link<H> {
             is_wanted: false,
             sponsor: None,
             meeting: Meeting::default(),
+            is_patient: node.asks_patience_of(&remote),
             terms: None,
             lease: Lease::new(now, node.config.lease),
             log: Log::default(),
@@ -361,9 +376,10 @@ impl<H: Host> Link<H> {
         Some((Lane { session, object: H::object_id(&cap)? }, cap))
     }
 
-    /// The longest silence that heartbeats explain, if one of them is lost and has to be missed.
+    /// The longest silence that heartbeats explain, if one of them is lost and has to be missed, or two on a
+    /// patient link.
     pub fn patience(&self, our_lease: Duration) -> Duration {
-        self.heartbeat(our_lease) * 9 / 5
+        self.heartbeat(our_lease) * if self.is_patient { 15 } else { 9 } / 5
     }
 
     #[inline]

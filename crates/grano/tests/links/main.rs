@@ -1,6 +1,7 @@
 //! Links on crowded and unkind networks, through the public API.
 
 mod crowds;
+mod full;
 mod machine;
 mod names;
 mod nameserver;
@@ -12,3 +13,5 @@ mod routes;
 mod support;
 #[cfg(feature = "ledger")]
 mod tickets;
+#[cfg(feature = "ledger")]
+mod vigils;
