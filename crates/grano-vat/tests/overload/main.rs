@@ -4,6 +4,7 @@
 #[path = "../short_steps/doc.rs"]
 mod doc;
 mod far;
+mod guests;
 mod heartbeats;
 #[expect(dead_code)]
 #[path = "../short_steps/net.rs"]
