@@ -11,6 +11,7 @@ use crate::allowance::Allowance;
 use crate::config::{FIRST_CREDIT, JAM_DEPTH, TICK};
 use crate::effort::Sorted;
 use crate::ids::{Lane, SessionId, SessionSlot};
+use crate::session::usage::Usage;
 
 /// Turns are counted in this many bytes, which is a little less than any message costs.
 const MESSAGE: usize = 256;
@@ -32,28 +33,6 @@ pub enum Class {
     Plain,
     /// It carries a reference, or is ahead of one in its lane.
     Share,
-}
-
-/// What one session has had of its link's credit while that was short.
-#[derive(Default)]
-pub struct Usage {
-    /// What it has drawn from the two reserves in that lap.
-    lap: u16,
-    drawn: [u8; 2],
-    /// The last tick in which it had to wait.
-    last_wait: u16,
-    /// The last in which its queue reached a new `peak`, or it was refused.
-    last_peak: u16,
-    peak: u32,
-    /// In how many ticks that has happened.
-    peaks: u16,
-    /// It began to as soon as the host said that it was behind.
-    is_first: bool,
-    /// It has been refused since its queue began to grow.
-    is_refused: bool,
-    /// About how many have left that queue in the four ticks up to `last_served`.
-    served: f32,
-    last_served: u16,
 }
 
 /// What is left of a [`Quota`], and for how many more ticks it stands.

@@ -8,16 +8,17 @@ mod next_turns;
 pub mod questions;
 pub mod running;
 pub mod table;
+pub mod usage;
 
 use grano_wire::{Error, Pair, Time};
 
 use crate::accounts::Resource;
 use crate::ids::PeerId;
-use crate::link::outlet::Usage;
 use crate::list::List;
 use crate::session::gifts::Gifts;
 use crate::session::next_turns::NextTurns;
 use crate::session::running::Running;
+use crate::session::usage::Usage;
 
 /// The two peers of a session, as rows of its link's table of names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

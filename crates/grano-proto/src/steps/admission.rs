@@ -56,7 +56,6 @@ impl<H: Host> Link<H> {
         may_refuse: bool,
     ) -> Result<()> {
         let (session, outlet) = (&mut self.sessions[lane.session], &mut self.outlet);
-        let is_promised = outlet.take_promise(lane);
         if !must_wait {
             mark("a message drew on its link's reserve");
             outlet.draw(&mut session.usage, class_of(payload));
@@ -65,7 +64,7 @@ impl<H: Host> Link<H> {
         mark("a message waited for its link's credit");
         let is_greedy =
             outlet.is_greedy(&mut session.usage, session.waiters, self.node.config.quotas.queue_delay);
-        if is_greedy && may_refuse && !is_promised {
+        if is_greedy && may_refuse {
             outlet.note_refusal(&mut session.usage);
             return Err(not_keeping_up());
         }

@@ -48,7 +48,9 @@ operations! {
 }
 
 fn assert_short(operation: fn(&mut Net, usize) -> usize, rows: usize) {
-    let [few, many] = [rows, 10 * rows].map(|rows| operation(&mut Net::new(), rows));
+    // All the rows are to reach the host, also when it is muted and can give no more credit.
+    let config = Config { credit_pool: 1 << 20, ..Config::default() };
+    let [few, many] = [rows, 10 * rows].map(|rows| operation(&mut Net::with(&config), rows));
     println!("{few} -> {many}");
     assert!(!has_grown(few, many), "with ten times {rows} rows, the longest step went from {few} to {many}");
 }
@@ -293,8 +295,6 @@ fn losing_a_batch_ahead_of_many_lines(net: &mut Net, rows: usize) -> usize {
 
 /// Calls wait at the host while earlier replies cannot leave, and are looked at again on each tick.
 fn holding_calls_back_behind_replies(net: &mut Net, rows: usize) -> usize {
-    // A host that is muted can give no more credit.
-    *net = Net::with(&Config { credit_pool: 4 * rows as u32, ..Config::default() });
     let (users, tenant) = (net.peers(GATEWAY, 20), net.peer(HOST));
     let docs = net.ask_each(&users, &tenant, "new");
     net.muted = Some(HOST);

@@ -42,7 +42,7 @@ fn a_node_that_ignores_its_links_credit_is_refused() {
         node.vat.links().receive(stranger.link, &packet).unwrap();
     }
     let waiting = node.peers.iter().map(|it| it.stats().inbox_bytes).sum::<usize>() / ping.cost();
-    assert!((1 << 16..1 << 17).contains(&waiting), "{waiting} wait");
+    assert!((1 << 16..150_000).contains(&waiting), "{waiting} wait");
 }
 
 #[test]

@@ -1,0 +1,52 @@
+# Credit for each link
+
+## The problem
+
+Each session had a window of 1 MiB, and a node has thousands of sessions. So a host that fell behind took in half a million messages, and each then cost more: they held the claim rows, the tick visited their senders, and nothing stayed in a cache.
+Rations refused the heaviest senders, but only those with over 64 messages waiting, and only after the backlog had formed. In `hot-flood` four cores fell from 229,000 starts a second to 53,000.
+
+## The design
+
+The host gives each link credit, in messages. What is beyond it waits at the sender, where it costs the host nothing. [The protocol](../docs/protocol.md#a-links-credit) has the frames.
+
+| Question | Choice | Why |
+|---|---|---|
+| How much | The link's pace times its round trip and 5 ms, plus 64 | The first term adds up to 5 ms of the node's work however many links there are. The second makes links' paces equal. No link needs to know another's. |
+| While the host keeps up | Twice that, plus a part of one pool of 16,384 | A burst on a quiet link needs no round trip, and a crowd's idle credit is 64 a link. |
+| Who waits | Sessions take turns in laps. One that sends four or fewer in a lap draws on a reserve instead. | With thousands of sessions a lap takes hundreds of milliseconds, so even a fair queue is too slow for a light sender. |
+| Shares | A second reserve, which also pays for the giver's waiting messages in that lane | Otherwise write-then-share waits for a lap. |
+| Who is refused | A session whose own queue keeps growing, while the host says that it is full | Only the host can tell an overload from a dip. Only the session's queue can tell a flood from a fixed number of calls in flight. |
+| A slow tenant | A quota of its own, renewed each tick | See below. |
+
+## What failed on the way
+
+The judges were the 26 tests in `tests/overload`, whose limits were not changed, and `hot-server`.
+
+| Try | What happened |
+|---|---|
+| A slow tenant's messages are simply not counted, and rations hold them back (COMMIT1) | All but one old test passed. But tenants take equal turns, so in any overload the busiest two or three look slow. They gathered 35,000 to 53,000 messages, from sessions too light to be rationed, and the share p99 was 0.1 to 4.9 s. |
+| Equal turns for all waiting sessions | By arithmetic, 12,000 messages that a flood got in before its first refusal leave at a fair 40 a second. Three quarters of a lap now go by the queues' lengths. |
+| Growth is judged for the whole link | By reading, it would refuse a fixed number of calls in flight beside another session's flood. |
+| The pool's part comes back as soon as the queue is short (COMMIT2) | The sender's whole queue came at once, 3,500 messages at a host that starts 400 in a tick, and the cycle began again. The link now stays wary for a second. |
+| The first few messages go uncounted even under a quota | They took the tenant's turns unseen, so its quota fell to nothing and the host idled. |
+| A tenant is slow if its part takes over two ticks | A small window hides it: a tenant that starts 100 in a tick holds a quick neighbour's senders to the same pace, and never looks slow. It is now slow if it holds most of the credit at two ticks in a row. |
+| A slow tenant's reserve follows its quota | The flood's first backlog took the quota to one, and over 1,000 light calls were refused. |
+| A session's queue is a part of the link's pace | Too long for a slow tenant's sessions. It is now a tick of the session's own pace. |
+| `ready` waits for an empty lane | Beside a greedy task it got 159 calls in, of 2,000 that the test asks for. It now gets places in the queue, in turn. |
+| A session is forgiven whenever its queue empties (COMMIT3) | Middling sessions were then never refused, laps grew, and accepted calls had a p99 of 0.84 s against a limit of 0.6. |
+
+That last p99 is sensitive. Small changes to the turns moved it between under 0.6 s and 0.87 s.
+
+## Measurements
+
+MEASURED
+
+## What is left
+
+- **Redemptions have no allowance.** They and the calls piped on them use no credit, so only the quotas bound a flood of shares from a third node. Making them wait at the recipient would only move the queue, and refusing there would lose a share that was accepted. The giver must be refused, by the state of her own link to the host, which the link that carries her message cannot see today.
+- **A node's own senders have no credit.** In `hot-flood` two fifths of the load start on the hot node, whose generator falls seconds behind. That run is still invalid, and its slowest shares were probably issued late.
+- **The six conditions stay.** The last two now decide when a host says that it is full. The other four still serve busy objects and senders on the same node, which no link's credit reaches. None was shown to be needless.
+- **A mild overload still queues for 3 s before anything is refused,** though now at the senders.
+- **The first second of a steep one is slow for shares,** since the heaviest sessions' lanes are then too long to be taken along.
+- A window is in messages, so methods that take very different times share a link by count, until one tenant is found slow.
+- The other fixed windows in [three limits at a peak](three-limits-at-a-peak.md) are unchanged: no workload here reaches them.
