@@ -16,7 +16,7 @@ pub fn peer_removed() -> Error {
 }
 
 /// For the references of a peer that has left a keeper.
-pub(crate) fn moved() -> Error {
+pub fn moved() -> Error {
     Error::not_delivered("the peer has moved to another node")
 }
 
@@ -53,6 +53,11 @@ pub fn shutting_down() -> Error {
 /// Nor is this.
 pub fn moving() -> Error {
     Error::overloaded("the peer is moving to another node")
+}
+
+/// For a call that has begun on a reference that follows, and will get no answer.
+pub(crate) fn interrupted() -> Error {
+    Error::new(ErrorKind::Interrupted, "its host moved while the call was running")
 }
 
 /// For a call whose caller stopped waiting.

@@ -12,6 +12,7 @@ use grano_wire::{
 };
 
 use crate::duty::Duty;
+use crate::following::Following;
 use crate::gatekeeper::{Arrival, Gatekeeper, Named, Outward};
 use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet, WorkerId};
 use crate::mandate::Unstarted;
@@ -92,7 +93,12 @@ pub trait Host: Gatekeeper + Sized {
     fn remember_export_slot(cap: &Self::Cap, slot: u32) -> bool;
     fn forget_export_slot(cap: &Self::Cap);
     /// A new handle. When it is dropped, the host calls [`Endpoint::drop_import`](crate::Endpoint).
-    fn import(&mut self, session: &Self::Session, import: Import) -> Self::Cap;
+    fn import(
+        &mut self,
+        session: &Self::Session,
+        import: Import,
+        following: Option<Arc<Following<Self::Cap>>>,
+    ) -> Self::Cap;
     fn broken(error: Error) -> Self::Cap;
 
     /// A promise, which completing the caller resolves.
@@ -158,6 +164,9 @@ pub trait Host: Gatekeeper + Sized {
     fn is_forcing_lull(&self) -> bool;
     /// Whether the session accepts no new one-way messages. The host refuses those that the endpoint would not see yet.
     fn set_shut(&mut self, session: &Self::Session, is_shut: bool);
+
+    /// Whether its imports that follow are spared that.
+    fn spare_followers(session: &Self::Session, are_spared: bool);
     /// How many the host has accepted for the session, and has yet to give to the endpoint.
     fn unsent(session: &Self::Session) -> u32;
     /// How many of the session's calls to its root may have messages waiting for their results, and not on them.
@@ -190,6 +199,31 @@ pub trait Host: Gatekeeper + Sized {
     fn with_forward(caller: &Self::Caller, lend: impl FnOnce(&mut Unstarted) -> PartyId) -> Option<PartyId>;
     /// A one-way message has started, or is lost. It may have started all the same if the outcome is unknown.
     fn settle(counted: Self::Counted, loss: Option<&Error>);
+    /// What this very handle shares with the others to its import, if that came as one that follows.
+    fn following(handle: &Self::Cap) -> Option<&Arc<Following<Self::Cap>>>;
+
+    /// If this reference to a local object can follow a move, what its host calls the object at any home.
+    fn lasting_name(object: &Self::Cap) -> Option<ObjectId>;
+
+    /// Whether the peer is about to stop or to move, and another node is to serve it then.
+    fn has_successor(&self, peer: PeerId) -> bool;
+
+    /// Whether this object has been cut off for a move, or is being held for one and its recipient `may_overtake` its
+    /// giver's messages at the next home.
+    fn is_too_late_for(&self, object: &Self::Cap, may_overtake: bool) -> bool;
+
+    /// For an import that follows, if its session is shut: a promise for it, once its host has moved or has stayed.
+    fn put_off(&mut self, import: &Self::Cap) -> Option<Described<Self>>;
+
+    /// Whether this is such a promise, or a successor.
+    fn awaits_move(promise: &Self::Cap) -> bool;
+
+    /// A promise for each of a session's imports of one object. Their messages keep their order among each other.
+    fn successors(&mut self, session: &Self::Session, count: usize) -> Vec<(Self::Cap, Self::Caller)>;
+
+    /// Arranges to show the passes at the next home of the session's other peer, and so to resolve the successors.
+    fn follow_move(&mut self, session: &Self::Session, address: Vec<u8>, lanes: Vec<MovedLane<Self>>);
+
     /// A result. `declined` is present if the other side ran nothing that was piped on it.
     fn complete(
         &mut self,
@@ -291,6 +325,17 @@ pub struct Declined<H: Host> {
     pub message: Message<H>,
     /// The index of the declined call that it was piped on. `None` stands for the call that has completed.
     pub parent: Option<usize>,
+}
+
+/// A session's imports of one object that has moved.
+pub struct MovedLane<H: Host> {
+    /// See [`Following::name`].
+    pub name: ObjectId,
+    /// One of each for each import.
+    pub passes: Vec<Vec<u8>>,
+    pub resolvers: Vec<H::Caller>,
+    /// In order: the place of an import, with a message on it and those that were piped on that.
+    pub unstarted: Vec<(usize, Vec<Declined<H>>)>,
 }
 
 /// A message that has arrived, and whose predecessors have been queued.

@@ -20,6 +20,7 @@ mod config;
 mod duty;
 pub mod effort;
 mod errors;
+mod following;
 mod gatekeeper;
 mod host;
 mod ids;
@@ -48,12 +49,13 @@ pub use allowance::{Allowance, Claim, Room};
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use duty::{Duty, Reason, Stake};
 pub use errors::{
-    absent, behind_refusal, cancelled, catching_up, leaving, moving, peer_removed, shutting_down, timed_out,
-    too_late, withdrawn,
+    absent, behind_refusal, cancelled, catching_up, leaving, moved, moving, peer_removed, shutting_down,
+    timed_out, too_late, withdrawn,
 };
+pub use following::Following;
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Named, Outward};
 pub use grano_wire::prefetch;
-pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised, ShutFeeds};
+pub use host::{Declined, Described, Hand, Host, Incoming, Message, MovedLane, Origin, Promised, ShutFeeds};
 pub use ids::{HoldId, Import, LinkId, PeerId, SessionId, WatchId, WatchedSet, WorkerId};
 pub use link::departure::LONGEST_LEAVE;
 pub use link::log::{Cursor, Purpose, Transmit, Urgency};
@@ -73,6 +75,7 @@ pub use stats::{LinkStats, Stats, Waits};
 pub use steps::cancelling::caller_cut_off;
 pub use steps::flush::LONGEST_FLUSH;
 pub use steps::inspect::{Holding, LinkStatus};
+pub use steps::moving::Follower;
 pub use steps::recalling::recalled;
 pub use steps::relayed::OTHERS_PATIENCE;
 pub use steps::shutting::{AwaitedSender, FOR_SENDERS_TO_FACETS, Opening};

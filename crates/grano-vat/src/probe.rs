@@ -71,7 +71,7 @@ pub fn forge(sibling: &Cap, id: u64) -> Cap {
     remote(sibling).map_or_else(Cap::broken, |sibling| {
         // No object has this number, so the handle matches no row.
         let (session, object) = (sibling.session.clone(), ObjectId(1));
-        Remote::cap(session, ExportId(id), object)
+        Remote::cap(session, ExportId(id), object, None)
     })
 }
 

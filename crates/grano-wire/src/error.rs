@@ -30,13 +30,26 @@ pub enum ErrorKind {
     Cancelled,
     /// The caller stopped waiting at its timeout. The call may have run, or may still. The reference works.
     TimedOut,
+    /// The call was running when its host moved, so it may have done all, part or none of its work. The reference follows.
+    Interrupted,
 }
 
 impl ErrorKind {
     /// Every kind, in the order of its code on the wire.
-    pub const ALL: [ErrorKind; 9] = {
+    pub const ALL: [ErrorKind; 10] = {
         use ErrorKind::*;
-        [NotDelivered, OutcomeUnknown, Revoked, Refused, Overloaded, Invalid, Failed, Cancelled, TimedOut]
+        [
+            NotDelivered,
+            OutcomeUnknown,
+            Revoked,
+            Refused,
+            Overloaded,
+            Invalid,
+            Failed,
+            Cancelled,
+            TimedOut,
+            Interrupted,
+        ]
     };
 }
 
@@ -187,7 +200,7 @@ impl Error {
     pub fn for_started(&self) -> Error {
         use ErrorKind::*;
         match self.kind() {
-            OutcomeUnknown | TimedOut | Failed => self.clone(),
+            OutcomeUnknown | TimedOut | Interrupted | Failed => self.clone(),
             NotDelivered => Error::new(OutcomeUnknown, self.message()),
             Revoked | Refused | Overloaded | Invalid | Cancelled => Error::failed(self.message()),
         }
@@ -211,6 +224,7 @@ impl fmt::Display for Error {
             ErrorKind::Overloaded => "overloaded: ",
             ErrorKind::Cancelled => "cancelled: ",
             ErrorKind::TimedOut => "timed out: ",
+            ErrorKind::Interrupted => "interrupted: ",
             ErrorKind::Revoked | ErrorKind::Invalid | ErrorKind::Failed => "",
         })?;
         self.message().chars().try_for_each(|c| {

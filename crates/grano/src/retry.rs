@@ -40,7 +40,7 @@ impl Setbacks {
         let is_passing = error.is_lost_forward() || is_from_waiting_home(error);
         let had_failed = std::mem::replace(&mut self.has_failed, error.kind() == Failed && !is_passing);
         match error.kind() {
-            NotDelivered | OutcomeUnknown | Overloaded | TimedOut | Cancelled => {}
+            NotDelivered | OutcomeUnknown | Overloaded | TimedOut | Cancelled | Interrupted => {}
             Failed if is_passing => {}
             // It may be an undone save. The method's own error will come again.
             Failed if !had_failed => {}

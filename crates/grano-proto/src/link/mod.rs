@@ -10,6 +10,7 @@ pub mod chores;
 pub mod departure;
 pub mod errands;
 pub mod flight;
+pub mod following;
 pub mod gates;
 pub mod gifts;
 pub mod idleness;

@@ -64,6 +64,7 @@ pub struct Shut {
     pub has_told: bool,
     /// What is left of the hand-offs that were [waiting](crate::session::gifts::Gifts::waiting) when it was shut.
     pub waiting: BTreeMap<ObjectId, u32>,
+    pub spares_followers: bool,
     pub feeds: ShutFeeds,
 }
 

@@ -6,6 +6,7 @@ use crate::host::Host;
 use crate::ids::SessionSlot;
 use crate::link::ring::OfSession;
 use crate::list::List;
+use crate::session::questions::Kept;
 use crate::session::{Lists, Session};
 
 /// One of our one-way messages, until its host has said what became of it.
@@ -14,6 +15,7 @@ pub struct Sent<H: Host> {
     /// The batch that carries it, or zero while it waits.
     pub batch: u64,
     pub counted: Option<H::Counted>,
+    pub kept: Option<Box<Kept<H>>>,
 }
 
 impl<H: Host> OfSession for Sent<H> {

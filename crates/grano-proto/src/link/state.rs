@@ -22,6 +22,7 @@ use crate::link::chores::{Chore, Later};
 use crate::link::departure::{Draining, Leaving};
 use crate::link::errands::Errand;
 use crate::link::flight::Meeting;
+use crate::link::following::Followers;
 use crate::link::gates::Gates;
 use crate::link::gifts::{Pins, Spent, Verified};
 use crate::link::idleness::Idleness;
@@ -183,6 +184,7 @@ pub(crate) struct Link<H: Host> {
     pub imports: Imports<SessionSlot>,
     /// What came with those imports that have gone out through a membrane on another node than their host's.
     pub notes: Sorted<ExportId, (KeptNote, Option<Charge>)>,
+    pub following: Followers<H::Cap>,
     pub promises: Rows<ExportId, ImportedPromise<H>>,
     /// Where a search for those that nobody holds has got to.
     pub promise_search: Option<u32>,
@@ -274,6 +276,7 @@ impl<H: Host> Link<H> {
             verified: Verified::default(),
             imports: Imports::new(hasher.clone()),
             notes: Sorted::default(),
+            following: Followers::default(),
             promises: Rows::new(hasher),
             promise_search: None,
             watching: Rows::new(hasher),

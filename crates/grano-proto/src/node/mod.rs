@@ -10,6 +10,7 @@ mod holders;
 mod holding;
 pub mod leaving;
 pub mod meeting;
+mod moving;
 mod packets;
 mod peers;
 mod reports;

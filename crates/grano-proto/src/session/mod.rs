@@ -77,6 +77,8 @@ pub struct Session<S> {
 
     pub uploads: u32,
     pub exports: u32,
+    /// How many of those follow a move.
+    pub following: u32,
     pub imports: u32,
     pub questions: u32,
     pub answers: u32,
@@ -155,6 +157,7 @@ impl<S> Session<S> {
 
             uploads: 0,
             exports: 0,
+            following: 0,
             imports: 0,
             questions: 0,
             answers: 0,

@@ -25,6 +25,7 @@ pub struct Question<H: Host> {
     pub parent: Option<u64>,
     /// Present if messages may be piped on the answer.
     pub pipe: Option<Box<Pipe<H>>>,
+    pub kept: Option<Box<Kept<H>>>,
 }
 
 pub struct Pipe<H: Host> {
@@ -68,6 +69,13 @@ pub struct Piped<H: Host> {
     pub from: Option<ObjectId>,
     pub number: u64,
     pub is_call: bool,
+}
+
+/// A message on an import that follows, until it is known to have started.
+pub struct Kept<H: Host> {
+    pub message: Piped<H>,
+    /// It is not released meanwhile, so it gets a pass.
+    pub target: H::Cap,
 }
 
 pub struct ImportedPromise<H: Host> {

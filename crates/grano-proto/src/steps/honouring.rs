@@ -6,7 +6,7 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::config::heartbeat;
-use crate::errors::absent;
+use crate::errors::{absent, moved};
 use crate::gatekeeper::Arrival;
 use crate::host::{Hand, Host, Promised};
 use crate::ids::{PeerId, SessionId, SessionSlot};
@@ -142,7 +142,7 @@ impl<H: Host> Link<H> {
         let arrival = self.read_crossing(lane.session, crossing.clone(), false)?;
         let recipient = Recipient::Redemption { session: claim.session, question: claim.question };
         if self.pass_barrier(lane, barrier, recipient.hand())? {
-            let result = self.cross(cap, arrival);
+            let result = self.cross_barrier(lane.session, cap, arrival, recipient.hand());
             self.give(recipient, result);
         } else {
             let expiry = self.barrier_expiry(self.host.now());
@@ -179,7 +179,7 @@ impl<H: Host> Link<H> {
         // An object that gains gates may arrive as a promise, in which the host could not see it.
         let recipient = if arrival.is_some() { Hand::ThisNode } else { recipient };
         let cap = if self.pass_barrier(lane, barrier, recipient)? {
-            self.cross(cap, arrival)?
+            self.cross_barrier(lane.session, cap, arrival, recipient)?
         } else {
             self.admit_promise(lane.session)?;
             let (promise, resolver) = self.host.promise(Promised::Barrier);
@@ -194,8 +194,22 @@ impl<H: Host> Link<H> {
         })
     }
 
+    /// What a recipient gets of an export of the session `giver`, whose earlier messages have been queued.
     #[inline]
-    pub(crate) fn cross(&mut self, cap: H::Cap, arrival: Option<Box<Arrival<H::Gate>>>) -> Result<H::Cap> {
+    pub(crate) fn cross_barrier(
+        &mut self,
+        giver: SessionSlot,
+        cap: H::Cap,
+        arrival: Option<Box<Arrival<H::Gate>>>,
+        recipient: Hand,
+    ) -> Result<H::Cap> {
+        let session = &self.sessions[giver];
+        // A recipient on this node does not follow, and has the giver's messages let in ahead of its own.
+        let may_overtake = session.unstarted > 0 && matches!(recipient, Hand::Session(_));
+        if session.following > 0 && self.host.is_too_late_for(&cap, may_overtake) {
+            mark("a hand-off came too late for a move");
+            return Err(moved());
+        }
         match arrival {
             Some(arrival) => self.host.cross(cap, *arrival),
             None => Ok(cap),

@@ -172,7 +172,7 @@ impl<H: Host> Link<H> {
             (spot.line.session(), H::object_id(&cap).expect("a barrier is for an object"));
         self.let_in(Lane { session, object }, spot.number, recipient.hand());
         self.remove_row(session, Resource::Promises);
-        let result = self.cross(cap, arrival);
+        let result = self.cross_barrier(session, cap, arrival, recipient.hand());
         self.give(recipient, result);
     }
 

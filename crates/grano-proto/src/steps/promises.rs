@@ -86,7 +86,13 @@ impl<H: Host> Link<H> {
     pub(crate) fn write_resolve(&mut self, promise: ExportId) {
         let Some((s, cap)) = self.exported_promise(promise) else { return };
         let references = self.describe(s, &[cap]);
-        if self.lacks_certificates(&references) {
+        // A promise is put off only once, and a host may move any number of times.
+        if let [Reference::Described(Described::Promise { cap, .. })] = &references[..]
+            && H::awaits_move(cap)
+        {
+            let watcher = self.host.follow(cap, false, &self.sessions[s].shared, (self.id, promise));
+            self.followers.insert(promise, watcher);
+        } else if self.lacks_certificates(&references) {
             self.ask_for_certificates(s, references, Awaiting::Resolution(promise));
         } else {
             self.write_resolution(promise, references);

@@ -386,9 +386,10 @@ impl<H: Host> Link<H> {
             Frame::Waiting { session, object, unsent } => self.on_waiting(parties(session)?, object, unsent),
             Frame::Flush { session } => self.on_flush(parties(session)?),
             Frame::Flushed { session } => self.on_flushed(parties(session)?),
-            Frame::Shut { session, number, is_shut, asks_facets } => {
-                self.on_shut(parties(session)?, number, is_shut, asks_facets)
+            Frame::Shut { session, number, is_shut, asks_facets, spares_followers } => {
+                self.on_shut(parties(session)?, number, is_shut, asks_facets, spares_followers)
             }
+            Frame::Moved { session, address, passes } => self.on_moved(parties(session)?, address, passes)?,
             Frame::Sent { session, number, unsent, awaits_facets } => {
                 self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }

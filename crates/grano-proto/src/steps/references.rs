@@ -7,6 +7,7 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::errors::link_ended;
+use crate::following::Following;
 use crate::gatekeeper::Change;
 use crate::host::{Described, Hand, Host};
 use crate::ids::{Import, Lane, PeerId, SessionSlot};
@@ -52,6 +53,7 @@ pub(crate) fn may_lead_elsewhere(references: &[u8]) -> bool {
             it,
             Ok(Descriptor::SenderHosted { .. }
                 | Descriptor::ShutHosted { .. }
+                | Descriptor::FollowingHosted { .. }
                 | Descriptor::Broken(_)
                 | Descriptor::ReceiverHosted { crossing: Crossing::None, .. })
         )
@@ -68,8 +70,12 @@ impl<H: Host> Link<H> {
 
     #[inline(never)]
     fn describe_each(&mut self, s: SessionSlot, caps: &[H::Cap]) -> Vec<Reference<H>> {
-        let sender = &self.sessions[s].shared;
-        caps.iter().map(|cap| Reference::Described(self.host.describe(cap, sender))).collect()
+        let describe = |cap| {
+            let mut reference = Reference::Described(self.host.describe(cap, &self.sessions[s].shared));
+            self.put_off_if_leaving(cap, &mut reference);
+            reference
+        };
+        caps.iter().map(describe).collect()
     }
 
     /// Checks the quotas that sending these references would use. Writing them later cannot fail.
@@ -178,15 +184,36 @@ impl<H: Host> Link<H> {
                     self.forget_census_of(holder);
                 }
                 let is_gated = H::is_behind_shut_gate(&cap);
+                let name = H::lasting_name(&cap);
                 let (export, _) = self.add_export(holder, path, cap);
+                if name.is_some() {
+                    self.note_following_export(holder, export);
+                }
                 if is_gated {
                     self.shut_gated_lane(export, Lane { session: holder, object }, false);
                 }
                 let (session, follows_break) = self.pair(holder);
                 out.is_ordered |= follows_break || shuts || is_gated;
-                match shuts {
-                    false => Descriptor::SenderHosted { session, export, object, note }.put(&mut out.bytes),
-                    true => put(&Descriptor::ShutHosted { session, export, object, note }, &mut out.bytes),
+                match (name, shuts) {
+                    (None, false) => {
+                        Descriptor::SenderHosted { session, export, object, note }.put(&mut out.bytes)
+                    }
+                    (None, true) => {
+                        put(&Descriptor::ShutHosted { session, export, object, note }, &mut out.bytes)
+                    }
+                    (Some(name), _) => {
+                        let spares_followers = shuts && self.host.has_successor(host);
+                        let descriptor = Descriptor::FollowingHosted {
+                            session,
+                            export,
+                            object,
+                            note,
+                            name,
+                            shuts,
+                            spares_followers,
+                        };
+                        put(&descriptor, &mut out.bytes);
+                    }
                 }
             }
             Reference::Described(Described::Import { import, outward, .. }) => {
@@ -368,10 +395,16 @@ impl<H: Host> Link<H> {
         s: SessionSlot,
         descriptor: Descriptor<'_>,
     ) -> Result<H::Cap, Malformed> {
-        let shuts = matches!(descriptor, Descriptor::ShutHosted { .. });
+        let (name, shuts, spares_followers) = match descriptor {
+            Descriptor::FollowingHosted { name, shuts, spares_followers, .. } => {
+                (Some(name), shuts, Some(spares_followers))
+            }
+            _ => (None, matches!(descriptor, Descriptor::ShutHosted { .. }), None),
+        };
         Ok(match descriptor {
             Descriptor::SenderHosted { session, export, object, note }
-            | Descriptor::ShutHosted { session, export, object, note } => {
+            | Descriptor::ShutHosted { session, export, object, note }
+            | Descriptor::FollowingHosted { session, export, object, note, .. } => {
                 let (parties, own) = (self.names.parties(session)?, self.sessions[s].parties);
                 if parties.local != own.local
                     || !self.names.is_vouched(parties.remote)
@@ -390,9 +423,9 @@ impl<H: Host> Link<H> {
                     Ok(holder) => {
                         note.map_or(Ok(()), |note| self.keep_note(holder, export, note))?;
                         if shuts {
-                            self.begin_shut(holder);
+                            self.begin_shut(holder, spares_followers);
                         }
-                        self.import(holder, export, object)
+                        self.import(holder, export, object, name)
                     }
                     Err(error) => {
                         self.write(&Frame::Release { export, count: 1 }, false, None);
@@ -430,6 +463,7 @@ impl<H: Host> Link<H> {
         for descriptor in Descriptor::each(references) {
             if let Descriptor::SenderHosted { export, .. }
             | Descriptor::ShutHosted { export, .. }
+            | Descriptor::FollowingHosted { export, .. }
             | Descriptor::SenderPromise { promise: export, .. } = descriptor?
             {
                 mark("an unread export was released");
@@ -439,15 +473,26 @@ impl<H: Host> Link<H> {
         Ok(())
     }
 
-    /// A new handle, for an export that has just been sent or for a root.
-    pub(crate) fn import(&mut self, s: SessionSlot, export: ExportId, object: ObjectId) -> H::Cap {
+    /// A new handle, for an export that has just been sent or for a root. With a `name` it follows.
+    pub(crate) fn import(
+        &mut self,
+        s: SessionSlot,
+        export: ExportId,
+        object: ObjectId,
+        name: Option<ObjectId>,
+    ) -> H::Cap {
         let session = &self.sessions[s];
         let sendings = u32::from(export != ExportId::ROOT);
         if self.imports.receive(s, session.holder, (export, object), sendings).1 {
             self.add_row(s, Resource::Imports);
+            // Only from its first arrival on can all its messages have been kept.
+            if let Some(name) = name {
+                self.following.imports.insert(export, Following::new(name).into());
+            }
         }
         let import = Import { session: self.sessions.id(s), export, object };
-        self.host.import(&self.sessions[s].shared, import)
+        let following = self.following_of(export);
+        self.host.import(&self.sessions[s].shared, import, following)
     }
 
     pub(crate) fn import_row(&self, s: SessionSlot, import: Import) -> Option<u32> {
@@ -459,7 +504,8 @@ impl<H: Host> Link<H> {
         let s = self.sessions.find(import.session)?;
         let row = self.import_row(s, import)?;
         self.imports.add_handle(row);
-        Some(self.host.import(&self.sessions[s].shared, import))
+        let following = self.following_of(import.export);
+        Some(self.host.import(&self.sessions[s].shared, import, following))
     }
 
     pub(crate) fn drop_import(&mut self, import: Import) {

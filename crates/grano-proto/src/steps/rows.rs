@@ -94,6 +94,7 @@ impl<H: Host> Link<H> {
         {
             self.watched.remove((self.sessions[s].peer, set), id, &mut self.accounts);
         }
+        self.forget_following_export(s, id);
         self.remove_row(s, Resource::Exports);
     }
 }

@@ -11,14 +11,21 @@ use crate::session::Parties;
 use crate::steps::shutting_lanes::MOST_HOPS;
 
 impl<H: Host> Link<H> {
-    pub(crate) fn on_shut(&mut self, parties: Parties, number: u64, is_shut: bool, asks_facets: bool) {
+    pub(crate) fn on_shut(
+        &mut self,
+        parties: Parties,
+        number: u64,
+        is_shut: bool,
+        asks_facets: bool,
+        spares_followers: bool,
+    ) {
         let held = |s: SessionSlot| {
             self.sessions[s].imports + self.sessions[s].promises + self.sessions[s].questions
         };
         match self.named_session(parties) {
             // A stranger must not be able to keep a session here.
             Some(s) if is_shut && held(s) > 0 => {
-                let shut = self.begin_shut(s);
+                let shut = self.begin_shut(s, Some(spares_followers));
                 (shut.number, shut.said) = (Some(number), None);
                 self.say_unsent(s);
             }
@@ -58,16 +65,25 @@ impl<H: Host> Link<H> {
         }
     }
 
-    pub(crate) fn begin_shut(&mut self, s: SessionSlot) -> &mut Shut {
-        if !self.is_shut(s) {
+    /// A reference that does not follow says nothing of those that do.
+    pub(crate) fn begin_shut(&mut self, s: SessionSlot, spares_followers: Option<bool>) -> &mut Shut {
+        let earlier = self.shutters.shut.get(&s).map(|it| it.spares_followers);
+        let spares_followers = spares_followers.or(earlier).unwrap_or(true);
+        H::spare_followers(&self.sessions[s].shared, spares_followers);
+        if earlier.is_none() {
             self.sessions.hold(s);
             let session = &self.sessions[s];
             self.host.set_shut(&session.shared, true);
             let waiting = session.gifts.as_ref().map(|it| it.waiting.clone()).unwrap_or_default();
             let feeds = H::shut_feeds(&session.shared, None, MOST_HOPS);
-            self.shutters.shut.insert(s, Shut { number: None, said: None, has_told: false, waiting, feeds });
+            self.shutters.shut.insert(
+                s,
+                Shut { number: None, said: None, has_told: false, waiting, spares_followers, feeds },
+            );
         }
-        self.shutters.shut.get_mut(&s).expect("it is shut")
+        let shut = self.shutters.shut.get_mut(&s).expect("it is shut");
+        shut.spares_followers = spares_followers;
+        shut
     }
 
     pub(crate) fn end_shut(&mut self, s: SessionSlot) {
@@ -87,7 +103,7 @@ impl<H: Host> Link<H> {
     #[inline]
     pub(crate) fn refuses_sends(&self, lane: Lane, export: grano_wire::ExportId) -> bool {
         self.warnings.refuses(lane)
-            || self.is_shut(lane.session)
+            || self.is_shut(lane.session) && !self.is_spared(lane.session, export)
             || !self.shutters.shut_lanes.is_empty() && self.is_lane_shut(lane, export)
     }
 

@@ -25,13 +25,14 @@ impl<H: Host> Link<H> {
     #[inline(always)]
     pub(crate) fn await_start(&mut self, s: SessionSlot, number: u64, counted: Option<H::Counted>) {
         self.sessions[s].sent += 1;
-        self.sent.insert(number, Sent { session: s, batch: 0, counted }, &mut self.sessions);
+        self.sent.insert(number, Sent { session: s, batch: 0, counted, kept: None }, &mut self.sessions);
     }
 
     #[inline(always)]
     pub(crate) fn remove_sent(&mut self, number: u64) -> Option<Sent<H>> {
         let sent = self.sent.remove(number, &mut self.sessions)?;
         self.sessions[sent.session].sent -= 1;
+        self.stop_keeping(sent.session, &sent.kept);
         self.sessions.list_if_idle(sent.session);
         Some(sent)
     }
@@ -39,9 +40,9 @@ impl<H: Host> Link<H> {
     #[inline]
     pub(crate) fn on_word(&mut self, numbers: Numbers, loss: Option<&Error>) {
         for number in numbers {
-            if let Some(Sent { counted: Some(counted), .. }) = self.remove_sent(number) {
-                H::settle(counted, loss);
-            }
+            let Some(Sent { counted, kept, .. }) = self.remove_sent(number) else { continue };
+            loss.into_iter().for_each(|why| Self::note_kept_failure(&kept, why));
+            counted.into_iter().for_each(|counted| H::settle(counted, loss));
         }
     }
 
@@ -138,7 +139,8 @@ impl<H: Host> Link<H> {
     /// Once the link has ended, they are left for its Goodbye.
     pub(crate) fn write_words(&mut self) {
         if self.words.count > 0 && self.is_open() {
-            let batch = self.words.frames().map(|frame| self.log.write(&frame, false).batch()).max();
+            let is_ordered = self.follows_moved();
+            let batch = self.words.frames().map(|frame| self.log.write(&frame, is_ordered).batch()).max();
             self.words.note_said(batch.expect("they have been counted"));
         }
     }

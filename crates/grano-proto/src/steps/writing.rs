@@ -34,7 +34,7 @@ impl<H: Host> Link<H> {
 
     /// Writes a frame. With no `urgency` it waits a few ticks for a batch that is going anyway.
     pub(crate) fn write(&mut self, frame: &Frame<'_>, is_ordered: bool, urgency: Option<Urgency>) -> After {
-        self.write_in(None, frame, is_ordered, urgency)
+        self.write_in(None, frame, is_ordered || self.follows_moved() && frame.tells_of_failure(), urgency)
     }
 
     /// The batch for a call or a reply with no references, if it need not wait behind the link's backlog. That is

@@ -23,6 +23,7 @@ use crate::drain::{KnownHost, UnsentSend};
 use crate::flat::{self, Section};
 use crate::gate;
 use crate::membrane::{Borrowing, Membrane, Offer};
+use crate::moving::Twin;
 use crate::owed::{Account, Promised};
 use crate::peer::Peer;
 use crate::run::Command;
@@ -62,6 +63,8 @@ pub(crate) enum Awaits {
     /// A redemption, with the note that its giver says it will bring.
     Gift(Option<Box<(Identity, Note)>>),
     Offer(Box<Offer>),
+    /// The next home of an import's host, or word that it stays.
+    Move,
 }
 
 #[derive(Default)]
@@ -109,6 +112,7 @@ pub(crate) struct RarelyPending {
     pub on_data: Option<super::Responder>,
     /// See [`Promise::keep_swept`].
     pub sweeper: Option<Task<()>>,
+    pub twin: Option<Twin>,
 }
 
 /// Waiting bytes on a peer's account, until this is dropped.
@@ -218,7 +222,11 @@ impl Promise {
         pending.count(&message, token);
         message.duty.is_accepted = true;
         message.responder.accept();
-        if pending.parked.is_empty() {
+        if let Some(twin) = pending.rare.as_ref().and_then(|it| it.twin.as_ref()) {
+            let ready = twin.park(message);
+            drop((pending, _section));
+            return ready.map_or(Ok(()), |(target, message)| target.dispatch(message));
+        } else if pending.parked.is_empty() {
             // Most promises never park a message, and so need no queue.
             pending.pipe_one(self, message);
         } else {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::atomic::Ordering::Acquire;
 use std::sync::{Arc, OnceLock};
 
-use grano_proto::{Import, prefetch};
+use grano_proto::{Following, Import, prefetch};
 use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
 
 use crate::call::{Awaits, Promise, Resolver};
@@ -68,6 +68,8 @@ pub(crate) struct Remote {
     pub export: ExportId,
     pub object: ObjectId,
     pub sends: OnceArc<Sends>,
+    /// Present if it came as one that follows a move.
+    pub following: Option<Arc<Following<Cap>>>,
 }
 
 impl Cap {
@@ -86,16 +88,17 @@ impl Cap {
         Promise::open(Awaits::Answer)
     }
 
-    /// This reference with its resolved promises taken off.
+    /// This reference with its resolved promises taken off, and the imports whose hosts have moved.
     #[inline]
     pub fn shortest(&self) -> &Cap {
         let mut cap = self;
-        while let Kind::Promise(promise) = &cap.0
-            && let Some(next) = promise.resolution()
-        {
-            cap = next;
+        loop {
+            cap = match &cap.0 {
+                Kind::Promise(promise) if let Some(next) = promise.resolution() => next,
+                Kind::Remote(remote) if let Some(next) = remote.successor() => next,
+                _ => return cap,
+            };
         }
-        cap
     }
 
     /// The same with its guards taken off too: what it is, as opposed to what its holder may do with it.
@@ -207,7 +210,8 @@ impl Cap {
                 cap.holders_break().or_else(|| cap.hosted()?.1.failure_through(cap.gates()))
             }
             Kind::Remote(remote) if let Some(inherited) = remote.inherited() => inherited.guarded.failure(),
-            Kind::Remote(remote) => remote.failure(),
+            // It may have moved since it was looked at.
+            Kind::Remote(remote) => remote.failure().filter(|_| remote.successor().is_none()),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),
         })
@@ -318,8 +322,8 @@ impl Cap {
     pub fn gates(&self) -> &Gates {
         match &self.0 {
             Kind::Gated(gated) => &gated.gates,
-            Kind::Promise(_) | Kind::Wrapped(_) => self.local_end().1,
-            _ => Gates::NONE,
+            Kind::Promise(_) | Kind::Wrapped(_) | Kind::Remote(_) => self.local_end().1,
+            Kind::Broken(_) => Gates::NONE,
         }
     }
 
@@ -328,8 +332,8 @@ impl Cap {
         match &self.0 {
             Kind::Object(object) => Some(object),
             Kind::Gated(gated) => Some(&gated.object),
-            Kind::Promise(_) | Kind::Wrapped(_) => self.local_end().0,
-            _ => None,
+            Kind::Promise(_) | Kind::Wrapped(_) | Kind::Remote(_) => self.local_end().0,
+            Kind::Broken(_) => None,
         }
     }
 
@@ -357,8 +361,19 @@ impl fmt::Debug for Cap {
 }
 
 impl Remote {
-    pub fn cap(session: Arc<Session>, export: ExportId, object: ObjectId) -> Cap {
-        Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export, object, sends: OnceArc::default() })))
+    pub fn cap(
+        session: Arc<Session>,
+        export: ExportId,
+        object: ObjectId,
+        following: Option<Arc<Following<Cap>>>,
+    ) -> Cap {
+        Cap(Kind::Remote(triomphe::Arc::new(Remote {
+            session,
+            export,
+            object,
+            sends: OnceArc::default(),
+            following,
+        })))
     }
 
     fn failure(&self) -> Option<Error> {

@@ -34,6 +34,8 @@ pub struct Session {
     pub(crate) piped_sends_resume: AtomicU64,
     /// Its other peer is about to stop or to move, and accepts no new one-way messages.
     pub(crate) is_shut: AtomicBool,
+    /// Except on the imports that follow.
+    pub(crate) spares_followers: AtomicBool,
     /// See `drain::unsent`.
     pub(crate) unsent: AtomicU32,
     pub(crate) opens: AtomicU32,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use event_listener::EventListener;
-use grano_proto::{Claim, Room, TICK};
+use grano_proto::{Claim, Following, Room, TICK};
 use grano_wire::{Error, Time};
 
 use crate::call::Responder;
@@ -23,6 +23,8 @@ use crate::wait::{any, either, until};
 enum Watch {
     Local(Option<Arc<Peer>>, Gates),
     Waiting(Pin<Box<dyn Future<Output = Error> + Send>>),
+    /// The same for an import, whose end is no break if it has a successor by then.
+    Following(Pin<Box<dyn Future<Output = Error> + Send>>, Arc<Following<Cap>>),
     Promised(Cap),
     Broken(Error),
 }
@@ -52,6 +54,7 @@ impl Watch {
             Kind::Object(_) | Kind::Gated(_) => Watch::Local(cap.local_peer(), cap.gates().clone()),
             Kind::Remote(remote) if let Some(inherited) = remote.inherited() => Watch::of(&inherited.guarded),
             Kind::Remote(remote) => match remote.session.failure.get() {
+                Some(_) if remote.successor().is_some() => Watch::of(cap),
                 Some(error) => Watch::Broken(error.clone()),
                 None if remote.session.is_superseded.load(SeqCst) => {
                     let session = remote.session.clone();
@@ -59,6 +62,9 @@ impl Watch {
                         until(&session.room, || session.failure.get().is_some()).await;
                         session.failure.get().cloned().expect("just seen")
                     }))
+                }
+                None if let Some(following) = &remote.following => {
+                    Watch::Following(Box::pin(remote_failure(remote)), following.clone())
                 }
                 None => Watch::Waiting(Box::pin(remote_failure(remote))),
             },
@@ -76,6 +82,10 @@ impl Watch {
             self = match self {
                 Watch::Local(peer, gates) => return local_failure(peer, gates).await,
                 Watch::Waiting(failure) => return failure.await,
+                Watch::Following(failure, import) => {
+                    let error = failure.await;
+                    import.successor().map_or(Watch::Broken(error), Watch::of)
+                }
                 Watch::Promised(cap) => cap.settled().await.map_or_else(Watch::Broken, |cap| Watch::of(&cap)),
                 Watch::Broken(error) => return error,
             };
@@ -191,6 +201,7 @@ impl Cap {
                         let mut state = vat.lock();
                         is_ready = remote.session.local.is_removed() || state.has_shared_room(import);
                         remote.session.failure.get().is_some()
+                            || remote.successor().is_some()
                             || state.has_room(import)
                                 && (!is_ready || {
                                     room = state.promise_ration(import, &mut claim);
@@ -198,7 +209,7 @@ impl Cap {
                                 })
                     };
                     until(&remote.session.room, has_room).await;
-                    if room == Room::AfterOthers {
+                    if room == Room::AfterOthers || remote.successor().is_some() {
                         continue;
                     } else if is_ready {
                         return;

@@ -83,14 +83,17 @@ impl Drain {
         abandoned: &BTreeSet<Option<PeerId>>,
     ) -> bool {
         let waits_for_tasks = self.extent.is_stop() && held < PATIENCE;
+        let scope = state.host.drains.iter().find(|it| it.id == self.id);
         let is_busy = |tenant: &Tenant, peer: Arc<Peer>| {
+            let is_under_barrier =
+                |it: &Delivery| scope.is_some_and(|scope| scope.must_finish(&tenant.mailbox, it));
             let is_ours =
                 |it: &Delivery| matches!(it.source, Source::Local { .. }) && self.extent.ends(&it.target);
             self.extent.has(Some(peer.id))
                 && !abandoned.contains(&Some(peer.id))
                 && (tenant.starting + state.accounts.used(peer.id, Resource::RunningMethods) > 0
                     || waits_for_tasks && (tenant.running > 0 || !tenant.tasks.is_empty())
-                    || tenant.mailbox.startable().any(is_ours))
+                    || tenant.mailbox.startable().any(|it| is_ours(it) || is_under_barrier(it)))
         };
         // A neighbour's later calls on promises may be for an object that moves too.
         let is_promised = |count: Count| {

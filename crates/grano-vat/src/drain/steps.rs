@@ -85,20 +85,25 @@ impl Behind {
 }
 
 impl Vat {
-    /// Begins to stop the node.
+    /// Begins to stop a node whose tenants no other will serve.
     pub fn begin_stop(self: &Arc<Self>) -> Drain {
+        self.begin_stop_with(false)
+    }
+
+    /// Begins to stop the node. If it `has_successor`, references that follow take one-way messages all along.
+    pub fn begin_stop_with(self: &Arc<Self>, has_successor: bool) -> Drain {
         self.stopping.began.get_or_init(|| self.now());
         notify_all(&self.stopping.changed);
         let mut state = self.lock();
         state.begin_counting_unconfirmed();
         let own = state.host.own_peer;
         drop(state);
-        Drain::begin(self, Extent::Node { own })
+        Drain::begin(self, Extent::Node { own }, has_successor)
     }
 
     /// Begins to finish the work of `tenants`, and that of the references which end with `tenure`.
     pub fn begin_move(self: &Arc<Self>, tenure: Arc<Tenure>, tenants: &[Arc<Peer>]) -> Drain {
-        Drain::begin(self, Extent::Ledger { tenure, tenants: tenants.iter().map(|it| it.id).collect() })
+        Drain::begin(self, Extent::Ledger { tenure, tenants: tenants.iter().map(|it| it.id).collect() }, true)
     }
 
     /// Like [`Vat::remove_peer`], but its one-way messages to other nodes still arrive.
@@ -109,7 +114,7 @@ impl Vat {
 }
 
 impl Drain {
-    fn begin(vat: &Arc<Vat>, extent: Extent) -> Drain {
+    fn begin(vat: &Arc<Vat>, extent: Extent, has_successor: bool) -> Drain {
         let (mut state, extent) = (vat.lock_all(), Arc::new(extent));
         let (now, id) = (state.host.awake, vat.rounds.begin());
         vat.rounds.drains.fetch_add(1, SeqCst);
@@ -121,6 +126,8 @@ impl Drain {
             began: now,
             first_began: now,
             grace: vat.config.grace,
+            has_successor,
+            held_from: u64::MAX,
             laggards: BTreeSet::new(),
             feeders: Default::default(),
             suppliers: BTreeSet::new(),
@@ -226,6 +233,11 @@ impl Drain {
         self.extent.tenure().map_or(self.vat.has_stopped_work(), |tenure| tenure.has_stopped_work())
     }
 
+    /// Whether it is done, and no save is still under way.
+    pub fn has_committed(&self) -> bool {
+        self.outcome == Some(Progress::Done) && self.has_cut() && !self.has_errands()
+    }
+
     /// What it has given up on, and is still unfinished. Another try at a move is of use once this is empty.
     pub fn behind(&mut self) -> Vec<Behind> {
         let mut state = self.vat.lock_all();
@@ -300,7 +312,10 @@ impl Drain {
         self.round = self.vat.rounds.begin();
         match step {
             Step::CatchUp => self.list_sends(state),
-            Step::Hold => self.begin_shutting(state),
+            Step::Hold => {
+                self.scope(state).held_from = state.host.posted;
+                self.begin_shutting(state)
+            }
             Step::Cut => _ = self.shut_senders(state),
             Step::Wait => {
                 self.open_senders(state);
@@ -462,6 +477,11 @@ impl Drain {
     }
 
     fn cut(&mut self, state: &mut Whole<'_>) -> bool {
+        // Otherwise a stop has seen to that.
+        if !self.vat.has_stopped_work() {
+            let (scope, behind) = (self.scope(state).clone(), self.owed(state, u32::MAX));
+            state.strand_unfinished(&scope, &behind);
+        }
         match self.extent.tenure() {
             Some(tenure) => tenure.stop_work(),
             None => _ = self.vat.cut(),

@@ -106,6 +106,7 @@ impl Cap {
     /// For a message to this that must wait elsewhere first.
     pub(crate) fn admit_unsent(&self, duty: Duty) -> Result<Option<UnsentSend>> {
         match &self.end().0 {
+            Kind::Remote(remote) if remote.is_spared() => Ok(None),
             Kind::Remote(remote) => remote.session.admit_unsent(duty),
             Kind::Promise(promise) => {
                 let (_section, pending) = (Section::locked(), promise.pending.lock());

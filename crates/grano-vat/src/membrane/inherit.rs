@@ -138,6 +138,10 @@ impl Peer {
             Kind::Remote(_) | Kind::Broken(_) => return Ok(bare),
             _ => return Err(Error::refused("the host answered a hand-off with no object of its own")),
         };
+        // Its successor would check no guard.
+        if remote.following.as_ref().is_some_and(|it| !it.bar()) {
+            return Err(grano_proto::moved());
+        }
         // One that was revoked still settles, as it does if only its host checks.
         gates.failure(self.vat.now()).filter(Error::is_broken).map_or(Ok(()), Err)?;
         let handle = self.vat.lock().another_handle(remote.import());

@@ -139,7 +139,14 @@ impl Vat {
     }
 }
 
+pub(crate) type Guards = BTreeMap<GuardId, Gates>;
+
 impl Session {
+    /// Those of all its notices that may come back.
+    pub(crate) fn guards_now(&self) -> Guards {
+        self.guards.lock().iter().map(|(&id, it)| (id, it.0.clone())).collect()
+    }
+
     /// The guard of a notice that was piped, and has come back.
     pub(crate) fn guard(&self, id: GuardId) -> Option<Gates> {
         self.guards.lock().get(&id).map(|it| it.0.clone())

@@ -92,7 +92,7 @@ impl PartialEq for Record {
 
 /// Making records. Each method is for a local object, before it gains the gates.
 impl Cap {
-    fn record(&self, place: Place, tab: Option<&Tab>) -> Past {
+    pub(crate) fn record(&self, place: Place, tab: Option<&Tab>) -> Past {
         let (gates, past) = (self.gates().clone(), self.past().clone());
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((&gates, past.hash(), &place));
         let noted = if let Place::Elsewhere { note, .. } = &place { note.extra_bytes() } else { 0 };
@@ -216,7 +216,7 @@ impl Membrane {
         match &promise.awaits {
             Awaits::Gift(Some(noted)) => self.own_seal(noted.0, &noted.1).is_none(),
             Awaits::Gift(None) => true,
-            Awaits::Answer | Awaits::Original | Awaits::Arrival(_) | Awaits::Offer(_) => false,
+            Awaits::Answer | Awaits::Original | Awaits::Arrival(_) | Awaits::Offer(_) | Awaits::Move => false,
         }
     }
 

@@ -106,6 +106,10 @@ pub(crate) struct Scope {
     /// When its first try began.
     pub first_began: Duration,
     pub grace: Duration,
+    /// Another node is to serve its tenants, so references can follow them.
+    pub has_successor: bool,
+    /// The number of the last message that was queued before its hold.
+    pub held_from: u64,
     /// The tenants that have stayed behind. They take no new one-way messages.
     pub laggards: BTreeSet<Option<PeerId>>,
     /// The objects whose calls give a laggard more work all the same, and since when. They take no calls from other

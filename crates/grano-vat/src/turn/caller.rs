@@ -38,6 +38,15 @@ pub fn caller() -> Option<Caller> {
     })
 }
 
+/// The other peer whose call is being served, on this node or another.
+pub fn calling_peer() -> Option<PublicKey> {
+    let neighbour = |turn: &Turn| match &turn.origin {
+        Origin::Local(peer, ..) => Some(peer.as_ref()?.key),
+        Origin::Remote(..) => None,
+    };
+    caller().map(|it| it.peer).or_else(|| with_turn(neighbour))
+}
+
 /// Whether the message whose method is starting came on a reference that its own peer holds.
 pub fn is_from_own_peer() -> bool {
     let is_foreign = |turn: &Turn| Some(turn.target.as_held().is_some() && !turn.target.is_renewed());

@@ -9,6 +9,7 @@
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
 //! | `d` peer `S` grant id, a tenant's public key | where to ask that tenant, outside the fleet, what she has minted under it |
 //! | `d` peer `C` | its latest [`Closing`](crate::durable::recovery::closings::Closing) |
+//! | `d` peer `M` | the [passes](super::moves::passes) that its next term is to honour |
 //! | `d` peer `h` id | a [saved reference](super::saved_refs) that the peer holds |
 //! | `d` peer `z` id | the ticket of one that is dropped, and whose host has yet to hear of that |
 //! | `d` peer `F` id | the size of a [file](super::files), or 0 while it is being written |
@@ -122,6 +123,10 @@ impl Space {
 
     pub fn grants(&self) -> Vec<u8> {
         [self.all(), b"g"].concat()
+    }
+
+    pub fn passes(&self) -> Vec<u8> {
+        [self.all(), b"M"].concat()
     }
 
     pub fn closing(&self) -> Vec<u8> {

@@ -26,7 +26,11 @@ impl Node {
     pub async fn shutdown(&self) -> Vec<Unfinished> {
         #[cfg(feature = "ledger")]
         let began = tokio::time::Instant::now();
-        let tenants = self.finish_work().await;
+        #[cfg(feature = "ledger")]
+        let has_successor = self.durable().has_keepers();
+        #[cfg(not(feature = "ledger"))]
+        let has_successor = false;
+        let tenants = self.finish_work(has_successor).await;
         #[cfg(feature = "ledger")]
         {
             self.durable().hand_over().await;
@@ -39,17 +43,18 @@ impl Node {
     pub async fn close(&self) -> Vec<Unfinished> {
         #[cfg(feature = "ledger")]
         let began = tokio::time::Instant::now();
-        let tenants = self.finish_work().await;
+        let tenants = self.finish_work(false).await;
         #[cfg(feature = "ledger")]
         self.durable().stay_for_others(began).await;
         self.stop(tenants).await
     }
 
     /// Returns the count of every tenant, whose name may be gone by the end.
-    async fn finish_work(&self) -> Counts {
+    async fn finish_work(&self, has_successor: bool) -> Counts {
         let idle = || self.raw().peers().into_iter().map(|peer| Behind { peer: Some(peer), messages: 0 });
         let count = |behind: Behind| (behind.peer.as_ref().map(|peer| peer.key()), Unfinished::from(behind));
-        let (mut tenants, mut drain) = (Counts::from_iter(idle().map(count)), self.raw().begin_stop());
+        let (mut tenants, mut drain) =
+            (Counts::from_iter(idle().map(count)), self.raw().begin_stop_with(has_successor));
         until(|| drain.poll() != Progress::Working).await;
         tenants.extend(idle().chain(drain.behind()).map(count));
         tenants

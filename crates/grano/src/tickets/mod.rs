@@ -3,6 +3,7 @@
 pub(crate) mod address;
 pub(crate) mod follow;
 mod open;
+mod rebind;
 #[cfg(feature = "internals")]
 pub(crate) mod redact;
 pub(crate) mod requests;

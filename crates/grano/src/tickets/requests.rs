@@ -29,6 +29,9 @@ pub const TALLY: &str = "tally";
 pub const INQUIRE: &str = "inquire";
 #[cfg(feature = "ledger")]
 pub const REVOKE: &str = "revoke";
+/// Gives an object that takes the passes of references that have followed a move, by the next method.
+pub const BINDER: &str = "binder";
+pub const BIND: &str = "bind";
 pub const IS_REMOVED: &str = "is_removed";
 pub const IS_CHANGING_HANDS: &str = "is_changing_hands";
 pub const SERVED_BY: &str = "served_by";

@@ -33,12 +33,14 @@ pub(crate) struct Routes {
     pub given_seeds: RwLock<Vec<Contact>>,
     pub fleet_seeds: RwLock<Vec<Contact>>,
     pub identify: OnceLock<Identify>,
+    pub(super) background: super::rebind::Background,
     identities: Mutex<HashMap<String, (Time, Shared<Identity>)>>,
     silences: Mutex<HashMap<LinkId, WeakShared<BoxFuture<'static, ()>>>>,
 }
 
 pub(crate) fn install_routes(system: &grano_vat::Peer) {
     system.extension().get_or_init(|| Box::new(Arc::<Routes>::default()));
+    system.vat().follow_moves_with(super::rebind::follow);
 }
 
 fn remember<K: Hash + Eq, V>(map: &mut HashMap<K, V>, key: K, value: Option<V>) {

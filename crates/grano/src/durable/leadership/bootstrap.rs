@@ -11,12 +11,12 @@ use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::node_bootstrap::{arguments, fixed};
 use crate::durable::leadership::term::moved;
 use crate::tickets::requests::{
-    INQUIRE, OPEN, OPEN_HERE, PARENT, RELEASE, REOPEN, REVOKE, SAVER, TALLY, WITHDRAW, is_unserved,
+    BINDER, INQUIRE, OPEN, OPEN_HERE, PARENT, RELEASE, REOPEN, REVOKE, SAVER, TALLY, WITHDRAW, is_unserved,
 };
 use crate::tickets::{GrantId, Secret};
 
-const METHODS: [&str; 10] =
-    [OPEN, OPEN_HERE, PARENT, REOPEN, RELEASE, WITHDRAW, TALLY, INQUIRE, SAVER, REVOKE];
+const METHODS: [&str; 11] =
+    [OPEN, OPEN_HERE, PARENT, REOPEN, RELEASE, WITHDRAW, TALLY, INQUIRE, SAVER, REVOKE, BINDER];
 
 pub(in crate::durable) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
     peer.set_root(peer.host(Box::new(Bootstrap(tenant))));
@@ -35,6 +35,7 @@ impl Bootstrap {
             REOPEN => self.0.reopen_saved(&term, &secret).await.map_err(ended_as_revoked),
             RELEASE => self.0.release_saved(&term, &secret).await,
             WITHDRAW => self.0.withdrawer(&term, &secret).await,
+            BINDER => self.0.binder(&term),
             TALLY => self.0.teller(&term, &secret),
             INQUIRE => self.0.informant(&term, &secret),
             _ => self.0.open(&term, &secret).await,
@@ -77,9 +78,8 @@ impl Servant for Bootstrap {
             call.responder.reply(match METHODS[call.method as usize] {
                 OPEN_HERE if is_from_here => self.open_here(call.payload).await.map(Payload::of_cap),
                 SAVER => self.0.saver().map(Payload::of_cap),
-                method @ (OPEN | OPEN_HERE | PARENT | REOPEN | RELEASE | WITHDRAW | TALLY | INQUIRE) => {
-                    self.open(method, call.payload).await.map(Payload::of_cap)
-                }
+                method @ (OPEN | OPEN_HERE | PARENT | REOPEN | RELEASE | WITHDRAW | TALLY | INQUIRE
+                | BINDER) => self.open(method, call.payload).await.map(Payload::of_cap),
                 _ => self.revoke(is_from_home, call.payload).await.and_then(|found| data::encode(&found)),
             });
         })

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::Unfinished;
 use crate::durable::leadership::group::Group;
 use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::moves::passes::send_off;
 use crate::tickets::requests::request;
 use crate::wait::until;
 
@@ -66,7 +67,7 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
         })
         .await;
         match progress {
-            Progress::Done => return,
+            Progress::Done => return send_off(term, &group.peers(), &drain).await,
             Progress::GaveUp => {
                 *why.lock() = Some(give_up(group, &mut drain)).filter(|_| !group.is_own());
                 notice.put_off();

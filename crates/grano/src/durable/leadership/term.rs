@@ -23,6 +23,7 @@ use crate::durable::leadership::admission::{Admission, Budget, Place};
 use crate::durable::leadership::tenancy::Tenancy;
 use crate::durable::ledger_error;
 use crate::durable::moves::Moves;
+use crate::durable::moves::passes::Passes;
 use crate::durable::objects::finding::Loaded;
 use crate::durable::objects::foundations::Facets;
 use crate::durable::posts::{Office, Ringers};
@@ -121,6 +122,7 @@ pub(in crate::durable) struct Memory {
     pub saved_refs: SavedRefs,
     pub files: files::Quota,
     pub ringers: Ringers,
+    pub passes: Passes,
     budget: Budget,
 }
 
@@ -136,6 +138,7 @@ impl Default for Memory {
             saved_refs,
             files,
             ringers,
+            passes: Passes::default(),
             budget: Budget::of_a_tenant(),
         }
     }

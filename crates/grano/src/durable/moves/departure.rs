@@ -14,6 +14,7 @@ use super::arriving::take_up;
 use super::copying::Watch;
 use super::lines::{covers_copy, descends};
 use super::neighbours::Mentions;
+use super::passes::send_off;
 use super::rows::{Away, Gone, Tail};
 use super::{Attempt, Offer, Step};
 use crate::Peer;
@@ -165,6 +166,7 @@ impl Departure {
             Progress::GaveUp => Err(Error::failed(why_given_up(group, &mut drain))),
             _ if self.own.is_ended() => Err(moved()),
             _ => {
+                send_off(&self.term, &[peer], &drain).await;
                 self.term.moves.seal(&self.watch);
                 Ok(())
             }

@@ -19,6 +19,7 @@ mod lines;
 mod losses;
 mod neighbours;
 mod outdated;
+pub(in crate::durable) mod passes;
 mod rehearsal;
 mod restoring;
 mod roll_call;

@@ -234,7 +234,9 @@ impl Tenant {
         services.instances.enrol(term, self.space, name, &object, Maker::Node);
         let imports = object.imports_held().into_iter().filter(|(_, is_broken)| !is_broken);
         let origin = Origin::Restorable(imports.map(|(identity, _)| identity).collect());
-        fill(&mut slot, name, &object, vec![gate], origin).reference().ok_or_else(moved)
+        let loaded = fill(&mut slot, name, &object, vec![gate], origin);
+        self.let_follow(name, &object);
+        loaded.reference().ok_or_else(moved)
     }
 
     /// Reads a saved object into its slot. Only the reference that is returned holds it.
@@ -325,7 +327,15 @@ impl Tenant {
         let Resident { object, outbox, warmth, visitors } = resident;
         self.services().instances.enrol(&outbox.term, self.space, name, &object, Maker::Node);
         fill(slot, name, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth, visitors));
+        self.let_follow(name, &object);
         object
+    }
+
+    /// For what the key `name` has given. A restore function may have returned another key's object.
+    fn let_follow(&self, name: &ObjectName, object: &Cap) {
+        if self.services().kinds.follows(name) && serving::name_of(object).as_ref() == Some(name) {
+            object.let_follow();
+        }
     }
 
     /// Puts an object that the program made in an unused slot. It is being minted through `gates`.

@@ -34,6 +34,8 @@ pub(in crate::durable) struct Kinds {
     open_to_saving: HashSet<&'static str>,
     /// The types whose grants other tenants may ask about.
     shown: HashSet<&'static str>,
+    /// The types whose references follow a planned move.
+    following: HashSet<&'static str>,
     /// For each type of facet whose program has said so, the types that it leads to.
     targets: HashMap<&'static str, HashSet<&'static str>>,
     /// Why a registration cannot stand.
@@ -55,6 +57,7 @@ impl Default for Kinds {
             registered: HashMap::new(),
             open_to_saving: HashSet::new(),
             shown: HashSet::new(),
+            following: HashSet::new(),
             targets: HashMap::new(),
             conflict: None,
             restore_timeout: Duration::from_secs(25),
@@ -126,7 +129,21 @@ impl Kinds {
         self.shown.contains(&*name.type_name)
     }
 
+    pub fn let_follow<T: Interface + ?Sized>(&mut self) {
+        self.following.insert(T::NAME);
+    }
+
+    pub fn follows(&self, name: &ObjectName) -> bool {
+        self.following.contains(&*name.type_name)
+    }
+
     pub fn check(&self) -> Result<()> {
+        if let Some(name) = self.following.iter().find(|name| !self.registered.contains_key(*name)) {
+            let why = format!(
+                "nothing could bring a {name} back after a move: register it with `.restore(..)` or `.saved()`"
+            );
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
         if let Some(name) = self.open_to_saving.iter().find(|name| !self.registered.contains_key(*name)) {
             let why = format!(
                 "nothing could reopen a saved reference to a {name}: register it with `.restore(..)` or `.saved()`"

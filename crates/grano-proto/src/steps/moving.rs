@@ -1,0 +1,114 @@
+//! The host of exports that follow. After its cut it gives their holders passes. `keeping` is their side.
+
+use std::collections::BTreeSet;
+
+use grano_wire::{ExportId, Frame, ObjectId, Pass, PublicKey, put};
+
+use crate::errors::interrupted;
+use crate::host::Host;
+use crate::ids::{PeerId, SessionId, SessionSlot};
+use crate::link::log::Urgency;
+use crate::link::state::Link;
+use crate::rules::mark;
+use crate::session::answers::Progress;
+
+/// A frame takes passes until it has this many bytes of them, and then those of the same object.
+const MOVED_BYTES: usize = 16 << 10;
+
+/// One holder of a peer's exports that follow.
+pub struct Follower<T> {
+    pub session: SessionId,
+    pub peer: PublicKey,
+    /// With the object of each, and then with its pass.
+    pub exports: Vec<(ExportId, T)>,
+}
+
+impl<H: Host> Link<H> {
+    pub(crate) fn note_following_export(&mut self, s: SessionSlot, export: ExportId) {
+        self.sessions[s].following += u32::from(self.following.exports.insert((s, export)));
+    }
+
+    #[inline]
+    pub(crate) fn forget_following_export(&mut self, s: SessionSlot, export: ExportId) {
+        if self.sessions[s].following > 0 && self.following.exports.remove(&(s, export)) {
+            self.sessions[s].following -= 1;
+        }
+    }
+
+    /// Whether nothing that the session's other peer has accepted can be lost by not waiting for her.
+    pub(crate) fn only_follows(&self, s: SessionSlot) -> bool {
+        let session = &self.sessions[s];
+        session.exports > 0 && session.following == session.exports && self.host.has_successor(session.peer)
+    }
+
+    pub(crate) fn followers_of(&self, peer: PeerId) -> Vec<Follower<H::Cap>> {
+        let follower = |s: SessionSlot| {
+            let exports = self.following.exports.range((s, ExportId::ROOT)..=(s, ExportId(u64::MAX)));
+            Follower {
+                session: self.sessions.id(s),
+                peer: *self.names.key(self.sessions[s].parties.remote),
+                exports: exports.filter_map(|&(_, it)| Some((it, self.exported_object(it)?.1))).collect(),
+            }
+        };
+        self.sessions.of_peer(peer).filter(|&s| self.sessions[s].following > 0).map(follower).collect()
+    }
+
+    /// None of these exports' messages may start any more. Returns false, and writes nothing, while the holder could
+    /// take one that has started for one that has not.
+    pub(crate) fn say_moved(
+        &mut self,
+        session: SessionId,
+        address: &[u8],
+        passes: &[(ExportId, Vec<u8>)],
+    ) -> bool {
+        let Some(s) = self.sessions.live(session) else { return true };
+        if self.sessions[s].undecided > 0 || self.sessions[s].unsent_replies > 0 || self.uncertified > 0 {
+            return false;
+        }
+        let mut passes = Vec::from_iter(passes.iter().filter_map(|(export, sealed)| {
+            Some(Pass {
+                export: *export,
+                object: self.exported_object(*export)?.0.object,
+                sealed: sealed[..].into(),
+            })
+        }));
+        passes.sort_unstable_by_key(|it| it.object);
+        self.interrupt_calls(s, &passes.iter().map(|it| it.object).collect());
+        self.write_words();
+        let (mut run, mut lanes) =
+            (Vec::new(), passes.chunk_by(|one, next| one.object == next.object).peekable());
+        while let Some(lane) = lanes.next() {
+            let before = run.len();
+            lane.iter().for_each(|pass| put(pass, &mut run));
+            // The holder of that many references to one object has them break.
+            run.truncate(if run.len() - before > MOVED_BYTES { before } else { run.len() });
+            if run.len() >= MOVED_BYTES || lanes.peek().is_none() {
+                let (address, passes) = (address.into(), run[..].into());
+                let moved = |session| Frame::Moved { session, address, passes };
+                self.following.last_moved =
+                    self.write_about(self.sessions[s].parties, Some(Urgency::Normal), moved).batch();
+                self.leaving.note_message(self.following.last_moved);
+                run.clear();
+            }
+        }
+        true
+    }
+
+    fn interrupt_calls(&mut self, s: SessionSlot, objects: &BTreeSet<ObjectId>) {
+        for question in self.answers.numbers(s, &mut self.sessions) {
+            if self.answers.get(question).is_some_and(|it| {
+                matches!(it.progress, Progress::Running(_) | Progress::Cancelled)
+                    && it.object.is_some_and(|it| objects.contains(&it))
+            }) {
+                mark("a call was interrupted by a move");
+                self.reply(question, Err(interrupted()));
+            }
+        }
+    }
+
+    /// Whether frames must be ordered, so that no word of a failure passes Moved.
+    #[inline]
+    pub(crate) fn follows_moved(&self) -> bool {
+        self.following.last_moved > self.log.acknowledged
+    }
+}

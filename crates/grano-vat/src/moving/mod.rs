@@ -1,0 +1,14 @@
+//! References that follow a planned move of their host.
+//!
+//! At the host, `passes` says which can, and gives each holder a pass once the move has made its cut. `order` keeps a
+//! recipient from overtaking his giver. At the holder, `successor` stands in for the import until the pass has been
+//! shown at the next home, and `twins` keeps the order among several imports of one object.
+
+mod order;
+mod passes;
+mod successor;
+mod twins;
+
+pub use self::passes::{Crossed, Holders, Way};
+pub use self::successor::{Follow, MovedLane};
+pub(crate) use self::twins::Twin;

@@ -1,0 +1,155 @@
+//! Which references to a local object can follow it, and what a pass must say of them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use grano_proto::Follower;
+use grano_wire::{ObjectId, PublicKey, Result};
+
+use crate::cap::object::{FACET, FORWARDS};
+use crate::cap::{Cap, Kind};
+use crate::gate::{Gate, GateSpec, Gates};
+use crate::membrane::restore::{Past, Place};
+use crate::peer::Peer;
+
+/// The keepsake of an object that its key brings back at any home, with its lasting name.
+#[derive(Clone)]
+struct Follows(ObjectId);
+
+/// All that tells one reference to an object from another, with each set of gates as a `G`.
+pub struct Way<G> {
+    pub gates: G,
+    /// The membranes that it has gone out through, the latest first.
+    pub crossed: Vec<Crossed<G>>,
+    /// The object that first handed it out, if that took no record.
+    pub first_giver: Option<ObjectId>,
+}
+
+/// One of those. The reference is what it was `before` if it goes back the same way.
+pub struct Crossed<G> {
+    pub before: G,
+    pub peer: PublicKey,
+    pub by: Option<ObjectId>,
+    pub through: G,
+}
+
+impl Gate {
+    /// Whether it stands for a grant of a ledger on this node, or only ties an object to its term. A pass names the
+    /// first kind and the next home makes the second anew, so any other gate would be dropped.
+    fn is_in_a_ledger(&self) -> bool {
+        // Each field is listed, since a new one may be something that a pass must not drop.
+        let GateSpec { tenure, expires, tag, host: _, parents, is_membrane } = self.spec();
+        let is_plain = parents.is_empty() && !is_membrane;
+        tenure.is_some() && expires.is_none() && !self.is_held() && (*tag != 0 || is_plain)
+    }
+}
+
+impl Gates {
+    fn fit_a_pass(&self) -> bool {
+        match self.iter().all(|gate| gate.is_in_a_ledger()) {
+            true => true,
+            // A grant's record names its ancestors.
+            false => self.innermost().iter().all(|gate| gate.is_in_a_ledger()),
+        }
+    }
+}
+
+impl Past {
+    fn fits_a_pass(&self) -> bool {
+        let Past::Recorded(record) = self else { return true };
+        matches!(&record.place, Place::Here { through, guard, .. } if guard.is_empty() && through.fit_a_pass())
+            && record.gates.fit_a_pass()
+            && record.past.fits_a_pass()
+    }
+}
+
+impl Cap {
+    /// Says that references to this hosted object may follow it. It must have its [lasting name](Self::set_lasting_name).
+    pub fn let_follow(&self) {
+        let Some((object, host)) = self.hosted().filter(|(it, _)| !it.has(FACET)) else { return };
+        host.has_followers.store(true, SeqCst);
+        self.keep_until_dropped(Follows(object.giver()));
+    }
+
+    /// For a local object whose references may follow it, whether or not this one can.
+    #[inline]
+    pub(crate) fn follows_as(&self) -> Option<ObjectId> {
+        let (object, _) = self.hosted().filter(|(_, host)| host.has_followers.load(Relaxed))?;
+        object.keepsake().map(|Follows(name)| name)
+    }
+
+    /// The same, if this reference can.
+    #[inline]
+    pub(crate) fn lasting_name(&self) -> Option<ObjectId> {
+        self.follows_as().filter(|_| {
+            let forwards = self.object().is_some_and(|it| it.has(FORWARDS));
+            !forwards && self.gates().needs_lease() && self.gates().fit_a_pass() && self.past().fits_a_pass()
+        })
+    }
+
+    /// What a pass must say of this local reference, unless it cannot follow. `name` gives a set of gates a form that lasts.
+    pub fn way<G>(&self, mut name: impl FnMut(&Gates) -> Result<G>) -> Option<Way<G>> {
+        let host = self.hosted()?.1;
+        self.lasting_name()
+            .filter(|_| self.gates().failure(host.vat.now()).is_none() && !self.is_stranded())?;
+        let (mut crossed, mut past) = (Vec::new(), self.past());
+        while let Past::Recorded(record) = past {
+            let Place::Here { peer, by, through, .. } = &record.place else { return None };
+            let (before, through) = (name(&record.gates).ok()?, name(through).ok()?);
+            crossed.push(Crossed { before, peer: *peer, by: *by, through });
+            past = &record.past;
+        }
+        let first_giver = if let Past::Bare(by) = past { Some(*by) } else { None };
+        Some(Way { gates: name(self.gates()).ok()?, crossed, first_giver })
+    }
+
+    /// Undoes that at the next home. This is the object as its key gives it, with just its own gates.
+    pub fn by_way(&self, Way { gates, crossed, first_giver }: Way<Gates>) -> Result<Cap> {
+        let Kind::Gated(own) = &self.0 else { return Err(grano_proto::moved()) };
+        let mut past = first_giver.map_or(Past::Unknown, Past::Bare);
+        for Crossed { before, peer, by, through } in crossed.into_iter().rev() {
+            let was = Cap::behind(&own.object, past, own.gates.union(&before)?);
+            past = was.record(Place::Here { peer, by, through, guard: Gates::default() }, None);
+        }
+        Ok(Cap::behind(&own.object, past, own.gates.union(&gates)?))
+    }
+}
+
+/// Those on other nodes who have yet to be given their passes.
+pub struct Holders {
+    host: Arc<Peer>,
+    left: Vec<Follower<Vec<u8>>>,
+}
+
+impl Peer {
+    /// Once a stop or a move has made its cut: has `seal` make a pass for each export that follows, given its holder.
+    pub fn make_passes(
+        self: &Arc<Self>,
+        mut seal: impl FnMut(PublicKey, &Cap) -> Option<Vec<u8>>,
+    ) -> Holders {
+        let mut left = Vec::new();
+        if self.has_followers.load(SeqCst) {
+            let mut next = self.vat.lock().followers_of(self.id);
+            while let Some(followers) = { next(&mut self.vat.lock()) } {
+                for Follower { session, peer, exports } in followers {
+                    let exports = exports.iter().filter_map(|(id, cap)| Some((*id, seal(peer, cap)?)));
+                    left.push(Follower { session, peer, exports: exports.collect() });
+                }
+            }
+        }
+        left.retain(|it| !it.exports.is_empty());
+        Holders { host: self.clone(), left }
+    }
+}
+
+impl Holders {
+    /// Whether none is left.
+    pub fn is_empty(&self) -> bool {
+        self.left.is_empty()
+    }
+
+    /// Sends each her passes, and where to show them. One whose last replies have yet to leave stays.
+    pub fn tell(&mut self, address: &[u8]) {
+        self.left.retain(|it| !self.host.vat.lock().say_moved(it, address));
+    }
+}

@@ -1,0 +1,196 @@
+//! The holder's side. Once its host has moved, an import leads to a promise, as a promise leads to its resolution.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use grano_proto::Following;
+use grano_wire::{Identity, PublicKey};
+
+use super::twins::{Twin, Twins};
+use crate::call::{Awaits, Message, Promise, Recipient, Resolver, Responder};
+use crate::cap::{Cap, Kind, Remote, Session};
+use crate::flat::Section;
+use crate::peer::Peer;
+use crate::vat::{Tables, Vat};
+use crate::wait::until;
+
+/// Shows a holder's passes to this host, at the address that it has given.
+pub type Follow = fn(holder: Arc<Peer>, host: PublicKey, address: &[u8], Vec<MovedLane>);
+
+/// A holder's references to one object that has moved. Dropping this breaks them.
+pub struct MovedLane {
+    /// What [`Cap::lasting_identity`] gives for them.
+    pub identity: Identity,
+    /// One for each.
+    pub passes: Vec<Vec<u8>>,
+    resolvers: Vec<Resolver>,
+    twins: Option<Arc<Twins>>,
+}
+
+impl MovedLane {
+    /// Completes once a message waits.
+    pub async fn wanted(&self) {
+        if let [only] = &self.resolvers[..] {
+            only.wanted().await;
+        }
+    }
+
+    /// Whether none of them is held any more.
+    pub fn is_forgotten(&self) -> bool {
+        let is_alone = |it: &Resolver| Arc::strong_count(it.promise()) == 1;
+        let is_idle = |it: &Resolver| (Section::locked(), it.promise().pending.lock()).1.parked.is_empty();
+        self.twins.is_none() && self.resolvers.iter().all(|it| is_alone(it) && is_idle(it))
+    }
+
+    /// Sends their messages, past and future, to what each pass has given.
+    pub fn resolve(mut self, targets: Vec<Cap>) {
+        self.settle(targets);
+    }
+
+    fn settle(&mut self, mut targets: Vec<Cap>) {
+        let lost = || Cap::broken(grano_proto::moved());
+        targets.resize_with(self.resolvers.len(), lost);
+        let targets = Vec::from_iter(targets.into_iter().map(Cap::renewed));
+        self.twins.take().into_iter().for_each(|twins| twins.open(&targets));
+        self.resolvers.drain(..).zip(targets).for_each(|(resolver, target)| resolver.resolve(target));
+    }
+}
+
+impl Drop for MovedLane {
+    fn drop(&mut self) {
+        self.settle(Vec::new());
+    }
+}
+
+impl Vat {
+    /// Without this, its imports break at a move.
+    pub fn follow_moves_with(&self, follow: Follow) {
+        self.follow.get_or_init(|| follow);
+    }
+}
+
+impl Remote {
+    #[inline]
+    pub(crate) fn successor(&self) -> Option<&Cap> {
+        self.following.as_ref()?.successor()
+    }
+
+    /// Whether it would follow a move of its host, which has shut its session for one.
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.following.as_ref().is_some_and(|it| it.may_follow()) && self.session.is_shut.load(SeqCst)
+    }
+
+    /// Whether that leaves it open for one-way messages.
+    pub(crate) fn is_spared(&self) -> bool {
+        self.is_leaving() && self.session.spares_followers.load(SeqCst)
+    }
+}
+
+fn promise_of(session: &Session, twin: Option<Twin>) -> (Cap, Resolver) {
+    let (promise, resolver) = Promise::open(Awaits::Move);
+    // Nobody else has it yet, so its lock can be taken out of order.
+    let mut pending = resolver.promise().pending.lock();
+    pending.account = Arc::downgrade(&session.local.owed);
+    twin.into_iter().for_each(|twin| pending.rare.get_or_insert_default().twin = Some(twin));
+    drop(pending);
+    (promise, resolver)
+}
+
+impl Cap {
+    /// Like [`Cap::identity`], but for an object that references can follow it is the same at every home.
+    pub fn lasting_identity(&self) -> Option<Identity> {
+        let mut cap = self;
+        loop {
+            cap = match &cap.0 {
+                Kind::Wrapped(wrapped) => &wrapped.cap,
+                Kind::Promise(promise) if let Some(next) = promise.resolution() => next,
+                Kind::Remote(remote) if let Some(following) = &remote.following => {
+                    return Some(Identity { node: remote.session.remote, object: following.name });
+                }
+                _ => break,
+            };
+        }
+        let lasting = cap.follows_as().zip(cap.host()).map(|(object, node)| Identity { node, object });
+        lasting.or_else(|| cap.identity())
+    }
+
+    #[inline]
+    pub(crate) fn following(&self) -> Option<&Arc<Following<Cap>>> {
+        if let Kind::Remote(remote) = &self.0 { remote.following.as_ref() } else { None }
+    }
+
+    pub(crate) fn awaits_move(&self) -> bool {
+        matches!(&self.end().0, Kind::Promise(promise) if matches!(promise.awaits, Awaits::Move))
+    }
+
+    /// For an import whose host is leaving: a promise for it, once that has moved or has stayed.
+    #[inline]
+    pub(crate) fn put_off(&self) -> Option<Cap> {
+        let end = self.end();
+        let Kind::Remote(remote) = &end.0 else { return end.awaits_move().then(|| end.clone()) };
+        remote.is_leaving().then(|| {
+            let ((promise, resolver), import) = (promise_of(&remote.session, None), remote.clone());
+            let waiting = async move {
+                until(&import.session.room, || !import.is_leaving()).await;
+                resolver.resolve(Cap(Kind::Remote(import)));
+            };
+            remote.session.vat.spawn(waiting).detach();
+            promise
+        })
+    }
+}
+
+impl Session {
+    pub(crate) fn successors(&self, count: usize) -> Vec<(Cap, Responder)> {
+        let twins = (count > 1).then(Arc::<Twins>::default);
+        let twin = |place| twins.clone().map(|twins| Twin { twins, place });
+        (0..count).map(|it| promise_of(self, twin(it))).map(|(cap, it)| (cap, it.into())).collect()
+    }
+
+    /// Under the link's lock, while the messages' guards are still listed. Returns what is left to do without that.
+    pub(crate) fn take_in_move(
+        self: &Arc<Self>,
+        address: Vec<u8>,
+        lanes: Vec<grano_proto::MovedLane<Tables>>,
+    ) -> impl FnOnce() + Send + use<> {
+        let (session, guards) = (self.clone(), self.guards_now());
+        move || {
+            let lanes = lanes.into_iter().map(|lane| session.take_back(lane, &guards)).collect();
+            if let Some(follow) = session.vat.follow.get() {
+                follow(session.local.clone(), session.remote, &address, lanes);
+            }
+        }
+    }
+
+    fn take_back(
+        &self,
+        lane: grano_proto::MovedLane<Tables>,
+        guards: &crate::membrane::recall::Guards,
+    ) -> MovedLane {
+        let grano_proto::MovedLane { name, passes, resolvers, unstarted } = lane;
+        let resolver = |responder: Responder| match responder.into_recipient() {
+            Recipient::Promise(resolver) => resolver,
+            _ => unreachable!("it was made as a successor's"),
+        };
+        let (resolvers, mut messages) = (Vec::from_iter(resolvers.into_iter().map(resolver)), Vec::new());
+        for (place, declined) in unstarted {
+            let guard = |id| guards.get(&id).cloned();
+            let back = Message::take_back(declined, Some(self.local.clone()), guard);
+            messages.extend(back.into_iter().map(|message| (place, message)));
+        }
+        let (_section, mut twins) = (Section::locked(), None);
+        for (place, resolver) in resolvers.iter().enumerate() {
+            let mut pending = resolver.promise().pending.lock();
+            for (_, message) in messages.iter().filter(|it| it.0 == place) {
+                let token = pending.token_for(message);
+                pending.count(message, token);
+            }
+            twins = pending.rare.as_ref().and_then(|it| Some(it.twin.as_ref()?.twins.clone()));
+        }
+        match &twins {
+            Some(twins) => twins.take_back(messages),
+            None => resolvers[0].promise().take_back(messages.into_iter().map(|it| it.1).collect()),
+        }
+        MovedLane { identity: Identity { node: self.remote, object: name }, passes, resolvers, twins }
+    }
+}

@@ -1,0 +1,109 @@
+//! Showing passes at the next home of a host that has moved, so that its references go on working.
+//!
+//! A pass works once, so any attempt may be repeated: one that follows a lost answer is refused.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano_vat::{Cap, Error, ErrorKind, MovedLane, Payload, PublicKey, Result, Time};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::address::Address;
+use super::requests::{BIND, BINDER, is_unserved, request};
+use super::{Routes, Secret, Ticket};
+use crate::Peer;
+
+/// For how long a holder's messages wait for a node that serves their host.
+const PATIENCE: Duration = Duration::from_secs(15);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// A node's turns for the references on which no message waits. Each has its next home load an object.
+pub(crate) struct Background(Semaphore);
+
+impl Default for Background {
+    fn default() -> Self {
+        Background(Semaphore::new(256))
+    }
+}
+
+struct Rebinding {
+    holder: Peer,
+    host: Ticket,
+    routes: Arc<Routes>,
+    /// What takes passes at the node that serves the host.
+    binder: Mutex<Option<Cap>>,
+}
+
+/// See [`grano_vat::Follow`].
+pub(super) fn follow(holder: Arc<grano_vat::Peer>, host: PublicKey, address: &[u8], lanes: Vec<MovedLane>) {
+    let Ok(address) = postcard::from_bytes::<Address>(address) else { return };
+    let (routes, host) = (Routes::of(holder.vat()), Ticket::at(address, host, Secret([0; 32])));
+    let rebinding =
+        Rebinding { holder: Peer::from_raw(holder.clone()), host, routes, binder: Mutex::default() };
+    let rebinding = Arc::new(rebinding);
+    for lane in lanes {
+        holder.spawn(rebinding.clone().rebind(lane)).detach();
+    }
+}
+
+impl Rebinding {
+    async fn rebind(self: Arc<Self>, lane: MovedLane) {
+        let end = self.holder.raw().vat().now() + PATIENCE;
+        let _turn = tokio::select! {
+            biased;
+            () = lane.wanted() => None,
+            turn = self.routes.background.0.acquire() => turn.ok(),
+        };
+        if !lane.is_forgotten() {
+            let targets = self.show(&lane, end).await;
+            let broken = |error| vec![Cap::broken(as_break(error)); lane.passes.len()];
+            let targets = targets.unwrap_or_else(broken);
+            lane.resolve(targets);
+        }
+    }
+
+    async fn show(&self, lane: &MovedLane, end: Time) -> Result<Vec<Cap>> {
+        let call = request(BIND, &Vec::from_iter(lane.passes.iter().map(Vec::as_slice)));
+        loop {
+            let binder =
+                self.binder.lock().get_or_insert_with(|| self.holder.ask_host(&self.host, BINDER)).clone();
+            let shown = async { binder.settled().await?.call(call.clone()).await };
+            match shown.await {
+                Ok(Payload { caps, .. }) => {
+                    return Ok(caps.into_iter().map(|it| checked(it, lane)).collect());
+                }
+                Err(error) if error.kind() == ErrorKind::Overloaded && binder.failure().is_none() => {}
+                // The search that gave no binder has had its own time.
+                Err(error) if binder.identity().is_none() && self.holder.raw().vat().now() >= end => {
+                    return Err(error);
+                }
+                Err(error) if is_unserved(&error) && self.holder.raw().vat().now() < end + PATIENCE => {
+                    self.binder.lock().take_if(|it| it.address() == binder.address());
+                }
+                Err(error) => return Err(error),
+            }
+            self.holder.sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// A reference keeps its identity, so it follows to no other object.
+fn checked(target: Cap, lane: &MovedLane) -> Cap {
+    match target.lasting_identity() == Some(lane.identity) {
+        true => target,
+        false => {
+            Cap::broken(as_break(target.failure().unwrap_or_else(|| Error::failed("it is another object"))))
+        }
+    }
+}
+
+fn as_break(why: Error) -> Error {
+    match why.kind() {
+        ErrorKind::Revoked => why,
+        _ => Error::not_delivered(format_args!(
+            "its host has moved, and it could not follow: {}",
+            why.message()
+        )),
+    }
+}
