@@ -65,7 +65,7 @@ impl Drop for MovedLane {
 impl Vat {
     /// Without this, its imports break at a move.
     pub fn follow_moves_with(&self, follow: Follow) {
-        self.follow.get_or_init(|| follow);
+        *self.follow.lock() = Some(follow);
     }
 }
 
@@ -156,7 +156,7 @@ impl Session {
         let (session, guards) = (self.clone(), self.guards_now());
         move || {
             let lanes = lanes.into_iter().map(|lane| session.take_back(lane, &guards)).collect();
-            if let Some(follow) = session.vat.follow.get() {
+            if let Some(follow) = { *session.vat.follow.lock() } {
                 follow(session.local.clone(), session.remote, &address, lanes);
             }
         }
