@@ -5,6 +5,7 @@ export {
   type ErrorKind,
   Failed,
   GranoError,
+  Interrupted,
   Invalid,
   type Lost,
   NotDelivered,

@@ -18,7 +18,7 @@ export abstract class GranoError extends Error {
 
   /** Whether the method has not started, and never will. */
   get didNotRun(): boolean {
-    return !['OutcomeUnknown', 'TimedOut', 'Failed'].includes(this.name);
+    return !['OutcomeUnknown', 'TimedOut', 'Interrupted', 'Failed'].includes(this.name);
   }
 }
 
@@ -67,6 +67,11 @@ export class TimedOut extends GranoError {
   readonly name = 'TimedOut';
 }
 
+/** The call was running when its host moved. It may have done all, part or none of its work. The reference follows. */
+export class Interrupted extends GranoError {
+  readonly name = 'Interrupted';
+}
+
 export type ErrorKind =
   | 'NotDelivered'
   | 'OutcomeUnknown'
@@ -76,7 +81,8 @@ export type ErrorKind =
   | 'Invalid'
   | 'Failed'
   | 'Cancelled'
-  | 'TimedOut';
+  | 'TimedOut'
+  | 'Interrupted';
 
 export type Failure = [
   kind: ErrorKind,
@@ -95,6 +101,7 @@ const KINDS = {
   Failed,
   Cancelled,
   TimedOut,
+  Interrupted,
 };
 
 export function toError([kind, message, isLostForward = false, lost = [0, 0]]: Failure): GranoError {

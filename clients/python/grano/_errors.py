@@ -67,6 +67,12 @@ class TimedOut(Error):
     did_not_run = False
 
 
+class Interrupted(Error):
+    """The call was running when its host moved. It may have done all, part or none of its work. The reference follows."""
+
+    did_not_run = False
+
+
 _KINDS = {kind.__name__: kind for kind in Error.__subclasses__()}
 
 

@@ -323,7 +323,7 @@ impl Cap {
         match &self.0 {
             Kind::Gated(gated) => &gated.gates,
             Kind::Promise(_) | Kind::Wrapped(_) | Kind::Remote(_) => self.local_end().1,
-            Kind::Broken(_) => Gates::NONE,
+            Kind::Object(_) | Kind::Broken(_) => Gates::NONE,
         }
     }
 

@@ -612,6 +612,7 @@ impl Play<'_> {
                 ration: ration.map(|(messages, shares, is_firm)| Ration { messages, shares, is_firm }),
             },
             Step::Shut(session, number, is_shut) => Frame::Shut {
+                spares_followers: false,
                 session: session.pair(),
                 number: number.into(),
                 is_shut,

@@ -7,6 +7,7 @@ mod endings;
 mod facets;
 mod feeders;
 mod files;
+mod following;
 mod forwards;
 mod grants;
 mod handing_back;
