@@ -4,4 +4,6 @@
 
 **Cause.** The command replaces all of `advertise`. It accepts a URL, but its help names only `HOST:PORT`.
 
-**It is open.**
+**Fix.** It keeps the URLs, unless it is given one.
+
+**Test.** `a_node_that_moves_keeps_its_url_unless_it_is_given_another`.

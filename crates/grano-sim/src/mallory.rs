@@ -58,6 +58,9 @@ impl Mallory {
             hints: "",
             process: None,
             took_flight: false,
+            asks_patience: false,
+            pass: None,
+            return_after: None,
             upload_window: 8,
             features: Features::KNOWN,
         }

@@ -204,7 +204,7 @@ impl Handshakes {
         let (mut has_worked, name) = (false, |it: &Initiation| (it.mac, it.way.target()));
         let mut outcomes = Vec::new();
         while let Some(mut initiation) =
-            self.admission.next(context.now, !has_worked, |it| self.answered.contains_key(&name(it)))
+            self.admission.next(!has_worked, |it| self.answered.contains_key(&name(it)))
         {
             let known = self.answered.get(&name(&initiation)).copied();
             if known.is_none() {

@@ -75,7 +75,7 @@ impl Link for Batches {
 }
 
 pub struct End {
-    connection: Connection,
+    pub connection: Connection,
     pub link: Batches,
     pub shared: Shared,
     busy_until: Time,

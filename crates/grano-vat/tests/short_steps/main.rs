@@ -10,6 +10,7 @@ mod floods;
 mod net;
 #[path = "../strangers/node.rs"]
 mod node;
+mod quiet;
 mod shedding;
 #[expect(dead_code)]
 #[path = "../strangers/stranger.rs"]
