@@ -35,8 +35,8 @@ impl Diary {
     /// No other method starts meanwhile.
     pub fn stall(&self, millis: u64) {
         let (peer, pause) = (Peer::current().unwrap(), crate::objects::stay_busy());
-        peer.clone().spawn(async move {
-            peer.sleep(Duration::from_millis(millis)).await;
+        peer.spawn(async move {
+            sleep(Duration::from_millis(millis)).await;
             drop(pause);
         });
     }
@@ -73,7 +73,7 @@ struct Reviewer;
 #[grano::object]
 impl Reviewer {
     pub async fn review(&self, diary: Ref<Diary>, number: u32) -> Result<()> {
-        diary.write("bob".into(), number).await
+        diary.write("bob", number).await
     }
 }
 
@@ -221,8 +221,8 @@ async fn steady_calls_sends_and_shares_meet_no_error_and_start_once_in_order() -
         let reviewer = give(&it.bob, &it.bob.host(Reviewer), &it.alice).await?;
         let (broken, identity) = (tokio::spawn(Ref::broken(&diary)), Ref::identity(&diary).await?);
         let [one, two, three] = [(); 3].map(|()| diary.clone());
-        let calls = steadily(move |number| one.write("call".into(), number));
-        let sends = steadily(move |number| std::future::ready(two.oneway().write("send".into(), number)));
+        let calls = steadily(move |number| one.write("call", number));
+        let sends = steadily(move |number| std::future::ready(two.oneway().write("send", number)));
         let shares = steadily(move |number| reviewer.review(&three, number));
         sleep(SECOND).await;
         for _ in 0..2 {
@@ -253,7 +253,7 @@ async fn an_idle_reference_that_was_handed_off_follows_and_is_still_revocable() 
         let bobs = give(&it.alice, &it.alice.open::<Diary>(grant.ticket()).await?, &it.bob).await?;
         let broken = tokio::spawn(Ref::broken(&bobs));
         it.there_and_back(change).await?;
-        bobs.write("bob".into(), 0).await?;
+        bobs.write("bob", 0).await?;
         it.node(0).peer("carol").await?.revoke(grant.id()).await?;
         assert_eq!(bobs.lines().await.unwrap_err().kind(), ErrorKind::Revoked);
         assert_eq!(broken.await.unwrap().kind(), ErrorKind::Revoked);
@@ -267,7 +267,7 @@ async fn what_came_through_a_share_ends_with_it_and_is_restored_when_it_is_put_b
         let mut it = Ring::start().await?;
         let (editors, owners) = (it.grant::<Case>("case").await?, it.grant::<Case>("case").await?);
         let case = it.alice.open::<Case>(editors.ticket()).await?;
-        let diary = case.diary("diary".into()).await?;
+        let diary = case.diary("diary").await?;
         it.there_and_back(change).await?;
         case.put_back(&diary).await?;
         let case_again = it.bob.open::<Case>(owners.ticket()).await?;
@@ -297,12 +297,12 @@ async fn a_dead_holder_does_not_hold_a_move_up_and_one_that_was_paused_catches_u
     let it = Ring::start().await?;
     let diary = it.open(&it.alice, "diary").await?;
     it.network.isolate(&it.alice);
-    diary.oneway().write("alice".into(), 0)?;
+    diary.oneway().write("alice", 0)?;
     let began = Instant::now();
     it.leave(Change::Move).await?;
     assert!(began.elapsed() < SECOND, "it took {:?}", began.elapsed());
     sleep(2 * SECOND).await;
-    diary.oneway().write("alice".into(), 1)?;
+    diary.oneway().write("alice", 1)?;
     it.network.heal();
     assert_eq!(numbers_of(&diary.lines().await?, "alice"), [0, 1]);
     Ok(())
@@ -313,7 +313,7 @@ async fn a_holder_who_is_silent_for_a_lease_has_a_break_and_nothing_starts_later
     let it = Ring::start().await?;
     let diary = it.open(&it.alice, "diary").await?;
     it.network.isolate(&it.alice);
-    diary.oneway().write("alice".into(), 0)?;
+    diary.oneway().write("alice", 0)?;
     it.leave(Change::Move).await?;
     sleep(15 * SECOND).await;
     it.network.heal();

@@ -18,7 +18,7 @@ async fn a_message_that_a_later_one_to_another_object_has_passed_is_sent_again()
     let _running = other.never();
     let sending = async {
         sleep(SECOND).await;
-        diary.oneway().write("alice".into(), 0)?;
+        diary.oneway().write("alice", 0)?;
         Ref::flush(&other).await
     };
     tokio::try_join!(it.leave(Change::Move), sending)?;
@@ -34,7 +34,7 @@ async fn a_recipient_does_not_overtake_a_write_that_was_queued_when_he_redeemed(
         let diary = it.open(&it.alice, "diary").await?;
         let reviewer = give(&it.bob, &it.bob.host(Reviewer), &it.alice).await?;
         diary.stall(stall).await?;
-        let (written, reviewed) = (diary.write("alice".into(), 0), reviewer.review(&diary, 0));
+        let (written, reviewed) = (diary.write("alice", 0), reviewer.review(&diary, 0));
         sleep(10 * MOMENT).await;
         it.keep_from_successors(&it.alice);
         it.leave(Change::Move).await?;
@@ -57,7 +57,7 @@ async fn a_late_redemption_does_not_overtake_a_write_that_is_left_for_the_next_h
     it.network.mute(it.node(0), &it.alice);
     let sharing = async {
         sleep(2 * SECOND).await;
-        let both = (diary.write("alice".into(), 0), reviewer.review(&diary, 0));
+        let both = (diary.write("alice", 0), reviewer.review(&diary, 0));
         Ok(both)
     };
     let ((), (written, reviewed)) = tokio::try_join!(it.leave(Change::Move), sharing)?;
@@ -78,7 +78,7 @@ async fn a_share_that_is_made_during_the_move_waits_behind_its_givers_messages()
     it.keep_from_successors(&it.alice);
     let sharing = async {
         sleep(2 * SECOND).await;
-        diary.oneway().write("alice".into(), 0)?;
+        diary.oneway().write("alice", 0)?;
         Ok(Some(reviewer.review(&diary, 0)))
     };
     let ((), reviewed) = tokio::try_join!(it.leave(Change::Move), sharing)?;
@@ -95,7 +95,7 @@ async fn two_references_to_one_object_keep_their_order_among_each_other() -> Res
     let twins = [it.open(&it.alice, "diary").await?, it.open(&it.alice, "diary").await?];
     let (first, _running) = (twins[0].clone(), twins[0].never());
     let sends = steadily(move |number| {
-        std::future::ready(twins[number as usize % 2].oneway().write("alice".into(), number))
+        std::future::ready(twins[number as usize % 2].oneway().write("alice", number))
     });
     it.there_and_back(Change::Drain).await?;
     let (count, errors) = sends.await;
@@ -114,8 +114,8 @@ async fn a_call_that_is_piped_on_one_that_follows_follows_too() -> Result<()> {
     let _running = other.never();
     let piping = async {
         sleep(2 * SECOND).await;
-        let diary = case.diary("diary".into());
-        tokio::try_join!(diary.write("alice".into(), 0), diary.lines())
+        let diary = case.diary("diary");
+        tokio::try_join!(diary.write("alice", 0), diary.lines())
     };
     let ((), ((), lines)) = tokio::try_join!(it.leave(Change::Move), piping)?;
     assert_eq!(lines, [("alice".into(), 0)]);

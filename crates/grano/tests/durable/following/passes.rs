@@ -2,8 +2,7 @@
 
 use std::cell::RefCell;
 
-use grano::internals::Raw;
-use grano_vat::untyped::AsCap;
+use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{Cap, MovedLane, Payload};
 
 use super::*;
@@ -88,8 +87,8 @@ async fn a_revocation_before_it_is_shown_loses_what_waits_and_counts_it() -> Res
     let diary = it.alice.open::<Diary>(grant.ticket()).await?;
     (1..3).for_each(|index| it.network.cut(&it.alice, it.node(index)));
     it.leave(Change::Move).await?;
-    diary.oneway().write("alice".into(), 0)?;
-    let (call, carol) = (diary.write("alice".into(), 1), it.node(1).peer("carol").await?);
+    diary.oneway().write("alice", 0)?;
+    let (call, carol) = (diary.write("alice", 1), it.node(1).peer("carol").await?);
     assert!(carol.revoke(grant.id()).await?);
     it.network.heal();
     assert_eq!(call.await.unwrap_err().kind(), ErrorKind::Revoked);
@@ -115,7 +114,7 @@ async fn a_crash_of_either_home_at_any_moment_repeats_nothing_and_leaves_no_gap(
         let calls = steadily({
             let acknowledged = acknowledged.clone();
             move |number| {
-                let (call, acknowledged) = (calling.write("alice".into(), number), acknowledged.clone());
+                let (call, acknowledged) = (calling.write("alice", number), acknowledged.clone());
                 async move { call.await.map(|()| *acknowledged.lock().unwrap() += 1) }
             }
         });
