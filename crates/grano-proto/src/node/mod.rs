@@ -11,6 +11,7 @@ mod holding;
 pub mod leaving;
 pub mod meeting;
 mod moving;
+mod owners;
 mod packets;
 mod peers;
 mod reports;

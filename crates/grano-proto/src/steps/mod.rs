@@ -34,6 +34,7 @@ pub mod honouring;
 pub mod inspect;
 mod keeping;
 mod leave;
+pub mod left;
 mod lines;
 mod loans;
 mod look_ahead;

@@ -61,6 +61,8 @@ impl<H: Host> Link<H> {
         address: &[u8],
         passes: &[(ExportId, Vec<u8>)],
     ) -> bool {
+        // Other workers may have left word of starts there.
+        self.empty_tray();
         let Some(s) = self.sessions.live(session) else { return true };
         if self.sessions[s].undecided > 0 || self.sessions[s].unsent_replies > 0 || self.uncertified > 0 {
             return false;

@@ -1,5 +1,7 @@
 //! A sender whose host is about to stop or to move. `shutting` is the host's side.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use grano_wire::Frame;
 
 use crate::host::Host;
@@ -19,6 +21,7 @@ impl<H: Host> Link<H> {
         asks_facets: bool,
         spares_followers: bool,
     ) {
+        self.named_session(parties).into_iter().for_each(|s| self.take_no_more_left(s));
         let held = |s: SessionSlot| {
             self.sessions[s].imports + self.sessions[s].promises + self.sessions[s].questions
         };
@@ -74,6 +77,7 @@ impl<H: Host> Link<H> {
             self.sessions.hold(s);
             let session = &self.sessions[s];
             self.host.set_shut(&session.shared, true);
+            H::asks_first(&session.shared).store(true, Relaxed);
             let waiting = session.gifts.as_ref().map(|it| it.waiting.clone()).unwrap_or_default();
             let feeds = H::shut_feeds(&session.shared, None, MOST_HOPS);
             self.shutters.shut.insert(

@@ -36,6 +36,8 @@ pub struct Session {
     pub(crate) is_shut: AtomicBool,
     /// Except on the imports that follow.
     pub(crate) spares_followers: AtomicBool,
+    /// See [`Host::asks_first`](grano_proto::Host::asks_first).
+    pub(crate) asks_first: AtomicBool,
     /// See `drain::unsent`.
     pub(crate) unsent: AtomicU32,
     pub(crate) opens: AtomicU32,

@@ -46,7 +46,7 @@ impl Turn {
                 (now, false)
             }
             Origin::Remote(session, ..) => {
-                let mut state = session.vat.lock();
+                let mut state = session.vat.lock_for(session.id);
                 let now = session.vat.now();
                 (now, !state.still_delivers(session.id, self.party(), now))
             }
