@@ -68,6 +68,11 @@ impl App {
         self.change(|kinds| kinds.choose(kind, "allowing saved references to it", |it| it.allow_saved_refs))
     }
 
+    /// Has references to a kind that has been added [follow](grano::NodeBuilder::follows) a planned restart or move.
+    pub fn follows(self, kind: &str) -> Self {
+        self.change(|kinds| kinds.choose(kind, "having its references follow", |it| it.follows))
+    }
+
     /// [Shows](grano::NodeBuilder::show_holders) who holds a kind's tickets to the tenants whose objects it keeps.
     pub fn show_holders(self, kind: &str) -> Self {
         self.change(|kinds| kinds.choose(kind, "showing its holders", |it| it.show_holders))

@@ -23,6 +23,7 @@ pub(crate) struct Kind {
     register: Box<dyn Fn(NodeBuilder) -> NodeBuilder + Send + Sync>,
     pub allow_saved_refs: Choice,
     pub show_holders: Choice,
+    pub follows: Choice,
     /// What the program has said of it.
     chosen: Vec<Choice>,
     mint: fn(&Peer, &str) -> Mint,
@@ -44,6 +45,7 @@ impl Kind {
             register: Box::new(NodeBuilder::saved::<T>),
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
             show_holders: NodeBuilder::show_holders::<T::Interface>,
+            follows: NodeBuilder::follows::<T::Interface>,
             chosen: Vec::new(),
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,
@@ -78,6 +80,7 @@ impl Kind {
             register: Box::new(register),
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
             show_holders: NodeBuilder::show_holders::<T::Interface>,
+            follows: NodeBuilder::follows::<T::Interface>,
             chosen: Vec::new(),
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,

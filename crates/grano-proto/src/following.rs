@@ -1,6 +1,7 @@
 //! An import that can follow a planned move of its host. See `steps::keeping` and `steps::moving`.
 
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicPtr;
 
 use grano_wire::ObjectId;
 
@@ -10,11 +11,13 @@ pub struct Following<C> {
     pub name: ObjectId,
     /// With no successor, it breaks at a move like any other import.
     fate: OnceLock<Option<C>>,
+    /// For the host: the furthest that it has come from the successor, so that no message passes each earlier home.
+    pub shortcut: AtomicPtr<C>,
 }
 
 impl<C> Following<C> {
     pub(crate) fn new(name: ObjectId) -> Self {
-        Following { name, fate: OnceLock::new() }
+        Following { name, fate: OnceLock::new(), shortcut: AtomicPtr::default() }
     }
 
     /// What takes its messages, now that its host has moved.

@@ -238,6 +238,20 @@ rules! {
     GoodbyeAwaitsWords,
     /// A reply does not pass word that a one-way message of its session was lost.
     ReplyFollowsLoss,
+    /// A hold finishes the messages that a recipient could overtake at the next home.
+    FinishUnderBarrier,
+    /// It honours no certificate whose giver has messages that it may leave.
+    RefuseLateHandOff,
+    /// An import whose host is leaving is handed on only once that has moved or has stayed.
+    HandOffAwaitsMove,
+    /// A call that has started is failed before Moved, and so not sent again.
+    InterruptBeforeMoved,
+    /// So is word of the one-way messages that have started.
+    WordsBeforeMoved,
+    /// No word of a failure passes Moved.
+    FailuresFollowMoved,
+    /// A pass works once.
+    PassWorksOnce,
 }
 
 #[cfg(feature = "sabotage")]

@@ -8,7 +8,7 @@ use grano_vat::rules::{self, Rule};
 const SEEDS: u64 = 50_000;
 
 /// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
-const STAGED: [Rule; 16] = [
+const STAGED: [Rule; 23] = [
     // Random worlds do, but some then wait for an object that a held-up thread is in.
     Rule::ClaimObjects,
     Rule::LastCheck,
@@ -27,6 +27,14 @@ const STAGED: [Rule; 16] = [
     // These two are in `tests/races`.
     Rule::GoodbyeAwaitsWords,
     Rule::ReplyFollowsLoss,
+    // These need a ledger, and are in grano's `tests/durable/following/sabotage.rs`.
+    Rule::FinishUnderBarrier,
+    Rule::RefuseLateHandOff,
+    Rule::HandOffAwaitsMove,
+    Rule::InterruptBeforeMoved,
+    Rule::WordsBeforeMoved,
+    Rule::FailuresFollowMoved,
+    Rule::PassWorksOnce,
 ];
 
 /// These are needed where threads are held up.

@@ -8,8 +8,14 @@ use crate::effort::{Sorted, SortedSet};
 use crate::following::Following;
 use crate::ids::SessionSlot;
 
+pub struct FollowingImport<C> {
+    pub shared: Arc<Following<C>>,
+    /// How many of its row's handles are the host's. They are let go when it moves, though the host keeps them.
+    pub handles: u32,
+}
+
 pub struct Followers<C> {
-    pub imports: Sorted<ExportId, Arc<Following<C>>>,
+    pub imports: Sorted<ExportId, FollowingImport<C>>,
     pub exports: SortedSet<(SessionSlot, ExportId)>,
     /// The last batch with a Moved in it.
     pub last_moved: u64,

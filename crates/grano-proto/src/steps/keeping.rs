@@ -6,19 +6,24 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use grano_wire::{Error, ErrorKind, ExportId, Malformed, Pass, Result, each};
+use grano_wire::{Error, ErrorKind, ExportId, Malformed, ObjectId, Pass, Result, each};
 
 use crate::accounts::Resource;
 use crate::duty::Reason;
-use crate::errors::moving;
+use crate::errors::{moved, moving};
 use crate::following::Following;
 use crate::host::{Host, Message, MovedLane};
-use crate::ids::{Import, SessionSlot};
+use crate::ids::{Import, Lane, SessionSlot};
+use crate::link::chores::Chore;
 use crate::link::references::Reference;
 use crate::link::state::Link;
-use crate::rules::mark;
+use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::session::questions::{Kept, Piped};
+use crate::slice::Slice;
+
+/// By the address of what its handles share: where each import is among the lanes that have moved, and its object.
+type Places = BTreeMap<usize, (usize, usize, ObjectId)>;
 
 /// Keeping.
 impl<H: Host> Link<H> {
@@ -83,16 +88,33 @@ impl<H: Host> Link<H> {
         }
     }
 
-    /// What the handles to an import share, if it follows.
+    /// For a handle that the import in `row` has just gained. Returns what it shares with the others, if it follows.
     #[inline]
-    pub(crate) fn following_of(&self, export: ExportId) -> Option<Arc<Following<H::Cap>>> {
-        if self.following.imports.is_empty() { None } else { self.following.imports.get(&export).cloned() }
+    pub(crate) fn add_following_handle(
+        &mut self,
+        export: ExportId,
+        row: u32,
+    ) -> Option<Arc<Following<H::Cap>>> {
+        let import =
+            (!self.following.imports.is_empty()).then(|| self.following.imports.get_mut(&export))??;
+        match import.shared.successor() {
+            Some(_) => self.imports.drop_handle(row),
+            None => import.handles += 1,
+        }
+        Some(import.shared.clone())
+    }
+
+    /// Returns whether the import's row still counts that handle.
+    #[inline]
+    pub(crate) fn drop_following_handle(&mut self, export: ExportId) -> bool {
+        let import = (!self.following.imports.is_empty()).then(|| self.following.imports.get_mut(&export));
+        import.flatten().is_none_or(|it| it.handles.checked_sub(1).map(|left| it.handles = left).is_some())
     }
 
     /// Whether a shut session still accepts one-way messages on this import.
     pub(crate) fn is_spared(&self, s: SessionSlot, export: ExportId) -> bool {
         self.shutters.shut.get(&s).is_some_and(|it| it.spares_followers)
-            && self.following.imports.get(&export).is_some_and(|it| it.may_follow())
+            && self.following.imports.get(&export).is_some_and(|it| it.shared.may_follow())
     }
 
     /// A certificate that was made once its host is leaving might come too late. So the import goes as a promise,
@@ -100,6 +122,7 @@ impl<H: Host> Link<H> {
     #[inline]
     pub(crate) fn put_off_if_leaving(&mut self, cap: &H::Cap, reference: &mut Reference<H>) {
         if reference.certifier(self.id.key).is_some()
+            && Rule::HandOffAwaitsMove.holds()
             && let Some(promise) = self.host.put_off(cap)
         {
             mark("a hand-off waited for a move");
@@ -120,45 +143,79 @@ impl<H: Host> Link<H> {
         let is_present =
             |&s: &SessionSlot| !self.sessions[s].is_flushing && self.sessions[s].earlier.is_none();
         let Some(s) = self.named_session(parties).filter(is_present) else { return Ok(()) };
-        let session = self.sessions.id(s);
         let passes = each::<Pass<'_>>(passes).collect::<Result<Vec<_>, _>>()?;
-        let (mut lanes, mut places) = (Vec::new(), BTreeMap::new());
+        let (mut lanes, mut places) = (Vec::new(), Places::new());
         for twins in passes.chunk_by(|one, next| one.object == next.object) {
-            let held = |pass: &Pass<'_>| {
-                let import = Import { session, export: pass.export, object: pass.object };
-                self.import_row(s, import).filter(|_| self.import_failure(import).is_none())?;
-                let following = self.following.imports.get(&pass.export);
-                let following = following.filter(|it| Arc::strong_count(it) > 1 && it.may_follow())?;
-                Some((following.clone(), pass.sealed.to_vec()))
-            };
-            let (imports, passes): (Vec<_>, Vec<_>) = twins.iter().filter_map(held).unzip();
+            let twins =
+                Vec::from_iter(twins.iter().filter_map(|pass| Some((pass, self.may_follow(s, pass)?))));
+            let Some(name) = twins.first().map(|(_, it)| it.name) else { continue };
             let (successors, resolvers): (Vec<_>, _) =
-                self.host.successors(&self.sessions[s].shared, imports.len()).into_iter().unzip();
-            for (twin, (following, successor)) in imports.iter().zip(successors).enumerate() {
+                self.host.successors(&self.sessions[s].shared, twins.len()).into_iter().unzip();
+            for (twin, ((pass, following), successor)) in twins.iter().zip(successors).enumerate() {
                 if following.lead_to(successor) {
-                    places.insert(Arc::as_ptr(following), (lanes.len(), twin));
+                    places.insert(Arc::as_ptr(following).addr(), (lanes.len(), twin, pass.object));
+                    self.let_go_of_moved(s, pass);
                 }
             }
-            let name = imports.first().map(|it| it.name);
-            lanes.extend(name.map(|name| MovedLane { name, passes, resolvers, unstarted: Vec::new() }));
+            let passes = twins.iter().map(|(pass, _)| pass.sealed.to_vec()).collect();
+            lanes.push(MovedLane { name, passes, resolvers, unstarted: Vec::new() });
         }
+        if !lanes.is_empty() {
+            self.take_back_kept(s, &places, &mut lanes);
+            self.host.follow_move(&self.sessions[s].shared, address.to_vec(), lanes);
+        }
+        Ok(())
+    }
+
+    /// The import that a pass is for, if it is held and works.
+    fn may_follow(
+        &self,
+        s: SessionSlot,
+        &Pass { export, object, .. }: &Pass<'_>,
+    ) -> Option<Arc<Following<H::Cap>>> {
+        let import = Import { session: self.sessions.id(s), export, object };
+        self.import_row(s, import).filter(|_| self.import_failure(import).is_none())?;
+        let following =
+            self.following.imports.get(&export).filter(|it| it.handles > 0 && it.shared.may_follow())?;
+        Some(following.shared.clone())
+    }
+
+    /// Its handles may last through any number of moves, so its row must not. Its watchers go on to its successor.
+    fn let_go_of_moved(&mut self, s: SessionSlot, &Pass { export, object, .. }: &Pass<'_>) {
+        let row = self
+            .import_row(s, Import { session: self.sessions.id(s), export, object })
+            .expect("it has been found");
+        while self.drop_following_handle(export) {
+            self.imports.drop_handle(row);
+        }
+        if self.pass_on_gone(export, &moved(), &mut Slice::new()).is_err() {
+            self.add_chore(Chore::PassOnGone(export, moved()));
+        }
+    }
+
+    fn take_back_kept(&mut self, s: SessionSlot, places: &Places, lanes: &mut [MovedLane<H>]) {
         let mut numbers = self.questions.numbers(s, &mut self.sessions);
         numbers.extend(self.sent.numbers(s, &mut self.sessions));
         numbers.sort_unstable();
-        let place_of = |kept: &Kept<H>| places.get(&Arc::as_ptr(H::following(&kept.target)?)).copied();
+        let place_of = |kept: &Kept<H>| places.get(&Arc::as_ptr(H::following(&kept.target)?).addr()).copied();
+        let mut taken = Vec::new();
         for number in numbers {
             let row = self.questions.get_mut(number).map(|it| &mut it.kept);
-            let row = row.or_else(|| self.sent.get_mut(number).map(|it| &mut it.kept));
-            let Some(row) = row else { continue };
-            let Some((lane, twin)) = row.as_deref().and_then(place_of) else { continue };
+            let Some(row) = row.or_else(|| self.sent.get_mut(number).map(|it| &mut it.kept)) else {
+                continue;
+            };
+            let Some((lane, twin, object)) = row.as_deref().and_then(place_of) else { continue };
             let kept = row.take();
             self.stop_keeping(s, &kept);
             mark("a message followed a move");
-            let message = kept.expect("just seen").message;
-            lanes[lane].unstarted.push((twin, self.take_back(vec![message])));
+            lanes[lane].unstarted.push((twin, self.take_back(vec![kept.expect("just seen").message])));
+            taken.push((Lane { session: s, object }, number));
         }
-        // Whatever of those has yet to be written goes to a host that starts none of it.
-        self.host.follow_move(&self.sessions[s].shared, address.to_vec(), lanes);
-        Ok(())
+        // One that has begun to leave goes to a host that will not start it.
+        for (lane, number) in taken.into_iter().rev() {
+            if self.lanes.get(lane).is_some() {
+                self.withdraw(lane, number);
+            }
+        }
     }
 }

@@ -9,7 +9,7 @@ use crate::host::Host;
 use crate::ids::{PeerId, SessionId, SessionSlot};
 use crate::link::log::Urgency;
 use crate::link::state::Link;
-use crate::rules::mark;
+use crate::rules::{Rule, mark};
 use crate::session::answers::Progress;
 
 /// A frame takes passes until it has this many bytes of them, and then those of the same object.
@@ -75,8 +75,12 @@ impl<H: Host> Link<H> {
             })
         }));
         passes.sort_unstable_by_key(|it| it.object);
-        self.interrupt_calls(s, &passes.iter().map(|it| it.object).collect());
-        self.write_words();
+        if Rule::InterruptBeforeMoved.holds() {
+            self.interrupt_calls(s, &passes.iter().map(|it| it.object).collect());
+        }
+        if Rule::WordsBeforeMoved.holds() {
+            self.write_words();
+        }
         let (mut run, mut lanes) =
             (Vec::new(), passes.chunk_by(|one, next| one.object == next.object).peekable());
         while let Some(lane) = lanes.next() {
@@ -111,6 +115,6 @@ impl<H: Host> Link<H> {
     /// Whether frames must be ordered, so that no word of a failure passes Moved.
     #[inline]
     pub(crate) fn follows_moved(&self) -> bool {
-        self.following.last_moved > self.log.acknowledged
+        self.following.last_moved > self.log.acknowledged && Rule::FailuresFollowMoved.holds()
     }
 }

@@ -11,6 +11,7 @@ use crate::following::Following;
 use crate::gatekeeper::Change;
 use crate::host::{Described, Hand, Host};
 use crate::ids::{Import, Lane, PeerId, SessionSlot};
+use crate::link::following::FollowingImport;
 use crate::link::incoming::Context;
 use crate::link::references::{Certified, Reference};
 use crate::link::state::Link;
@@ -483,15 +484,18 @@ impl<H: Host> Link<H> {
     ) -> H::Cap {
         let session = &self.sessions[s];
         let sendings = u32::from(export != ExportId::ROOT);
-        if self.imports.receive(s, session.holder, (export, object), sendings).1 {
+        let (row, is_new) = self.imports.receive(s, session.holder, (export, object), sendings);
+        if is_new {
             self.add_row(s, Resource::Imports);
             // Only from its first arrival on can all its messages have been kept.
             if let Some(name) = name {
-                self.following.imports.insert(export, Following::new(name).into());
+                self.following
+                    .imports
+                    .insert(export, FollowingImport { shared: Following::new(name).into(), handles: 0 });
             }
         }
         let import = Import { session: self.sessions.id(s), export, object };
-        let following = self.following_of(export);
+        let following = self.add_following_handle(export, row);
         self.host.import(&self.sessions[s].shared, import, following)
     }
 
@@ -504,13 +508,15 @@ impl<H: Host> Link<H> {
         let s = self.sessions.find(import.session)?;
         let row = self.import_row(s, import)?;
         self.imports.add_handle(row);
-        let following = self.following_of(import.export);
+        let following = self.add_following_handle(import.export, row);
         Some(self.host.import(&self.sessions[s].shared, import, following))
     }
 
     pub(crate) fn drop_import(&mut self, import: Import) {
         let Some(s) = self.sessions.find(import.session) else { return };
-        if let Some(row) = self.import_row(s, import) {
+        if let Some(row) = self.import_row(s, import)
+            && self.drop_following_handle(import.export)
+        {
             self.imports.drop_handle(row);
         }
     }

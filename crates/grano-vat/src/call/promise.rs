@@ -459,7 +459,9 @@ impl Pending {
 
 impl Drop for Promise {
     fn drop(&mut self) {
-        if let Some(next @ Cap(Kind::Promise(_) | Kind::Wrapped(_))) = self.resolution.take() {
+        if let Some(next) = self.resolution.take()
+            && (matches!(next.0, Kind::Promise(_) | Kind::Wrapped(_)) || matches!(self.awaits, Awaits::Move))
+        {
             flat::run(move || drop(next));
         }
     }

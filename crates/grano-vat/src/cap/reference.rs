@@ -12,6 +12,7 @@ use crate::cap::once_arc::OnceArc;
 use crate::cap::{Object, Servant, Session};
 use crate::gate::{Gate, Gates};
 use crate::membrane::{Membrane, Past};
+use crate::moving::latest;
 use crate::peer::Peer;
 use crate::run::Command;
 use crate::sends::Sends;
@@ -95,7 +96,11 @@ impl Cap {
         loop {
             cap = match &cap.0 {
                 Kind::Promise(promise) if let Some(next) = promise.resolution() => next,
-                Kind::Remote(remote) if let Some(next) = remote.successor() => next,
+                Kind::Remote(remote)
+                    if let Some(it) = remote.following.as_ref().filter(|it| it.successor().is_some()) =>
+                {
+                    return latest(it);
+                }
                 _ => return cap,
             };
         }
@@ -391,6 +396,9 @@ impl Remote {
 impl Drop for Remote {
     fn drop(&mut self) {
         self.forget_inherited();
-        self.session.vat.command(Command::DropImport(self.import()));
+        // The endpoint has let go of one that has moved.
+        if self.successor().is_none() {
+            self.session.vat.command(Command::DropImport(self.import()));
+        }
     }
 }

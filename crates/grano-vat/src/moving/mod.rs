@@ -10,5 +10,6 @@ mod successor;
 mod twins;
 
 pub use self::passes::{Crossed, Holders, Way};
+pub(crate) use self::successor::latest;
 pub use self::successor::{Follow, MovedLane};
 pub(crate) use self::twins::Twin;

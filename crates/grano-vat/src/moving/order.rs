@@ -7,6 +7,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::PeerId;
+use grano_proto::rules::Rule;
 
 use crate::cap::Cap;
 use crate::drain::Behind;
@@ -30,6 +31,7 @@ impl Scope {
     pub(crate) fn must_finish(&self, mailbox: &Mailbox, message: &Delivery) -> bool {
         let given = mailbox.cuts.get(&message.object().id()).copied().unwrap_or(0);
         message.number <= self.held_from.max(given)
+            && Rule::FinishUnderBarrier.holds()
             && self.extent.has(message.object().owner().map(|host| host.id))
             && message.target.follows_as().is_some()
     }
@@ -68,7 +70,7 @@ impl Tables {
         let Some((_, host)) = object.hosted().filter(|_| object.follows_as().is_some()) else { return false };
         let has_cut = host.vat.has_stopped_work()
             || object.gates().tenures().any(|it| it.tenant() == Some(host.id) && it.has_stopped_work());
-        has_cut || may_overtake && self.holds(host.id)
+        has_cut || may_overtake && self.holds(host.id) && Rule::RefuseLateHandOff.holds()
     }
 
     /// A one-way message that was left for the next home is starting after all, so it is owed like any other.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use grano_proto::Follower;
-use grano_wire::{ObjectId, PublicKey, Result};
+use grano_wire::{Limit, ObjectId, PublicKey, Result};
 
 use crate::cap::object::{FACET, FORWARDS};
 use crate::cap::{Cap, Kind};
@@ -40,17 +40,39 @@ impl Gate {
         // Each field is listed, since a new one may be something that a pass must not drop.
         let GateSpec { tenure, expires, tag, host: _, parents, is_membrane } = self.spec();
         let is_plain = parents.is_empty() && !is_membrane;
-        tenure.is_some() && expires.is_none() && !self.is_held() && (*tag != 0 || is_plain)
+        tenure.is_some()
+            && expires.is_none()
+            && self.limit().is_none()
+            && !self.is_held()
+            && (*tag != 0 || is_plain)
     }
 }
 
 impl Gates {
     fn fit_a_pass(&self) -> bool {
-        match self.iter().all(|gate| gate.is_in_a_ledger()) {
-            true => true,
-            // A grant's record names its ancestors.
-            false => self.innermost().iter().all(|gate| gate.is_in_a_ledger()),
+        let fits = |gate: &Arc<Gate>| gate.is_in_a_ledger() || gate.role().is_some();
+        // A grant's record names its ancestors.
+        self.iter().all(fits) || self.innermost().into_iter().all(fits)
+    }
+
+    /// The set without the roles that are no grant's ancestors, and those.
+    pub fn without_roles(&self) -> Result<(Gates, Vec<Limit>)> {
+        let (roles, mut others): (Vec<_>, Vec<_>) =
+            self.innermost().into_iter().partition(|it| it.role().is_some());
+        if roles.is_empty() {
+            return Ok((self.clone(), Vec::new()));
         }
+        others.reverse();
+        let is_claimed =
+            |gate: &Arc<Gate>| gate.spec().tag != 0 && !self.tags().any(|it| Arc::ptr_eq(it, gate));
+        let add = |set: Gates, gate| {
+            let added = Gates::NONE.with(gate)?;
+            set.union(&if is_claimed(gate) { added.claimed() } else { added })
+        };
+        Ok((
+            others.into_iter().try_fold(Gates::default(), add)?,
+            roles.iter().flat_map(|it| it.limit()).copied().collect(),
+        ))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The holder's side. Once its host has moved, an import leads to a promise, as a promise leads to its resolution.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 
 use grano_proto::Following;
 use grano_wire::{Identity, PublicKey};
@@ -84,6 +84,25 @@ impl Remote {
     pub(crate) fn is_spared(&self) -> bool {
         self.is_leaving() && self.session.spares_followers.load(SeqCst)
     }
+}
+
+/// [`Cap::shortest`] for a reference that has moved. It may have done so any number of times.
+#[inline(never)]
+pub(crate) fn latest(moved: &Following<Cap>) -> &Cap {
+    let known = moved.shortcut.load(Acquire);
+    // SAFETY: it was stored below. Each step there is set once, and owned by the one before, so `moved` keeps them all.
+    let mut cap = unsafe { known.as_ref() }.or(moved.successor()).expect("it has moved");
+    while let Some(next) = match &cap.0 {
+        Kind::Promise(promise) => promise.resolution(),
+        Kind::Remote(remote) => remote.successor(),
+        _ => None,
+    } {
+        cap = next;
+    }
+    if !std::ptr::eq(cap, known) {
+        moved.shortcut.store(std::ptr::from_ref(cap).cast_mut(), Release);
+    }
+    cap
 }
 
 fn promise_of(session: &Session, twin: Option<Twin>) -> (Cap, Resolver) {

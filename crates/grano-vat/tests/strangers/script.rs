@@ -9,8 +9,8 @@ use arbitrary::Arbitrary;
 use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
     After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
-    ExportId, Fault, Frame, GateName, GuardId, Marks, Note, Numbers, ObjectId, Packet, Pair, PartyId, Ration,
-    Target, Unsent, encode,
+    ExportId, Fault, Frame, GateName, GuardId, Marks, Note, Numbers, ObjectId, Packet, Pair, PartyId, Pass,
+    Ration, Target, Unsent, encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
@@ -67,7 +67,19 @@ impl Own {
     }
 
     fn describe(self, session: Pair, note: Option<Note>) -> Descriptor<'static> {
-        Descriptor::SenderHosted { session, export: self.export(), object: self.object(), note }
+        let (export, object, shuts, spares_followers) = (self.export(), self.object(), self.0 >= 248, true);
+        match self.0 {
+            ..192 => Descriptor::SenderHosted { session, export, object, note },
+            _ => Descriptor::FollowingHosted {
+                session,
+                export,
+                object,
+                note,
+                name: object,
+                shuts,
+                spares_followers,
+            },
+        }
     }
 }
 
@@ -197,6 +209,7 @@ pub enum Step<'a> {
     },
     Watch(Recent),
     Gone(Session, Own),
+    Moved(Session, Own, Own),
     Name(u8),
     Forget(u8),
     Break(Session),
@@ -674,6 +687,19 @@ impl Play<'_> {
                 object: own.object(),
                 fault: FAULT,
             },
+            Step::Moved(session, one, other) => {
+                let pass = |own: Own| Pass {
+                    export: own.export(),
+                    object: own.object(),
+                    sealed: Default::default(),
+                };
+                bytes = grano_vat::wire::encode(&(pass(one), pass(other)));
+                Frame::Moved {
+                    session: session.pair(),
+                    address: Default::default(),
+                    passes: bytes[..].into(),
+                }
+            }
             Step::Name(name) => side.stranger.name(u32::from(name % 16), u32::from(name % 4)),
             Step::Forget(name) => Frame::Forget { name: u32::from(name % 16) },
             Step::Break(session) => Frame::Break {

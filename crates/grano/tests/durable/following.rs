@@ -12,6 +12,8 @@ use crate::objects::eventually;
 
 mod order;
 mod passes;
+#[cfg(feature = "sabotage")]
+mod sabotage;
 
 const SECOND: Duration = Duration::from_secs(1);
 const MOMENT: Duration = Duration::from_millis(20);
@@ -22,12 +24,13 @@ struct Diary {
     lines: Vec<(String, u32)>,
 }
 
-#[grano::object]
+#[grano::object(roles(reader))]
 impl Diary {
     pub fn write(&mut self, who: String, number: u32) {
         self.lines.push((who, number));
     }
 
+    #[role(reader)]
     pub fn lines(&self) -> Vec<(String, u32)> {
         self.lines.clone()
     }
@@ -279,6 +282,40 @@ async fn what_came_through_a_share_ends_with_it_and_is_restored_when_it_is_put_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_role_follows_with_its_reference_and_an_expiry_does_not() -> Result<()> {
+    for change in CHANGES {
+        let mut it = Ring::start().await?;
+        let grant = it.grant::<Diary>("diary").await?;
+        let diary = it.alice.open::<Diary>(grant.ticket()).await?;
+        let readers = give(&it.alice, &Ref::narrow(&diary, Diary::READER), &it.bob).await?;
+        let brief = give(&it.alice, &Ref::expires_in(&diary, 1000 * SECOND), &it.bob).await?;
+        tokio::try_join!(readers.lines(), brief.lines())?;
+        it.there_and_back(change).await?;
+        assert!(readers.write("bob", 0).await.unwrap_err().did_not_run());
+        assert_eq!(readers.lines().await?, []);
+        assert!(brief.lines().await.unwrap_err().is_broken());
+        it.node(0).peer("carol").await?.revoke(grant.id()).await?;
+        assert_eq!(readers.lines().await.unwrap_err().kind(), ErrorKind::Revoked);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_keeps_one_import_however_often_its_host_moves() -> Result<()> {
+    let mut it = Ring::start().await?;
+    let diary = it.open(&it.alice, "diary").await?;
+    for _ in 0..5 {
+        it.there_and_back(Change::Drain).await?;
+    }
+    sleep(10 * SECOND).await;
+    assert_eq!((diary.lines().await?, it.alice.stats().imports), (Vec::new(), 1));
+    drop(diary);
+    sleep(10 * SECOND).await;
+    assert_eq!(it.alice.stats().imports, 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_call_that_is_running_at_the_cut_is_interrupted_and_its_reference_works() -> Result<()> {
     for change in CHANGES {
         let it = Ring::start().await?;
@@ -296,6 +333,7 @@ async fn a_call_that_is_running_at_the_cut_is_interrupted_and_its_reference_work
 async fn a_dead_holder_does_not_hold_a_move_up_and_one_that_was_paused_catches_up() -> Result<()> {
     let it = Ring::start().await?;
     let diary = it.open(&it.alice, "diary").await?;
+    let broken = tokio::spawn(diary.broken());
     it.network.isolate(&it.alice);
     diary.oneway().write("alice", 0)?;
     let began = Instant::now();
@@ -305,6 +343,7 @@ async fn a_dead_holder_does_not_hold_a_move_up_and_one_that_was_paused_catches_u
     diary.oneway().write("alice", 1)?;
     it.network.heal();
     assert_eq!(numbers_of(&diary.lines().await?, "alice"), [0, 1]);
+    assert!(!broken.is_finished());
     Ok(())
 }
 

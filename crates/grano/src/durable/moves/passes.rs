@@ -11,8 +11,9 @@ use std::time::{Duration, SystemTime};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use grano_ledger::Batch;
-use grano_vat::wire::ObjectId;
+use grano_vat::rules::Rule;
 use grano_vat::wire::crypto::Cipher;
+use grano_vat::wire::{Limit, ObjectId};
 use grano_vat::{Cap, Crossed, Drain, Error, Gates, Holders, Payload, PublicKey, Result, Way, turn};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard};
@@ -75,10 +76,13 @@ struct Pass {
 #[derive(Serialize, Deserialize)]
 struct Contents {
     object: ObjectName,
-    gates: SavedAccess,
-    crossed: Vec<(SavedAccess, PublicKey, Option<ObjectId>, SavedAccess)>,
+    gates: Access,
+    crossed: Vec<(Access, PublicKey, Option<ObjectId>, Access)>,
     first_giver: Option<ObjectId>,
 }
+
+/// A set of gates: its grants, and its roles.
+type Access = (SavedAccess, Vec<Limit>);
 
 fn cipher(host: &grano_vat::Peer, cut: &[u8; 16]) -> Cipher {
     let key = blake3::keyed_hash(&host.derive_secret("grano/8/pass"), cut);
@@ -149,9 +153,13 @@ impl Tenant {
         let (cipher, mut count, mut named) = (cipher(host, &cut.id), 0, HashMap::new());
         let holders = host.make_passes(|holder, reference| {
             let name = |gates: &Gates| {
-                let access = || self.access_as_vouched(term, gates);
-                let access: SavedAccess = named.entry(gates.clone()).or_insert_with(access).clone()?;
-                cut.neighbours.extend(access.parents.local.iter().map(|it| it.host));
+                let access = || {
+                    let (grants, roles) = gates.without_roles()?;
+                    Ok((self.access_as_vouched(term, &grants)?, roles))
+                };
+                let access: &Result<Access> = named.entry(gates.clone()).or_insert_with(access);
+                let access = access.clone()?;
+                cut.neighbours.extend(access.0.parents.local.iter().map(|it| it.host));
                 Ok(access)
             };
             let Way { gates, crossed, first_giver } = reference.way(name)?;
@@ -234,7 +242,7 @@ impl Tenant {
         let mut spend = |id, serial: u32| {
             let cut = cuts.iter_mut().find(|it| it.id == id && it.expires > term.core.date())?;
             let (byte, bit) = (cut.spent.get_mut(serial as usize / 8)?, 1 << (serial % 8));
-            (std::mem::replace(byte, *byte | bit) & bit == 0).then_some(())
+            (std::mem::replace(byte, *byte | bit) & bit == 0 || !Rule::PassWorksOnce.holds()).then_some(())
         };
         let mut reference = |(cut, serial, found)| spend(cut, serial).ok_or_else(refused).and(found);
         let caps = found.into_iter().map(|it| reference(it).unwrap_or_else(Cap::broken)).collect();
@@ -242,7 +250,9 @@ impl Tenant {
     }
 
     async fn reference_for(self: &Arc<Self>, term: &Arc<LeaderTerm>, contents: Contents) -> Result<Cap> {
-        let gates_of = async |access| self.gates_as_saved(term, &access).await.map_err(ended_as_revoked);
+        let gates_of = async |(grants, roles): Access| {
+            self.gates_as_saved(term, &grants).await.map_err(ended_as_revoked)?.limited(&roles, &term.core)
+        };
         let (gates, mut crossed) = (gates_of(contents.gates).await?, Vec::new());
         for (before, peer, by, through) in contents.crossed {
             crossed.push(Crossed {

@@ -27,7 +27,7 @@ async fn a_message_that_a_later_one_to_another_object_has_passed_is_sent_again()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_recipient_does_not_overtake_a_write_that_was_queued_when_he_redeemed() -> Result<()> {
+pub(super) async fn a_recipient_does_not_overtake_a_write_that_was_queued_when_he_redeemed() -> Result<()> {
     // In the second the hold runs out first, so neither may follow.
     for (stall, expected) in [(2_000, &["alice", "bob"][..]), (30_000, &[])] {
         let it = Ring::start().await?;
@@ -49,7 +49,8 @@ async fn a_recipient_does_not_overtake_a_write_that_was_queued_when_he_redeemed(
 
 /// Alice is not waited for, so her write and Bob's redemption both come during the hold.
 #[tokio::test(start_paused = true)]
-async fn a_late_redemption_does_not_overtake_a_write_that_is_left_for_the_next_home() -> Result<()> {
+pub(super) async fn a_late_redemption_does_not_overtake_a_write_that_is_left_for_the_next_home() -> Result<()>
+{
     let it = Ring::start().await?;
     let (diary, other) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "other").await?);
     let reviewer = give(&it.bob, &it.bob.host(Reviewer), &it.alice).await?;
@@ -70,7 +71,7 @@ async fn a_late_redemption_does_not_overtake_a_write_that_is_left_for_the_next_h
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_share_that_is_made_during_the_move_waits_behind_its_givers_messages() -> Result<()> {
+pub(super) async fn a_share_that_is_made_during_the_move_waits_behind_its_givers_messages() -> Result<()> {
     let it = Ring::start().await?;
     let (diary, other) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "other").await?);
     let reviewer = give(&it.bob, &it.bob.host(Reviewer), &it.alice).await?;
@@ -86,6 +87,18 @@ async fn a_share_that_is_made_during_the_move_waits_behind_its_givers_messages()
     it.network.heal();
     reviewed.unwrap().await?;
     assert_eq!(diary.lines().await?, [("alice".into(), 0), ("bob".into(), 0)]);
+    Ok(())
+}
+
+/// Word of a start waits for a batch that is going anyway, and the last before the cut has gone.
+#[tokio::test(start_paused = true)]
+pub(super) async fn a_message_that_has_just_started_is_not_sent_again() -> Result<()> {
+    let it = Ring::start().await?;
+    let diary = it.open(&it.alice, "diary").await?;
+    diary.stall(200).await?;
+    diary.oneway().write("alice", 0)?;
+    it.leave(Change::Move).await?;
+    assert_eq!(numbers_of(&diary.lines().await?, "alice"), [0]);
     Ok(())
 }
 

@@ -39,7 +39,7 @@ impl Ring {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_works_once_and_only_for_its_holder_however_often_its_host_moves() -> Result<()> {
+pub(super) async fn it_works_once_and_only_for_its_holder_however_often_its_host_moves() -> Result<()> {
     let mut it = Ring::start().await?;
     let pass = it.take_pass().await?;
     assert!(it.refuses(&it.bob, &pass).await);
