@@ -105,12 +105,6 @@ impl Vat {
     pub fn begin_move(self: &Arc<Self>, tenure: Arc<Tenure>, tenants: &[Arc<Peer>]) -> Drain {
         Drain::begin(self, Extent::Ledger { tenure, tenants: tenants.iter().map(|it| it.id).collect() }, true)
     }
-
-    /// Like [`Vat::remove_peer`], but its one-way messages to other nodes still arrive.
-    pub fn remove_moved_peer(&self, peer: &Arc<Peer>) {
-        self.lock().mark_moved(peer.id);
-        self.remove_peer(peer);
-    }
 }
 
 impl Drain {
