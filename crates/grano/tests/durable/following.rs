@@ -308,10 +308,13 @@ async fn a_holder_keeps_one_import_however_often_its_host_moves() -> Result<()> 
         it.there_and_back(Change::Drain).await?;
     }
     sleep(10 * SECOND).await;
-    assert_eq!((diary.lines().await?, it.alice.stats().imports), (Vec::new(), 1));
+    assert_eq!(
+        (diary.lines().await?, grano_vat::untyped::Raw::raw(&it.alice).vat().stats().imports),
+        (Vec::new(), 1)
+    );
     drop(diary);
     sleep(10 * SECOND).await;
-    assert_eq!(it.alice.stats().imports, 0);
+    assert_eq!(grano_vat::untyped::Raw::raw(&it.alice).vat().stats().imports, 0);
     Ok(())
 }
 
