@@ -21,7 +21,7 @@ A home whose keepers may not take over writes the mark as its term begins, since
 
 **Tests.** `so_it_does_if_the_home_fails_before_it_can_record_its_first_notice`, which fails without the holding, and `a_reply_does_not_pass_a_terms_first_notice_and_waits_for_one_write`, in `durable/notices.rs`.
 
-## A third node's notice: open
+## A third node's notice: fixed
 
 Dave's feed is in Carol's folder, so his node holds her gate. The feed sends a notice to Alice's busy listener. Carol revokes Alice while she cannot reach Dave.
 
@@ -33,6 +33,15 @@ Such a notice was sent while she still had access. Nothing new is sent after the
 | Dave breaks Alice's session as his gate lapses | Notices to an idle listener are unconfirmed too, so Carol's fault would break unrelated references. It also races the revocation, with 0.1 s to spare. Not built. |
 | Each notice must start before Dave's term ends | A listener that is busy for 10 s would lose notices with no fault at all. Not built. |
 | Always wait 26 s for a silent holder | Safe, but it ends the promise of one lease for every share of another node's object. Not built. |
-| Dave tells Carol before his first notice, and she waits longer only for him | The same cure as the mark. It needs a new frame, and the simulator's model of it. We would build this one. |
+| Dave tells Carol before his first notice, and she waits longer only for him | Our first plan. The notice must stall for her answer, her next leader must learn of it too, and she would wait 26 s. Not built. |
+| The second option, with a limit in each Call, and a break when it has passed | A notice that waits for credit, or in a slow upload, arrives with a stale limit. Not built. |
+| **The second option, but Dave renews the limit, and a notice without one waits** | Chosen. |
 
-The expected failure is `grano-known-issues/examples/case/cases/third_nodes_notice_starts_late.rs`.
+**Fix.** Dave passes his term on to Alice's node as a *permit*, and renews it for as long as Carol renews his. Her node starts his notices only under one. So nothing starts later than the term that Carol and her successors already wait for, however many links fail. A notice to his own neighbour is judged by the term itself.
+
+**A second hole.** Carol did not wait at all for a holder that had said Goodbye or had restarted, though its notices were still at Alice's. A Goodbye now says whether permits may be running, and a restart is taken to have some.
+
+**Cost.** One frame for each such guard and session every 2.5 s, while it has notices. The first notice to a node that Dave has never met waits up to a tick after its hello. A revocation within a lease of a holder's crash waits for the rest of that lease.
+If Dave loses Carol for a whole term, a notice that has not started by then is lost, with a break. It used to get 6 s more. `a_holder_that_loses_the_sharer_hears_of_the_break_after_its_last_message` asserted that very delivery, and now asserts that it never comes.
+
+**Tests.** The last three in `sharing/notices.rs`. The simulator has no sabotage control for permits.

@@ -50,6 +50,8 @@ pub trait Gatekeeper {
     fn lent(loan: &Self::Loan) -> &Self::Gate;
     /// False while a loan that has not been closed is of a leadership that may have been replaced.
     fn may_renew_loans(&mut self, now: Time) -> bool;
+    /// Whether a notice that was sent under a held gate may yet start on any node.
+    fn has_permits(&self) -> bool;
 }
 
 /// Gates, with what other nodes call them.

@@ -28,7 +28,6 @@ mod cases {
     pub mod running_methods_fill_budget;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
-    pub mod third_nodes_notice_starts_late;
     pub mod two_instances_at_once;
     pub mod value_hides_plain_ref;
 }
@@ -64,7 +63,6 @@ fn main() -> Fallible<()> {
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
-        "third_nodes_notice_starts_late" => finish(virtual_time()?, third_nodes_notice_starts_late::run()),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
         "value_hides_plain_ref" => finish(virtual_time()?, value_hides_plain_ref::run()),
         other => Err(format!("no case is called {other}").into()),

@@ -73,6 +73,10 @@ impl Lease {
         }
     }
 
+    pub fn has_heard_clock(&self) -> bool {
+        self.quickest.is_some()
+    }
+
     /// The least that their clock can show.
     #[inline]
     pub fn their_clock(&self, now: Time) -> Time {

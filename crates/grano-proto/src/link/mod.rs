@@ -24,6 +24,7 @@ pub mod names;
 pub mod notices;
 pub mod order;
 pub mod pace;
+pub mod permits;
 pub mod references;
 pub mod refusals;
 pub mod relayed;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use grano_wire::GuardId;
 
 use crate::ids::SessionId;
+use crate::link::permits::Permits;
 
 /// About what a row takes.
 const ROW_BYTES: usize = 96;
@@ -14,6 +15,7 @@ pub struct Notices {
     theirs: BTreeMap<GuardId, Arrived>,
     /// The number of each of our guards' last Recall, until that is answered.
     pub asked: BTreeMap<GuardId, (u64, SessionId)>,
+    pub permits: Permits,
 }
 
 /// The messages of one of the other node's guards.
@@ -45,7 +47,11 @@ impl Notices {
         self.theirs.get(&guard).is_some_and(|it| it.is_dropped)
     }
 
+    pub fn has_waiting(&self, guard: GuardId) -> bool {
+        self.theirs.get(&guard).is_some_and(|it| it.waiting > 0 && !it.is_dropped)
+    }
+
     pub fn bytes(&self) -> usize {
-        self.theirs.len() * ROW_BYTES
+        (self.theirs.len() + self.permits.len()) * ROW_BYTES
     }
 }

@@ -1,6 +1,6 @@
 //! Sending messages.
 
-use grano_wire::{Contact, Error, GuardId, PartyId, Payload, Probe, PublicKey, Result};
+use grano_wire::{Contact, Error, GuardId, PartyId, Payload, Probe, PublicKey, Result, Time};
 
 use crate::allowance::{Claim, Room};
 use crate::duty::Duty;
@@ -19,6 +19,11 @@ impl<H: Host> Endpoint<H> {
     /// `drops` them, it asks nothing until then.
     pub fn recall(&mut self, session: SessionId, guard: GuardId, drops: bool) -> bool {
         self.on(session.link, |link| link.recall(session, guard, drops)).unwrap_or(true)
+    }
+
+    /// Lets a guard's messages start until then. Returns `false` if that cannot be said yet.
+    pub fn permit(&mut self, session: SessionId, guard: GuardId, until: Time) -> bool {
+        self.on(session.link, |link| link.permit(guard, until)).unwrap_or(true)
     }
 
     /// Whether that has been answered, or the session's break has been reported.

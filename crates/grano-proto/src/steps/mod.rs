@@ -8,7 +8,7 @@
 //! | Forwards | `mandates` towards their caller, and `loans` towards their target |
 //! | References | `references`, `promises`, `watch`, `cut_export` |
 //! | Hand-offs | `giving` and `certified`, then `redeeming`, then `honouring` |
-//! | Other nodes' gates | `crossing`, `gates`, `recalling` |
+//! | Other nodes' gates | `crossing`, `gates`, `recalling`, `permitting` |
 //! | Flow control | `credit`, `rations`, `choking`, `stuck` |
 //! | Batches | `writing` and `transmit` out; `receive`, `look_ahead` and `arrears` in; `pulse` |
 //! | Beginnings | `handshake`, `first_flight`, `rows` |
@@ -38,7 +38,8 @@ mod loans;
 mod look_ahead;
 mod mandates;
 mod parting;
-pub mod piping;
+pub mod permitting;
+mod piping;
 mod promises;
 mod pulse;
 mod rations;

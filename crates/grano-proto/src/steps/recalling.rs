@@ -52,6 +52,10 @@ impl<H: Host> Link<H> {
             it.is_dropped |= drops;
             (it.is_kept, it.owed) = (drops && !is_last, Some(number));
         });
+        if drops {
+            let waiter = self.notices.permits.remove(guard);
+            self.resume_session(waiter);
+        }
     }
 
     #[inline(always)]

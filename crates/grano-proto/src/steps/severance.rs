@@ -328,7 +328,8 @@ impl<H: Host> Link<H> {
         }
     }
 
-    pub(crate) fn on_goodbye(&mut self, reason: &str) {
+    /// With `has_permits`, its notices may start at further nodes for as long as it could have held its gates.
+    pub(crate) fn on_goodbye(&mut self, reason: &str, has_permits: bool) {
         if self.carry_over() {
             return;
         } else if reason.is_empty() && self.idleness.is_parting() {
@@ -336,7 +337,9 @@ impl<H: Host> Link<H> {
         }
         mark("a goodbye ended a link");
         self.sever(&format!("the other node ended the link: {reason}"));
-        self.gates.loans.all_end = Time(0);
+        if !has_permits {
+            self.gates.loans.all_end = Time(0);
+        }
         self.report_link();
         self.tidy();
     }
@@ -344,10 +347,9 @@ impl<H: Host> Link<H> {
     /// The other node's process has ended. What it has forwarded to further nodes can start until the fence.
     pub(crate) fn on_restart(&mut self) {
         if self.far_forwards.peers.is_empty() || self.idleness.is_parting() {
-            return self.on_goodbye("it has restarted");
+            return self.on_goodbye("it has restarted", true);
         }
         self.sever("the other node ended the link: it has restarted");
-        self.gates.loans.all_end = Time(0);
         self.ending.iter_mut().for_each(|ending| ending.unreported = Some(SessionSlot::FIRST));
         self.tidy();
     }
@@ -356,11 +358,10 @@ impl<H: Host> Link<H> {
         if self.awaits_flight() {
             return;
         }
-        if let Some(Ending { reported: reported @ None, unreported, .. }) = &mut self.ending {
+        if let Some(Ending { reported: reported @ None, unreported, fence, .. }) = &mut self.ending {
             (*reported, *unreported) = (Some(self.host.now()), Some(SessionSlot::FIRST));
-            if self.host.now() >= self.gates.loans.first_term_ends {
-                self.gates.loans.all_end = Time(0);
-            }
+            let loans = &mut self.gates.loans;
+            loans.all_end = loans.all_end.min(loans.first_term_ends.max(*fence));
             self.tidy();
             self.announce();
         }

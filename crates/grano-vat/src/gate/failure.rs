@@ -9,6 +9,7 @@ use grano_wire::{Error, Result, Time};
 
 use super::model::{Gate, Gates, Row, expired};
 use crate::gate::tenure::Tenure;
+use crate::gate::term::Term;
 
 /// The closed gates that a late result may cross.
 pub(crate) enum Excused {
@@ -132,6 +133,11 @@ impl Gates {
         let Some(row) = self.row() else { return Time::NEVER };
         let held = self.iter().filter_map(|gate| gate.held.as_ref()).take(row.held.into());
         held.map(|held| held.term.until()).fold(row.expires.time(), Time::min)
+    }
+
+    /// Those of the gates that other nodes made.
+    pub(crate) fn terms(&self) -> &[Arc<Term>] {
+        self.row().map_or(&[], |row| &row.terms)
     }
 
     pub(crate) fn tenures(&self) -> impl Iterator<Item = &Arc<Tenure>> {

@@ -14,6 +14,8 @@ const NOT_BEGUN: u64 = u64::MAX;
 /// A time that can be put off until it has come. Unlike a ledger's lease, it then stays over.
 pub struct Term {
     until: AtomicU64,
+    /// The latest that it was renewed to. Once it has been cut short, that of [`Self::within`] at that moment.
+    granted: AtomicU64,
     lapse: fn() -> Error,
     reason: OnceLock<Error>,
     /// It ends no later than this one.
@@ -26,6 +28,7 @@ impl Term {
     pub(crate) fn new(lapse: fn() -> Error) -> Arc<Term> {
         Arc::new(Term {
             until: NOT_BEGUN.into(),
+            granted: 0.into(),
             lapse,
             reason: OnceLock::new(),
             within: OnceLock::new(),
@@ -49,7 +52,17 @@ impl Term {
             NOT_BEGUN => Some(until),
             old => (now.0 < old).then_some(old.max(until)),
         });
+        if renewed.is_ok() && self.within.get().is_none() {
+            self.granted.fetch_max(until, SeqCst);
+        }
         renewed == Ok(NOT_BEGUN)
+    }
+
+    /// For a held gate's: its maker acknowledges no revocation before then, unless it has had an Unhold.
+    pub(crate) fn awaited_until(&self) -> Time {
+        // First, since the link's term is renewed again once this one has been cut short.
+        let of_link = self.within.get().map_or(0, |outer| outer.granted.load(SeqCst));
+        Time(if self.reason.get().is_some() { self.granted.load(SeqCst) } else { of_link })
     }
 
     pub(crate) fn until(&self) -> Time {
@@ -66,6 +79,7 @@ impl Term {
 
     /// Ends it for another reason than a lapse. Returns false if it has been given one already.
     pub(crate) fn cut_short(&self, why: &Error) -> bool {
+        self.granted.store(self.awaited_until().0, SeqCst);
         let is_first = self.reason.set(why.clone()).is_ok();
         self.end();
         is_first

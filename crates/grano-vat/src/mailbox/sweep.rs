@@ -86,7 +86,7 @@ fn fate(state: &State, delivery: &Delivery, now: Time) -> Option<Option<Error>> 
         {
             return Some(Some(error));
         }
-        Source::Local { notice: Some(notice), .. } if let Err(why) = notice.check() => {
+        Source::Local { notice: Some(notice), .. } if let Err(why) = notice.check(now) => {
             return Some(Some(why));
         }
         _ => {}

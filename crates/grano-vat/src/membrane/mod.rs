@@ -7,6 +7,7 @@ pub(crate) mod guard;
 pub(crate) mod inherit;
 pub(crate) mod offer;
 pub(crate) mod passing;
+pub(crate) mod permit;
 pub(crate) mod recall;
 pub(crate) mod restore;
 pub(crate) mod stall;

@@ -5,6 +5,8 @@
 //!
 //! A revocation at a tenant's next home cannot know of them. So they count as loans of their ledger, which that home
 //! outlasts, and those that are left soon after its term has ended are dropped too.
+//!
+//! Nor can a revocation at another node, whose gate this one holds. Such notices start only within its term (`permit`).
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
@@ -22,6 +24,7 @@ use crate::flat;
 use crate::gate::lending::lost_keepers;
 use crate::gate::tenure::LONGEST_LAPSE;
 use crate::gate::{Entered, Gate, GateSpec, Gates, Lent};
+use crate::membrane::permit::Permit;
 use crate::vat::Vat;
 use crate::wait::{any, either, notify_all, until};
 
@@ -44,6 +47,7 @@ struct Flow {
     /// Those that are on this node, and those of them whose turns are starting.
     here: AtomicUsize,
     starting: AtomicUsize,
+    permit: Permit,
 }
 
 /// A flow's guard, in its session. It tells the flow when that has gone.
@@ -68,8 +72,8 @@ impl Notice {
     }
 
     /// Ask under a worker's lock, and [start](Self::start) it before that is let go.
-    pub fn check(&self) -> Result<()> {
-        self.0.dropped.get().cloned().map_or(Ok(()), Err)
+    pub fn check(&self, now: Time) -> Result<()> {
+        self.0.dropped.get().cloned().or_else(|| self.0.permit.lapse(now)).map_or(Ok(()), Err)
     }
 
     pub fn start(self) -> Starting {
@@ -106,10 +110,13 @@ impl Vat {
         let holders = || guard.tenures().map(|tenure| tenure.holders.clone()).collect();
         let (_entered, key) = (Entered::new(guard), (guard.serial(), to.map(|session| session.id)));
         let mut flows = self.flows.lock();
+        if guard.has_held() {
+            self.expect_permits();
+        }
         // Under the lock, so that its keeper either finds it counted or has no more to expect.
         match guard.failure(self.now()) {
             Some(why) if why.kind() == ErrorKind::Revoked => return Err(recalled()),
-            Some(why) if guard.tenures().any(|it| it.is_ended()) => return Err(why),
+            Some(why) if guard.has_held() || guard.tenures().any(|it| it.is_ended()) => return Err(why),
             _ => {}
         }
         if let Some(flow) = flows.all.get(&key) {
@@ -119,7 +126,8 @@ impl Vat {
         }
         flows.last += 1;
         let (is_used, dropped, starting) = Default::default();
-        let flow = Arc::new(Flow { id: GuardId(flows.last), is_used, dropped, here: 1.into(), starting });
+        let (id, permit) = (GuardId::new(flows.last, guard.has_held()), Permit::of(guard));
+        let flow = Arc::new(Flow { id, is_used, dropped, here: 1.into(), starting, permit });
         flows.all.insert(key, flow.clone());
         drop(flows);
         let unlisted = Arc::new(Event::new());
@@ -133,8 +141,10 @@ impl Vat {
             flow: flow.clone(),
             to: to.map(|session| (session.id, Arc::downgrade(session))),
         };
+        let permits = flow.permit.pass_on(self, id, to.map(|session| session.id));
         // Listed, so that a node that halts drops it.
-        self.spawn(self.workers.current().tasks.list(either(keeper.run(), session_gone))).detach();
+        self.spawn(self.workers.current().tasks.list(either(either(keeper.run(), session_gone), permits)))
+            .detach();
         Ok(Notice(flow))
     }
 }

@@ -104,7 +104,10 @@ fn a_link_that_has_ended_is_waited_for_until_its_goodbye_or_its_fence() {
         node.wait(term);
         assert!(!revocation.has_returned());
         match says_goodbye {
-            true => holder.deliver(&node, &encode(&Packet::Goodbye { reason: "over", last_words: None })),
+            true => holder.deliver(
+                &node,
+                &encode(&Packet::Goodbye { reason: "over", last_words: None, has_permits: false }),
+            ),
             false => node.wait(term / 50),
         }
         assert!(revocation.has_returned());

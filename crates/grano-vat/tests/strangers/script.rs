@@ -184,6 +184,7 @@ pub enum Step<'a> {
     Lull(Session),
     Suspend(Session, bool),
     Recall(bool, bool),
+    Permit(u8),
     Recalled(u8),
     /// Names one-way messages, as lost or as started.
     Word(u8, u64, bool),
@@ -551,7 +552,7 @@ impl Play<'_> {
                 is_binding: false,
             }),
             behalf: self.behalf,
-            guard: number.is_multiple_of(3).then_some(GuardId(1)),
+            guard: number.is_multiple_of(3).then_some(GuardId(1 + u64::from(number.is_multiple_of(21)))),
             ..CallOptions::default()
         };
         self.carry(message, &bytes, session, |content| Frame::Call {
@@ -647,6 +648,10 @@ impl Play<'_> {
                 age: Duration::ZERO,
             },
             Step::Recall(drops, is_last) => Frame::Recall { guard: GuardId(1), number: 0, drops, is_last },
+            Step::Permit(seconds) => Frame::Permit {
+                guard: GuardId(2),
+                until: node.vat.now() + Duration::from_secs(seconds.into()),
+            },
             Step::Recalled(number) => Frame::Recalled { guard: GuardId(1), number: number.into() },
             Step::Word(first, bits, is_lost) => match (Numbers { first: first.into(), bits }, is_lost) {
                 (numbers, false) => Frame::Started { numbers },
@@ -815,9 +820,10 @@ impl Play<'_> {
                 return frames.iter_mut().chain(ordered).nth(at).into_iter().for_each(|byte| *byte ^= bits);
             }
             Step::Goodbye => {
-                return side
-                    .stranger
-                    .deliver(node, &encode(&Packet::Goodbye { reason: "over", last_words: None }));
+                return side.stranger.deliver(
+                    node,
+                    &encode(&Packet::Goodbye { reason: "over", last_words: None, has_permits: false }),
+                );
             }
             Step::Send => return self.send(),
             Step::Lose => {

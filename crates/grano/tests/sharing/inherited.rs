@@ -143,7 +143,10 @@ async fn a_holder_that_loses_the_sharer_hears_of_the_break_after_its_last_messag
     his.oneway().nap()?;
     his.oneway().hear()?;
     assert!(timeout(Duration::from_secs(60), his.broken()).await.unwrap().is_broken());
-    assert!(began.elapsed() >= Duration::from_secs(15), "it broke while a message could still start");
+    assert!(began.elapsed() >= Duration::from_secs(10), "it broke while a message could still start");
+    // The nap outlasts his term, by when Carol may have revoked.
+    assert_eq!(own.hear().await?, 2);
+    tokio::time::sleep(Duration::from_secs(60)).await;
     assert_eq!(own.hear().await?, 3);
     Ok(())
 }

@@ -142,3 +142,78 @@ async fn a_notice_that_waits_on_a_promise_is_not_sent_after_the_revocation() -> 
     }
     Ok(())
 }
+
+#[derive(Trace)]
+struct Folder(Ref<Feed>);
+
+#[grano::object]
+impl Folder {
+    pub fn feed(&self) -> Ref<Feed> {
+        self.0.clone()
+    }
+}
+
+impl Stage {
+    /// The feed is Dave's, on the first node, and Carol has shared a folder with it in. So his node holds her gate.
+    async fn with_third_node(is_near: bool) -> Result<Self> {
+        let network = Network::new();
+        let daves = network.node(Node::builder().grace(Duration::ZERO)).await?;
+        let nodes = [daves, network.node(Node::builder()).await?];
+        let (dave, alice) = (nodes[0].transient_peer(), nodes[usize::from(!is_near)].transient_peer());
+        let (carol, feed, heard) =
+            (network.peer().await, dave.host(Feed::default()), Arc::<AtomicUsize>::default());
+        let (folder, revoker) = carol.host(Folder(give(&dave, &feed, &carol).await?)).revocable()?;
+        let share = give(&carol, &folder, &alice).await?.feed().await?;
+        let listener = alice.host(Listener(heard.clone()));
+        share.subscribe(&listener).await?;
+        Ok(Self { network, nodes, carol, alice, feed, share, revoker, listener, heard })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_third_nodes_notice_does_not_start_after_the_revocation() -> Result<()> {
+    // With `loses_alice`, his node goes on renewing her link for most of his term, and can then stop nothing.
+    for (is_near, loses_alice) in [(true, false), (false, false), (false, true)] {
+        let it = Stage::with_third_node(is_near).await?;
+        it.listener.oneway().stay_busy(13)?;
+        it.feed.publish(1).await?;
+        it.network.cut(&it.carol, &it.nodes[0]);
+        let second_cut = async {
+            sleep(7 * SECOND).await;
+            loses_alice.then(|| it.network.isolate(&it.nodes[0]));
+        };
+        let ((took, heard), ()) = tokio::join!(it.revoke(), second_cut);
+        assert!(took <= SECOND * 103 / 10 && heard == 0, "{took:?}, {heard}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_that_of_one_which_has_stopped_and_could_not_tell_the_listener() -> Result<()> {
+    let it = Stage::with_third_node(false).await?;
+    it.listener.oneway().stay_busy(5)?;
+    it.feed.publish(1).await?;
+    sleep(SECOND / 2).await;
+    it.network.cut(&it.alice, &it.nodes[0]);
+    it.nodes[0].shutdown().await;
+    it.revoke().await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_third_nodes_notices_outwait_a_busy_listener_and_short_outages() -> Result<()> {
+    for is_near in [true, false] {
+        let it = Stage::with_third_node(is_near).await?;
+        it.listener.oneway().stay_busy(45)?;
+        it.feed.publish(300).await?;
+        for other in [&it.carol, &it.alice].repeat(2) {
+            it.network.cut(other, &it.nodes[0]);
+            sleep(4 * SECOND).await;
+            it.network.heal();
+            sleep(7 * SECOND).await;
+        }
+        sleep(2 * SECOND).await;
+        assert_eq!(it.heard.load(SeqCst), 300);
+    }
+    Ok(())
+}
