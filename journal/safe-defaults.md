@@ -15,7 +15,7 @@ Without a witness, a rollback of the data folder revives revoked tickets ([1.45]
 | The same, but none if the folder is a mount of its own | Our first idea for containers. But a volume of its own is just what gets snapshotted. |
 | **Beside the folder, and it may vanish** | Chosen. While it is there it shows a rollback. When it is missing, the node is as it was without one, and makes another. |
 
-The last is also all that an existing folder needs. It misses an old folder in a new machine, which a named witness catches.
+The last is also all that an existing folder needs. It missed an old folder in a new machine, so a node whose witness has vanished [now refuses to start](bugs/1.47-lost-witness-hides-rollback.md).
 There is none where the node cannot write, or in a sticky folder, where anybody could plant one. At first that was a warning, which is the fault that we set out to fix, so now a node with no keepers refuses to start there.
 The exception is a folder directly in the system's temporary folder. It is not meant to last, and every test that uses one would be refused.
 The cost is that deleting `data` no longer starts afresh: the node refuses, and names the file.

@@ -15,6 +15,6 @@ The absence of a witness that may vanish now says nothing, whatever the seal rem
 
 **It also only warned** where the folder's parent is unwritable or sticky, which is usual for a service. A node with no keepers now refuses to start there until it is given a place.
 
-**The rest is open, as 1.47.** A default witness that is lost with its container shows nothing, and a folder directly in the temporary folder has none. [The decision](../safe-defaults.md) says why. The expected failure is `new_machine_hides_rollback.rs`.
+**The rest** was [1.47](1.47-lost-witness-hides-rollback.md): a default witness that was lost with its container showed nothing.
 
 **Seen failing.** With the fix taken out, the rollback's test opens the revoked ticket.

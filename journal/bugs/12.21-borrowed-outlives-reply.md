@@ -9,5 +9,9 @@ The caller had the reply, and called the object that had kept the document. That
 
 **Effect.** The reference has all its gates throughout, so a revocation still ends it. Only the early warning is missed.
 
-**It is open.** The borrowing has to end before the reply leaves, but after the references in that reply have crossed, and for late answers too. The audit's rule is right, and is unchanged, so it can fail so again.
-The expected failure is `grano-known-issues/examples/case/cases/borrowed_outlives_reply.rs`, which looks from the reply's callback.
+**Fix.** The call's exit shares its borrowings, and ends them once the references in the result have crossed, before it passes that on. Every late answer has an exit already. An answer in the turn now gets one if the call has borrowed anything.
+The tally still ends them for a one-way message. The audit's rule is unchanged.
+
+**Cost.** One more test of a pointer for each answer that could need an exit.
+
+**Test.** `a_borrowing_is_over_by_the_time_its_caller_has_the_reply`, which looks from the reply's callback.

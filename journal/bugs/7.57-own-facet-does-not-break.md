@@ -25,6 +25,10 @@ That reference refuses a one-way message to a forwarding method, as `Invalid`. I
 
 **Tests.** `the_reference_that_a_facet_was_made_with_refuses_only_one_way_messages_that_would_be_forwarded` and `a_promise_that_resolves_to_a_peer_s_own_facet_breaks_at_a_loss`.
 
-## What is still open
+## A saved method's dropped reply
 
-The case that is not covered was reproduced: the next message passes the lost one. It cannot be refused when it is made, since its reply has yet to be dropped, and the reference cannot break. Its expected failure is `dropped_reply_on_own_facet.rs`.
+The next message passed the lost one. It cannot be refused when it is made, since its reply has yet to be dropped, and breaking the reference would leave no way to mend the facet. Sending it on a fetched reference does not help: the next fetch is a new one.
+
+**Fix.** The trail of that reference already refused forwards after a loss, and was merely forgotten once it was empty. It is now kept, as any other holder's is. So the reference forwards nothing more and its flush fails, while its other methods go on. The error says to fetch the facet again.
+
+**Test.** `nothing_passes_a_saved_method_s_lost_forward_on_the_reference_that_its_facet_was_made_with`.

@@ -12,4 +12,21 @@
 
 **Test.** `no_forward_starts_at_a_neighbour_once_a_facet_s_removal_has_broken_its_reference`.
 
-**A part is open.** If a second facet on the node has sent the message on to another node, nothing withdraws it there. That takes a mandate for a neighbour's reference, or a break that waits for the second facet's flush. Neither was built. The expected failure is `forward_outlasts_first_facet.rs`.
+## Forwards that have left the node
+
+If a second facet on the node had sent the message on to another node, nothing withdrew it there. One facet was enough too, if its Break was late or lost: a neighbour sees a removal at once, and has no session whose break could wait.
+
+| Option | Verdict |
+|---|---|
+| A mandate for a neighbour | It needs a principal with no session, and a Term for each neighbour who forwards. Not built. |
+| The break waits for the second facet's flush | A busy target could put a removal off for ever. Not built. |
+| Retire at once, and hide the break from neighbours | Calls in the mailbox, new sends and watchers would each have to be held. Not built. |
+| **They are notices, under a gate of the first facet's peer** | Chosen. [Recalling](6.10-notice-starts-after-revocation.md) already waits a little, then drops, and outlasts a silent host. |
+
+**Fix.** A removal stops the peer's turns, revokes that gate, and only then breaks its references.
+
+**Cost.** Such a forward takes a notice's lock and count at both ends. Removing a peer that has unanswered ones takes a round trip, 2.5 s if their target is busy, and a lease if its node is silent.
+
+**Not covered.** A move does not wait so, since its drain has waited for the one-way messages. Nor does a keeper whose lease has lapsed for 8 s, since the next leader counts on its peers' end.
+
+**Test.** `no_forward_starts_on_another_node_once_a_facet_s_removal_has_broken_a_neighbour_s_reference`.

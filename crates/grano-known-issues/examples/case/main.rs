@@ -7,21 +7,16 @@ mod slow_path;
 mod stage;
 
 mod cases {
-    pub mod borrowed_outlives_reply;
     pub mod busy_facet_blocks_move;
     pub mod channel_wait_outlasts_object;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
-    pub mod dropped_reply_on_own_facet;
     pub mod empty_objects_fill_memory;
     pub mod first_count_is_vague;
-    pub mod forward_outlasts_first_facet;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
-    pub mod later_restore_leaves_loss_listed;
     pub mod move_refuses_bystander;
-    pub mod new_machine_hides_rollback;
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
@@ -38,22 +33,15 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "borrowed_outlives_reply" => finish(real_time()?, borrowed_outlives_reply::run()),
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
         "channel_wait_outlasts_object" => finish(virtual_time()?, channel_wait_outlasts_object::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
-        "dropped_reply_on_own_facet" => finish(virtual_time()?, dropped_reply_on_own_facet::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
-        "forward_outlasts_first_facet" => finish(virtual_time()?, forward_outlasts_first_facet::run()),
         "first_count_is_vague" => finish(virtual_time()?, first_count_is_vague::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
-        "new_machine_hides_rollback" => finish(real_time()?, new_machine_hides_rollback::run()),
-        "later_restore_leaves_loss_listed" => {
-            finish(virtual_time()?, later_restore_leaves_loss_listed::run())
-        }
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())

@@ -104,7 +104,7 @@ impl Vat {
     /// Like [`Vat::remove_peer`], but its one-way messages to other nodes still arrive.
     pub fn remove_moved_peer(&self, peer: &Arc<Peer>) {
         self.lock().mark_moved(peer.id);
-        self.remove_peer(peer);
+        self.remove_peer_by(peer, |peer| peer.retire());
     }
 }
 

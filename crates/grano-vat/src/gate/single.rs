@@ -172,6 +172,11 @@ impl Gate {
         self.closing.get().is_some()
     }
 
+    /// Whether anything was still passing it when it was closed.
+    pub(crate) fn is_draining(&self) -> bool {
+        !self.draining.lock().is_empty()
+    }
+
     /// After [`Gate::close`], waits until every turn that was cleared before it has started, on any node.
     pub async fn drained(&self) {
         let rows: Vec<_> = self.draining.lock().clone();

@@ -40,11 +40,15 @@ pub struct Parts {
     pub inherited: Gates,
 }
 
-/// A call's borrowings, which are over when this is dropped.
-#[derive(Default)]
+/// A call's borrowings, which are over when any copy of this is dropped.
+#[derive(Clone, Default)]
 pub(crate) struct Borrowed(Vec<Arc<Borrowing>>);
 
 impl Borrowed {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn add(&mut self, peer: &Arc<Peer>) -> Arc<Borrowing> {
         let borrowing = Borrowing { peer: peer.clone(), outcome: OnceLock::new(), changed: Event::new() };
         self.0.push_mut(Arc::new(borrowing)).clone()

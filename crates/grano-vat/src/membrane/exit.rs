@@ -14,6 +14,7 @@ use crate::call::{Payload, Recipient, Responder};
 use crate::cap::{Call, Cap};
 use crate::gate::{Excused, Gates};
 use crate::membrane::Membrane;
+use crate::membrane::borrow::Borrowed;
 use crate::membrane::crossing::Keeping;
 use crate::peer::Peer;
 use crate::turn::{self, Origin, Turn};
@@ -31,6 +32,8 @@ pub(crate) struct Exit {
     pub caller: Option<Arc<Peer>>,
     pub call: u64,
     pub judgement: Option<Judgement>,
+    /// They end once the result has crossed, and before its caller can have it.
+    pub borrowed: Borrowed,
     pub responder: Responder,
 }
 
@@ -117,6 +120,7 @@ impl Turn {
             caller,
             call: self.tally.number(),
             judgement: None,
+            borrowed: self.tally.borrowed(),
             responder,
         })))
     }
@@ -140,8 +144,8 @@ impl Responder {
     pub fn answer(mut self, result: Result<Payload>) {
         let has_references = result.as_ref().is_ok_and(|payload| !payload.caps.is_empty());
         turn::with_turn(|turn| {
-            let is_needed =
-                turn.tally.owes_exit.load(Relaxed) && (has_references || turn.target.gates().is_quiet());
+            let is_needed = turn.tally.owes_exit.load(Relaxed)
+                && (has_references || turn.tally.has_borrowed() || turn.target.gates().is_quiet());
             is_needed.then(|| self = turn.with_exit(std::mem::take(&mut self)))
         });
         self.reply(result);
@@ -233,6 +237,7 @@ impl Exit {
                 cap.unmark();
             }
         }
+        drop(self.borrowed);
         self.responder.pass_on(result);
     }
 }

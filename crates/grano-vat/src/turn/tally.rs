@@ -144,9 +144,19 @@ impl Tally {
         arguments.insert(Arc::as_ptr(promise).addr(), (given.clone(), original));
     }
 
-    /// A borrowing that lasts until every part of the call is over.
+    /// A borrowing that lasts until the call is answered, or every part of it is over.
     pub fn borrow(&self, peer: &Arc<Peer>) -> Arc<Borrowing> {
         self.rare().lock().borrowed.add(peer)
+    }
+
+    #[inline]
+    pub fn has_borrowed(&self) -> bool {
+        self.rare.get().is_some_and(|rare| !rare.lock().borrowed.is_empty())
+    }
+
+    #[inline]
+    pub fn borrowed(&self) -> Borrowed {
+        self.rare.get().map(|rare| rare.lock().borrowed.clone()).unwrap_or_default()
     }
 
     pub(super) fn rare(&self) -> &Mutex<Rare> {

@@ -14,6 +14,9 @@ use super::{Settings, ledger_error};
 
 const KEY_FILE: &str = "node.key";
 
+/// An empty file, which says that the folder has had a default witness. A named one is recorded in the ledger's seal.
+const WITNESSED: &str = "witnessed";
+
 /// A node's data folder, locked against other processes, if it has one.
 pub(crate) struct Folder(Option<grano_ledger::Folder>);
 
@@ -37,6 +40,18 @@ impl Folder {
             return Err(Error::failed(format!(
                 "{path:?} holds no ledger, but this node has had one and has no keepers to get it from. \
                  Put the folder back or restore a backup. To start with nothing, delete {witness:?}"
+            )));
+        }
+        let note = path.join(WITNESSED);
+        if let Some(witness) = settings.witness.as_ref().filter(|it| !it.exists())
+            && settings.keepers.is_empty()
+            && note.exists()
+            && settings.provenance(path)? == Provenance::Latest
+        {
+            return Err(Error::failed(format!(
+                "{witness:?} is missing, so this node cannot tell whether {path:?} has been rolled back, which would \
+                 revive revoked tickets. Put its witness there. If that is lost and the folder is the latest, delete \
+                 {note:?}. In a container, keep both in one volume, or name a lasting place with `.witness(path)`"
             )));
         }
         grano_ledger::Folder::open(path).map(|folder| Self(Some(folder))).map_err(ledger_error)
@@ -72,6 +87,16 @@ impl Folder {
 }
 
 impl Settings {
+    /// Call it once the ledger is open, which has made the witness.
+    pub(super) fn note_witness(&self) -> Result<()> {
+        let has_default = self.witness_may_vanish && self.witness.as_deref().is_some_and(Path::exists);
+        let Some(folder) = self.data_dir().filter(|it| has_default && !it.join(WITNESSED).exists()) else {
+            return Ok(());
+        };
+        let noted = File::create(folder.join(WITNESSED)).and_then(|_| File::open(folder)?.sync_all());
+        noted.map_err(|error| Error::failed(format!("cannot write in {folder:?}: {error}")))
+    }
+
     pub fn provenance(&self, data_dir: &Path) -> Result<Provenance> {
         Provenance::of(data_dir, self.witness.as_deref()).map_err(ledger_error)
     }

@@ -10,7 +10,7 @@ use rustix::fs::{Access, Mode};
 use crate::durable::Settings;
 
 impl Settings {
-    /// It is not required, since a container may forget all but its data folder at each start.
+    /// A folder that has never had one takes it with its grants open.
     pub(super) fn with_a_witness(mut self) -> Result<Self> {
         let Some(folder) = self.data_dir().filter(|_| self.witness.is_none()) else { return Ok(self) };
         let folder = real_path(folder)?;

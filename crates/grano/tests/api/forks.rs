@@ -265,3 +265,64 @@ async fn no_forward_starts_at_a_neighbour_once_a_facet_s_removal_has_broken_its_
         assert!(by_then.contains(&2) || lost.total() == 1, "{of_alice} {removed}");
     }
 }
+
+#[derive(grano::Data)]
+struct Herald;
+
+#[grano::object]
+impl Herald {
+    pub fn announce(&mut self, fork: Ref<Fork>, index: usize) {
+        drop(fork.append(index, 1u32));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_passes_a_saved_method_s_lost_forward_on_the_reference_that_its_facet_was_made_with() {
+    let (network, lines) = (Network::new(), Doc::default());
+    let node = network.node(Node::builder().temporary().saved::<Herald>()).await.unwrap();
+    let carol = node.peer("carol").await.unwrap();
+    let (revoked, revoker) = carol.host(lines.clone()).revocable().unwrap();
+    revoker.revoke().await;
+    let fork = carol.host(Fork(vec![revoked, carol.host(lines.clone())]));
+    let herald = carol.create("herald", Herald).await.unwrap();
+    for index in [0usize, 1] {
+        herald.announce(&fork, index).await.unwrap();
+        sleep(30 * SECOND).await;
+    }
+    let refusal = fork.append(1usize, 2u32).await.unwrap_err();
+    assert!(refusal.message().contains("fetch the facet again"), "{refusal}");
+    assert!(Ref::flush(&fork).await.is_err() && lines.0.lock().is_empty());
+
+    fork.ping().await.unwrap();
+    give(&carol, &fork, &carol).await.unwrap().append(1usize, 3u32).await.unwrap();
+    assert_eq!(*lines.0.lock(), [3]);
+}
+
+/// With the document's node cut off, nothing can tell it of the removal.
+#[tokio::test(start_paused = true)]
+async fn no_forward_starts_on_another_node_once_a_facet_s_removal_has_broken_a_neighbour_s_reference() {
+    for (facets, is_cut, busy) in
+        [(2, false, 30_000u64), (2, true, 5_000), (1, true, 5_000), (1, false, 30_000)]
+    {
+        let stage = Stage::new(&[0]).await;
+        let mut host = stage.nodes[1].transient_peer();
+        let doc = host.host(stage.lines.clone());
+        let mut front = doc.clone();
+        for next in (0..facets).map(|_| stage.nodes[0].transient_peer()) {
+            (front, host) = (next.host(Facet(give(&host, &front, &next).await.unwrap())).cast(), next);
+        }
+        let hers = give(&host, &front, &stage.nodes[0].transient_peer()).await.unwrap();
+        doc.oneway().stay_busy(busy).unwrap();
+        let _call = hers.append(1u32);
+        hers.oneway().append(2u32).unwrap();
+        sleep(SECOND).await;
+        is_cut.then(|| stage.network.cut(&stage.nodes[0], &stage.nodes[1]));
+        let at_break = async { (hers.broken().await.lost(), stage.lines()) };
+        let removal = timeout(11 * SECOND, stage.nodes[0].remove_transient_peer(&host));
+        let ((lost, by_then), removed) = tokio::join!(at_break, removal);
+        removed.expect("it waits for a lease at most").unwrap();
+        sleep(60 * SECOND).await;
+        assert_eq!(stage.lines(), by_then, "{facets} {is_cut}");
+        assert!(by_then.contains(&2) || lost.total() == 1, "{facets} {is_cut}");
+    }
+}

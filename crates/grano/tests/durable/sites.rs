@@ -65,13 +65,20 @@ impl Site {
         copy(&self.scratch.path().join("copy"), &self.data());
     }
 
+    /// Exchanges the copy that is aside with another, if there is one.
+    pub fn swap_copies(&self) {
+        self.shell("mkdir -p copy other && mv copy held && mv other copy && mv held other && (rmdir copy || true) 2>&-");
+    }
+
     /// Keeps each file of a stopped node as well as its content, so that the node takes neither for a copy.
     pub fn take_snapshot(&self) {
         self.shell("cp -a data content && cp -al data files");
     }
 
     /// In a new machine, which has neither the witness nor the count in memory, so the node cannot tell.
+    /// Its operator takes the folder for the latest.
     pub fn put_snapshot_back(&self) {
+        self.shell("rm -f content/witnessed files/witnessed");
         self.shell(
             r#"for site in /dev/shm/grano-$(id -u)/*; do [ ! "$site/folder" -ef data ] || rm -r "$site"; done"#,
         );

@@ -139,15 +139,20 @@ async fn a_folder_that_was_rolled_back_to_a_snapshot_revives_no_ticket() -> Resu
     Ok(())
 }
 
-/// As in a container that keeps only the folder, or after an earlier release, which kept no witness.
+/// As in a container that keeps only the folder, where an old snapshot would look the same.
 #[tokio::test]
-async fn a_folder_takes_a_new_default_witness_and_keeps_its_grants() -> Result<()> {
+async fn a_folder_takes_a_new_default_witness_only_when_told_to_and_keeps_its_grants() -> Result<()> {
     let site = Site::new();
     let node = site.start(|it| it).await?;
     let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
     node.shutdown().await;
     for _ in 0..2 {
         fs::remove_file(site.path("data.witness")).unwrap();
+        for refused in [site.start(|it| it).await, site.start(|it| it.witness(site.path("named"))).await] {
+            let refusal = refused.unwrap_err().to_string();
+            assert!(refusal.contains("rolled back") && refusal.contains("data/witnessed"), "{refusal}");
+        }
+        fs::remove_file(site.path("data/witnessed")).unwrap();
         let node = site.start(|it| it).await?;
         node.transient_peer().open::<Note>(grant.ticket()).read().await?;
         node.shutdown().await;

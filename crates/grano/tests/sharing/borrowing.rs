@@ -1,7 +1,12 @@
 //! What goes back through a share to another object than the one that handed it out is only borrowed.
 
-use grano::testing::give;
-use grano::{Error, ErrorKind, Promise, Ref, Result};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{Error, ErrorKind, Node, Promise, Ref, Reply, Result};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 use crate::objects::{Doc, Facet, Folder, works};
 use crate::scene::{Scene, eventually};
@@ -135,5 +140,54 @@ async fn a_facet_can_return_what_it_borrowed_to_the_folder_that_handed_it_out(it
     it.folder.get("final").resolved().await?;
     share.revoke().await;
     assert!(works(&it.folder.get("final")).await);
+    Ok(())
+}
+
+#[derive(grano::Trace)]
+struct Archive(#[trace(skip)] Arc<OnceLock<Ref<Archive>>>);
+
+#[grano::object]
+impl Archive {
+    pub fn open(&self) -> Ref<Archive> {
+        Ref::new(Archive(self.0.clone()))
+    }
+
+    pub fn keep(&self, item: Ref<Archive>) {
+        self.0.get_or_init(|| item);
+    }
+
+    pub async fn keep_later(&self, item: Ref<Archive>) {
+        sleep(Duration::from_secs(1)).await;
+        self.keep(item);
+    }
+
+    pub fn keep_and_answer_later(&self, item: Ref<Archive>) -> Reply<()> {
+        self.keep(item);
+        Reply::later(async {
+            sleep(Duration::from_secs(1)).await;
+            Ok(())
+        })
+    }
+}
+
+/// The reply's callback runs on the method's own thread, so nobody can look sooner.
+#[tokio::test(start_paused = true)]
+async fn a_borrowing_is_over_by_the_time_its_caller_has_the_reply() -> Result<()> {
+    for method in 0..3 {
+        let (network, kept) = (Network::new(), Arc::new(OnceLock::new()));
+        let node = network.node(Node::builder()).await?;
+        let (carol, alice) = (node.transient_peer(), node.transient_peer());
+        let (share, _revoker) = carol.host(Archive(kept.clone())).revocable()?;
+        let share = give(&carol, &share, &alice).await?;
+        let (archive, document) = (share.open().await?, share.open().await?);
+        let reply = match method {
+            0 => archive.keep(document),
+            1 => archive.keep_later(document),
+            _ => archive.keep_and_answer_later(document),
+        };
+        let (tell, told) = oneshot::channel();
+        reply.on_reply(move |_| _ = tell.send(kept.get().map(Ref::failure)));
+        assert_overdue(told.await.unwrap().expect("it was kept").map_or(Ok(method), Err));
+    }
     Ok(())
 }

@@ -12,7 +12,7 @@ use grano_vat::{Cap, Error, ErrorKind, Result};
 use tokio::time::{Instant, timeout_at};
 
 use super::failures::{self, Closure, Tries, is_final};
-use super::gaps::{self, Finding};
+use super::gaps::{self, Finding, Report};
 use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
 use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
@@ -199,7 +199,7 @@ impl<'a> Courier<'a> {
         let key = || keys.gap(&self.to, &letter.stream);
         if missing > 0 {
             let lost = letter.number.saturating_sub(missing)..letter.number;
-            gaps::list(tenant, term, sender, &key(), lost, Finding::Exact).await?;
+            gaps::list(tenant, term, sender, &key(), Report::Gap(lost), Finding::Exact).await?;
         }
         // A restore can bring back what had ended, and need not leave a gap.
         if has_given_up && effect != Effect::NoneFromHereOn {

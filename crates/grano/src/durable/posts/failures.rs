@@ -114,11 +114,33 @@ pub(super) fn note(
     Some(id)
 }
 
-pub(super) fn list(tenant: &Tenant, sender: &ObjectName, call: &Bytes, why: &Error, batch: &mut Batch) {
+/// Returns the entry's id.
+pub(super) fn list(
+    tenant: &Tenant,
+    sender: &ObjectName,
+    call: &Bytes,
+    why: &Error,
+    batch: &mut Batch,
+) -> Vec<u8> {
     tracing::warn!(peer = tenant.name, object = %sender, error = ?brief(why), "a post has failed");
     let now = millis(tenant.services().core.date());
-    let key = [&rows::failures(tenant.space)[..], &now.to_be_bytes(), &rand::random::<[u8; 16]>()].concat();
-    batch.put(&key, &records::to_bytes(&(sender, call, Reason::from(why))));
+    let id = [&now.to_be_bytes()[..], &rand::random::<[u8; 16]>()].concat();
+    batch.put(&key_of(tenant, &id), &records::to_bytes(&(sender, call, Reason::from(why))));
+    id
+}
+
+/// Gives an entry for lost posts another error, or deletes it.
+pub(super) fn amend(tenant: &Tenant, sender: &ObjectName, id: &[u8], why: Option<Error>, batch: &mut Batch) {
+    match why {
+        Some(why) => {
+            batch.put(&key_of(tenant, id), &records::to_bytes(&(sender, Bytes::new(), Reason::from(&why))))
+        }
+        None => batch.delete(&key_of(tenant, id)),
+    }
+}
+
+fn key_of(tenant: &Tenant, id: &[u8]) -> Vec<u8> {
+    [&rows::failures(tenant.space)[..], id].concat()
 }
 
 /// The keys of those that have been listed for long enough. It blocks.

@@ -8,6 +8,7 @@ use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Result};
 
 use super::failures;
+use super::losses::{Entry, Losses, Runs};
 use super::rows::{Gap, Reach};
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::LeaderTerm;
@@ -16,19 +17,11 @@ use crate::durable::records::{self, ObjectName};
 /// How many runs of withdrawn letters a stream remembers.
 const MOST_WITHDRAWN: usize = 1024;
 
-fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
-    one.start.max(other.start)..one.end.min(other.end)
-}
-
 impl Gap {
-    /// How many of these letters had an effect, and have not been listed.
-    pub fn count_unlisted(&self, lost: &Range<u64>) -> u64 {
-        let size = |range: &Range<u64>| range.end.saturating_sub(range.start);
-        let run =
-            |range| size(range) - self.withdrawn.iter().map(|it| size(&overlap(range, it))).sum::<u64>();
-        let lost = overlap(lost, &(0..self.given_up.map_or(u64::MAX, |it| it.count)));
-        let both = overlap(&lost, &self.listed);
-        run(&lost) - run(&both)
+    /// Those of these letters that had an effect, and that no earlier release has listed.
+    fn effects_among(&self, letters: Runs) -> Runs {
+        let given_up = self.given_up.map_or(0..0, |it| it.count..u64::MAX);
+        letters.without(self.withdrawn.iter().chain([&given_up, &self.listed]))
     }
 
     fn add_withdrawn(&mut self, run: Range<u64>) {
@@ -69,27 +62,93 @@ pub(super) fn read(term: &LeaderTerm, key: &[u8]) -> Result<Gap> {
     Ok(term.read(key)?.unwrap_or_default())
 }
 
+/// What a receiver has said of one stream.
+#[derive(Clone)]
+pub(super) enum Report {
+    /// It lacked these as it took the next letter.
+    Gap(Range<u64>),
+    /// Its count, after the sender had delivered so many. With `is_settled`, each letter in it has its verdict.
+    Count { taken: u64, delivered: u64, is_settled: bool },
+}
+
+/// A stream's records, once they have taken in a report.
+pub(super) struct Revision {
+    losses: Losses,
+    lost: Runs,
+    /// The entries that stand for fewer letters than they did.
+    shrunk: Vec<usize>,
+    /// The report cannot yet show whether any listed letter is back.
+    pub is_partial: bool,
+}
+
+fn losses_key(gap_key: &[u8]) -> Vec<u8> {
+    [gap_key, b"l"].concat()
+}
+
+impl Revision {
+    pub fn of(term: &LeaderTerm, key: &[u8], report: Report) -> Result<Revision> {
+        let mut losses: Losses = term.read(&losses_key(key))?.unwrap_or_default();
+        let (mut shrunk, mut is_partial) = (Vec::new(), false);
+        let lacking = match report {
+            Report::Gap(gap) => {
+                losses.add_gap(gap.clone());
+                Runs::of(gap)
+            }
+            Report::Count { taken, delivered, is_settled: false } => {
+                is_partial = !losses.is_empty();
+                Runs::of(taken..delivered)
+            }
+            Report::Count { taken, delivered, is_settled: true } => {
+                let lacking = losses.lacking(taken, u64::MAX);
+                for (place, entry) in losses.entries.iter_mut().enumerate() {
+                    let left = entry.letters.clone().within(&lacking);
+                    if entry.generation == term.generation && left.count() < entry.letters.count() {
+                        entry.letters = left;
+                        shrunk.push(place);
+                    }
+                }
+                losses.lacking(taken, delivered)
+            }
+        };
+        let lost = losses.unlisted(read(term, key)?.effects_among(lacking));
+        Ok(Revision { losses, lost, shrunk, is_partial })
+    }
+
+    pub fn changes_list(&self) -> bool {
+        self.lost.count() > 0 || !self.shrunk.is_empty()
+    }
+}
+
+/// Lists what the receiver has newly lost, and takes off the list what a later backup has brought back.
 pub(super) async fn list(
     tenant: &Tenant,
     term: &LeaderTerm,
     sender: &ObjectName,
     key: &[u8],
-    lost: Range<u64>,
+    report: Report,
     finding: Finding,
 ) -> Result<()> {
-    let list = |gap: Gap, batch: &mut Batch| {
-        let count = Some(gap.count_unlisted(&lost)).filter(|it| *it > 0)?;
-        failures::list(tenant, sender, &Bytes::new(), &finding.error(count), batch);
-        let Range { start, end } = gap.listed;
-        let touches = lost.start <= end && start <= lost.end;
-        Some(Gap { listed: if touches { start.min(lost.start)..end.max(lost.end) } else { lost }, ..gap })
-    };
-    change(tenant, term, key, list).await
+    let (memory, mut batch) = (term.memory(tenant.space), Batch::new());
+    let _alone = memory.ringers.gaps.lock().await;
+    let Revision { mut losses, lost, shrunk, .. } = Revision::of(term, key, report)?;
+    for Entry { id, letters, .. } in shrunk.into_iter().map(|place| &losses.entries[place]) {
+        let left = letters.count();
+        tracing::warn!(peer = tenant.name, object = %sender, left, "a restore has brought back posts that were listed as lost");
+        failures::amend(tenant, sender, id, (left > 0).then(|| finding.error(left)), &mut batch);
+    }
+    losses.entries.retain(|it| it.letters.count() > 0);
+    if lost.count() > 0 {
+        let id = failures::list(tenant, sender, &Bytes::new(), &finding.error(lost.count()), &mut batch);
+        losses.entries.push(Entry { id, letters: lost, generation: term.generation });
+    }
+    losses.trim();
+    batch.put(&losses_key(key), &records::to_bytes(&losses));
+    term.write_in_turn(tenant.space, batch).await
 }
 
 /// Notes that a letter has arrived after others were given up, as when a restore has undone a revocation.
 pub(super) async fn resume_at(tenant: &Tenant, term: &LeaderTerm, key: &[u8], number: u64) -> Result<()> {
-    let note = |mut gap: Gap, _: &mut Batch| {
+    let note = |mut gap: Gap| {
         let first = gap.given_up.take_if(|it| it.count <= number)?.count;
         gap.withdrawn.retain(|it| it.start < first);
         gap.add_withdrawn(gap.withdrawn.last().map_or(first, |it| it.end.max(first))..number);
@@ -105,8 +164,7 @@ pub(super) async fn give_up_after(
     key: &[u8],
     delivered: Reach,
 ) -> Result<()> {
-    let note =
-        |gap: Gap, _: &mut Batch| gap.given_up.is_none().then_some(Gap { given_up: Some(delivered), ..gap });
+    let note = |gap: Gap| gap.given_up.is_none().then_some(Gap { given_up: Some(delivered), ..gap });
     change(tenant, term, key, note).await
 }
 
@@ -117,7 +175,7 @@ pub(super) async fn note_withdrawn(
     key: &[u8],
     number: u64,
 ) -> Result<()> {
-    let note = |mut gap: Gap, _: &mut Batch| {
+    let note = |mut gap: Gap| {
         if gap.withdrawn.last().is_some_and(|last| last.end > number) {
             return None;
         }
@@ -131,11 +189,11 @@ async fn change(
     tenant: &Tenant,
     term: &LeaderTerm,
     key: &[u8],
-    change: impl FnOnce(Gap, &mut Batch) -> Option<Gap>,
+    change: impl FnOnce(Gap) -> Option<Gap>,
 ) -> Result<()> {
     let (memory, mut batch) = (term.memory(tenant.space), Batch::new());
     let _alone = memory.ringers.gaps.lock().await;
-    let Some(gap) = change(read(term, key)?, &mut batch) else { return Ok(()) };
+    let Some(gap) = change(read(term, key)?) else { return Ok(()) };
     batch.put(key, &records::to_bytes(&gap));
     term.write_in_turn(tenant.space, batch).await
 }

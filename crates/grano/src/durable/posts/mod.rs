@@ -16,6 +16,7 @@ pub(super) mod horizon;
 mod keyed;
 #[doc(hidden)]
 mod keyed_answers;
+mod losses;
 mod office;
 mod opening;
 mod receipts;

@@ -6,6 +6,7 @@
 //! | `n` saved reference, sender | [`Stream`] |
 //! | `n` saved reference, sender, stream id | the [`Stream`] of an earlier generation |
 //! | `n` saved reference, sender, stream id, `g` | [`Gap`] |
+//! | `n` saved reference, sender, stream id, `gl` | [`Losses`](super::losses::Losses) |
 //! | `w` saved reference, sender, position | [`Letter`] |
 //! | `b` sender | [`Alarms`] |
 //! | `a` sender, time, serial | [`Alarm`] |
@@ -140,7 +141,7 @@ pub(super) struct Released {
 /// What a stream's receiver is known to lack.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Gap {
-    /// The numbers that were last listed as lost.
+    /// The numbers that 0.5.0 or earlier last listed as lost.
     pub listed: Range<u64>,
     /// The letters before the first that was given up because its saved reference or its receiver had ended.
     /// None has arrived since.

@@ -16,7 +16,7 @@ use grano_vat::{Cap, Contact, Payload, PublicKey, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::gaps::{self, Finding};
+use super::gaps::{self, Finding, Report, Revision};
 use super::opening::{sealed, unsealed};
 use super::receipts::{KEPT, Receipts, WINDOW};
 use super::rows::{self, Keys, Letter, Reach, Released, Stream, StreamId};
@@ -39,6 +39,9 @@ const REST_FOR_EACH: Duration = Duration::from_millis(10);
 
 /// The rest between rounds for the references that are [old](Age::Old).
 const REST_FOR_OLD: Duration = Duration::from_secs(3600);
+
+/// How long the verdicts on letters that a receiver has counted may take.
+const FOR_VERDICTS: Duration = Duration::from_secs(2);
 
 /// How many receivers are asked at once.
 const AT_ONCE: usize = 64;
@@ -207,7 +210,7 @@ impl Sender {
         records::from_bytes(&data::decode::<Bytes>(self.tenant.apart(asking).await?)?)
     }
 
-    /// Lists what a receiver lacks. Returns `false` if it lacks a letter that may have a verdict, and is not yet deleted.
+    /// Lists just what a receiver lacks. Returns `false` if it lacks a letter that may have a verdict, and is not yet deleted.
     async fn compare(
         &self,
         to: SavedId,
@@ -228,25 +231,34 @@ impl Sender {
                 }
                 Taken::Moot => break,
             };
+            let mut later = None;
             for (&Sent { keys, id, settled, delivered, written }, taken) in page.iter().zip(counts) {
                 is_whole &= taken.max(settled.count) >= written;
-                let gap = gaps::read(&self.term, &keys.gap(&to, &id))?;
-                if gap.count_unlisted(&(taken..delivered.count)) == 0 || delivered.stamp.time() < since {
+                if delivered.stamp.time() < since {
+                    continue;
+                }
+                let key = keys.gap(&to, &id);
+                let count = |is_settled| Report::Count { taken, delivered: delivered.count, is_settled };
+                let mut report = count(taken <= settled.count);
+                // A busy stream always has letters whose verdicts are on their way.
+                if Revision::of(&self.term, &key, report.clone())?.is_partial {
+                    if later.is_none() {
+                        sleep(FOR_VERDICTS).await;
+                        let streams = self.reading(move |it| it.streams(&to)).await?.into_iter();
+                        later = Some(HashMap::<_, _>::from_iter(streams.map(|it| (it.id, it.settled.count))));
+                    }
+                    report = count(later.as_ref().and_then(|it| it.get(&id)).is_some_and(|&it| taken <= it));
+                }
+                let revision = Revision::of(&self.term, &key, report.clone())?;
+                is_whole &= !revision.is_partial;
+                if !revision.changes_list() {
                     continue;
                 }
                 if !names.contains_key(&keys) {
                     *names = self.reading(move |it| it.names(&to, keys)).await?;
                 }
                 if let Some(sender) = names.get(&keys) {
-                    gaps::list(
-                        &self.tenant,
-                        &self.term,
-                        sender,
-                        &keys.gap(&to, &id),
-                        taken..delivered.count,
-                        finding,
-                    )
-                    .await?;
+                    gaps::list(&self.tenant, &self.term, sender, &key, report, finding).await?;
                 }
             }
         }

@@ -646,3 +646,55 @@ async fn a_gap_is_listed_after_a_third_nodes_restore_has_undone_a_revocation() -
     assert_eq!(listed_as_lost(&carol).await?, [1]);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_list_of_lost_posts_follows_the_receiver_from_one_backup_to_another() -> Result<()> {
+    let (_network, carol, mut dave, _) = linked().await?;
+    let tell = async |text: &str| {
+        carol.bureau().await.tell(text).await?;
+        sleep(A_WHILE).await;
+        Result::<()>::Ok(())
+    };
+    let put_back = async |dave: &mut Home, meanwhile| {
+        dave.restart(meanwhile).await?;
+        dave.node.reopen_grants().await?;
+        listed_as_lost(&carol).await
+    };
+    let put_other_back: fn(&Site) = |site| {
+        site.swap_copies();
+        site.put_copy_back();
+    };
+    tell("a").await?;
+    dave.restart(Site::copy_aside).await?;
+    tell("b").await?;
+    dave.site.swap_copies();
+    dave.restart(Site::copy_aside).await?;
+    tell("c").await?;
+
+    assert_eq!(put_back(&mut dave, put_other_back).await?, [2], "he has a");
+    tell("d").await?;
+    // This takes the place of the oldest backup.
+    std::fs::remove_dir_all(dave.site.data().with_file_name("copy")).unwrap();
+    dave.restart(Site::copy_aside).await?;
+    assert_eq!(listed_as_lost(&carol).await?, [2], "he has a and d");
+    assert_eq!(put_back(&mut dave, put_other_back).await?, [1, 1], "he has a and b");
+    assert_eq!(put_back(&mut dave, put_other_back).await?, [1, 1], "he has a and d again");
+    dave.assert_notes(&["a", "d"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn posts_that_a_later_backup_brings_back_are_no_longer_listed() -> Result<()> {
+    let (_network, carol, mut dave, _) = linked().await?;
+    dave.restart(Site::copy_aside).await?;
+    carol.bureau().await.tell("paid").await?;
+    dave.assert_notes(&["paid"]).await;
+    dave.site.swap_copies();
+    dave.restart(Site::copy_aside).await?;
+    for expected in [&[1][..], &[], &[1], &[]] {
+        dave.site.swap_copies();
+        dave.restart(Site::put_copy_back).await?;
+        assert_eq!(listed_as_lost(&carol).await?, expected);
+    }
+    Ok(())
+}
