@@ -8,7 +8,6 @@ mod stage;
 
 mod cases {
     pub mod busy_facet_blocks_move;
-    pub mod channel_wait_outlasts_object;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
@@ -24,7 +23,6 @@ mod cases {
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod two_instances_at_once;
-    pub mod value_hides_plain_ref;
 }
 
 use cases::*;
@@ -34,7 +32,6 @@ use tokio::runtime::{Builder, Runtime};
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
-        "channel_wait_outlasts_object" => finish(virtual_time()?, channel_wait_outlasts_object::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
@@ -52,7 +49,6 @@ fn main() -> Fallible<()> {
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
-        "value_hides_plain_ref" => finish(virtual_time()?, value_hides_plain_ref::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

@@ -38,6 +38,7 @@ use grano_vat::Payload;
 pub use self::fault::Fault;
 pub use self::head::Head;
 pub use self::reader::{Mode, Reader};
+pub(crate) use self::saved::refuse_hidden_ref;
 pub use self::saved::{Removed, Rest, Unsaved, UntilRestart};
 use self::shape::Shape;
 pub use self::writer::Writer;

@@ -103,6 +103,20 @@ impl<T> DerefMut for Unsaved<T> {
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct UntilRestart<T>(pub T);
 
+// A table's rows have writers of their own.
+scoped_tls::scoped_thread_local!(static UNTIL_RESTART: ());
+
+/// Fails if a save would lose a working reference that no type shows, unless the program has allowed that.
+pub(crate) fn refuse_hidden_ref(reference: &grano_vat::Cap, to: &Writer<'_>) -> Result<()> {
+    match to.is_save && !UNTIL_RESTART.is_set() && reference.failure().is_none() {
+        true => Err(Fault::new(
+            "a reference in a saved `Value` would come back broken after a restart: hold a `SavedRef`, or if that is \
+             fine, wrap the field's type in `grano::UntilRestart`",
+        )),
+        false => Ok(()),
+    }
+}
+
 impl<T: fmt::Debug> fmt::Debug for UntilRestart<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
@@ -145,7 +159,7 @@ impl<T: Data> Data for UntilRestart<T> {
     }
 
     fn write(this: &Self, to: &mut Writer<'_>) -> Result<()> {
-        T::write(&this.0, to)
+        UNTIL_RESTART.set(&(), || T::write(&this.0, to))
     }
 
     fn show_references(this: &Self, tracer: &mut Tracer<'_>) {

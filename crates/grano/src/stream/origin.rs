@@ -9,7 +9,12 @@ use crate::Result;
 /// An object whose changes can still be undone after they were made.
 pub(crate) trait Undoable: Send + Sync {
     /// Waits until its changes so far are saved. Fails unless it has been rolled back just so many times.
-    fn confirm(self: Arc<Self>, rollbacks: u64) -> BoxFuture<'static, Result<()>>;
+    ///
+    /// So many `bytes` of its streams' items wait meanwhile.
+    fn confirm(self: Arc<Self>, rollbacks: u64, bytes: usize) -> BoxFuture<'static, Result<()>>;
+
+    /// Whether so much waits for that already that its streams should take no more items.
+    fn is_crowded(&self) -> bool;
 
     /// Completes once no call can change it any more.
     #[cfg(feature = "ledger")]
@@ -34,7 +39,7 @@ impl Origin {
         CURRENT.is_set().then(|| CURRENT.with(Self::clone))
     }
 
-    pub(super) async fn confirm(&self) -> Result<()> {
-        self.object.clone().confirm(self.rollbacks).await
+    pub(super) async fn confirm(&self, bytes: usize) -> Result<()> {
+        self.object.clone().confirm(self.rollbacks, bytes).await
     }
 }

@@ -68,10 +68,20 @@ impl<T: Data + 'static> Source<T> {
             Rest { items: std::mem::replace(items, Err(busy)), given }
         };
         let given = rest.given;
-        let taking = poll_fn(|context| match &self.1 {
-            Some(origin) => origin.enter(|| take(&mut rest, context)),
-            None => take(&mut rest, context),
-        });
+        let taking = async {
+            let Some(origin) = &self.1 else { return poll_fn(|context| take(&mut rest, context)).await };
+            // Nothing else counts a batch until it is a reply, and each reader has its own copy of the items.
+            loop {
+                let unless_crowded = |context: &mut Context<'_>| match origin.object.is_crowded() {
+                    true => Poll::Ready(None),
+                    false => origin.enter(|| take(&mut rest, context)).map(Some),
+                };
+                match poll_fn(unless_crowded).await {
+                    Some(batch) => return batch,
+                    None => origin.confirm(0).await?,
+                }
+            }
+        };
         let (mut batch, origin) = tokio::select! {
             biased;
             batch = taking => (batch, self.1.as_ref()),
@@ -79,7 +89,7 @@ impl<T: Data + 'static> Source<T> {
         };
         // An end or an error may come of an unsaved change too.
         if let Some(origin) = origin
-            && let Err(undone) = origin.confirm().await
+            && let Err(undone) = origin.confirm(batch.as_ref().map_or(0, |it| it.bytes.len())).await
         {
             (batch, rest) = (Err(undone.clone()), Rest { items: Err(undone), given });
         }

@@ -33,7 +33,8 @@ impl Data for Value {
                     .iter()
                     .try_for_each(|(key, value)| Data::write(key, to).and_then(|()| Data::write(value, to)))
             }),
-            Self::Ref(reference) => Data::write(reference, to),
+            Self::Ref(reference) => crate::data::refuse_hidden_ref(reference.as_cap(), to)
+                .and_then(|()| Data::write(reference, to)),
             Self::Symbol(name) => to.put(Head::Extension(SYMBOL, name.as_bytes())),
             // As a map, so that it counts against the limit on nesting.
             Self::Tagged(tag, value) => to.within(Head::Map(1), |to| {

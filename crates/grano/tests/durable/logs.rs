@@ -481,3 +481,56 @@ async fn a_log_that_is_taken_ends_its_readers_though_its_object_is_not_saved() -
     assert_eq!(pad.follow().await?.next().await?.unwrap().1, 2);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn readers_take_only_so_much_while_their_object_waits_for_a_save() -> Result<()> {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::SeqCst;
+
+    use futures_util::future::try_join_all;
+
+    const READERS: usize = 100;
+    static TAKEN: AtomicUsize = AtomicUsize::new(0);
+    static BEGIN: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(0);
+
+    #[derive(Default, grano::Data)]
+    struct Press {
+        edits: u32,
+    }
+    #[grano::object]
+    impl Press {
+        pub fn edit(&mut self) {
+            self.edits += 1;
+        }
+
+        pub fn follow(&self) -> grano::Stream<String> {
+            grano::Stream::new(futures_util::stream::once(async {
+                drop(BEGIN.acquire().await);
+                TAKEN.fetch_add(1, SeqCst);
+                Ok("x".repeat(1 << 20))
+            }))
+        }
+    }
+
+    let (network, second) = (grano::testing::Network::new(), std::time::Duration::from_secs(1));
+    let node = network.node(grano::Node::builder().temporary().saved::<Press>()).await?;
+    let carol = node.peer("carol").await?;
+    let own = carol.create("press", Press::default()).await?;
+    let grant = carol.mint::<Press>("press").outright().await?;
+    let press = network.peer().await.open::<Press>(grant.ticket()).await?;
+    let streams = try_join_all((0..READERS).map(|_| press.follow())).await?;
+    let reading = tokio::spawn(try_join_all(
+        streams.into_iter().map(async |mut it: grano::Stream<String>| it.next().await),
+    ));
+    tokio::time::sleep(10 * second).await;
+
+    network.set_sync_time(&node, 2 * second);
+    let edit = own.edit();
+    tokio::time::sleep(second / 10).await;
+    BEGIN.add_permits(READERS);
+    tokio::time::sleep(second).await;
+    assert!((1..=17).contains(&TAKEN.load(SeqCst)), "{TAKEN:?} MiB wait for the save");
+    edit.await?;
+    assert!(reading.await.unwrap()?.iter().all(|item| item.as_ref().is_some_and(|it| it.len() == 1 << 20)));
+    Ok(())
+}

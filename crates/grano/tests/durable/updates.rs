@@ -451,3 +451,87 @@ async fn a_method_that_watches_fails_when_its_object_is_unloaded_or_deleted() ->
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_on_an_unsaved_channel_ends_when_its_object_is_unloaded_or_deleted() -> Result<()> {
+    #[derive(Default, Data)]
+    struct Tank {
+        contents: String,
+        channel: grano::Unsaved<tokio::sync::watch::Sender<u32>>,
+    }
+    #[grano::object]
+    impl Tank {
+        pub fn fill(&mut self, bytes: usize) {
+            self.contents = "x".repeat(bytes);
+        }
+
+        pub async fn next(this: &This<Self>) -> Result<()> {
+            this.read(|tank| tank.channel.subscribe()).await?.changed().await.map_err(grano::Error::failed)
+        }
+
+        pub fn next_later(&self) -> grano::Reply<()> {
+            let mut changes = self.channel.subscribe();
+            grano::Reply::later(async move { changes.changed().await.map_err(grano::Error::failed) })
+        }
+    }
+
+    for (is_deleted, is_async) in [(true, true), (true, false), (false, true), (false, false)] {
+        let network = grano::testing::Network::new();
+        let node = network.node(Node::builder().temporary().saved::<Tank>()).await?;
+        let carol = node.peer("carol").await?;
+        carol.create("tank", Tank::default()).await?;
+        let grant = carol.mint::<Tank>("tank").outright().await?;
+        let tank = network.peer().await.open::<Tank>(grant.ticket()).await?;
+        let mut poll = if is_async { tank.next() } else { tank.next_later() };
+        assert!(
+            tokio::time::timeout(Duration::from_secs(100), &mut poll).await.is_err(),
+            "nothing has changed"
+        );
+        if is_deleted {
+            carol.delete::<Tank>("tank").await?;
+        } else {
+            assert!(tank.fill(9usize << 20).await.is_err());
+        }
+        assert!(tokio::time::timeout(Duration::from_secs(10), poll).await.expect("it ends").is_err());
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reference_in_a_value_is_saved_only_where_it_may_come_back_broken() -> Result<()> {
+    use grano::{Table, UntilRestart, Value};
+
+    #[derive(Default, Data)]
+    struct Drawer {
+        kept: Vec<Value>,
+        passing: UntilRestart<Table<u32, Value>>,
+    }
+    #[grano::object]
+    impl Drawer {
+        pub fn put(&mut self, value: Value, is_kept: bool) {
+            if is_kept { self.kept.push(value) } else { _ = self.passing.insert(0, value) }
+        }
+
+        pub fn count(&self) -> (usize, usize) {
+            (self.kept.len(), self.passing.len())
+        }
+    }
+
+    let network = grano::testing::Network::new();
+    let node = network.node(Node::builder().temporary().saved::<Drawer>()).await?;
+    let carol = node.peer("carol").await?;
+    let (inner, revoker) = carol.create("inner", Drawer::default()).await?.revocable()?;
+    let value = Value::List(vec![Value::Ref(inner.cast())]);
+    let refusal = carol.create("never", Drawer { kept: vec![value.clone()], ..Drawer::default() }).await;
+    assert!(refusal.unwrap_err().message().contains("UntilRestart"));
+
+    let drawer = carol.create("outer", Drawer::default()).await?;
+    drawer.put(&value, false).await?;
+    assert!(drawer.put(&value, true).await.unwrap_err().message().contains("UntilRestart"));
+    // As is one that an earlier release has saved.
+    revoker.revoke().await;
+    let drawer = carol.load::<Drawer>("outer").await?;
+    drawer.put(&value, true).await?;
+    assert_eq!(drawer.count().await?, (1, 1));
+    Ok(())
+}

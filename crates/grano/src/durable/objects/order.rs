@@ -5,6 +5,8 @@
 use std::mem::take;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use grano_vat::turn::{self, LateAnswer, Output};
@@ -16,10 +18,15 @@ use crate::durable::objects::parcel::{Parcel, Stake};
 use crate::durable::objects::{hearing, late};
 use crate::stream::{Origin, Undoable};
 
+/// Beyond this, its streams take no items until a save has committed.
+const MOST_UNCONFIRMED: usize = 16 << 20;
+
 pub(in crate::durable) struct Order {
     pub outbox: Arc<Outbox>,
     /// Held from before a turn runs until its save is queued.
     rollbacks: Mutex<Rollbacks>,
+    /// The bytes of its streams' items that wait for a save.
+    unconfirmed: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -43,7 +50,7 @@ pub(in crate::durable) struct Turn<'a> {
 
 impl Order {
     pub fn new(outbox: Arc<Outbox>) -> Arc<Self> {
-        Arc::new(Self { outbox, rollbacks: Mutex::default() })
+        Arc::new(Self { outbox, rollbacks: Mutex::default(), unconfirmed: 0.into() })
     }
 
     pub fn enter(self: &Arc<Self>) -> Turn<'_> {
@@ -63,17 +70,25 @@ impl Order {
 }
 
 impl Undoable for Order {
-    fn confirm(self: Arc<Self>, rollbacks: u64) -> BoxFuture<'static, Result<()>> {
+    fn confirm(self: Arc<Self>, rollbacks: u64, bytes: usize) -> BoxFuture<'static, Result<()>> {
         Box::pin(async move {
+            self.unconfirmed.fetch_add(bytes, Relaxed);
+            // The save ends the count, since a slow reader's call may not be polled for long afterwards.
+            let counted =
+                scopeguard::guard(self.clone(), move |it| _ = it.unconfirmed.fetch_sub(bytes, Relaxed));
             // A turn that is running ends first.
             let stands = self.enter().epoch() == Epoch(rollbacks);
-            match stands && (self.outbox.is_idle() || self.outbox.settled().await.is_ok()) {
+            match stands && (self.outbox.is_idle() || self.outbox.settled_with(counted).await.is_ok()) {
                 true => Ok(()),
                 false => Err(Error::not_delivered(
                     "a change of this stream's object was undone: ask it for a new stream",
                 )),
             }
         })
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.unconfirmed.load(Relaxed) >= MOST_UNCONFIRMED && !self.outbox.is_idle()
     }
 
     fn end(&self) -> BoxFuture<'static, ()> {

@@ -29,6 +29,9 @@ use crate::durable::state::Image;
 use crate::durable::within;
 use crate::{OwnedData, Peer};
 
+/// How long the running methods of a deleted object that may have a channel can still take steps.
+const LAST_STEPS: Duration = Duration::from_secs(5);
+
 pub(in crate::durable) struct Outbox {
     /// Every reference to the object has this gate, which ties it to its term.
     pub gate: Arc<Gate>,
@@ -57,6 +60,8 @@ struct State {
     object: WeakCap,
     /// Present once it has made a promise. See [`Outbox::drop_state_at_the_end`].
     undertaker: Option<Task<()>>,
+    /// The same for [`Outbox::close_channels_at_the_end`].
+    channel_closer: Option<Task<()>>,
     /// Present once the object is being deleted. It succeeds when that has committed.
     deletion: Option<Shared<oneshot::Receiver<()>>>,
     /// A save failed, so memory is ahead of the ledger and nothing more may leave.
@@ -124,8 +129,16 @@ impl Outbox {
             let mut state = self.state.lock();
             state.promises.extend(promises);
             if state.undertaker.is_none() {
-                state.undertaker = self.drop_state_at_the_end(state.object.clone());
+                state.undertaker = self.drop_state_at_the_end(state.object.clone(), Duration::ZERO);
             }
+        }
+    }
+
+    /// For a method that may wait on a channel in the state, and so keep that channel's other end in memory.
+    pub fn close_channels_at_the_end(&self) {
+        let mut state = self.state.lock();
+        if state.channel_closer.is_none() {
+            state.channel_closer = self.drop_state_at_the_end(state.object.clone(), LAST_STEPS);
         }
     }
 
@@ -144,11 +157,14 @@ impl Outbox {
     }
 
     /// Once the gate has closed no method can use a `Resolver` in the state, and only its drop fails the promise.
-    fn drop_state_at_the_end(&self, object: WeakCap) -> Option<Task<()>> {
+    fn drop_state_at_the_end(&self, object: WeakCap, grace: Duration) -> Option<Task<()>> {
         let end = self.end_of(&object)?;
         let runtime = self.tenant.services().runtime.clone();
         Some(self.peer.raw().spawn(async move {
             end.await;
+            if !grace.is_zero() {
+                within(&runtime, grace, pending::<()>()).await;
+            }
             while object.upgrade().and_then(|it| it.pause()).is_some_and(|paused| !paused.empty()) {
                 within(&runtime, Duration::from_millis(20), pending::<()>()).await;
             }
@@ -157,7 +173,16 @@ impl Outbox {
 
     /// Waits until the ledger holds every save made so far.
     pub async fn settled(self: &Arc<Self>) -> Result<()> {
-        let (responder, reply) = Responder::pair();
+        self.settled_with(()).await
+    }
+
+    /// The same. It drops `kept` at that moment, whenever it is next polled.
+    pub async fn settled_with(self: &Arc<Self>, kept: impl Send + 'static) -> Result<()> {
+        let (waiter, reply) = Responder::pair();
+        let responder = Responder::callback(move |outcome| {
+            drop(kept);
+            waiter.pass_on(outcome);
+        });
         self.queue(Parcel::new(turn::hold_output(|| responder.reply(Ok(Payload::default()))).1, None));
         self.release();
         reply.await.map(drop)

@@ -104,8 +104,12 @@ pub(in crate::durable) fn try_migrating<O: Stored>(
 pub(in crate::durable) fn host<O: Stored>(outbox: Arc<Outbox>, object: O, image: Image) -> Resident {
     let warmth = Warmth::default();
     let visitors = O::holds_references().then(|| Visitors::new(&outbox));
-    let home =
-        Home { order: Order::new(outbox.clone()), warmer: warmth.warmer(), visitors: visitors.clone() };
+    let home = Home {
+        order: Order::new(outbox.clone()),
+        warmer: warmth.warmer(),
+        visitors: visitors.clone(),
+        may_hold_channel: O::SHAPE.may_hold_channel(),
+    };
     let object = outbox.peer.raw().host(Saved::boxed(object, image, home));
     outbox.belong_to(&object);
     Resident { object, outbox, warmth, visitors }
@@ -137,6 +141,7 @@ struct Home {
     warmer: Warmer,
     /// `None` if its type holds no references.
     visitors: Option<Arc<Visitors>>,
+    may_hold_channel: bool,
 }
 
 impl<O: Stored> Saved<O> {
@@ -146,6 +151,9 @@ impl<O: Stored> Saved<O> {
 
     fn receive(&self, call: &mut Call) -> Arc<Stake> {
         self.home.visitors.iter().for_each(|visitors| visitors.note(call));
+        if self.home.may_hold_channel && (self.is_detached(call.method) || self.answers_later(call.method)) {
+            self.home.order.outbox.close_channels_at_the_end();
+        }
         self.home.order.outbox.stake_in(call)
     }
 
