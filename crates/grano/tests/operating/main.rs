@@ -85,7 +85,7 @@ async fn a_node_that_lost_its_folder_does_not_say_that_its_peers_were_removed() 
     let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
     node.shutdown().await;
     fs::rename(site.path("data"), site.path("away")).unwrap();
-    fs::remove_file(site.path("data.witness")).unwrap();
+    fs::rename(site.path("data.witness"), site.path("away.witness")).unwrap();
 
     let node = site.start(|it| it).await?;
     node.peers().await?;
@@ -97,7 +97,7 @@ async fn a_node_that_lost_its_folder_does_not_say_that_its_peers_were_removed() 
     }
     node.shutdown().await;
     fs::remove_dir_all(site.path("data")).unwrap();
-    fs::remove_file(site.path("data.witness")).unwrap();
+    fs::rename(site.path("away.witness"), site.path("data.witness")).unwrap();
     fs::rename(site.path("away"), site.path("data")).unwrap();
     let _node = site.start(|it| it).await?;
     alice.open::<Note>(grant.ticket()).read().await
