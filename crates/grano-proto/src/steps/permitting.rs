@@ -16,7 +16,7 @@ use crate::slice::{Slice, Unfinished};
 /// The sender.
 impl<H: Host> Link<H> {
     /// Returns `false` if nothing is known yet of the other node's clock.
-    pub(crate) fn permit(&mut self, guard: GuardId, until: Time) -> bool {
+    pub(crate) fn give_permit(&mut self, guard: GuardId, until: Time) -> bool {
         let now = self.host.now();
         // After a parting the frame may go on a new link, to a process with another clock.
         let knows_clock = self.lease.has_heard_clock() && !self.idleness.is_parting();

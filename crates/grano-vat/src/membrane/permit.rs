@@ -72,7 +72,7 @@ impl Permit {
         vat.expect_permits();
         let (now, rest) = (vat.now(), vat.config.lease / 4);
         let until = self.0.iter().map(|term| term.awaited_until()).min().unwrap_or(now);
-        let is_given = vat.lock().permit(to, guard, until);
+        let is_given = vat.lock().give_permit(to, guard, until);
         // A term that is nearly over may be renewed at any moment.
         now + if is_given { rest.min((until - now) / 2).max(TICK) } else { TICK }
     }
