@@ -37,11 +37,11 @@ Such a notice was sent while she still had access. Nothing new is sent after the
 | The second option, with a limit in each Call, and a break when it has passed | A notice that waits for credit, or in a slow upload, arrives with a stale limit. Not built. |
 | **The second option, but Dave renews the limit, and a notice without one waits** | Chosen. |
 
-**Fix.** Dave passes his term on to Alice's node as a *permit*, and renews it for as long as Carol renews his. Her node starts his notices only under one. So nothing starts later than the term that Carol and her successors already wait for, however many links fail. A notice to his own neighbour is judged by the term itself.
+**Fix.** Dave passes his term on to Alice's node as a *warrant*, and renews it for as long as Carol renews his. Her node starts his notices only under one. So nothing starts later than the term that Carol and her successors already wait for, however many links fail. A notice to his own neighbour is judged by the term itself.
 
-**A second hole.** Carol did not wait at all for a holder that had said Goodbye or had restarted, though its notices were still at Alice's. A Goodbye now says whether permits may be running, and a restart is taken to have some.
+**A second hole.** Carol did not wait at all for a holder that had said Goodbye or had restarted, though its notices were still at Alice's. A Goodbye now says whether warrants may be running, and a restart is taken to have some.
 
 **Cost.** One frame for each such guard and session every 2.5 s, while it has notices. The first notice to a node that Dave has never met waits up to a tick after its hello. A revocation within a lease of a holder's crash waits for the rest of that lease.
 If Dave loses Carol for a whole term, a notice that has not started by then is lost, with a break. It used to get 6 s more. `a_holder_that_loses_the_sharer_hears_of_the_break_after_its_last_message` asserted that very delivery, and now asserts that it never comes.
 
-**Tests.** The last three in `sharing/notices.rs`. The simulator has no sabotage control for permits.
+**Tests.** The last three in `sharing/notices.rs`. The simulator has no sabotage control for warrants.

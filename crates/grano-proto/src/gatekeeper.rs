@@ -51,7 +51,7 @@ pub trait Gatekeeper {
     /// False while a loan that has not been closed is of a leadership that may have been replaced.
     fn may_renew_loans(&mut self, now: Time) -> bool;
     /// Whether a notice that was sent under a held gate may yet start on any node.
-    fn has_permits(&self) -> bool;
+    fn has_warrants(&self) -> bool;
 }
 
 /// Gates, with what other nodes call them.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use grano_wire::GuardId;
 
 use crate::ids::SessionId;
-use crate::link::permits::Permits;
+use crate::link::warrants::Warrants;
 
 /// About what a row takes.
 const ROW_BYTES: usize = 96;
@@ -15,7 +15,7 @@ pub struct Notices {
     theirs: BTreeMap<GuardId, Arrived>,
     /// The number of each of our guards' last Recall, until that is answered.
     pub asked: BTreeMap<GuardId, (u64, SessionId)>,
-    pub permits: Permits,
+    pub warrants: Warrants,
 }
 
 /// The messages of one of the other node's guards.
@@ -52,6 +52,6 @@ impl Notices {
     }
 
     pub fn bytes(&self) -> usize {
-        (self.theirs.len() + self.permits.len()) * ROW_BYTES
+        (self.theirs.len() + self.warrants.len()) * ROW_BYTES
     }
 }

@@ -22,8 +22,8 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Lets a guard's messages start until then. Returns `false` if that cannot be said yet.
-    pub fn give_permit(&mut self, session: SessionId, guard: GuardId, until: Time) -> bool {
-        self.on(session.link, |link| link.give_permit(guard, until)).unwrap_or(true)
+    pub fn give_warrant(&mut self, session: SessionId, guard: GuardId, until: Time) -> bool {
+        self.on(session.link, |link| link.give_warrant(guard, until)).unwrap_or(true)
     }
 
     /// Whether that has been answered, or the session's break has been reported.

@@ -8,7 +8,7 @@
 //! | Forwards | `mandates` towards their caller, and `loans` towards their target |
 //! | References | `references`, `promises`, `watch`, `cut_export` |
 //! | Hand-offs | `giving` and `certified`, then `redeeming`, then `honouring` |
-//! | Other nodes' gates | `crossing`, `gates`, `recalling`, `permitting` |
+//! | Other nodes' gates | `crossing`, `gates`, `recalling`, `warranting` |
 //! | Flow control | `credit`, `rations`, `choking`, `stuck` |
 //! | Batches | `writing` and `transmit` out; `receive`, `look_ahead` and `arrears` in; `pulse` |
 //! | Beginnings | `handshake`, `first_flight`, `rows` |
@@ -38,7 +38,6 @@ mod loans;
 mod look_ahead;
 mod mandates;
 mod parting;
-pub mod permitting;
 mod piping;
 mod promises;
 mod pulse;
@@ -65,5 +64,6 @@ mod stuck;
 mod suspending;
 pub mod transmit;
 mod upkeep;
+pub mod warranting;
 mod watch;
 mod writing;

@@ -53,7 +53,7 @@ impl<H: Host> Link<H> {
             (it.is_kept, it.owed) = (drops && !is_last, Some(number));
         });
         if drops {
-            let waiter = self.notices.permits.remove(guard);
+            let waiter = self.notices.warrants.remove(guard);
             self.resume_session(waiter);
         }
     }

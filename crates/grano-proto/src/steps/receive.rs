@@ -53,9 +53,9 @@ impl<H: Host> Link<H> {
     pub(crate) fn receive(&mut self, packet: &[u8]) -> Result<()> {
         let outcome = Packet::decode(packet).and_then(|decoded| match decoded {
             Packet::Batch(batch) => self.on_batch(&batch, packet),
-            Packet::Goodbye { reason, last_words, has_permits } => {
+            Packet::Goodbye { reason, last_words, has_warrants } => {
                 last_words.into_iter().try_for_each(|words| self.on_last_words(words))?;
-                self.on_goodbye(clip(reason), has_permits);
+                self.on_goodbye(clip(reason), has_warrants);
                 Ok(())
             }
         });
@@ -407,7 +407,7 @@ impl<H: Host> Link<H> {
             Frame::GateSent { hold, number, is_done } => self.on_gate_sent(hold, number, is_done),
             Frame::Idle { through } => self.on_idle(through),
             Frame::Recall { guard, number, drops, is_last } => self.on_recall(guard, number, drops, is_last),
-            Frame::Permit { guard, until } => self.on_permit(guard, until),
+            Frame::Warrant { guard, until } => self.on_warrant(guard, until),
             Frame::Recalled { guard, number } => self.on_recalled(guard, number),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),

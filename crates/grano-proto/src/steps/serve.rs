@@ -314,7 +314,7 @@ impl<H: Host> Link<H> {
             return self.keep_waiting(lane, receipt);
         } else if self.is_suspended(s) {
             return self.hold_suspended(lane, receipt);
-        } else if self.awaits_permit(receipt, now) {
+        } else if self.awaits_warrant(receipt, now) {
             return self.keep_waiting(lane, receipt);
         } else if !self.relayed.is_empty()
             && let Some(verdict) = self.clear_with_parties(lane, receipt, now)

@@ -330,8 +330,8 @@ impl<H: Host> Link<H> {
         }
     }
 
-    /// With `has_permits`, its notices may start at further nodes for as long as it could have held its gates.
-    pub(crate) fn on_goodbye(&mut self, reason: &str, has_permits: bool) {
+    /// With `has_warrants`, its notices may start at further nodes for as long as it could have held its gates.
+    pub(crate) fn on_goodbye(&mut self, reason: &str, has_warrants: bool) {
         if self.carry_over() {
             return;
         } else if reason.is_empty() && self.idleness.is_parting() {
@@ -339,7 +339,7 @@ impl<H: Host> Link<H> {
         }
         mark("a goodbye ended a link");
         self.sever(&format!("the other node ended the link: {reason}"));
-        if !has_permits {
+        if !has_warrants {
             self.gates.loans.all_end = Time(0);
         }
         self.report_link();

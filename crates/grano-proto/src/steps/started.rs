@@ -178,6 +178,6 @@ impl<H: Host> Link<H> {
             histories: histories[..].into(),
             frames: frames[..].into(),
         });
-        encode(&Packet::Goodbye { reason, last_words, has_permits: self.host.has_permits() })
+        encode(&Packet::Goodbye { reason, last_words, has_warrants: self.host.has_warrants() })
     }
 }

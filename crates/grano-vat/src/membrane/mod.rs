@@ -8,10 +8,10 @@ pub(crate) mod inherit;
 mod narrow;
 pub(crate) mod offer;
 pub(crate) mod passing;
-pub(crate) mod permit;
 pub(crate) mod recall;
 pub(crate) mod restore;
 pub(crate) mod stall;
+pub(crate) mod warrant;
 
 pub(crate) use self::borrow::Borrowing;
 pub(crate) use self::crossing::Membrane;

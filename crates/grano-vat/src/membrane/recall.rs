@@ -6,7 +6,7 @@
 //! A revocation at a tenant's next home cannot know of them. So they count as loans of their ledger, which that home
 //! outlasts, and those that are left soon after its term has ended are dropped too.
 //!
-//! Nor can a revocation at another node, whose gate this one holds. Such notices start only within its term (`permit`).
+//! Nor can a revocation at another node, whose gate this one holds. Such notices start only within its term (`warrant`).
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
@@ -24,7 +24,7 @@ use crate::flat;
 use crate::gate::lending::lost_keepers;
 use crate::gate::tenure::LONGEST_LAPSE;
 use crate::gate::{Entered, Gate, GateSpec, Gates, Lent};
-use crate::membrane::permit::Permit;
+use crate::membrane::warrant::Warrant;
 use crate::vat::Vat;
 use crate::wait::{any, either, notify_all, until};
 
@@ -47,7 +47,7 @@ struct Flow {
     /// Those that are on this node, and those of them whose turns are starting.
     here: AtomicUsize,
     starting: AtomicUsize,
-    permit: Permit,
+    warrant: Warrant,
 }
 
 /// A flow's guard, in its session. It tells the flow when that has gone.
@@ -73,7 +73,7 @@ impl Notice {
 
     /// Ask under a worker's lock, and [start](Self::start) it before that is let go.
     pub fn check(&self, now: Time) -> Result<()> {
-        self.0.dropped.get().cloned().or_else(|| self.0.permit.lapse(now)).map_or(Ok(()), Err)
+        self.0.dropped.get().cloned().or_else(|| self.0.warrant.lapse(now)).map_or(Ok(()), Err)
     }
 
     pub fn start(self) -> Starting {
@@ -111,7 +111,7 @@ impl Vat {
         let (_entered, key) = (Entered::new(guard), (guard.serial(), to.map(|session| session.id)));
         let mut flows = self.flows.lock();
         if guard.has_held() {
-            self.expect_permits();
+            self.expect_warrants();
         }
         // Under the lock, so that its keeper either finds it counted or has no more to expect.
         match guard.failure(self.now()) {
@@ -126,8 +126,8 @@ impl Vat {
         }
         flows.last += 1;
         let (is_used, dropped, starting) = Default::default();
-        let (id, permit) = (GuardId::new(flows.last, guard.has_held()), Permit::of(guard));
-        let flow = Arc::new(Flow { id, is_used, dropped, here: 1.into(), starting, permit });
+        let (id, warrant) = (GuardId::new(flows.last, guard.has_held()), Warrant::of(guard));
+        let flow = Arc::new(Flow { id, is_used, dropped, here: 1.into(), starting, warrant });
         flows.all.insert(key, flow.clone());
         drop(flows);
         let unlisted = Arc::new(Event::new());
@@ -141,9 +141,9 @@ impl Vat {
             flow: flow.clone(),
             to: to.map(|session| (session.id, Arc::downgrade(session))),
         };
-        let permits = flow.permit.pass_on(self, id, to.map(|session| session.id));
+        let warrants = flow.warrant.pass_on(self, id, to.map(|session| session.id));
         // Listed, so that a node that halts drops it.
-        self.spawn(self.workers.current().tasks.list(either(either(keeper.run(), session_gone), permits)))
+        self.spawn(self.workers.current().tasks.list(either(either(keeper.run(), session_gone), warrants)))
             .detach();
         Ok(Notice(flow))
     }

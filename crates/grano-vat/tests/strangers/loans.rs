@@ -106,7 +106,7 @@ fn a_link_that_has_ended_is_waited_for_until_its_goodbye_or_its_fence() {
         match says_goodbye {
             true => holder.deliver(
                 &node,
-                &encode(&Packet::Goodbye { reason: "over", last_words: None, has_permits: false }),
+                &encode(&Packet::Goodbye { reason: "over", last_words: None, has_warrants: false }),
             ),
             false => node.wait(term / 50),
         }

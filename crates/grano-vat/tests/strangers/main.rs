@@ -128,7 +128,7 @@ fn any_frames_leave_a_node_whole() {
             || !reach.heard.contains(*kind)
                 && ![
                     "Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull", "ShutLane", "Gave", "Suspend",
-                    "ShutGate", "Recall", "Permit",
+                    "ShutGate", "Recall", "Warrant",
                 ]
                 .contains(kind)
     };

@@ -184,7 +184,7 @@ pub enum Step<'a> {
     Lull(Session),
     Suspend(Session, bool),
     Recall(bool, bool),
-    Permit(u8),
+    Warrant(u8),
     Recalled(u8),
     /// Names one-way messages, as lost or as started.
     Word(u8, u64, bool),
@@ -648,7 +648,7 @@ impl Play<'_> {
                 age: Duration::ZERO,
             },
             Step::Recall(drops, is_last) => Frame::Recall { guard: GuardId(1), number: 0, drops, is_last },
-            Step::Permit(seconds) => Frame::Permit {
+            Step::Warrant(seconds) => Frame::Warrant {
                 guard: GuardId(2),
                 until: node.vat.now() + Duration::from_secs(seconds.into()),
             },
@@ -822,7 +822,7 @@ impl Play<'_> {
             Step::Goodbye => {
                 return side.stranger.deliver(
                     node,
-                    &encode(&Packet::Goodbye { reason: "over", last_words: None, has_permits: false }),
+                    &encode(&Packet::Goodbye { reason: "over", last_words: None, has_warrants: false }),
                 );
             }
             Step::Send => return self.send(),

@@ -1,7 +1,7 @@
 //! Notices from a node that only holds their guard's gate.
 //!
 //! The gate's maker waits one term for a silent holder. So the holder passes its term on to the listener's node, as a
-//! *permit*, and no notice starts there without one. A notice whose permit is late waits for the next.
+//! *warrant*, and no notice starts there without one. A notice whose warrant is late waits for the next.
 
 use grano_wire::{Frame, GuardId, Time};
 
@@ -16,13 +16,13 @@ use crate::slice::{Slice, Unfinished};
 /// The sender.
 impl<H: Host> Link<H> {
     /// Returns `false` if nothing is known yet of the other node's clock.
-    pub(crate) fn give_permit(&mut self, guard: GuardId, until: Time) -> bool {
+    pub(crate) fn give_warrant(&mut self, guard: GuardId, until: Time) -> bool {
         let now = self.host.now();
         // After a parting the frame may go on a new link, to a process with another clock.
         let knows_clock = self.lease.has_heard_clock() && !self.idleness.is_parting();
         if knows_clock && self.is_open() && until > now {
             let left = until - now;
-            self.tell(&Frame::Permit { guard, until: self.lease.their_clock(now) + (left - drift(left)) });
+            self.tell(&Frame::Warrant { guard, until: self.lease.their_clock(now) + (left - drift(left)) });
         }
         knows_clock
     }
@@ -30,11 +30,11 @@ impl<H: Host> Link<H> {
 
 /// The host.
 impl<H: Host> Link<H> {
-    pub(crate) fn on_permit(&mut self, guard: GuardId, until: Time) {
+    pub(crate) fn on_warrant(&mut self, guard: GuardId, until: Time) {
         let (now, longest) = (self.host.now(), self.terms.map_or(self.node.config.lease, |it| it.lease));
         // A shorter one could keep its notice waiting, and put off the break.
         if until > now + TICK {
-            let waiter = self.notices.permits.grant(guard, until.min(now + longest));
+            let waiter = self.notices.warrants.grant(guard, until.min(now + longest));
             self.resume_session(waiter);
             self.charge_link();
         }
@@ -46,22 +46,22 @@ impl<H: Host> Link<H> {
         }
     }
 
-    /// Whether the message must wait for a permit.
+    /// Whether the message must wait for a warrant.
     #[inline]
-    pub(crate) fn awaits_permit(&mut self, receipt: &Receipt, now: Time) -> bool {
-        let lacks = |guard: &GuardId| guard.needs_permit() && !self.notices.permits.covers(*guard, now);
+    pub(crate) fn awaits_warrant(&mut self, receipt: &Receipt, now: Time) -> bool {
+        let lacks = |guard: &GuardId| guard.needs_warrant() && !self.notices.warrants.covers(*guard, now);
         let Some(guard) = receipt.guard().filter(lacks) else { return false };
-        mark("a notice waited for a permit");
-        self.notices.permits.await_until(guard, receipt.session, now + self.node.config.lease);
+        mark("a notice waited for a warrant");
+        self.notices.warrants.await_until(guard, receipt.session, now + self.node.config.lease);
         true
     }
 
-    /// Others may be waiting behind a notice, so a sender has only a lease to permit it.
-    pub(crate) fn expire_permits(&mut self, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
-        while let Some(guard) = self.notices.permits.first_over(now) {
+    /// Others may be waiting behind a notice, so a sender has only a lease to warrant it.
+    pub(crate) fn expire_warrants(&mut self, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
+        while let Some(guard) = self.notices.warrants.first_over(now) {
             slice.row()?;
             if let Some(session) =
-                self.notices.permits.remove(guard).filter(|_| self.notices.has_waiting(guard))
+                self.notices.warrants.remove(guard).filter(|_| self.notices.has_waiting(guard))
             {
                 self.break_session(
                     session,

@@ -1,4 +1,4 @@
-//! How long the other node's notices may start. See `steps::permitting`.
+//! How long the other node's notices may start. See `steps::warranting`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use grano_wire::{GuardId, Time};
 use crate::ids::SessionId;
 
 #[derive(Default)]
-pub struct Permits {
+pub struct Warrants {
     rows: BTreeMap<GuardId, (Time, State)>,
     by_end: BTreeSet<(Time, GuardId)>,
 }
@@ -15,21 +15,21 @@ pub struct Permits {
 /// What lasts until a row's time.
 #[derive(Clone, Copy)]
 enum State {
-    Permitted,
-    /// The patience of this session's host, at which a notice waits for a permit.
+    Warranted,
+    /// The patience of this session's host, at which a notice waits for a warrant.
     Awaited(SessionId),
 }
 
-impl Permits {
+impl Warrants {
     pub fn covers(&self, guard: GuardId, now: Time) -> bool {
-        matches!(self.rows.get(&guard), Some(&(end, State::Permitted)) if now < end)
+        matches!(self.rows.get(&guard), Some(&(end, State::Warranted)) if now < end)
     }
 
     /// Returns the session that was waiting for it.
     pub fn grant(&mut self, guard: GuardId, until: Time) -> Option<SessionId> {
         match self.rows.get(&guard) {
-            Some(&(end, State::Permitted)) if end >= until => None,
-            _ => self.set(guard, until, State::Permitted)?.waiter(),
+            Some(&(end, State::Warranted)) if end >= until => None,
+            _ => self.set(guard, until, State::Warranted)?.waiter(),
         }
     }
 

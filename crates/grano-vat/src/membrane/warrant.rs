@@ -17,13 +17,13 @@ use crate::vat::Vat;
 
 /// The terms of a guard's held gates.
 #[derive(Clone)]
-pub(super) struct Permit(Box<[Arc<Term>]>);
+pub(super) struct Warrant(Box<[Arc<Term>]>);
 
-/// When all the permits that this node has given will have run out.
+/// When all the warrants that this node has given will have run out.
 #[derive(Default)]
-pub(crate) struct Permits(AtomicU64);
+pub(crate) struct Warrants(AtomicU64);
 
-impl Permits {
+impl Warrants {
     pub fn may_be_out(&self, now: Time) -> bool {
         now.0 < self.0.load(SeqCst)
     }
@@ -31,14 +31,14 @@ impl Permits {
 
 impl Vat {
     /// Call it before looking at the gate. A Goodbye then either tells its maker to wait, or has ended it.
-    pub(super) fn expect_permits(&self) {
-        self.common.permits.0.fetch_max((self.now() + self.config.lease).0, SeqCst);
+    pub(super) fn expect_warrants(&self) {
+        self.common.warrants.0.fetch_max((self.now() + self.config.lease).0, SeqCst);
     }
 }
 
-impl Permit {
-    pub fn of(guard: &Gates) -> Permit {
-        Permit(guard.terms().into())
+impl Warrant {
+    pub fn of(guard: &Gates) -> Warrant {
+        Warrant(guard.terms().into())
     }
 
     /// Why it has run out.
@@ -54,13 +54,13 @@ impl Permit {
         guard: GuardId,
         to: Option<SessionId>,
     ) -> impl Future<Output = ()> + Send + use<> {
-        let renewal = to.filter(|_| guard.needs_permit()).map(|to| {
-            let (permit, vat) = (self.clone(), vat.clone());
-            let mut next = permit.give(&vat, guard, to);
+        let renewal = to.filter(|_| guard.needs_warrant()).map(|to| {
+            let (warrant, vat) = (self.clone(), vat.clone());
+            let mut next = warrant.give(&vat, guard, to);
             async move {
                 loop {
                     vat.timers.until(next).await;
-                    next = permit.give(&vat, guard, to);
+                    next = warrant.give(&vat, guard, to);
                 }
             }
         });
@@ -69,10 +69,10 @@ impl Permit {
 
     /// Returns when to do so again.
     fn give(&self, vat: &Arc<Vat>, guard: GuardId, to: SessionId) -> Time {
-        vat.expect_permits();
+        vat.expect_warrants();
         let (now, rest) = (vat.now(), vat.config.lease / 4);
         let until = self.0.iter().map(|term| term.awaited_until()).min().unwrap_or(now);
-        let is_given = vat.lock().give_permit(to, guard, until);
+        let is_given = vat.lock().give_warrant(to, guard, until);
         // A term that is nearly over may be renewed at any moment.
         now + if is_given { rest.min((until - now) / 2).max(TICK) } else { TICK }
     }
