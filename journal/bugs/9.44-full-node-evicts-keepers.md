@@ -4,4 +4,6 @@
 
 **Cause.** A keeper's link has no session between ledger messages, so `evict_idle_link` can take it for idle.
 
-**It is open.** Room should be reserved for keepers, the fleet and operators.
+**Fix.** No link is dropped unasked any more, and keepers, the fleet and operators get a link however full the node is. See [a node with a crowd](../crowds.md).
+
+**Tests.** `links/full.rs` in `grano`, and `twice_too_many_clients_break_no_link_and_move_no_ledger` in `grano-cli`.

@@ -30,9 +30,14 @@ pub struct Config {
     ///
     /// Half is for tables and half for messages. A peer may grow only while it uses less of a half than is
     /// still free there, so one peer gets at most a quarter of this, and many leave room for one more.
+    ///
+    /// Links and their sockets may take as much again, which bounds how many clients a node holds.
     pub memory_budget: usize,
     /// Further limits on each peer.
     pub quotas: Quotas,
+    /// Links beyond this many, other than neighbours', are *patient*: silence brings few more packets, and a late
+    /// dial. So a node that falls behind is not buried by its crowd.
+    pub eager_links: usize,
     /// What hellos say of this process. A node sets it itself, from the lock on its data folder.
     #[doc(hidden)]
     pub process: Option<Process>,
@@ -48,6 +53,7 @@ impl Default for Config {
             grace: Duration::from_secs(45),
             memory_budget: 1 << 31,
             quotas: Quotas::default(),
+            eager_links: 2048,
             process: None,
         }
     }

@@ -40,6 +40,10 @@ impl Warrants {
         }
     }
 
+    pub fn next_end(&self) -> Option<Time> {
+        self.by_end.first().map(|&(end, _)| end)
+    }
+
     /// The guard whose row is the first to have run out.
     pub fn first_over(&self, now: Time) -> Option<GuardId> {
         self.by_end.first().filter(|(end, _)| *end <= now).map(|&(_, guard)| guard)

@@ -113,14 +113,14 @@ impl Connection {
         }
     }
 
-    /// Whether it begins as `GET` does, which TLS never does. `None` until its first byte has come.
+    /// Whether it begins with a capital letter, as an HTTP request does and TLS never. `None` until its first byte has come.
     pub(super) fn is_http(&mut self) -> Option<bool> {
         let mut first = [0];
         if self.is_undecided && recv(self.stream.socket(), &mut first, RecvFlags::PEEK) == Err(Errno::AGAIN) {
             return None;
         }
         self.is_undecided = false;
-        Some(first == *b"G")
+        Some(first[0].is_ascii_uppercase())
     }
 
     pub(super) fn into_upgrade(self) -> Upgrade {
