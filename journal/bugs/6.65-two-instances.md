@@ -19,3 +19,14 @@ A deletion could go by `facet_of` and restore nothing. But that goes by names: a
 
 **Test.** `a_long_poll_keeps_no_instance_beside_the_next_when_its_tenant_comes_back`.
 Also `an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_back`, `so_it_is_after_a_takeover_and_its_reference_says_so`.
+
+## Why the rest stays open
+
+Three things cannot all hold for a facet whose method waits for the deletion of its own object, directly or through other objects:
+
+1. Only its restore function knows whether it can do without that object.
+2. `delete` returns only once the grants of those that cannot are revoked.
+3. The method keeps its instance until `delete` has returned.
+
+By the first two a restore runs before `delete` returns, and by the third that makes a second instance. Giving up the first revokes tickets that should last. Giving up the second leaves re-shares working after the deletion, and giving up the third loses the method's answer.
+A method that is merely slow could be waited for, but nothing tells it from one that waits through another object or a channel. So the overlap is the least harm. The old instance takes no new message meanwhile, since its gate has closed.

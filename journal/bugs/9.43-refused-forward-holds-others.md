@@ -26,3 +26,13 @@ A target's `Invalid` counts as the facet's own failure, and holds nothing. After
 | Let it pass | She could see it succeed behind a refusal that she never hears of. |
 | Let only the others pass | One of them may have been handed the facet behind it. |
 | Keep it at the facet until her calls have started | A round trip for every one-way message that follows a call. |
+
+## The design that would end it
+
+It can be fixed, and has not been. The third option is sound if the facet's node keeps the order of hand-offs, since only that node sees them:
+
+1. `mailbox/handed.rs` goes on recording a facet's hand-offs while any of its trails has a one-way message behind a call that has not started. Today it forgets them once the mailbox is empty.
+2. A follower's forward waits at the facet until its givers' trails are confirmed, as one to another target does.
+3. The target then holds a party's messages apart from their lane, and takes them out of the session's window, which they could otherwise fill.
+
+Each step changes the order that the simulator checks, and the third needs a lane for each party in the mailbox. What is left gives no wrong answer, and lasts a lease at most.
