@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use grano_wire::{PublicKey, Time};
 
 use crate::host::Host;
+use crate::link::tray::Left;
 use crate::node::endpoint::{Endpoint, Task};
 use crate::slice::{Slice, Unfinished};
 use crate::steps::upkeep::next_second;
@@ -35,7 +36,7 @@ impl<H: Host> Endpoint<H> {
         while let Some(&(key, listed)) = self.agenda.due.front() {
             slice.row()?;
             self.agenda.due.pop_front();
-            self.on(key, move |link| link.tick_if_listed(listed, crowding));
+            self.post(key, Left::Tick(listed, crowding));
         }
         Ok(())
     }
