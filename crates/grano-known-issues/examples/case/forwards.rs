@@ -1,26 +1,17 @@
 //! Live objects for the cases about forwards and overload.
 
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use grano::{Forward, Ref, Trace};
 
 use crate::stage::pause;
 
-static LINES: Mutex<Vec<u64>> = Mutex::new(Vec::new());
-
-/// Every line that any document has taken, in order.
-pub fn lines() -> Vec<u64> {
-    LINES.lock().unwrap().clone()
-}
-
 pub struct Doc;
 
 #[grano::object]
 impl Doc {
     /// Waits as for a disk, and uses no CPU.
-    pub async fn append(&mut self, line: u64, millis: u64) {
-        LINES.lock().unwrap().push(line);
+    pub async fn append(&mut self, _line: u64, millis: u64) {
         pause(millis).await;
     }
 
