@@ -10,6 +10,7 @@ use grano_wire::{Error, ErrorKind};
 
 use super::Trail;
 use crate::call::Upstream;
+use crate::flat;
 use crate::gate::{Gate, GateSpec, Gates};
 use crate::peer::Peer;
 
@@ -36,20 +37,23 @@ impl Trail {
 }
 
 impl Peer {
-    /// [Retires](Self::retire) a peer whose turns have stopped, once none of those forwards can start.
-    pub(crate) fn retire_behind_forwards(self: Arc<Self>) {
+    /// For one whose turns have stopped. If any of those forwards can still start, this retires it once none can.
+    pub(crate) fn retires_behind_forwards(self: &Arc<Self>) -> bool {
         let gate = self.far_forwards.gate().0.clone();
         gate.close(Error::new(ErrorKind::Revoked, peer_removed().message()));
         // Its ledger's next leader counts on the end of one that has outstayed its lease.
         if self.forwarded.lock().is_empty() || !gate.is_draining() || self.has_outstayed(self.vat.now()) {
-            return self.retire();
+            return false;
         }
-        let vat = self.vat.clone();
-        let leaving = scopeguard::guard(self, |peer| crate::flat::run(move || peer.retire()));
+        let vat = &self.vat;
+        let leaving = scopeguard::guard(self.clone(), |peer| {
+            flat::run(move || peer.vat.retire(std::slice::from_ref(&peer)));
+        });
         let wait = async move {
             let _leaving = leaving;
             gate.drained().await;
         };
         vat.spawn(vat.workers.current().tasks.list(wait)).detach();
+        true
     }
 }

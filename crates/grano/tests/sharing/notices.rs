@@ -156,8 +156,12 @@ impl Folder {
 impl Stage {
     /// The feed is Dave's, on the first node, and Carol has shared a folder with it in. So his node holds her gate.
     async fn with_third_node(is_near: bool) -> Result<Self> {
+        Self::with_third_node_from(Node::builder().grace(Duration::ZERO), is_near).await
+    }
+
+    async fn with_third_node_from(builder: grano::NodeBuilder, is_near: bool) -> Result<Self> {
         let network = Network::new();
-        let daves = network.node(Node::builder().grace(Duration::ZERO)).await?;
+        let daves = network.node(builder).await?;
         let nodes = [daves, network.node(Node::builder()).await?];
         let (dave, alice) = (nodes[0].transient_peer(), nodes[usize::from(!is_near)].transient_peer());
         let (carol, feed, heard) =
@@ -196,6 +200,26 @@ async fn nor_does_that_of_one_which_has_stopped_and_could_not_tell_the_listener(
     sleep(SECOND / 2).await;
     it.network.cut(&it.alice, &it.nodes[0]);
     it.nodes[0].shutdown().await;
+    it.revoke().await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_that_of_one_which_has_crashed_and_is_back() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let daves = || Node::builder().data_dir(folder.path().join("data"));
+    let mut it = Stage::with_third_node_from(daves(), false).await?;
+    it.listener.oneway().stay_busy(4)?;
+    it.feed.publish(1).await?;
+    sleep(SECOND / 2).await;
+    it.network.isolate(&it.nodes[0]);
+    it.nodes[0] = it.network.node(Node::builder()).await?;
+    sleep(SECOND / 10).await;
+    let back = it.network.node(daves()).await?;
+    it.network.heal();
+    it.network.cut(&back, &it.alice);
+    let dave = back.transient_peer();
+    give(&dave, &dave.host(Feed::default()), &it.carol).await?;
     it.revoke().await;
     Ok(())
 }
