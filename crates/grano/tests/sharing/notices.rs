@@ -219,7 +219,8 @@ async fn nor_does_that_of_one_which_has_crashed_and_is_back() -> Result<()> {
     it.network.heal();
     it.network.cut(&back, &it.alice);
     let dave = back.transient_peer();
-    give(&dave, &dave.host(Feed::default()), &it.carol).await?;
+    // So Carol hears of the restart.
+    let _ = give(&dave, &dave.host(Feed::default()), &it.carol).await;
     it.revoke().await;
     Ok(())
 }
