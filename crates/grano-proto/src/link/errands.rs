@@ -10,7 +10,6 @@ use crate::host::Host;
 use crate::ids::{Import, LinkId, LinkKey, PeerId, SessionId};
 use crate::link::log::Urgency;
 use crate::link::references::Reference;
-use crate::steps::honouring::Presented;
 
 pub type Errands<H> = VecDeque<Errand<H>>;
 
@@ -76,6 +75,15 @@ pub struct Reply<H: Host> {
     /// Present if its body has gone ahead in chunks.
     pub upload: Option<u8>,
     pub urgency: Urgency,
+}
+
+/// Who has presented a certificate, and to whom.
+#[derive(Clone, Copy)]
+pub struct Presented {
+    pub session: SessionId,
+    pub question: u64,
+    pub claimant: PublicKey,
+    pub host: PeerId,
 }
 
 /// A certificate that has arrived.

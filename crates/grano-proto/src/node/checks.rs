@@ -8,11 +8,11 @@ use grano_wire::{
 use crate::accounts::Resource;
 use crate::host::Host;
 use crate::ids::LinkKey;
-use crate::link::errands::Errand;
+use crate::link::errands::{Errand, Presented};
 use crate::link::state::Link;
 use crate::link::tray::Left;
 use crate::node::endpoint::Endpoint;
-use crate::steps::honouring::{Presented, link_is_over, refuse};
+use crate::steps::honouring::{link_is_over, refuse};
 
 /// A signature to check. Bring the verdict to [`Endpoint::checked`].
 pub struct Check {

@@ -15,13 +15,13 @@ use crate::interlude::Interlude;
 use crate::lent::Lent;
 use crate::link::chores::Later;
 use crate::link::errands::Errands;
+use crate::link::errands::Presented;
 use crate::link::state::Link;
 use crate::node::table::Links;
 use crate::rules::Rule;
 use crate::shared::Shared;
 use crate::shared::rota::Rest;
 use crate::slab::Hasher;
-use crate::steps::honouring::Presented;
 use crate::steps::left::abandon;
 
 /// A turn at long work.

@@ -9,21 +9,12 @@ use crate::config::heartbeat;
 use crate::errors::absent;
 use crate::gatekeeper::Arrival;
 use crate::host::{Hand, Host, Promised};
-use crate::ids::{PeerId, SessionId, SessionSlot};
-use crate::link::errands::Errand;
+use crate::ids::{SessionId, SessionSlot};
+use crate::link::errands::{Errand, Presented};
 use crate::link::lines::{Passing, Recipient};
 use crate::link::state::Link;
 use crate::redeeming::{GiftRefusal, GiftRequest};
 use crate::rules::{Rule, mark};
-
-/// Who has presented a certificate, and to whom.
-#[derive(Clone, Copy)]
-pub struct Presented {
-    pub session: SessionId,
-    pub question: u64,
-    pub claimant: PublicKey,
-    pub host: PeerId,
-}
 
 pub(crate) fn refuse(why: &'static str) -> Error {
     mark(why);
