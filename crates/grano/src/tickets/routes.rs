@@ -33,6 +33,7 @@ pub(crate) struct Routes {
     pub given_seeds: RwLock<Vec<Contact>>,
     pub fleet_seeds: RwLock<Vec<Contact>>,
     pub identify: OnceLock<Identify>,
+    pub(super) background: super::rebind::Background,
     identities: Mutex<HashMap<String, (Time, Shared<Identity>)>>,
     pub(super) turnstiles: Turnstiles,
     pub(super) vacancies: Vacancies,
@@ -41,6 +42,7 @@ pub(crate) struct Routes {
 
 pub(crate) fn install_routes(system: &grano_vat::Peer) {
     system.extension().get_or_init(|| Box::new(Arc::<Routes>::default()));
+    system.vat().follow_moves_with(super::rebind::follow);
 }
 
 fn remember<K: Hash + Eq, V>(map: &mut HashMap<K, V>, key: K, value: Option<V>) {
