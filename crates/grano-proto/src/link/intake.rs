@@ -150,6 +150,11 @@ impl Intake {
         self.quickest = self.quickest.min(age);
     }
 
+    /// The link's round trip.
+    pub fn path(&self) -> Duration {
+        self.round_trip.min(self.quickest)
+    }
+
     pub fn note_queued(&mut self, queued: Queued) {
         self.queued = (queued, QUEUED_TICKS);
     }
@@ -218,7 +223,7 @@ impl Intake {
 
     /// What the link may have waiting here and on its way. While the host keeps up, that lets its pace double.
     fn window(&self) -> u32 {
-        let path = self.round_trip.min(self.quickest);
+        let path = self.path();
         if self.is_behind {
             return self.least_floor() + self.work(self.pace.into(), path);
         }

@@ -61,16 +61,17 @@ impl<H: Host> Link<H> {
     }
 
     /// What each session may have outstanding. A fixed window would cap its rate on a long path, so this grows while
-    /// the host keeps up, and falls back within a second when it does not.
-    #[inline]
+    /// the host keeps up, to about three round trips' credit, and falls back within a second when it does not.
+    #[cold]
     fn session_window(&self) -> usize {
-        self.log.pace.credited.min(self.lanes.upload_window()).max(WINDOW)
+        let ticks = self.intake.path().div_duration_f32(TICK).min(1.);
+        ((self.log.pace.credited as f32 * ticks) as usize).min(self.lanes.upload_window())
     }
 
     #[inline]
     fn has_credit(&self, s: SessionSlot) -> bool {
         let session = &self.sessions[s];
-        (session.outstanding as usize) < self.session_window()
+        ((session.outstanding as usize) < WINDOW || (session.outstanding as usize) < self.session_window())
             && session.backlog < SESSION_BACKLOG
             && !self.is_congested()
     }
