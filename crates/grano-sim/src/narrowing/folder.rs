@@ -146,6 +146,10 @@ impl Servant for Folder {
         ceiling::allows(method, role)
     }
 
+    fn forwarding_methods(&self) -> &'static [&'static str] {
+        &["forward"]
+    }
+
     fn answers_later(&self, method: u32) -> bool {
         method == 1
     }
