@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use grano_vat::wire::{
-    After, Barrier, Certificate, Crossing, Descriptor, ExportId, Fault, Frame, ObjectId, Target, encode,
+    After, Barrier, Certificate, Crossing, Descriptor, ExportId, Fault, Frame, Limit, ObjectId, Role, Target,
+    encode,
 };
 use grano_vat::{ErrorKind, Payload, Time};
 
@@ -147,6 +148,42 @@ fn a_reference_behind_many_gates_is_charged_about_what_it_takes() {
         cross(&mut stranger, deep, ids);
     });
     assert!(heap < 100_000 + charged * 5 / 4, "{heap} bytes are charged as {charged}");
+}
+
+fn narrowing(limits: &[u8]) -> Crossing<'_> {
+    Crossing::Out { gates: Default::default(), note: None, is_echo: false, limits: limits.into() }
+}
+
+#[test]
+fn roles_and_expiries_are_charged_about_what_they_take() {
+    for roles in [0, 1, 16] {
+        let node = default_node();
+        let (mut stranger, desk) = meet(&node, 0);
+        let (heap, charged) = growth(&node, 1000, |round| {
+            let role = |index| Limit::Role(Role::named(&format!("r{round}_{index}")).unwrap());
+            let limits = (0..roles).map(role).chain([Limit::Until(Time(u64::MAX / 2 + round))]);
+            let run: Vec<_> = limits.flat_map(|limit| encode(&limit)).collect();
+            node.kept().references =
+                vec![crate::pass(&node, &mut stranger, desk, desk.home(narrowing(&run)))];
+            stranger.heard.kinds.clear();
+            crate::fetch(&node, &mut stranger, desk, "give");
+        });
+        assert!(
+            heap < 100_000 + charged * 5 / 4 && charged < heap * 2,
+            "{heap} bytes are charged as {charged}"
+        );
+    }
+}
+
+#[test]
+fn limits_that_no_giver_would_write_break_the_reference() {
+    let node = default_node();
+    let (mut stranger, desk) = meet(&node, 0);
+    let too_many = encode(&Limit::Until(Time::NEVER)).repeat(18);
+    for run in [&too_many[..], b"\x00\x00", b"\x00\x03a b", b"\x00\x09short", b"\x02"] {
+        let passed = crate::pass(&node, &mut stranger, desk, desk.home(narrowing(run)));
+        assert_eq!(passed.failure().map(|it| it.kind()), Some(ErrorKind::Refused), "{run:?}");
+    }
 }
 
 #[test]
