@@ -199,8 +199,12 @@ async fn nor_does_that_of_one_which_has_stopped_and_could_not_tell_the_listener(
     it.feed.publish(1).await?;
     sleep(SECOND / 2).await;
     it.network.cut(&it.alice, &it.nodes[0]);
-    it.nodes[0].shutdown().await;
-    it.revoke().await;
+    let revoking = async {
+        sleep(2 * SECOND).await;
+        assert_eq!(it.heard.load(SeqCst), 0, "it has yet to start");
+        it.revoke().await
+    };
+    tokio::join!(it.nodes[0].shutdown(), revoking);
     Ok(())
 }
 
@@ -209,7 +213,7 @@ async fn nor_does_that_of_one_which_has_crashed_and_is_back() -> Result<()> {
     let folder = tempfile::tempdir().unwrap();
     let daves = || Node::builder().data_dir(folder.path().join("data"));
     let mut it = Stage::with_third_node_from(daves(), false).await?;
-    it.listener.oneway().stay_busy(4)?;
+    it.listener.oneway().stay_busy(6)?;
     it.feed.publish(1).await?;
     sleep(SECOND / 2).await;
     it.network.isolate(&it.nodes[0]);
@@ -221,6 +225,7 @@ async fn nor_does_that_of_one_which_has_crashed_and_is_back() -> Result<()> {
     let dave = back.transient_peer();
     // So Carol hears of the restart.
     let _ = give(&dave, &dave.host(Feed::default()), &it.carol).await;
+    assert_eq!(it.heard.load(SeqCst), 0, "it has yet to start");
     it.revoke().await;
     Ok(())
 }
