@@ -195,16 +195,19 @@ async fn a_silent_third_nodes_notice_does_not_start_after_the_revocation() -> Re
 #[tokio::test(start_paused = true)]
 async fn nor_does_that_of_one_which_has_stopped_and_could_not_tell_the_listener() -> Result<()> {
     let it = Stage::with_third_node(false).await?;
-    it.listener.oneway().stay_busy(5)?;
+    it.listener.oneway().stay_busy(7)?;
     it.feed.publish(1).await?;
     sleep(SECOND / 2).await;
     it.network.cut(&it.alice, &it.nodes[0]);
     let revoking = async {
         sleep(2 * SECOND).await;
         assert_eq!(it.heard.load(SeqCst), 0, "it has yet to start");
-        it.revoke().await
+        it.revoker.revoke().await;
+        it.heard.load(SeqCst)
     };
-    tokio::join!(it.nodes[0].shutdown(), revoking);
+    let (_, heard) = tokio::join!(it.nodes[0].shutdown(), revoking);
+    sleep(40 * SECOND).await;
+    assert_eq!(it.heard.load(SeqCst), heard, "a notice started after the revocation");
     Ok(())
 }
 
@@ -216,17 +219,21 @@ async fn nor_does_that_of_one_which_has_crashed_and_is_back() -> Result<()> {
     it.listener.oneway().stay_busy(6)?;
     it.feed.publish(1).await?;
     sleep(SECOND / 2).await;
-    it.network.isolate(&it.nodes[0]);
+    it.nodes.iter().for_each(|node| it.network.isolate(node));
     it.nodes[0] = it.network.node(Node::builder()).await?;
     sleep(SECOND / 10).await;
     let back = it.network.node(daves()).await?;
     it.network.heal();
-    it.network.cut(&back, &it.alice);
+    it.network.isolate(&it.alice);
     let dave = back.transient_peer();
     // So Carol hears of the restart.
     let _ = give(&dave, &dave.host(Feed::default()), &it.carol).await;
     assert_eq!(it.heard.load(SeqCst), 0, "it has yet to start");
-    it.revoke().await;
+    it.revoker.revoke().await;
+    // Alice must not hear of the restart meanwhile.
+    let heard = it.heard.load(SeqCst);
+    sleep(40 * SECOND).await;
+    assert_eq!(it.heard.load(SeqCst), heard, "a notice started after the revocation");
     Ok(())
 }
 
