@@ -64,8 +64,10 @@ Instructions of plain operations, in `--release` builds without LTO, just before
 | 7801 | Half | 80.9 | 3.0, 13.3 | 7.84 | 111,175 | 1,615 |
 | 7802 | None | 81.9 | 3.7, 13.3 | 7.72 | 112,008 | 1,465 |
 | 7802 | Half | 85.0 | 4.0, 20.0 | 8.01 | 109,834 | 1,570 |
+| 7803 | None | 79.9 | 2.5, 9.5 | 7.48 | 112,903 | 1,458 |
+| 7803 | Half | 79.9 | 2.6, 11.3 | 7.63 | 112,620 | 1,556 |
 
-So cores and the p99 rise by 4% at most, and packets not at all. But the p99's excess over the floor rose by a third to a half in these pairs, about as much as it differed between two plain runs. A quiet machine must say whether that is real.
+So cores and the p99 rise by 4% at most, and packets not at all. But the p99's excess over the floor rose in all three pairs, by 19 to 50%. It differed by 40% between plain runs, so a quiet machine must say how much of that is real.
 
 ## What stands in the way
 

@@ -18,6 +18,7 @@ use crate::vat::Vat;
 pub struct Session {
     pub(crate) id: SessionId,
     pub(crate) link: LinkId,
+    pub(crate) whereabouts: grano_proto::Whereabouts,
     pub(crate) local: Arc<Peer>,
     /// The peer's own, which saves each message a read of the peer.
     pub(crate) vat: Arc<Vat>,
@@ -34,6 +35,8 @@ pub struct Session {
     pub(crate) piped_sends_resume: AtomicU64,
     /// Its other peer is about to stop or to move, and accepts no new one-way messages.
     pub(crate) is_shut: AtomicBool,
+    /// Except on the imports that follow.
+    pub(crate) spares_followers: AtomicBool,
     /// See [`Host::asks_first`](grano_proto::Host::asks_first).
     pub(crate) asks_first: AtomicBool,
     /// See `drain::unsent`.
