@@ -24,22 +24,39 @@ The judges were the 26 tests in `tests/overload`, whose limits were not changed,
 
 | Try | What happened |
 |---|---|
-| A slow tenant's messages are simply not counted, and rations hold them back (COMMIT1) | All but one old test passed. But tenants take equal turns, so in any overload the busiest two or three look slow. They gathered 35,000 to 53,000 messages, from sessions too light to be rationed, and the share p99 was 0.1 to 4.9 s. |
+| A slow tenant's messages are simply not counted, and rations hold them back (cc1ab89d) | All but one old test passed. But tenants take equal turns, so in any overload the busiest two or three look slow. They gathered 35,000 to 53,000 messages, from sessions too light to be rationed, and the share p99 was 0.1 to 4.9 s. |
 | Equal turns for all waiting sessions | By arithmetic, 12,000 messages that a flood got in before its first refusal leave at a fair 40 a second. Three quarters of a lap now go by the queues' lengths. |
 | Growth is judged for the whole link | By reading, it would refuse a fixed number of calls in flight beside another session's flood. |
-| The pool's part comes back as soon as the queue is short (COMMIT2) | The sender's whole queue came at once, 3,500 messages at a host that starts 400 in a tick, and the cycle began again. The link now stays wary for a second. |
+| The pool's part comes back as soon as the queue is short (cd4389f7) | The sender's whole queue came at once, 3,500 messages at a host that starts 400 in a tick, and the cycle began again. The link now stays wary for a second. |
 | The first few messages go uncounted even under a quota | They took the tenant's turns unseen, so its quota fell to nothing and the host idled. |
 | A tenant is slow if its part takes over two ticks | A small window hides it: a tenant that starts 100 in a tick holds a quick neighbour's senders to the same pace, and never looks slow. It is now slow if it holds most of the credit at two ticks in a row. |
 | A slow tenant's reserve follows its quota | The flood's first backlog took the quota to one, and over 1,000 light calls were refused. |
 | A session's queue is a part of the link's pace | Too long for a slow tenant's sessions. It is now a tick of the session's own pace. |
 | `ready` waits for an empty lane | Beside a greedy task it got 159 calls in, of 2,000 that the test asks for. It now gets places in the queue, in turn. |
-| A session is forgiven whenever its queue empties (COMMIT3) | Middling sessions were then never refused, laps grew, and accepted calls had a p99 of 0.84 s against a limit of 0.6. |
+| A session is forgiven whenever its queue empties (634c1b3a) | Middling sessions were then never refused, laps grew, and accepted calls had a p99 of 0.84 s against a limit of 0.6. |
+| A session's window grows with all the credit that its link gets (f1b79f47) | On a short path the credit for messages that were only set aside doubled it, and a move beside a busy facet missed its 45 s. It now grows only to about three round trips' credit. |
 
-That last p99 is sensitive. Small changes to the turns moved it between under 0.6 s and 0.87 s.
+That p99 is sensitive. Small changes to the turns moved it between under 0.6 s and 0.87 s.
 
 ## Measurements
 
-MEASURED
+These are `--release` builds on a machine whose other cores were building. **Each is a single run,** and the same load fitted in some runs and not in others: one core carried between 140,000 and 270,000 starts a second. So only large differences mean anything.
+The builds after the start also have others' changes to workers and ticks.
+
+`hot-server`, seed 21, its hot node on one core, in the seconds of its second surge after the first:
+
+| Build | Thousand starts a second | Waiting at the host | Share p99, ms | Normal again after |
+|---|---|---|---|---|
+| Before (17d12099) | 95 to 124 | 284,000 to 541,000 | Over 1% failed | Over 3 s |
+| Slow tenants uncounted (cc1ab89d) | 122 to 138 | 27,000 to 39,000 | 123 to 3,572 | 2 s |
+| With quotas (6bdb0520) | 206 to 227 | 7,000 to 10,000 | 47 to 68 | 1 s |
+| Wary windows, 20 ms (85737a15) | 159 to 218 | 4,000 to 7,000 | 39 to 59 | 1 s |
+| The same with 3 ms and a floor of 32 | 176 to 213 | Under 1,000 | 18 to 23 | 1 s |
+
+So a shorter wait cost no throughput, and 5 ms was chosen. The surge's first second had a p99 of 0.23 s in the last two.
+
+`hot-flood`, seed 11, on four cores, in its last surge: 53,000 to 311,000 starts a second before, with up to 548,000 waiting and 619,161 errors. With 85737a15 it was 279,000 to 324,000, with at most 14,000 waiting and no error.
+LATER
 
 ## What is left
 

@@ -1,10 +1,10 @@
 # Three limits at a peak
 
-**None of these changes is in the product yet.** Speed work waits until the bugs that lose data are fixed, so they are only in the history. Below, "now" and "after" describe 612e5391, the last commit of that line.
+These changes were first kept only in the history, and the table says what became of each. Below, "now" and "after" describe 612e5391, the last commit of that line.
 
 | Change | Commit | State |
 |---|---|---|
-| A session's window follows its link's credit | ebb15de4, with its test | To be taken |
+| A session's window follows its link's credit | ebb15de4, with its test | Taken, and then [tied to the round trip](credit-for-each-link.md) |
 | No helper is called for jobs that only spin for a lock | 4b90eb8c | To be taken, though the sample is small |
 | The wait in a socket is left out of round trips | de297748, undone by 612e5391 | Needs a second try |
 | All three behind switches, as they were timed | 465cf870 | Only for measuring |
