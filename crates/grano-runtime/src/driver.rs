@@ -18,6 +18,7 @@ use crate::address_book::{AddressBook, Resolver};
 use crate::config::NetConfig;
 use crate::crew::{Crew, FIRST, Spreading};
 use crate::env::SystemEnv;
+use crate::greeters::Greeters;
 use crate::network::Network;
 use crate::pool::WorkerPool;
 use crate::port::Port;
@@ -81,7 +82,7 @@ impl Driver {
             datagrams,
             poll.registry(),
             port.clone(),
-            (resolver, spreading),
+            (resolver, spreading, Greeters::new(vat.clone(), env.wakeup.clone(), net.threads)),
             counters.clone(),
         )?;
         let runtime = Runtime::new(vat.clone(), env.clone(), FIRST);

@@ -13,6 +13,8 @@ use crate::socket::Way;
 
 /// With this many waiting, one more needs a cookie.
 const CROWD: usize = 32;
+/// With more than this many, other threads help.
+const FEW: usize = 8;
 const MAX_WAITING: usize = 1024;
 /// A cookie is good for this period and the next.
 const COOKIE_PERIOD: Duration = Duration::from_secs(60);
@@ -65,6 +67,8 @@ pub fn host(address: SocketAddr) -> IpAddr {
 pub struct Admission {
     /// By the round in which each is answered. A host has one in each round.
     waiting: VecDeque<(u64, Initiation)>,
+    /// How many at its front have been put back.
+    put_back: usize,
 }
 
 impl Admission {
@@ -95,7 +99,21 @@ impl Admission {
     /// The next initiation. One that `is_answered` already costs nothing, and any other needs `may_work`.
     pub fn next(&mut self, may_work: bool, is_answered: impl Fn(&Initiation) -> bool) -> Option<Initiation> {
         let first = self.waiting.pop_front_if(|(_, first)| may_work || is_answered(first));
+        self.put_back = self.put_back.saturating_sub(first.is_some().into());
         first.map(|(_, initiation)| initiation)
+    }
+
+    /// One for another thread, if there are more than this one will soon answer.
+    pub fn next_spare(&mut self, is_new: impl Fn(&Initiation) -> bool) -> Option<Initiation> {
+        let mut spare = self.waiting.iter().enumerate().skip(self.put_back).take(FEW);
+        let (place, _) = spare.find(|(_, (_, it))| is_new(it)).filter(|_| self.waiting.len() > FEW)?;
+        self.waiting.remove(place).map(|(_, initiation)| initiation)
+    }
+
+    /// For one that no other thread can answer.
+    pub fn put_back(&mut self, initiation: Initiation) {
+        self.waiting.push_front((self.waiting.front().map_or(0, |(round, _)| *round), initiation));
+        self.put_back += 1;
     }
 
     pub fn deadline(&self) -> Time {

@@ -82,6 +82,11 @@ impl Flight {
         self.sent.push_back(sent);
     }
 
+    pub fn trim(&mut self) {
+        self.sent.shrink_to(2);
+        self.lost.shrink_to_fit();
+    }
+
     pub fn last_mut(&mut self) -> Option<&mut Sent> {
         self.sent.back_mut()
     }

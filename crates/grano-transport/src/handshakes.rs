@@ -4,12 +4,15 @@
 //! dialler is live and at its address, and can already carry frames. The exception is an initiation with a first
 //! flight: its beacon shows that it is recent, so it opens a connection at once.
 
+mod apart;
+
 use std::time::Duration;
 
 use foldhash::HashMap;
 use grano_vat::{Cursor, LinkId, PublicKey, SecretKey, Time, Vat};
 use smallvec::SmallVec;
 
+pub use self::apart::{Unanswered, Worked};
 use crate::admission::{Admission, Initiation};
 use crate::allowance::{Allowance, Unproven};
 use crate::beacons::Beacons;
@@ -17,7 +20,7 @@ use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, Header, Mac};
 use crate::dial::{Dial, initiation_mac};
 use crate::first_flight::{Arrival, MOST_PARTS};
-use crate::noise::{Greeted, Identity, Keys};
+use crate::noise::{Greeted, Identity, Keys, Responder};
 use crate::socket::{Way, send_plain};
 use crate::target::Target;
 
@@ -33,6 +36,31 @@ struct Answer {
     noise: Vec<u8>,
     started: Time,
     state: Answered,
+}
+
+impl Answer {
+    fn offer(
+        vat: &Vat,
+        now: Time,
+        (way, header): (Way, Header),
+        responder: Responder,
+        (remote, hello): (PublicKey, Vec<u8>),
+    ) -> Option<Answer> {
+        if hello.is_empty() {
+            let (_, noise) = responder.respond(header.from, &[])?;
+            return Some(Answer { noise, started: now, state: Answered::Probe });
+        }
+        let reply = vat.links().offer(remote, &hello);
+        let (keys, noise) = responder.respond(header.from, &reply)?;
+        let state = Answered::Offer(Offer { way, header, keys, remote, hello, reply }.into());
+        Some(Answer { noise, started: now, state })
+    }
+
+    fn send(&self, context: &mut Context<'_>, initiation: &Initiation) {
+        let response = Datagram::Response { to: initiation.from, noise: self.noise[..].into() };
+        // So a connection opens only if full datagrams pass both ways.
+        send_plain(context.socket, &initiation.way, &response, BASE_SIZE);
+    }
 }
 
 enum Answered {
@@ -218,9 +246,7 @@ impl Handshakes {
                 outcomes.extend(opened.map(|opened| Outcome::Opened(opened.into())));
             }
             let Some(answer) = self.answers.get_mut(&known.unwrap_or(id)) else { continue };
-            let response = Datagram::Response { to: initiation.from, noise: answer.noise[..].into() };
-            // So a connection opens only if full datagrams pass both ways.
-            send_plain(context.socket, &initiation.way, &response, BASE_SIZE);
+            answer.send(context, &initiation);
             if let (Some(id), Answered::Flight(arrival)) = (known, &mut answer.state) {
                 arrival.take(vat, &mut initiation.part);
                 outcomes.push(Outcome::Repeated(id));
@@ -239,12 +265,9 @@ impl Handshakes {
         let Initiation { way, from, .. } = *initiation;
         let (responder, Greeted { remote, hello, flight }) =
             self.identity.read(from, &initiation.noise, |beacon| self.beacons.secret(beacon))?;
-        if hello.is_empty() {
-            let (_, noise) = responder.respond(id, &[])?;
-            return Some((Answer { noise, started: now, state: Answered::Probe }, None));
-        }
         let header = Header { to: from, from: id, number: 0 };
-        if let Some(((beacon, key), allowance)) = flight.zip(self.unproven.allow())
+        if let Some(((beacon, key), allowance)) =
+            flight.filter(|_| !hello.is_empty()).zip(self.unproven.allow())
             && let Some((link, cursor)) = { vat.links().take_flight(remote, &hello, beacon) }
         {
             let mut arrival = Arrival::new(link, key);
@@ -255,10 +278,7 @@ impl Handshakes {
             let answer = Answer { noise, started: now, state: Answered::Flight(arrival.into()) };
             return Some((answer, Some(Opened { link, cursor, connection, allowance: Some(allowance) })));
         }
-        let reply = vat.links().offer(remote, &hello);
-        let (keys, noise) = responder.respond(id, &reply)?;
-        let state = Answered::Offer(Offer { way, header, keys, remote, hello, reply }.into());
-        Some((Answer { noise, started: now, state }, None))
+        Some((Answer::offer(vat, now, (way, header), responder, (remote, hello))?, None))
     }
 
     /// Takes the first sealed datagram of a connection that was offered, and leaves it as it came.

@@ -92,6 +92,10 @@ impl Outbox {
         self.enqueue(Piece { place, bytes, is_urgent, purpose, losses: (0, Time::NEVER) }, 2);
     }
 
+    pub fn trim(&mut self) {
+        self.queues.iter_mut().for_each(|queue| queue.shrink_to(1));
+    }
+
     pub fn push_lost(&mut self, piece: Piece) {
         self.enqueue(piece, 1);
     }

@@ -20,7 +20,7 @@ use crate::allowance::{Allowance, Metered};
 use crate::census::Census;
 use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, ENVELOPE, HEADER, Header, TAG, split};
-use crate::handshakes::{Handshakes, Opened, Outcome};
+use crate::handshakes::{Handshakes, Opened, Outcome, Unanswered, Worked};
 use crate::reading::PathReading;
 use crate::reassembly::Reassembly;
 use crate::relay::{self, Switchboard};
@@ -534,6 +534,16 @@ impl Transport {
         self.switchboard.lock().locate(|link| self.address_of(link).filter(|_| is_heard(&link)));
         self.switch(socket, now, |_, _| {});
         self.tidy_if_due(socket, now);
+    }
+
+    /// An initiation for another thread to answer, while many wait. Pass the result to [`Self::take_worked`].
+    pub fn spare_handshake(&mut self) -> Option<Unanswered> {
+        let id = (self.handshakes.admission.deadline() < Time::NEVER).then(|| self.new_id())?;
+        self.handshakes.give_out(id)
+    }
+
+    pub fn take_worked(&mut self, socket: &mut dyn Socket, now: Time, worked: Worked) {
+        self.handshakes.take_back(context!(self, socket, now), worked);
     }
 
     fn serve_timers(&mut self, socket: &mut dyn Socket, now: Time) {

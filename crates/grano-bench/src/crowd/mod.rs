@@ -78,6 +78,12 @@ pub struct Args {
     /// Each node's `memory_budget`. The run then passes though some clients find no room
     #[arg(long, value_name = "BYTES")]
     memory_budget: Option<usize>,
+    /// Each node's `Config::eager_links`
+    #[arg(long, value_name = "COUNT")]
+    eager_links: Option<usize>,
+    /// Then freeze the first node for so many seconds. Up to 4, that must break nothing
+    #[arg(long, value_name = "SECONDS")]
+    pause: Option<u8>,
     /// Each node's threads
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     threads: u8,
@@ -213,6 +219,12 @@ impl<'a> Run<'a> {
         self.end_phase("idle", &mut reading).await?;
         self.load().await?;
         self.end_phase("busy", &mut reading).await?;
+        if let Some(seconds) = self.args.pause {
+            self.nodes.pause_first(Duration::from_secs(seconds.into())).await?;
+            // Whatever it has broken shows within a lease.
+            sleep(grano::Config::default().lease).await;
+            self.end_phase("pause", &mut reading).await?;
+        }
         if self.args.restart {
             reading.forget_first_node();
             let killed = monotonic();
@@ -258,7 +270,7 @@ impl<'a> Run<'a> {
         if !is_restart && !phase.errors.is_empty() {
             self.report.failures.push(format!("{name}: clients had errors with no fault"));
         }
-        if phase.nodes.iter().skip(is_restart.into()).any(|node| node.elections > 0) {
+        if phase.nodes.iter().skip((is_restart || name == "pause").into()).any(|node| node.elections > 0) {
             self.report.failures.push(format!("{name}: a ledger changed hands with no fault"));
         }
         self.report.phases.push(phase);

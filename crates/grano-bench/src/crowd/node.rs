@@ -28,6 +28,8 @@ pub struct Args {
     threads: usize,
     #[arg(long)]
     memory_budget: Option<usize>,
+    #[arg(long)]
+    eager_links: Option<usize>,
 }
 
 static NODE: OnceLock<Node> = OnceLock::new();
@@ -42,11 +44,14 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let contact = |index: usize| Contact { key: key(index).public(), hints: vec![args.nodes[index].clone()] };
     let (address, is_home) = (&args.nodes[args.index], args.index < args.homes);
+    let mut config = grano::Config::default();
+    config.memory_budget = args.memory_budget.unwrap_or(config.memory_budget);
+    config.eager_links = args.eager_links.unwrap_or(config.eager_links);
     let mut builder = Node::builder()
+        .config(config)
         .key(key(args.index))
         .data_dir(&args.data)
         .threads(args.threads)
-        .memory_budget(args.memory_budget.unwrap_or(grano::Config::default().memory_budget))
         .restore(|_| Ok(Lobby::default()))
         .saved::<Document>()
         .advertise(address)

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use grano::Ticket;
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -39,7 +40,7 @@ impl<'a> Nodes<'a> {
     }
 
     fn spawn(&self, index: usize) -> Result<Child> {
-        let Args { nodes, threads, memory_budget, .. } = self.args;
+        let Args { nodes, threads, memory_budget, eager_links, .. } = self.args;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["bench", "crowd-node", "--nodes", &self.addresses.join(",")]);
         command.args([
@@ -50,13 +51,14 @@ impl<'a> Nodes<'a> {
         command
             .arg(format!("--threads={threads}"))
             .args(memory_budget.map(|it| format!("--memory-budget={it}")));
+        command.args(eager_links.map(|it| format!("--eager-links={it}")));
         command.arg("--data").arg(self.folder.path().join(index.to_string()));
         let mut only = CpuSet::new();
         self.args.cores.get(index).into_iter().flatten().for_each(|&core| only.set(core));
         // SAFETY: the closure makes two system calls and neither allocates nor locks.
         unsafe {
             command.pre_exec(move || {
-                rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+                rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
                 Ok(if only.count() > 0 {
                     sched_setaffinity(None, &only)?
                 })
@@ -70,6 +72,13 @@ impl<'a> Nodes<'a> {
         let output = self.running[index].stdout.take().context("the node is not new")?;
         let line = timeout(Duration::from_secs(60), BufReader::new(output).lines().next_line()).await;
         Ok(line.context("a node did not serve within a minute")??.context("a node exited")?.parse()?)
+    }
+
+    pub async fn pause_first(&self, span: Duration) -> Result<()> {
+        let id = self.running[0].id().and_then(|id| Pid::from_raw(id as i32)).context("a node exited")?;
+        kill_process(id, Signal::STOP)?;
+        tokio::time::sleep(span).await;
+        Ok(kill_process(id, Signal::CONT)?)
     }
 
     /// Kills the first, and starts it again.

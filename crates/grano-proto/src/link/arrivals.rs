@@ -54,6 +54,13 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
+    /// A map that has been emptied keeps a node.
+    pub fn free_buffers(&mut self) {
+        if self.early.is_empty() && self.unfinished.is_empty() {
+            (self.early, self.unfinished) = Default::default();
+        }
+    }
+
     #[inline]
     pub fn has(&self, number: u64) -> bool {
         number <= self.through || self.beyond.iter().any(|run| (run.first..=run.last).contains(&number))

@@ -91,7 +91,7 @@ impl TheirNames {
 }
 
 pub struct Names {
-    parties: Slab<Party>,
+    parties: Slab<Party, 4>,
     by_key: Table<PublicKey, u32>,
     theirs: TheirNames,
     idle: VecDeque<(Time, Id)>,

@@ -48,7 +48,8 @@ pub struct Uploads<H: Host> {
     /// The same ones, by session.
     of_sessions: SortedSet<(SessionSlot, u64)>,
     serial: u64,
-    sending: [Option<Upload<H>>; UPLOADS],
+    /// Boxed, since most links never have one.
+    sending: [Option<Box<Upload<H>>>; UPLOADS],
     /// Their last chunks have gone, and the frames that use them wait for certificates.
     is_kept: [bool; UPLOADS],
     last: usize,
@@ -99,7 +100,7 @@ impl<H: Host> Uploads<H> {
                 return None;
             }
             let [large, huge] = &mut self.waiting;
-            let upload = self.sending[self.last].take().or_else(|| {
+            let upload = self.sending[self.last].take().map(|upload| *upload).or_else(|| {
                 let huge = if self.last == 0 { None } else { huge.pop_first() };
                 let (serial, upload) = huge.or_else(|| large.pop_first())?;
                 self.of_sessions.remove(&(upload.lane.session, serial));
@@ -110,13 +111,13 @@ impl<H: Host> Uploads<H> {
     }
 
     pub fn put_back(&mut self, upload: Upload<H>) {
-        self.sending[self.last] = Some(upload);
+        self.sending[self.last] = Some(upload.into());
     }
 
     /// Takes one of a session's uploads, with its index if it has begun.
     pub fn take_of(&mut self, session: SessionSlot) -> Option<(Option<u8>, Upload<H>)> {
         let begun = (0..).zip(&mut self.sending).find_map(|(index, slot)| {
-            slot.take_if(|upload| upload.lane.session == session).map(|upload| (Some(index), upload))
+            slot.take_if(|upload| upload.lane.session == session).map(|upload| (Some(index), *upload))
         });
         begun.or_else(|| {
             let (_, serial) =

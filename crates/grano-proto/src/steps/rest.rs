@@ -25,6 +25,10 @@ impl<H: Host> Link<H> {
         if listed.is_some() {
             // It has had no traffic since the last.
             self.log.free_buffers();
+            self.arrivals.free_buffers();
+            self.arrears.shrink_to_fit();
+            self.errands.shrink_to_fit();
+            self.later.shrink_to_fit();
         }
         self.rest = self.next_rest();
         self.node.rota.list(self.id.key, listed, self.rest);
@@ -70,7 +74,9 @@ impl<H: Host> Link<H> {
 
     /// Whether it has anything that counts ticks, or that waits for what no step tells it of.
     fn needs_every_tick(&self) -> bool {
-        self.is_open() && self.has_live_work()
+        static ALL: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("TRY_TICK_ALL").is_some());
+        *ALL || self.is_open() && self.has_live_work()
             || self.is_tidying
             || self.is_dismantled
             || self.meeting.flight.is_some()

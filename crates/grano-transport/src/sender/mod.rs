@@ -176,6 +176,14 @@ impl Sender {
         self.flight.patient_gap = self.lag.heartbeat * 2 / 5;
     }
 
+    /// Gives back the room that a burst took, if that is over.
+    pub fn trim(&mut self) {
+        if !self.has_backlog() && self.flight.has_few() {
+            self.outbox.trim();
+            self.flight.trim();
+        }
+    }
+
     pub fn header(&self) -> Header {
         self.header
     }

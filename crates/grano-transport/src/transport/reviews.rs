@@ -27,6 +27,7 @@ impl Transport {
             let Entry { link, connection, closing, wears_at, .. } = &mut **entry;
             let (link, number, is_closing) = (*link, connection.sender.header().number, closing.is_some());
             connection.receiver.reassembly.tidy(&(&*self.vat, link));
+            connection.sender.trim();
             let end =
                 connection.last_heard + if connection.sender.is_carrying() { SILENT } else { SUPERSEDED };
             // A new connection starts each batch afresh, so it waits for a lull if one comes.
