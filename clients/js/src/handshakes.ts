@@ -1,11 +1,16 @@
 // A browser opens one socket to an address at a time, and a proxy may serve many nodes under any names. So a
 // handshake that hangs must give way to those behind it. None is forbidden to dial.
+//
+// But it may only be waiting in the proxy's queue, as after a restart under many pages. The proxy then works for each
+// one that has been given up too, so patience doubles with each miss until it outlasts the queue.
 
-/** The least that one waits for those ahead, and how long before any has ended. Each miss of its own adds as much. */
+/** The least that one waits for those ahead, and how long before any has ended. */
 const TURN_MS = 1000;
 const FIRST_TURN_MS = 4000;
-const MOST_MISSES = 3;
-const MEMORY_MS = 60_000;
+/** The same when none waits behind it. */
+const ALONE_MS = 8000;
+const LONGEST_WAIT_MS = 60_000;
+const MEMORY_MS = 2 * LONGEST_WAIT_MS;
 /** Chromium puts each dial off by up to 5 s, once this many have lately been made for each that opened. */
 const THROTTLED = { dials: 13, withinMs: 240_000, handshakeMs: 6000 };
 
@@ -52,13 +57,18 @@ export function giveUp(socket: WebSocket): void {
   socket.close();
 }
 
+/** Whether a socket that has been opening for `ms` has taken too long, though it holds up no other. */
+export function isOverdue(socket: WebSocket, ms: number): boolean {
+  return ms > patience(socket, ALONE_MS);
+}
+
 export function makeWay(): void {
   const now = performance.now();
   for (const [url, { at }] of misses) if (now - at > MEMORY_MS) misses.delete(url);
   line = line.filter(({ socket }) => isOpening(socket));
   for (const [place, waiter] of line.entries()) {
-    const waited = (now - waiter.waitsSince) / (1 + missesOf(waiter.socket));
-    const hasHadTurn = (it: Handshake) => waited >= (waiter.isUrgent && !it.isUrgent ? TURN_MS : turnMs);
+    const hasHadTurn = (it: Handshake) =>
+      now - waiter.waitsSince >= patience(waiter.socket, waiter.isUrgent && !it.isUrgent ? TURN_MS : turnMs);
     const ahead = line
       .slice(0, place)
       .filter((it) => isOpening(it.socket) && mayHoldUp(it, waiter) && hasHadTurn(it));
@@ -76,9 +86,13 @@ function mayHoldUp({ url, socket }: Handshake, waiter: Handshake): boolean {
 }
 
 function missesOf(socket: WebSocket): number {
-  return Math.min(misses.get(socket.url)?.count ?? 0, MOST_MISSES);
+  return misses.get(socket.url)?.count ?? 0;
 }
 
-function isOpening(socket: WebSocket): boolean {
+function patience(socket: WebSocket, firstMs: number): number {
+  return Math.min(firstMs * 2 ** missesOf(socket), LONGEST_WAIT_MS);
+}
+
+export function isOpening(socket: WebSocket): boolean {
   return socket.readyState === WebSocket.CONNECTING;
 }

@@ -1,6 +1,6 @@
 // Datagrams in a browser, one in each message. A socket opens when there is something to send.
 import type { Network, Receive } from './engine.js';
-import { giveUp, joinLine, longestHandshakeMs, makeWay } from './handshakes.js';
+import { giveUp, isOpening, isOverdue, joinLine, longestHandshakeMs, makeWay } from './handshakes.js';
 import type { Found, Place } from './seam.js';
 
 /** Datagrams beyond these are dropped, as by a router. The second is for a socket that has yet to open. */
@@ -38,7 +38,7 @@ export class WebSockets implements Network {
   readonly #heardAt = new Map<string, number>();
   readonly #afterPass: (() => void)[] = [];
   readonly #passes = new MessageChannel();
-  readonly #tidying = setInterval(() => this.#closeSilentSince(performance.now() - SILENT_MS), 1000);
+  readonly #tidying = setInterval(() => this.#closeSilent(), 1000);
 
   constructor(readonly receive: Receive) {}
 
@@ -77,7 +77,7 @@ export class WebSockets implements Network {
       }
     }
     // A hidden tab tidies only once a minute.
-    if (opening && performance.now() - opening.heardAt > SILENT_MS) giveUp(opening.socket);
+    if (opening && isOverdue(opening.socket, performance.now() - opening.heardAt)) giveUp(opening.socket);
     makeWay();
     opening ??= this.#open(to);
     if (opening) opening.early = [...opening.early, datagram].slice(-MAX_EARLY);
@@ -139,9 +139,12 @@ export class WebSockets implements Network {
     return path;
   }
 
-  #closeSilentSince(time: number): void {
+  #closeSilent(): void {
     for (const [url, paths] of this.#paths) {
-      for (const { socket, heardAt } of paths) if (heardAt < time) giveUp(socket);
+      for (const { socket, heardAt } of paths) {
+        const silence = performance.now() - heardAt;
+        if (isOpening(socket) ? isOverdue(socket, silence) : silence > SILENT_MS) giveUp(socket);
+      }
       const left = paths.filter(({ socket }) => socket.readyState <= WebSocket.OPEN);
       if (left.length > 0) this.#paths.set(url, left);
       else this.#paths.delete(url);

@@ -106,3 +106,24 @@ test('also once a dead node has made the browser put dials off', () => {
   for (const end = now + 100_000; now < end;) msToOpen('wss://i.test/fails', [], []);
   assert(outlivesStall('wss://j.test/slow', 0));
 });
+
+test("patience outlasts a proxy's queue, however many of its nodes are dialled", () => {
+  for (const count of [1, 3]) {
+    const network = new WebSockets(() => {});
+    const urls = Array.from({ length: count }, (_, node) => `wss://k${count}.test/node${node}`);
+    const dialledAt = new Map<Socket, number>();
+    const start = now;
+    sockets = [];
+    while (!sockets.some((it) => it.readyState === Socket.OPEN)) {
+      assert(now - start < 90_000, `none of ${sockets.length} dials got in`);
+      for (const url of urls) network.send([url, 0], new Uint8Array());
+      now += 100;
+      for (const socket of sockets.filter((it) => it.readyState === Socket.CONNECTING)) {
+        dialledAt.set(socket, dialledAt.get(socket) ?? now);
+        if (now - (dialledAt.get(socket) ?? now) >= 20_000) socket.advance(HANDSHAKE_MS);
+      }
+    }
+    assert(sockets.length <= 7 * count, `${sockets.length} dials`);
+    network.close();
+  }
+});

@@ -2,6 +2,7 @@
 
 mod changes;
 mod copies;
+mod crowd;
 mod lifetimes;
 pub mod nodes;
 mod path;

@@ -17,7 +17,7 @@ use crate::relay::Totals;
 use crate::relay::tests::Rig as Relay;
 use crate::{Address, Label, Target, Transport};
 
-struct Clock {
+pub struct Clock {
     began: Instant,
     nanos: AtomicU64,
     draws: AtomicU64,
@@ -63,7 +63,7 @@ pub struct Nodes {
     /// A connection beside the datagrams, as over TCP, which carries the link at once.
     pub stream: Option<[Cursor; 2]>,
     relay: Option<Relay>,
-    clock: Arc<Clock>,
+    pub clock: Arc<Clock>,
     /// By arrival, each with the node that it is for.
     travelling: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
     sent: u64,
@@ -71,7 +71,7 @@ pub struct Nodes {
     target: Cap,
 }
 
-fn address(end: usize) -> SocketAddr {
+pub fn address(end: usize) -> SocketAddr {
     ([127, 0, 0, 1], 1 + end as u16).into()
 }
 

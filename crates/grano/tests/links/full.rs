@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use grano::{Bytes, Config, Contact, Node, NodeBuilder, Ref, Result, SecretKey};
+use grano::{Bytes, Config, Contact, DialPolicy, Fleet, Node, NodeBuilder, Ref, Result, SecretKey};
 use grano_vat::untyped::Raw;
 use tempfile::TempDir;
 
@@ -86,6 +86,22 @@ fn keepers_that_are_full_of_clients_still_keep_a_ledger() {
         for (_, mirror) in crowds.iter().flat_map(|(clients, _)| clients) {
             mirror.echo(Bytes::new()).await?;
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_of_the_fleet_passes_both_the_limit_and_the_dial_policy() {
+    case(async {
+        let host = Site::at("127.0.0.1:0", small().temporary()).await?;
+        let _crowd = fill(&host).await?;
+        let builder = Node::builder().temporary().dial_policy(DialPolicy::PublicOnly);
+        let member = Site::at("127.0.0.1:0", builder).await?;
+        let fleet = Fleet { seeds: Vec::new(), nodes: vec![host.node.contact(), member.node.contact()] };
+        [&host, &member].into_iter().for_each(|it| it.node.set_fleet(fleet.clone()));
+        member.dial(&host.node.contact()).await?;
+        let stranger = Site::start().await?;
+        assert!(member.dial(&stranger.node.contact()).await.unwrap_err().message().contains("dial policy"));
         Ok(())
     });
 }
