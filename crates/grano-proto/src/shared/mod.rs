@@ -9,6 +9,8 @@ pub mod peers;
 pub mod room;
 pub mod rota;
 
+use std::sync::atomic::AtomicBool;
+
 use crossbeam_queue::SegQueue;
 use crossbeam_utils::CachePadded;
 use grano_wire::PublicKey;
@@ -20,7 +22,7 @@ use self::directory::{Directory, usable_hints};
 use self::peers::Peers;
 use self::rota::Rota;
 use crate::config::Config;
-use crate::ids::LinkId;
+use crate::ids::{LinkId, LinkKey};
 use crate::permit::Disturbances;
 use crate::slab::Hasher;
 use crate::stats::Stats;
@@ -40,6 +42,9 @@ pub struct Shared {
     pub totals: Mutex<Stats>,
     /// For each worker, the links that its transport should look at.
     pub ready: boxcar::Vec<SegQueue<LinkId>>,
+    /// And those of its links for which others have left steps.
+    pub trays: boxcar::Vec<SegQueue<LinkKey>>,
+    pub has_several_workers: AtomicBool,
 }
 
 impl Shared {
@@ -50,7 +55,7 @@ impl Shared {
     }
 
     pub fn new(config: Config, key: PublicKey, hints: &[String], hasher: Hasher) -> Shared {
-        let (closing, totals, ready) = Default::default();
+        let (closing, totals, ready, trays, has_several_workers) = Default::default();
         Shared {
             key,
             hints: usable_hints(hints.iter().map(String::as_str)).join(" "),
@@ -64,6 +69,8 @@ impl Shared {
             disturbances: Disturbances::default(),
             totals,
             ready,
+            trays,
+            has_several_workers,
         }
     }
 }
