@@ -56,7 +56,8 @@ impl Tabs {
     }
 
     pub fn bytes(&self) -> usize {
-        self.total.load(Relaxed)
+        // The total is seldom in the cache.
+        if self.by_peer.is_empty() { 0 } else { self.total.load(Relaxed) }
     }
 }
 

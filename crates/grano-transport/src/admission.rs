@@ -1,20 +1,28 @@
 //! Limits on what strangers' datagrams can make a node do.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use grano_vat::Time;
 use grano_vat::wire::encode;
 
 use crate::datagram::{ConnectionId, Mac};
 use crate::secret::Secret;
 use crate::socket::Way;
+use crate::target::Target;
 
 /// With this many waiting, one more needs a cookie.
 const CROWD: usize = 32;
 /// With more than this many, other threads help.
 const FEW: usize = 8;
+/// One who would wait behind this many is put off, or behind twice as many once he has brought a cookie.
+const THRONG: usize = 128;
+/// Those who are put off are to return this far apart. Beyond half of the longest wait, they are spread over the rest.
+const RETURN_GAP: Duration = Duration::from_micros(200);
+const SHORTEST_WAIT: Duration = Duration::from_millis(50);
+pub const LONGEST_WAIT: Duration = Duration::from_secs(7);
 const MAX_WAITING: usize = 1024;
 /// A cookie is good for this period and the next.
 const COOKIE_PERIOD: Duration = Duration::from_secs(60);
@@ -65,59 +73,113 @@ pub fn host(address: SocketAddr) -> IpAddr {
 /// A turn answers one, after it has served the live links. So handshakes get the time that those leave.
 #[derive(Default)]
 pub struct Admission {
-    /// By the round in which each is answered. A host has one in each round.
-    waiting: VecDeque<(u64, Initiation)>,
-    /// How many at its front have been put back.
-    put_back: usize,
+    waiting: BTreeMap<Place, Initiation>,
+    /// For each host with any: how many, and the round of its last.
+    hosts: HashMap<IpAddr, (usize, u64)>,
+    /// Where each address's latest is.
+    places: HashMap<Target, Place>,
+    serial: u64,
+    /// When the last who was put off is to return.
+    last_return: Time,
+}
+
+/// The round in which an initiation is answered, and its serial number. A host has one in each round. Round zero is
+/// for those that have been put back.
+type Place = (u64, u64);
+
+/// What to tell an initiation that is not queued.
+pub enum Rebuff {
+    Cookie(Mac),
+    Later(Duration),
 }
 
 impl Admission {
-    /// Queues or drops an initiation, or else returns the cookie that it must bring.
-    pub fn admit(&mut self, now: Time, secret: &Secret, initiation: Initiation, cookie: Mac) -> Option<Mac> {
-        let remote = initiation.way.target();
+    /// Queues or drops an initiation, or else says what its dialler must do.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        secret: &Secret,
+        initiation: Initiation,
+        (cookie, insists): (Mac, bool),
+    ) -> Option<Rebuff> {
+        let (remote, own) = (initiation.way.target(), self.hosts.get(&host(initiation.way.address.remote)));
         if self.waiting.len() >= CROWD {
+            let ahead = own.map_or(self.hosts.len(), |_| self.waiting.len());
+            let is_polite = !insists && !self.places.contains_key(&remote);
+            if is_polite && ahead >= if cookie == Mac::default() { THRONG } else { 2 * THRONG } {
+                return Some(Rebuff::Later(self.next_wait(now, initiation.mac)));
+            }
             let period = now.0 / COOKIE_PERIOD.as_nanos() as u64;
             let cookie_in = |period: u64| secret.mac(&encode(&("cookie", period, remote)));
-            if cookie != cookie_in(period) && cookie != cookie_in(period.wrapping_sub(1)) {
-                return Some(cookie_in(period));
+            let current = cookie_in(period);
+            if cookie != current && cookie != cookie_in(period.wrapping_sub(1)) {
+                return Some(Rebuff::Cookie(current));
             }
             // A dialler that has grown impatient keeps its place, and takes no second one.
-            if let Some((_, earlier)) = self.waiting.iter_mut().find(|(_, it)| it.way.target() == remote) {
+            if let Some(earlier) = self.places.get(&remote).and_then(|place| self.waiting.get_mut(place)) {
                 *earlier = initiation;
                 return None;
             }
         }
-        let last =
-            self.waiting.iter().rfind(|(_, other)| host(other.way.address.remote) == host(remote.address));
-        let current = self.waiting.front().map_or(0, |(round, _)| *round);
-        let round = last.map_or(current, |(round, _)| *round) + 1;
-        self.waiting.insert(self.waiting.partition_point(|(other, _)| *other <= round), (round, initiation));
-        self.waiting.truncate(MAX_WAITING);
+        let current = self.waiting.range((1, 0)..).next().map_or(0, |(&(round, _), _)| round);
+        self.insert(own.map_or(current, |&(_, last)| last) + 1, initiation);
+        if let Some((&last, _)) = self.waiting.last_key_value().filter(|_| self.waiting.len() > MAX_WAITING) {
+            self.remove(last);
+        }
         None
+    }
+
+    /// If they came again as they liked, refusing them would leave no time for letting any in.
+    fn next_wait(&mut self, now: Time, [random, ..]: Mac) -> Duration {
+        let half = LONGEST_WAIT / 2;
+        self.last_return = (self.last_return + RETURN_GAP).clamp(now + SHORTEST_WAIT, now + half);
+        let wait = self.last_return - now;
+        if wait == half { half + half * random.into() / 256 } else { wait }
+    }
+
+    fn insert(&mut self, round: u64, initiation: Initiation) {
+        self.serial += 1;
+        let (count, last) = self.hosts.entry(host(initiation.way.address.remote)).or_default();
+        (*count, *last) = (*count + 1, round.max(*last));
+        self.places.insert(initiation.way.target(), (round, self.serial));
+        self.waiting.insert((round, self.serial), initiation);
+    }
+
+    fn remove(&mut self, place: Place) -> Option<Initiation> {
+        let initiation = self.waiting.remove(&place)?;
+        let (from, remote) = (host(initiation.way.address.remote), initiation.way.target());
+        let (count, last) = self.hosts.get_mut(&from).expect("its host is counted");
+        (*count, *last) = (*count - 1, last.saturating_sub((*last == place.0).into()));
+        if *count == 0 {
+            self.hosts.remove(&from);
+        }
+        if self.places.get(&remote) == Some(&place) {
+            self.places.remove(&remote);
+        }
+        Some(initiation)
     }
 
     /// The next initiation. One that `is_answered` already costs nothing, and any other needs `may_work`.
     pub fn next(&mut self, may_work: bool, is_answered: impl Fn(&Initiation) -> bool) -> Option<Initiation> {
-        let first = self.waiting.pop_front_if(|(_, first)| may_work || is_answered(first));
-        self.put_back = self.put_back.saturating_sub(first.is_some().into());
-        first.map(|(_, initiation)| initiation)
+        let (&place, _) =
+            self.waiting.first_key_value().filter(|(_, first)| may_work || is_answered(first))?;
+        self.remove(place)
     }
 
     /// One for another thread, if there are more than this one will soon answer.
     pub fn next_spare(&mut self, is_new: impl Fn(&Initiation) -> bool) -> Option<Initiation> {
-        let mut spare = self.waiting.iter().enumerate().skip(self.put_back).take(FEW);
-        let (place, _) = spare.find(|(_, (_, it))| is_new(it)).filter(|_| self.waiting.len() > FEW)?;
-        self.waiting.remove(place).map(|(_, initiation)| initiation)
+        let mut spare = self.waiting.range((1, 0)..).take(FEW).filter(|_| self.waiting.len() > FEW);
+        let (&place, _) = spare.find(|(_, it)| is_new(it))?;
+        self.remove(place)
     }
 
     /// For one that no other thread can answer.
     pub fn put_back(&mut self, initiation: Initiation) {
-        self.waiting.push_front((self.waiting.front().map_or(0, |(round, _)| *round), initiation));
-        self.put_back += 1;
+        self.insert(0, initiation);
     }
 
-    pub fn deadline(&self) -> Time {
-        self.waiting.front().map_or(Time::NEVER, |_| Time(0))
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
     }
 }
 
@@ -134,12 +196,36 @@ mod tests {
             let mut admit = |cookie| {
                 let (from, mac, noise, part) = Default::default();
                 let initiation = Initiation { way, from, mac, noise, part };
-                admission.admit(Time(1), &secret, initiation, cookie)
+                admission.admit(Time(1), &secret, initiation, (cookie, remote != other))
             };
-            admit(Mac::default()).map(admit);
+            if let Some(Rebuff::Cookie(cookie)) = admit(Mac::default()) {
+                admit(cookie);
+            }
         }
         assert_eq!(admission.waiting.len(), MAX_WAITING, "one host may use the room that others leave");
         std::iter::from_fn(|| admission.next(true, |_| true)).position(|it| it.way.address.remote == other)
+    }
+
+    #[test]
+    fn a_crowd_of_many_hosts_is_put_off_for_ever_longer_but_not_one_who_insists() {
+        let (mut admission, secret) = (Admission::default(), Secret::new([1; 32]));
+        let mut dial = |number: u32, insists| {
+            let way = Target::from(SocketAddr::from(((0x7f00_0000 + number).to_be_bytes(), 1))).into();
+            let mut admit = |cookie| {
+                let (from, noise, part) = Default::default();
+                let initiation = Initiation { way, from, mac: [number as u8; 16], noise, part };
+                admission.admit(Time(1), &secret, initiation, (cookie, insists))
+            };
+            match admit(Mac::default())? {
+                Rebuff::Cookie(cookie) => admit(cookie).map(|_| panic!("its cookie is good")),
+                Rebuff::Later(wait) => Some(wait),
+            }
+        };
+        let waits: Vec<_> = (0..100_000).filter_map(|number| dial(number, false)).collect();
+        assert_eq!((waits.len(), waits[0]), (100_000 - THRONG, SHORTEST_WAIT));
+        let in_second = |second| waits.iter().filter(|wait| wait.as_secs() == second).count();
+        assert!((0..7).all(|second| (4500..25_000).contains(&in_second(second))) && in_second(7) == 0);
+        assert_eq!(dial(100_000, true), None);
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub enum Datagram<'a> {
         from: ConnectionId,
         /// Zeros, unless the other end has asked for it.
         cookie: Mac,
+        /// It is from a neighbour or an operator, who is not to be put off.
+        insists: bool,
         /// Shows that the sender knows the receiver's key, for the price of a hash.
         mac: Mac,
         #[serde(borrow)]
@@ -70,6 +72,11 @@ pub enum Datagram<'a> {
     /// A relay has no guest for this initiation. Anyone who has seen that can forge this.
     Absent {
         to: ConnectionId,
+    },
+    /// A node with a crowd at its door says when to dial again. Anyone who has seen the initiation can forge this.
+    Later {
+        to: ConnectionId,
+        millis: u16,
     },
 }
 

@@ -9,7 +9,7 @@ use crate::secret::mac;
 use crate::socket::{Socket, Way, send_plain};
 
 /// What an initiation with a first flight takes, besides its hello and the bytes of its part.
-const OVERHEAD: usize = 283;
+const OVERHEAD: usize = 284;
 /// Replies that are kept until the response, which they have passed, brings their key.
 const MOST_OVERTAKERS: usize = 4;
 
@@ -22,6 +22,7 @@ pub struct Dial {
     pub is_turned_away: bool,
     pub started: Time,
     pub overtakers: Vec<Vec<u8>>,
+    pub insists: bool,
     id: ConnectionId,
     noise: Vec<u8>,
     mac: Mac,
@@ -55,6 +56,7 @@ impl Dial {
         let mut space = Space::new(BASE_SIZE.saturating_sub(OVERHEAD + hello.len()), most_parts);
         let room = space.room();
         let (beacon, batch) = links.transmit_early(link, &mut space.cursor, room).unzip();
+        let insists = links.is_close_to(&remote);
         drop(links);
         let (initiator, noise, key) = identity.initiate(remote, id, &hello, beacon)?;
         let flight = key.zip(batch).map(|(key, batch)| {
@@ -70,6 +72,7 @@ impl Dial {
             is_turned_away: false,
             started: now,
             overtakers,
+            insists,
             id,
             noise,
             mac,
@@ -82,9 +85,15 @@ impl Dial {
     }
 
     fn send_with(&self, socket: &mut dyn Socket, part: &[u8]) {
-        let Self { id: from, cookie, mac, .. } = *self;
-        let initiation =
-            Datagram::Initiation { from, cookie, mac, noise: self.noise[..].into(), part: part.into() };
+        let Self { id: from, cookie, insists, mac, .. } = *self;
+        let initiation = Datagram::Initiation {
+            from,
+            cookie,
+            insists,
+            mac,
+            noise: self.noise[..].into(),
+            part: part.into(),
+        };
         send_plain(socket, &self.way, &initiation, BASE_SIZE);
     }
 

@@ -13,7 +13,7 @@ use grano_vat::{Cursor, LinkId, PublicKey, SecretKey, Time, Vat};
 use smallvec::SmallVec;
 
 pub use self::apart::{Unanswered, Worked};
-use crate::admission::{Admission, Initiation};
+use crate::admission::{Admission, Initiation, LONGEST_WAIT, Rebuff};
 use crate::allowance::{Allowance, Unproven};
 use crate::beacons::Beacons;
 use crate::connection::{Connection, Context};
@@ -102,6 +102,8 @@ pub struct Handshakes {
     key: PublicKey,
     dials: HashMap<ConnectionId, Dial>,
     dials_of: HashMap<LinkId, SmallVec<[ConnectionId; 2]>>,
+    /// Links whose other nodes have said not to dial until then.
+    put_off: HashMap<LinkId, Time>,
     pub admission: Admission,
     pub beacons: Beacons,
     unproven: Unproven,
@@ -120,6 +122,7 @@ impl Handshakes {
             key: secret.public(),
             dials: HashMap::default(),
             dials_of: HashMap::default(),
+            put_off: HashMap::default(),
             admission: Admission::default(),
             beacons: Beacons::default(),
             unproven: Unproven::default(),
@@ -187,7 +190,18 @@ impl Handshakes {
         self.dials.get_mut(&id).into_iter().for_each(|dial| dial.is_turned_away = true);
     }
 
+    pub fn take_later(&mut self, now: Time, id: ConnectionId, millis: u16) {
+        if let Some(dial) = self.dials.get(&id).filter(|dial| !dial.insists) {
+            self.put_off.insert(dial.link, now + Duration::from_millis(millis.into()).min(LONGEST_WAIT));
+        }
+    }
+
+    pub fn put_off_until(&self, link: LinkId) -> Time {
+        self.put_off.get(&link).copied().unwrap_or_default()
+    }
+
     pub fn stop_dialling(&mut self, link: LinkId) {
+        self.put_off.remove(&link);
         self.dials_of.remove(&link).into_iter().flatten().for_each(|id| _ = self.dials.remove(&id));
     }
 
@@ -217,13 +231,16 @@ impl Handshakes {
         Some((Opened { link, cursor, connection, allowance: None }, overtakers))
     }
 
-    pub fn take_initiation(&mut self, context: &mut Context<'_>, initiation: Initiation, cookie: Mac) {
-        let Initiation { way, from, .. } = initiation;
-        if initiation.mac == initiation_mac(self.key, from, &initiation.noise)
-            && let Some(cookie) =
-                self.admission.admit(context.now, &context.shared.secret, initiation, cookie)
+    pub fn take_initiation(&mut self, context: &mut Context<'_>, initiation: Initiation, claim: (Mac, bool)) {
+        let Initiation { way, from: to, .. } = initiation;
+        if initiation.mac == initiation_mac(self.key, to, &initiation.noise)
+            && let Some(rebuff) = self.admission.admit(context.now, &context.shared.secret, initiation, claim)
         {
-            send_plain(context.socket, &way, &Datagram::Cookie { to: from, cookie }, 0);
+            let reply = match rebuff {
+                Rebuff::Cookie(cookie) => Datagram::Cookie { to, cookie },
+                Rebuff::Later(wait) => Datagram::Later { to, millis: wait.as_millis() as u16 },
+            };
+            send_plain(context.socket, &way, &reply, 0);
         }
     }
 
@@ -297,6 +314,7 @@ impl Handshakes {
     }
 
     pub fn expire(&mut self, now: Time) {
+        self.put_off.retain(|_, until| now < *until);
         self.failed += self.dials.extract_if(|_, dial| now > dial.started + DEADLINE).count() as u64;
         self.dials_of.retain(|_, ids| {
             ids.retain(|id| self.dials.contains_key(id));

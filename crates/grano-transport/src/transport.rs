@@ -42,6 +42,8 @@ pub const KEY_LIFETIME: Duration = Duration::from_secs(180);
 const RESPONDER_GRACE: Duration = Duration::from_secs(60);
 /// A node that is behind serves this many timers between two readings, so that hand-offs wait for no more.
 const DUE_WHILE_BEHIND: usize = 4;
+/// It answers an initiation this often all the same.
+const HANDSHAKE_GAP: Duration = Duration::from_millis(4);
 const RESET_GAP: Duration = Duration::from_micros(200);
 const RESET_BURST: u32 = 1024;
 
@@ -104,6 +106,8 @@ pub struct Transport {
     addresses_away: HashMap<LinkId, Address>,
     timers: BinaryHeap<Reverse<(Time, ConnectionId)>>,
     reviews: BTreeSet<(Time, ConnectionId)>,
+    is_backlogged: bool,
+    last_handshake: Time,
     next_tidy: Time,
     changed: VecDeque<LinkId>,
     resets: Rate,
@@ -136,6 +140,8 @@ impl Transport {
             addresses_away: HashMap::default(),
             timers: BinaryHeap::new(),
             reviews: BTreeSet::new(),
+            is_backlogged: false,
+            last_handshake: Time(0),
             next_tidy: Time(0),
             changed: VecDeque::new(),
             resets: Rate::new(RESET_GAP, RESET_BURST),
@@ -220,6 +226,7 @@ impl Transport {
             proven: self.proven(link),
             busy: self.handshakes.busy_at(link),
             is_relayed: carrier.is_some_and(|it| it.connection.way.label.is_some()),
+            put_off_until: self.handshakes.put_off_until(link),
             is_turned_away: self.handshakes.is_turned_away(link),
         }
     }
@@ -292,12 +299,12 @@ impl Transport {
                 return self.receive_sealed(socket, now, way, header, bytes);
             }
             // Its size makes sure that no answer is larger.
-            Datagram::Initiation { from, cookie, mac, noise, part }
+            Datagram::Initiation { from, cookie, insists, mac, noise, part }
                 if bytes.len() == BASE_SIZE && self.listens_on(way) =>
             {
                 let initiation =
                     Initiation { way: *way, from, mac, noise: noise.to_vec(), part: part.to_vec() };
-                self.handshakes.take_initiation(context!(self, socket, now), initiation, cookie);
+                self.handshakes.take_initiation(context!(self, socket, now), initiation, (cookie, insists));
             }
             Datagram::Response { to, noise } => {
                 self.switchboard.lock().take_response(socket, now, way.address, to, noise);
@@ -312,6 +319,7 @@ impl Transport {
                 self.switchboard.lock().take_cookie(way.address, to, cookie);
                 self.handshakes.take_cookie(context!(self, socket, now), to, cookie)
             }
+            Datagram::Later { to, millis } => self.handshakes.take_later(now, to, millis),
             Datagram::Reset { to, from } => self.take_reset(socket, now, to, from),
             // The rest pass between a relay and its neighbours, so none goes in an envelope.
             _ if way.label.is_some() => {}
@@ -515,7 +523,8 @@ impl Transport {
     /// Sends whatever has become due: answers, acknowledgements, parity, repairs and output that was waiting.
     pub fn send(&mut self, socket: &mut dyn Socket, now: Time) {
         self.serve_timers(socket, now);
-        if self.handshakes.admission.deadline() <= now {
+        if self.next_handshake() <= now {
+            self.last_handshake = now;
             let id = self.new_id();
             for outcome in self.handshakes.answer(&self.vat, context!(self, socket, now), id) {
                 match outcome {
@@ -536,9 +545,23 @@ impl Transport {
         self.tidy_if_due(socket, now);
     }
 
+    /// Says whether live links have input waiting. Newcomers then get little of the time, so that a node takes no more
+    /// links than it can carry.
+    pub fn set_backlogged(&mut self, is_backlogged: bool) {
+        self.is_backlogged = is_backlogged;
+    }
+
+    fn next_handshake(&self) -> Time {
+        match self.is_backlogged {
+            _ if self.handshakes.admission.is_empty() => Time::NEVER,
+            true => self.last_handshake + HANDSHAKE_GAP,
+            false => Time(0),
+        }
+    }
+
     /// An initiation for another thread to answer, while many wait. Pass the result to [`Self::take_worked`].
     pub fn spare_handshake(&mut self) -> Option<Unanswered> {
-        let id = (self.handshakes.admission.deadline() < Time::NEVER).then(|| self.new_id())?;
+        let id = (self.next_handshake() <= self.vat.now()).then(|| self.new_id())?;
         self.handshakes.give_out(id)
     }
 
@@ -575,7 +598,7 @@ impl Transport {
 
     /// When to call [`Self::send`] next. It must also be called at least once a second.
     pub fn deadline(&mut self) -> Time {
-        self.first_timer().min(self.handshakes.admission.deadline()).min(self.switchboard_due)
+        self.first_timer().min(self.next_handshake()).min(self.switchboard_due)
     }
 
     /// Most timers become needless before they are due, and are put back only when they come to the top.

@@ -63,7 +63,10 @@ impl Tally {
 
     pub fn error(&self, during: &str, error: &grano::Error) {
         // Keys and times would make each one different.
-        let is_plain = |word: &&str| !word.contains(|it: char| it.is_ascii_digit());
+        let is_plain = |word: &&str| {
+            !word.contains(|it: char| it.is_ascii_digit())
+                && (word.len() < 8 || !word.chars().all(|it| it.is_ascii_hexdigit()))
+        };
         let words: Vec<_> = error.message().split(' ').filter(is_plain).collect();
         *self
             .errors

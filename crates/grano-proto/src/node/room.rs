@@ -21,6 +21,12 @@ impl<H: Host> Endpoint<H> {
         self.node.directory.lock().room.own_passes.insert(node, pass);
     }
 
+    /// Whether this node keeps room for `node`, or has a pass for it. It then does not wait behind that one's crowd.
+    pub fn is_close_to(&self, node: &PublicKey) -> bool {
+        let room = &self.node.directory.lock().room;
+        room.neighbours.contains(node) || room.own_passes.contains_key(node)
+    }
+
     /// Says what the links' sockets and their buffers take just now.
     pub fn set_socket_bytes(&mut self, bytes: usize) {
         self.node.directory.lock().room.socket_bytes = bytes;

@@ -74,9 +74,7 @@ impl<H: Host> Link<H> {
 
     /// Whether it has anything that counts ticks, or that waits for what no step tells it of.
     fn needs_every_tick(&self) -> bool {
-        static ALL: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("TRY_TICK_ALL").is_some());
-        *ALL || self.is_open() && self.has_live_work()
+        self.is_open() && self.has_live_work()
             || self.is_tidying
             || self.is_dismantled
             || self.meeting.flight.is_some()

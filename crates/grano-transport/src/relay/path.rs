@@ -81,8 +81,14 @@ impl Path {
         if handshake.is_none() {
             let (initiator, noise, _) = identity.initiate(*node, *id, &[], None)?;
             let (mac, noise, part) = (initiation_mac(*node, *id, &noise), noise[..].into(), [][..].into());
-            let mut bytes =
-                encode(&Datagram::Initiation { from: *id, cookie: Mac::default(), mac, noise, part });
+            let mut bytes = encode(&Datagram::Initiation {
+                from: *id,
+                cookie: Mac::default(),
+                insists: true,
+                mac,
+                noise,
+                part,
+            });
             bytes.resize(BASE_SIZE, 0);
             *handshake = Some((initiator, bytes));
         }

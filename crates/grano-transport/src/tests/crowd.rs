@@ -28,9 +28,11 @@ fn handshakes_that_are_answered_elsewhere_open_like_any_other() {
     let mut clients = Vec::new();
     for port in 0..15 {
         let key = SecretKey::from_seed([100 + port as u8; 32]);
-        let (vat, mut sent) = (Vat::new(Config::default(), key.clone(), Vec::new(), clock.clone()), Sent::default());
+        let (vat, mut sent) =
+            (Vat::new(Config::default(), key.clone(), Vec::new(), clock.clone()), Sent::default());
         let peer = vat.add_peer(key.clone());
-        let (root, mut transport) = (peer.root_of(&host.vat.contact(), host.vat.key()), Transport::new(vat.clone(), &key, [0; 32]));
+        let (root, mut transport) =
+            (peer.root_of(&host.vat.contact(), host.vat.key()), Transport::new(vat.clone(), &key, [0; 32]));
         let link = vat.links().open_link(&host.vat.key()).unwrap();
         transport.dial(&mut sent, now, link, address(1));
         carry(&mut host.transport, port, sent, &mut answers);
