@@ -5,6 +5,7 @@ export {
   type ErrorKind,
   Failed,
   GranoError,
+  Interrupted,
   Invalid,
   type Lost,
   NotDelivered,
@@ -14,7 +15,7 @@ export {
   Revoked,
   TimedOut,
 } from './errors.js';
-export { type Call, currentCall } from './hosting.js';
+export { type Call, currentCall, type Roles } from './hosting.js';
 export { expose } from './methods.js';
 export * from './operations.js';
 export type { Items } from './sources.js';

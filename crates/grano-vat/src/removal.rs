@@ -17,7 +17,8 @@ pub const PEERS_AT_ONCE: usize = 32;
 impl Vat {
     /// Breaks every reference to the peer's objects, and every one that it holds on other nodes.
     ///
-    /// That waits for turns which other threads are starting: see [`Peer::removed`].
+    /// That waits for turns which other threads are starting, and for what its facets have forwarded to other nodes for
+    /// its neighbours: see [`Peer::removed`].
     pub fn remove_peer(&self, peer: &Arc<Peer>) {
         self.remove_few(std::slice::from_ref(peer), false);
     }
@@ -43,13 +44,19 @@ impl Vat {
             let (ending, peer) = (state.end_turns(peer.id), peer.clone());
             let mut last = ending.lock();
             if last.starting > 0 && Rule::RemovalAwaitsTurns.holds() {
-                last.then.push(Box::new(move || peer.vat.retire(std::slice::from_ref(&peer))));
+                last.then.push(Box::new(move || peer.vat.clone().retire_stopped(vec![peer], have_moved)));
             } else {
                 stopped.push(peer);
             }
         }
         drop(state);
-        self.retire(&stopped);
+        self.retire_stopped(stopped, have_moved);
+    }
+
+    /// A move has waited for its peers' forwards already.
+    fn retire_stopped(&self, mut peers: Vec<Arc<Peer>>, have_moved: bool) {
+        peers.retain(|peer| have_moved || !peer.retires_behind_forwards());
+        self.retire(&peers);
     }
 
     /// Breaks every reference to and from them.

@@ -23,9 +23,19 @@ impl<H: Host> Link<H> {
             return;
         }
         for frame in frames {
-            if let Frame::Call { target: Target::Export(export), .. } | Frame::Release { export, .. } = *frame
-            {
-                self.exports.prefetch(export);
+            match *frame {
+                Frame::Call { session, number, target, asked, .. } => {
+                    self.names.prefetch_pair(session);
+                    if let Target::Export(export) = target {
+                        self.exports.prefetch(export);
+                    }
+                    if asked.is_some() {
+                        self.answers.prefetch(number);
+                    }
+                }
+                Frame::Release { export, .. } => self.exports.prefetch(export),
+                Frame::Return { question, .. } => self.questions.prefetch(question),
+                _ => {}
             }
         }
 
@@ -73,6 +83,7 @@ impl<H: Host> Link<H> {
         for session in called.iter().map(|row| &self.sessions[row.session()]) {
             self.host.prefetch_mailbox(&session.shared, session.peer);
         }
+        called.iter().for_each(|row| self.host.prefetch_beyond(row.target()));
         // Finding a state takes a lock, which would wait for the loads before it.
         let states: Few<_> = called.iter().filter_map(|row| H::state_of(row.target())).collect();
         states.into_iter().for_each(prefetch::line);

@@ -53,9 +53,9 @@ impl<H: Host> Link<H> {
     pub(crate) fn receive(&mut self, packet: &[u8]) -> Result<()> {
         let outcome = Packet::decode(packet).and_then(|decoded| match decoded {
             Packet::Batch(batch) => self.on_batch(&batch, packet),
-            Packet::Goodbye { reason, last_words } => {
+            Packet::Goodbye { reason, last_words, has_warrants } => {
                 last_words.into_iter().try_for_each(|words| self.on_last_words(words))?;
-                self.on_goodbye(clip(reason));
+                self.on_goodbye(clip(reason), has_warrants);
                 Ok(())
             }
         });
@@ -242,10 +242,11 @@ impl<H: Host> Link<H> {
     }
 
     fn run_ordered(&mut self, batch: &Batch<'_>) -> Result<(), Malformed> {
-        if !batch.ordered.is_empty() {
-            // Messages that were waiting for an earlier batch come before these frames.
-            self.unblock(batch.number);
+        if batch.ordered.is_empty() {
+            return Ok(());
         }
+        // Messages that were waiting for an earlier batch come before these frames.
+        self.unblock(batch.number);
         self.run_section(batch, batch.ordered, 0, true).map(drop)
     }
 
@@ -386,9 +387,10 @@ impl<H: Host> Link<H> {
             Frame::Waiting { session, object, unsent } => self.on_waiting(parties(session)?, object, unsent),
             Frame::Flush { session } => self.on_flush(parties(session)?),
             Frame::Flushed { session } => self.on_flushed(parties(session)?),
-            Frame::Shut { session, number, is_shut, asks_facets } => {
-                self.on_shut(parties(session)?, number, is_shut, asks_facets)
+            Frame::Shut { session, number, is_shut, asks_facets, spares_followers } => {
+                self.on_shut(parties(session)?, number, is_shut, asks_facets, spares_followers)
             }
+            Frame::Moved { session, address, passes } => self.on_moved(parties(session)?, address, passes)?,
             Frame::Sent { session, number, unsent, awaits_facets } => {
                 self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }
@@ -407,6 +409,7 @@ impl<H: Host> Link<H> {
             Frame::GateSent { hold, number, is_done } => self.on_gate_sent(hold, number, is_done),
             Frame::Idle { through } => self.on_idle(through),
             Frame::Recall { guard, number, drops, is_last } => self.on_recall(guard, number, drops, is_last),
+            Frame::Warrant { guard, until } => self.on_warrant(guard, until),
             Frame::Recalled { guard, number } => self.on_recalled(guard, number),
             Frame::Heard { question } => self.on_heard(question),
             Frame::Cut { party, is_last } => self.on_cut(party, is_last),

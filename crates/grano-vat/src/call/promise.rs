@@ -17,16 +17,17 @@ use parking_lot::Mutex;
 
 use crate::call::held::{self, Held};
 use crate::call::{Message, Payload};
-use crate::cap::once_arc::OnceArc;
+use crate::cap::once_arc::Once;
 use crate::cap::{Cap, Kind, Session};
 use crate::drain::{KnownHost, UnsentSend};
 use crate::flat::{self, Section};
 use crate::gate;
 use crate::membrane::{Borrowing, Membrane, Offer};
+use crate::moving::Twin;
 use crate::owed::{Account, Promised};
 use crate::peer::Peer;
 use crate::run::Command;
-use crate::sends::Sends;
+use crate::sends::SharedSends;
 use crate::wait::{notify_all, until};
 
 pub(crate) struct Promise {
@@ -48,7 +49,7 @@ pub(crate) struct Promise {
     /// It has resolved, its label has risen, or a message has come to wait on it.
     pub changed: Event,
     pub pending: Mutex<Pending>,
-    pub sends: OnceArc<Sends>,
+    pub sends: Once<SharedSends>,
 }
 
 pub(crate) enum Awaits {
@@ -62,6 +63,8 @@ pub(crate) enum Awaits {
     /// A redemption, with the note that its giver says it will bring.
     Gift(Option<Box<(Identity, Note)>>),
     Offer(Box<Offer>),
+    /// The next home of an import's host, or word that it stays.
+    Move,
 }
 
 #[derive(Default)]
@@ -109,6 +112,7 @@ pub(crate) struct RarelyPending {
     pub on_data: Option<super::Responder>,
     /// See [`Promise::keep_swept`].
     pub sweeper: Option<Task<()>>,
+    pub twin: Option<Twin>,
 }
 
 /// Waiting bytes on a peer's account, until this is dropped.
@@ -142,7 +146,7 @@ impl Promise {
             is_shut: false.into(),
             changed: Event::new(),
             pending: Mutex::default(),
-            sends: OnceArc::default(),
+            sends: Once::default(),
         })
     }
 
@@ -218,7 +222,11 @@ impl Promise {
         pending.count(&message, token);
         message.duty.is_accepted = true;
         message.responder.accept();
-        if pending.parked.is_empty() {
+        if let Some(twin) = pending.rare.as_ref().and_then(|it| it.twin.as_ref()) {
+            let ready = twin.park(message);
+            drop((pending, _section));
+            return ready.map_or(Ok(()), |(target, message)| target.dispatch(message));
+        } else if pending.parked.is_empty() {
             // Most promises never park a message, and so need no queue.
             pending.pipe_one(self, message);
         } else {
@@ -451,7 +459,9 @@ impl Pending {
 
 impl Drop for Promise {
     fn drop(&mut self) {
-        if let Some(next @ Cap(Kind::Promise(_) | Kind::Wrapped(_))) = self.resolution.take() {
+        if let Some(next) = self.resolution.take()
+            && (matches!(next.0, Kind::Promise(_) | Kind::Wrapped(_)) || matches!(self.awaits, Awaits::Move))
+        {
             flat::run(move || drop(next));
         }
     }
