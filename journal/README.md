@@ -103,6 +103,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [One budget for the node](memory-budget.md)
 - [Pacing calls that are answered late](late-answers.md)
 - [A node whose packets fill its machine](full-nodes.md)
+- [A node with a crowd](crowds.md)
 - [A node that is behind answers at once](quick-replies.md)
 
 ### The network

@@ -188,7 +188,7 @@ impl World {
             machine.next_tick = now + TICK;
             machine.vat.tick();
             // The check's own ticks could hide what it does not compare, so some machines go without.
-            if machine.env.offset % 2 == 0 {
+            if machine.env.offset.is_multiple_of(2) {
                 let late = machine.vat.links().oversleepers();
                 assert!(late.is_empty(), "node {node} has forgotten a deadline of its link with {late:?}");
             }

@@ -177,7 +177,7 @@ impl Lobby {
     pub fn deliver(&self, share: Share, page: Ref<Page>) -> grano::Result<Reply<()>> {
         let inbox = self.inboxes.lock().get(&share.to).cloned();
         let inbox = inbox.ok_or_else(|| Error::failed("the recipient has not joined"))?;
-        Ok(Reply::later(inbox.accept(share, &Ref::outright(&page))))
+        Ok(Reply::later(inbox.accept(share, Ref::outright(&page))))
     }
 
     pub fn usage(&self) -> Usage {

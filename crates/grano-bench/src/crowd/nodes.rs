@@ -59,9 +59,10 @@ impl<'a> Nodes<'a> {
         unsafe {
             command.pre_exec(move || {
                 rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-                Ok(if only.count() > 0 {
-                    sched_setaffinity(None, &only)?
-                })
+                if only.count() > 0 {
+                    sched_setaffinity(None, &only)?;
+                }
+                Ok(())
             })
         };
         Ok(command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?)
