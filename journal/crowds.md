@@ -58,9 +58,36 @@ Those who waited dialled again about every second, so their load grew with the q
 
 Three changes followed. The queue has indexes. A dialler who would wait behind 128 is told when to return, so refusing costs a bounded part of the core. And handshakes nearly stop while live links have input waiting, so a node stops filling when its core is full.
 
-RESULTS
+They were made together, so their gains are not known apart. While over 8 wait, up to three spare threads also do the key agreement.
+
+| `c4c442db` | Result |
+|---|---|
+| The same 100,000 over UDP, one core (seed 7602) | No link broke, and no client had an error. 47,006 were in after 50 s, and then 500 more each second. |
+| 18,000 WebSockets from one address, one core (seed 7603) | All in after 17.6 s, and back 24 s after a kill. Idle: 0.39 cores. |
+| The same, each following one document, with a line a second | 72,000 of 72,000 lines, at about 69 µs each. p99 was 2.0 s, and 3.5 s after the restart. |
+| 40,000 over UDP, two nodes of three cores, two tickets each (seed 7604) | All in after 8.9 s: 2,250 a second on each node. Idle: 0.46 and 0.53 cores. |
+| The same, with 2,000 shares a second and 10 lines | 8,002 shares and no error. p50 was 27 ms and p99 623 ms. The clients' own turns were 158 ms late at p99, so this is partly the benchmark's. |
+
+The first row of WebSockets is slower than the 13.3 s above, where clients came at 2,500 a second and none was put off. So a Later may leave the queue empty at times: the node used 0.91 cores.
 
 ## Memory
 
 A WebSocket client that follows a document took 34 kB at `097c3531`. The WebSocket library kept a read and a write buffer for each connection, so only its frame headers are used now, and buffers exist only while a frame is incomplete.
 A count of live allocations then showed a `Link` of 6,272 bytes with room for uploads that it never has, a page of 16 names for its two, and queues that had been emptied. With those trimmed it takes 21 kB, beside about 4 kB in the kernel.
+
+## Where the time goes, and what stands in the way
+
+| Of the node's one full core (`c4c442db`, 100,000 over UDP) | 5 s in | 40 s in, with about 40,000 links |
+|---|---|---|
+| The kernel | 40% | 34% |
+| Key agreement and signatures | 24% | 8% |
+| `grano-proto` | 9% | 23% |
+| `grano-transport` | 5% | 12% |
+
+- **Idling.** A lease of 10 s takes 0.83 datagrams a second for each link, so 100,000 on one core leave 12 µs for each. They take 24 to 28 µs at 20,000 links, of which the kernel has over two fifths, with its wake-ups. The rest is spread thinly: no function of ours has 3%, and those at the top are the first to touch a link's memory. So one core holds about 45,000 at this price.
+  Next to try: send a tick's heartbeats in one system call, and keep what a heartbeat touches in two cache lines, so that it needs no full tick. Beyond that only a longer lease for clients helps.
+- **Admitting.** 5,000 a second leave 200 µs each. A WebSocket client takes about 0.7 to 0.9 ms, with its ticket, its first call and the heartbeats of those before it. Its cryptography alone is about 120 µs. After a restart a client also spends one whole handshake to learn that its link is over.
+- **Fan-out** is still one long poll for each follower and line: 69 µs against an aim of 20.
+- **WebSockets and relayed links still stay on the first worker,** so further cores help them only with handshakes.
+
+NATS was not run again. Earlier it took 25 kB and 0.4 ms for each WebSocket, 23 µs for each line, and next to nothing while idle, since it pings only every two minutes.
