@@ -84,7 +84,7 @@ A count of live allocations then showed a `Link` of 6,272 bytes with room for up
 | `grano-proto` | 9% | 23% |
 | `grano-transport` | 5% | 12% |
 
-- **Idling.** A lease of 10 s takes 0.83 datagrams a second for each link, so 100,000 on one core leave 12 µs for each. They take 24 to 28 µs at 20,000 links, of which the kernel has over two fifths, with its wake-ups. The rest is spread thinly: no function of ours has 3%, and those at the top are the first to touch a link's memory. So one core holds about 45,000 at this price.
+- **Idling.** A lease of 10 s takes 0.83 datagrams a second for each link, so 100,000 on one core leave 12 µs for each. They take 24 to 28 µs at 20,000 links, of which the kernel has over two fifths, with its wake-ups. The rest is spread thinly: no function of ours has 3%, and those at the top are the first to touch a link's memory. A full core sleeps less, and so pays less: it held 50,746 over UDP while it was still admitting and refusing others. Where it would stop was not measured.
   Next to try: send a tick's heartbeats in one system call, and keep what a heartbeat touches in two cache lines, so that it needs no full tick. Beyond that only a longer lease for clients helps.
 - **Admitting.** 5,000 a second leave 200 µs each. A WebSocket client takes about 0.7 to 0.9 ms, with its ticket, its first call and the heartbeats of those before it. Its cryptography alone is about 120 µs. After a restart a client also spends one whole handshake to learn that its link is over.
 - **Fan-out** is still one long poll for each follower and line: 69 µs against an aim of 20.
