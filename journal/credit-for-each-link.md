@@ -56,7 +56,20 @@ The builds after the start also have others' changes to workers and ticks.
 So a shorter wait cost no throughput, and 5 ms was chosen. The surge's first second had a p99 of 0.23 s in the last two.
 
 `hot-flood`, seed 11, on four cores, in its last surge: 53,000 to 311,000 starts a second before, with up to 548,000 waiting and 619,161 errors. With 85737a15 it was 279,000 to 324,000, with at most 14,000 waiting and no error.
-LATER
+
+`hot-server` with seed 7471 and `hot_nodes = [1, 0.01, 0.9]`, which offers the one core about 270,000, 570,000 and 1,400,000 messages a second. Each range leaves out its surge's first second:
+
+| Offered | Thousand starts a second, before | With a7ebd1d6 | Share p99, ms, before | With a7ebd1d6 |
+|---|---|---|---|---|
+| 270,000 | 118 to 133 | 139 to 144 | 2,425 to 30,409 | 30 to 31 |
+| 570,000 | 100 to 119 | 171 to 189 | Over 1% failed | 20 to 24 |
+| 1,400,000 | 123 to 144 | 144 to 194 | Over 1% failed | 25 to 28 |
+
+The new run was valid and kept every promise, with at most 7,200 waiting at the host. First seconds had a p99 of up to 381 ms. After the last surge its senders took over two seconds to empty, and some were still refused in the third.
+The best that one core carried in any run was 273,000, so these keep 63% to 69% of that at twice as much, and 53% to 71% at five times. The aims were 85% and 60%. Where the rest goes was not profiled.
+The old run never recovered. It gathered 1.5 million messages, broke 804 references, and the checker counted 230 recipients who overtook a write. **Those were not traced.** They may be writes that were lost with those breaks.
+
+A calm `federation` at half its rates, seed 7472, had a share p99 excess of 6.6 ms before and 8.5 ms after, on 7.3 and 7.2 cores. One pair cannot tell that from noise. `far-pair`, seed 7473, had no error.
 
 ## What is left
 
