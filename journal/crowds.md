@@ -29,6 +29,7 @@ A tick did about twenty things for each link, from as many modules. Two designs 
 | Can a test find a forgotten one? | Only by its late effect | Yes: tick the resting link anyway, and see that nothing changes |
 
 The second was built, in `steps/rest.rs`. A link with traffic is awake, and pays two comparisons a step. The simulator does that extra tick on half of its machines. The others run the real schedule, since the extra tick would hide whatever the comparison leaves out.
+Taking out either `StepsReviewRest` or `RestEndsWithPins` is caught by seed 0. The check has also caught a real slip: a step that was left for a link's owner ended without the review (`--threads`, seed 76102).
 Due links are ticked 256 at a time. The transport's scan of all connections each second, and that of all WebSockets each tick, got deadlines too. The scan of TCP connections remains.
 
 | 18,000 idle WebSockets (`fe4c92a1`, seed 7601) | Cores | The last is in after |

@@ -19,7 +19,7 @@ impl<H: Host> Link<H> {
         self.tray.clone().empty(|key, step| {
             if key == self.id.key {
                 self.take_left(step);
-                self.settle();
+                self.end_step();
             } else {
                 abandon(step, &mut *self.host, &mut self.accounts, &mut self.errands);
             }
