@@ -221,6 +221,7 @@ impl Cap {
                             host.is_relay.load(SeqCst) && object.has(PAUSED) && object.has(BACKLOGGED);
                         let has_room = mailbox.has_room(object.id()) && !is_stuck;
                         mailbox.wants_room |= !has_room;
+                        state.host.stir(host.id);
                         has_room
                     };
                     until(&host.room, has_room).await;

@@ -221,6 +221,7 @@ impl Cap {
         let mailbox = &mut state.host.tenant(host.id).mailbox;
         let is_clear = mailbox.has_room(object.id()) && mailbox.backlog_bytes(object.id()) < limit;
         mailbox.wants_room |= !is_clear;
+        state.host.stir(host.id);
         is_clear
     }
 }

@@ -100,6 +100,10 @@ impl Handed {
         self.watched.entry(object).or_insert(new).was_idle = false;
     }
 
+    pub fn is_watching(&self) -> bool {
+        !self.watched.is_empty()
+    }
+
     fn may_be_recipient(&self, sender: Sender, object: ObjectId) -> bool {
         self.recipients.contains_key(&(sender, object))
             || self.watched.get(&object).is_some_and(|it| !it.steps.is_empty())

@@ -18,8 +18,8 @@ const MESSAGES: usize = 128;
 
 impl Tables {
     /// Call it every tick.
-    pub(crate) fn schedule_sweeps(&mut self) {
-        for peer in (0..self.tenants.len() as u32).map(PeerId) {
+    pub(crate) fn schedule_sweeps(&mut self, peers: &[PeerId]) {
+        for &peer in peers {
             let Some(tenant) = &mut self.tenants[peer.0 as usize] else { continue };
             tenant.mailbox.review_watched();
             let wants_room = tenant.mailbox.wants_room;

@@ -41,11 +41,12 @@ impl Review {
 }
 
 /// One worker's part of a tick.
-pub(crate) fn review(vat: &Vat, tables: &mut Tables) -> Review {
+pub(crate) fn review(vat: &Vat, tables: &mut Tables, peers: &[PeerId]) -> Review {
     let (fullness, mut review) = (vat.fullness.lock().clone(), Review::default());
     let queue_delay = vat.config.quotas.queue_delay;
-    for (peer, tenant) in (0..).map(PeerId).zip(&mut tables.tenants) {
-        review.node.started += tenant.as_ref().map_or(0, |it| it.mailbox.delivered);
+    review.node.started = tables.started;
+    for &peer in peers {
+        let tenant = &mut tables.tenants[peer.0 as usize];
         if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {
             // The ledger sizes its own messages, and must never be refused.
             let queue_delay = if tables.own_peer == Some(peer) { Duration::MAX } else { queue_delay };

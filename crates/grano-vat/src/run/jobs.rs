@@ -176,6 +176,7 @@ impl Vat {
         (entered, mut underway): (Entered, Underway),
     ) {
         let now = state.host.last_seen;
+        state.host.started += 1;
         let tenant = state.host.tenant(peer);
         tenant.polls_due = tenant.tasks.len().min(tenant.methods).min(POLLS_PER_MESSAGE);
         tenant.starting += 1;

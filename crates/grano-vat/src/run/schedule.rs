@@ -27,6 +27,8 @@ pub(crate) struct Tenant {
     pub remains: Vec<Box<dyn Send>>,
     /// Whether it is in each of [`Tables::runnable`].
     pub is_listed: [bool; 3],
+    /// It is in [`Tables::stirred`].
+    pub is_stirred: bool,
     /// Takes its kinds of work in turn.
     pub rotation: u8,
     /// How many more polls come before its next message.
@@ -316,6 +318,7 @@ impl Tables {
 
     #[inline(never)]
     fn add_to_lines(&mut self, peer: PeerId) {
+        self.stir(peer);
         let Tenant { mailbox, remains, .. } = self.tenant(peer);
         // One job in each round of a busy node would take minutes over what a dead holder leaves.
         let last = if remains.len() > REMAINS_PER_JOB { FREEING } else { ALL };

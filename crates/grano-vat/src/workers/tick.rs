@@ -2,10 +2,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use grano_proto::{PeerId, effort};
+
 use crate::drain;
 use crate::overload::rationing::{self, Review};
-use crate::run::Command;
-use crate::vat::{State, Vat};
+use crate::run::{Command, Tenant};
+use crate::vat::{State, Tables, Vat};
 
 /// The workers' reviews of their mailboxes, until they are added up.
 #[derive(Default)]
@@ -24,6 +26,36 @@ impl Reviews {
         let mut sum = std::mem::take(&mut self.sum);
         sum.node.started = self.started.iter().sum();
         Some(sum)
+    }
+}
+
+impl Tenant {
+    fn needs_ticks(&self) -> bool {
+        let mailbox = &self.mailbox;
+        self.is_listed.contains(&true)
+            || self.running > 0
+            || !mailbox.is_empty()
+            || mailbox.wants_room
+            || !mailbox.backlogs.lines.is_empty()
+            || mailbox.handed.is_watching()
+    }
+}
+
+impl Tables {
+    /// Has ticks look at a peer, for as long as it needs them.
+    #[inline]
+    pub(crate) fn stir(&mut self, peer: PeerId) {
+        if !std::mem::replace(&mut self.tenant(peer).is_stirred, true) {
+            self.stirred.push(peer);
+        }
+    }
+
+    /// Each once, and none that has gone.
+    fn take_stirred(&mut self) -> Vec<PeerId> {
+        let mut peers = std::mem::take(&mut self.stirred);
+        effort::touch(peers.len());
+        peers.retain(|&peer| self.has_tenant(peer) && std::mem::take(&mut self.tenant(peer).is_stirred));
+        peers
     }
 }
 
@@ -49,9 +81,15 @@ impl Vat {
     pub(crate) fn tick_worker(&self, state: &mut State) {
         state.host.open_mail();
         state.host.refresh();
-        let (review, number) = (rationing::review(self, &mut state.host), state.host.id.0);
+        let peers = state.host.take_stirred();
+        let (review, number) = (rationing::review(self, &mut state.host, &peers), state.host.id.0);
         state.host.wake_sleepers(true);
-        state.host.schedule_sweeps();
+        state.host.schedule_sweeps(&peers);
+        for peer in peers {
+            if state.host.tenant(peer).needs_ticks() {
+                state.host.stir(peer);
+            }
+        }
         let mut reviews = self.reviews.lock();
         reviews.started[usize::from(number)] = review.node.started;
         reviews.sum.add(review);
