@@ -87,11 +87,3 @@ pub fn wait<T>(mutex: &Mutex<T>, kind: Guarded) -> MutexGuard<'_, T> {
     WAITED.with(|waited| waited[kind as usize].update(|it| it + began.elapsed()));
     guard
 }
-
-/// For measuring only.
-pub fn knob(letter: u8) -> bool {
-    static ALL: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-        std::env::var("GRANO_TRAYS").unwrap_or_default().bytes().filter(u8::is_ascii_lowercase).map(|it| 1 << (it - b'a')).sum()
-    });
-    *ALL & 1 << (letter - b'a') != 0
-}

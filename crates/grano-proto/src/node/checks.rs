@@ -125,7 +125,7 @@ impl<H: Host> Endpoint<H> {
     fn examine(&mut self, claim: Presented, body: Vec<u8>) -> Result<Option<Check>> {
         let (redemption, certificate) = read_redemption(&body)?;
         if self.has_company()
-            && let Some(giver) = self.giver(&certificate).filter(|&it| self.leaves_hand_off(it))
+            && let Some(giver) = self.giver(&certificate).filter(|&it| self.is_anothers(it))
         {
             self.leave_step(giver, Left::Errand(Errand::Examine(claim, body)));
             return Ok(None);

@@ -43,14 +43,6 @@ impl<H: Host> Endpoint<H> {
         self.other_owner(session.link)
     }
 
-    pub(super) fn leaves_hand_off(&self, key: LinkKey) -> bool {
-        if spin::knob(b'h') { self.is_busy(key) } else { self.is_anothers(key) }
-    }
-
-    pub fn piper(&self, session: SessionId) -> Option<WorkerId> {
-        self.other_owner(session.link).filter(|_| self.leaves_hand_off(session.link))
-    }
-
     /// Whether somebody is at a link that is another worker's.
     #[inline(always)]
     pub(super) fn is_busy(&self, key: LinkKey) -> bool {
@@ -145,7 +137,7 @@ impl<H: Host> Endpoint<H> {
             Errand::Redeemed(session) | Errand::Give { session, .. } => Some(session.link),
             Errand::Examine(..) | Errand::Hold(_) => None,
         };
-        let Some(key) = key.filter(|&key| self.leaves_hand_off(key)) else { return Some(errand) };
+        let Some(key) = key.filter(|&key| self.is_anothers(key)) else { return Some(errand) };
         self.leave_step(key, Left::Errand(errand));
         None
     }

@@ -419,7 +419,7 @@ impl Pending {
                 }));
                 let pipe = |message| {
                     let mut state = session.vat.lock();
-                    let Some(owner) = state.piper(session.id) else {
+                    let Some(owner) = state.other_owner_of(session.id) else {
                         return state.pipe(session.id, *question, message);
                     };
                     let promise = promise.clone();

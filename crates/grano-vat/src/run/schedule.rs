@@ -101,17 +101,11 @@ pub(crate) fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
 /// Hand-offs go first, but every kind of work gets its share of the steps.
 #[inline]
 pub(crate) fn next_job(state: &mut State, now: Time) -> Option<Job> {
-    const URGENT_LEAD: u64 = 500_000;
-    let Tables { urgent_lead: lead, last_job: (began, was_urgent), .. } = &mut *state.host;
-    let took = now.0.saturating_sub(std::mem::replace(began, now).0).min(URGENT_LEAD);
-    *lead = if *was_urgent { (*lead + took).min(2 * URGENT_LEAD) } else { lead.saturating_sub(took) };
-    *was_urgent = false;
-    let is_ahead = *lead > URGENT_LEAD && grano_proto::spin::knob(b't');
     state.host.step += 1;
     let step = state.host.step;
     let effects = |state: &mut State| (!state.host.effects.is_empty()).then_some(Job::Effects);
     let tenants = |state: &mut State| next_tenant_job::<ALL>(state, now);
-    let urgent = |state: &mut State| next_urgent_job(state, now).inspect(|_| state.host.last_job.1 = true);
+    let urgent = |state: &mut State| next_urgent_job(state, now);
     let job = match step % 4 {
         0 => effects(state).or_else(|| tenants(state)).or_else(|| urgent(state)),
         // On a slow machine one is due every time, so it takes a step from the kind that has two.
@@ -121,7 +115,6 @@ pub(crate) fn next_job(state: &mut State, now: Time) -> Option<Job> {
             .or_else(|| urgent(state))
             .or_else(|| tenants(state))
             .or_else(|| effects(state)),
-        _ if is_ahead => tenants(state).or_else(|| effects(state)).or_else(|| urgent(state)),
         _ => urgent(state).or_else(|| tenants(state)).or_else(|| effects(state)),
     };
     job.or_else(|| next_slow_job(state, now))

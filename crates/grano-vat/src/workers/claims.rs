@@ -28,7 +28,7 @@ fn holder(row: u32) -> Option<WorkerId> {
 impl Claims {
     pub fn new(max_workers: usize) -> Claims {
         // Pages that are never touched take no memory.
-        let rows = Box::new_zeroed_slice(if max_workers > 1 { if grano_proto::spin::knob(b'r') { 1 << 20 } else { ROWS } } else { 1 });
+        let rows = Box::new_zeroed_slice(if max_workers > 1 { ROWS } else { 1 });
         // SAFETY: zero is a valid `AtomicU32`.
         Claims(unsafe { rows.assume_init() })
     }
