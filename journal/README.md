@@ -121,6 +121,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 ### Threads and speed
 
 - [Workers: one node on several cores](workers.md)
+- [No worker waits for another](link-owners.md)
 - [When a second worker joins](when-workers-join.md)
 - [Experiments that are only in the history](last-experiments.md)
 - [One owner for the sockets](one-owner-for-sockets.md)
