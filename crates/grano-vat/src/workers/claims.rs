@@ -5,7 +5,11 @@
 //! all that waits for one object is in one mailbox.
 //!
 //! An object fills its cache line, so the claims are kept in a table. Objects that share a row share a worker.
+//!
+//! So a worker that is behind also gets the others' messages for every row that it holds, and falls further behind. A
+//! large table keeps that rare. A node that has only ever had one worker has no use for it, and keeps to a small one.
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 
@@ -15,34 +19,61 @@ use grano_wire::ObjectId;
 
 use super::MAX_WORKERS;
 
-const ROWS: usize = 1 << 17;
+const FIRST_ROWS: usize = 1 << 17;
+const LATER_ROWS: usize = 1 << 21;
 /// A row is its worker's number, plus this much for each claim.
 const ONE: u32 = MAX_WORKERS as u32;
 
-pub(crate) struct Claims(Box<[AtomicU32]>);
+struct Rows(Box<[AtomicU32]>);
+
+pub(crate) struct Claims {
+    first: Rows,
+    /// It takes over each row of the first, for good, once that is free.
+    later: OnceLock<Rows>,
+}
 
 fn holder(row: u32) -> Option<WorkerId> {
     (row >= ONE).then_some(WorkerId((row % ONE) as u8))
 }
 
+impl Rows {
+    fn new(count: usize) -> Rows {
+        // SAFETY: zero is a valid `AtomicU32`. Pages that are never touched take no memory.
+        Rows(unsafe { Box::new_zeroed_slice(count).assume_init() })
+    }
+
+    #[inline]
+    fn of(&self, object: ObjectId) -> &AtomicU32 {
+        &self.0[(object.0 >> 32) as usize & (self.0.len() - 1)]
+    }
+}
+
 impl Claims {
     pub fn new(max_workers: usize) -> Claims {
-        // Pages that are never touched take no memory.
-        let rows = Box::new_zeroed_slice(if max_workers > 1 { ROWS } else { 1 });
-        // SAFETY: zero is a valid `AtomicU32`.
-        Claims(unsafe { rows.assume_init() })
+        Claims { first: Rows::new(if max_workers > 1 { FIRST_ROWS } else { 1 }), later: OnceLock::new() }
+    }
+
+    /// Call it under every worker's lock, as another joins.
+    pub fn spread(&self) {
+        self.later.get_or_init(|| Rows::new(LATER_ROWS));
     }
 
     #[inline]
     fn row(&self, object: ObjectId) -> &AtomicU32 {
-        &self.0[(object.0 >> 32) as usize & (self.0.len() - 1)]
+        let first = self.first.of(object);
+        self.later.get().filter(|_| first.load(Acquire) < ONE).map_or(first, |later| later.of(object))
     }
 
-    /// Adds a claim, and returns the worker that has the object until that is released.
+    /// Adds a claim, and returns the worker that has the object until that is released. Call it under a worker's lock.
     #[inline]
     pub fn take(&self, object: ObjectId, preferred: WorkerId) -> WorkerId {
         let add = |row: u32| Some(if row < ONE { ONE + u32::from(preferred.0) } else { row.strict_add(ONE) });
-        let (Ok(before) | Err(before)) = self.row(object).fetch_update(AcqRel, Acquire, add);
+        let (first, later) = (self.first.of(object), self.later.get());
+        let (Ok(before) | Err(before)) = first
+            .fetch_update(AcqRel, Acquire, |row| add(row).filter(|_| later.is_none() || row >= ONE))
+            .or_else(|row| {
+                later.map_or(Err(row), |later| later.of(object).fetch_update(AcqRel, Acquire, add))
+            });
         holder(before).filter(|_| Rule::ClaimObjects.holds()).unwrap_or(preferred)
     }
 
@@ -55,5 +86,37 @@ impl Claims {
     #[inline]
     pub fn holder(&self, object: ObjectId) -> Option<WorkerId> {
         holder(self.row(object).load(Acquire))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WORKERS: [WorkerId; 2] = [WorkerId(0), WorkerId(1)];
+
+    fn object(number: u64) -> ObjectId {
+        ObjectId(xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()))
+    }
+
+    #[test]
+    fn a_claim_from_before_the_second_worker_holds_until_it_is_released() {
+        let (claims, [first, second]) = (Claims::new(2), WORKERS);
+        claims.take(object(0), first);
+        claims.spread();
+        assert_eq!(claims.take(object(0), second), first);
+        claims.release(object(0));
+        assert_eq!(claims.holder(object(0)), Some(first));
+        claims.release(object(0));
+        assert_eq!([second, first].map(|it| claims.take(object(0), it)), [second; 2]);
+    }
+
+    #[test]
+    fn a_backlog_of_twenty_thousand_draws_under_two_in_a_hundred_of_the_other_objects() {
+        let (claims, [behind, other]) = (Claims::new(2), WORKERS);
+        claims.spread();
+        (0..20_000).for_each(|it| _ = claims.take(object(it), behind));
+        let drawn = (20_000..30_000).filter(|&it| claims.take(object(it), other) == behind).count();
+        assert!(drawn < 200, "{drawn}");
     }
 }

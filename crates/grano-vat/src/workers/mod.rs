@@ -151,6 +151,7 @@ impl Vat {
         // A peer that is freed tells the workers that it knows of.
         let _peers: Vec<_> = whole.host.peers().collect();
         let inbox = Inbox::new(env);
+        self.common.claims.spread();
         whole.tables_mut().for_each(|tables| tables.inboxes.push(inbox.clone()));
         let tables = whole.host.for_new_worker();
         place.get_or_init(|| Box::new(Worker::new(whole.another(tables))));
@@ -173,13 +174,18 @@ impl Vat {
     /// Claims an object, for this thread's worker if it is free, and takes the lock of the one that has it.
     #[inline]
     pub(crate) fn claim(&self, object: ObjectId) -> Links<'_> {
-        // The thread may work for another node, under a number that this one lacks.
-        Links::with_mail(self.workers.get(self.common.claims.take(object, self.workers.current().id)))
+        let (state, holder) = self.claim_from_here(object);
+        if holder == state.host.id {
+            return state;
+        }
+        drop(state);
+        Links::with_mail(self.workers.get(holder))
     }
 
     /// Claims an object likewise, but takes the lock of this thread's worker. Returns the one that has the object too.
     #[inline]
     pub(crate) fn claim_from_here(&self, object: ObjectId) -> (Links<'_>, WorkerId) {
+        // The thread may work for another node, under a number that this one lacks.
         let own = self.workers.current();
         let (mut state, holder) = (Links::of(own), self.common.claims.take(object, own.id));
         state.host.open_mail();
