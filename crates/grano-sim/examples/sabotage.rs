@@ -8,7 +8,7 @@ use grano_vat::rules::{self, Rule};
 const SEEDS: u64 = 50_000;
 
 /// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
-const STAGED: [Rule; 16] = [
+const STAGED: [Rule; 23] = [
     // Random worlds do, but some then wait for an object that a held-up thread is in.
     Rule::ClaimObjects,
     Rule::LastCheck,
@@ -16,17 +16,26 @@ const STAGED: [Rule; 16] = [
     Rule::ExpiryAtSpending,
     Rule::OneExport,
     Rule::OpenMailFirst,
-    Rule::EmptyTrayFirst,
-    Rule::ShutEmptiesTray,
-    Rule::SettleBehindTray,
     Rule::PauseHoldsObject,
     Rule::AwaitClearedTurns,
     Rule::RemovalAwaitsTurns,
     Rule::NeighboursGoOn,
     Rule::UndecidedIsInexact,
+    // These three are in grano-vat's `tests/threads/owners.rs`. `GRANO_REMOVE_RULE` takes one out there.
+    Rule::EmptyTrayFirst,
+    Rule::ShutEmptiesTray,
+    Rule::SettleBehindTray,
     // These two are in `tests/races`.
     Rule::GoodbyeAwaitsWords,
     Rule::ReplyFollowsLoss,
+    // These need a ledger, and are in grano's `tests/durable/following/sabotage.rs`.
+    Rule::FinishUnderBarrier,
+    Rule::RefuseLateHandOff,
+    Rule::HandOffAwaitsMove,
+    Rule::InterruptBeforeMoved,
+    Rule::WordsBeforeMoved,
+    Rule::FailuresFollowMoved,
+    Rule::PassWorksOnce,
 ];
 
 /// These are needed where threads are held up.

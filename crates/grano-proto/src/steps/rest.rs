@@ -109,6 +109,7 @@ impl<H: Host> Link<H> {
             (self.promises.len() > 0).then(|| next_second(self.ticked_at)),
             self.parked.first_barrier().map(|expiry| expiry.max(self.barrier_expiry(self.lease.last_bulk))),
             self.names.next_forgetting(),
+            self.notices.warrants.next_end(),
         ];
         times.into_iter().flatten().min()
     }

@@ -11,6 +11,7 @@ pub(crate) mod passing;
 pub(crate) mod recall;
 pub(crate) mod restore;
 pub(crate) mod stall;
+pub(crate) mod warrant;
 
 pub(crate) use self::borrow::Borrowing;
 pub(crate) use self::crossing::Membrane;

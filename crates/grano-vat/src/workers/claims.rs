@@ -64,6 +64,11 @@ impl Claims {
         self.later.get().filter(|_| first.load(Acquire) < ONE).map_or(first, |later| later.of(object))
     }
 
+    #[inline]
+    pub fn prefetch(&self, object: ObjectId) {
+        grano_wire::prefetch::line(self.row(object));
+    }
+
     /// Adds a claim, and returns the worker that has the object until that is released. Call it under a worker's lock.
     #[inline]
     pub fn take(&self, object: ObjectId, preferred: WorkerId) -> WorkerId {

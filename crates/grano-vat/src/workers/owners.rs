@@ -63,9 +63,10 @@ impl Session {
         mut message: Outgoing,
     ) -> Result<(), (Outgoing, Error)> {
         let (is_one_way, may_leave) = (message.caller.is_none(), state.other_owner_of(self.id).is_some());
-        // A sender who may know that the reference has ended must be told at once.
+        // A sender who may know that the reference has ended must be told at once, as must one whose host has moved.
         let is_sound = || {
             self.failure.get().is_none()
+                && target.following().is_none()
                 && !self.local.is_removed()
                 && !(is_one_way && self.has_broken_import.load(SeqCst))
         };
