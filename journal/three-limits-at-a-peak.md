@@ -5,7 +5,7 @@
 | Change | Commit | State |
 |---|---|---|
 | A session's window follows its link's credit | ebb15de4, with its test | To be taken |
-| No helper is called for jobs that only spin for a lock | 4b90eb8c | To be taken, though the sample is small |
+| No helper is called for jobs that only spin for a lock | 4b90eb8c | Taken, though the sample is small |
 | The wait in a socket is left out of round trips | de297748, undone by 612e5391 | Needs a second try |
 | All three behind switches, as they were timed | 465cf870 | Only for measuring |
 

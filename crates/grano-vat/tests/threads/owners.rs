@@ -3,6 +3,8 @@
 use std::cell::RefCell;
 use std::thread::spawn;
 
+use grano_vat::Progress;
+
 use crate::*;
 
 const NORTH: usize = 0;
@@ -60,6 +62,15 @@ fn note(number: u64, caps: &[&Cap]) -> Payload {
     let mut payload = Payload::call("note");
     payload.bytes.extend(number.to_le_bytes());
     Payload { caps: caps.iter().copied().cloned().collect(), ..payload }
+}
+
+/// So many of these take several batches, and fit in a session's window.
+const BATCHES_FULL: usize = 1500;
+
+fn filler() -> Payload {
+    let mut payload = Payload::call(&"x".repeat(200));
+    payload.bytes.extend([0; 8]);
+    payload
 }
 
 fn now_or_never<T>(future: impl Future<Output = T>) -> Option<T> {
@@ -155,7 +166,10 @@ impl Star {
             });
             is_frozen.recv().unwrap();
             let star = self.clone();
-            spawn(move || done.send(star.as_owner(1 - side, || work(&star))));
+            spawn(move || {
+                star.as_owner(1 - side, || work(&star));
+                done.send(())
+            });
             let outcome = is_done.recv_timeout(Duration::from_secs(30));
             drop(thaw);
             outcome.expect("the other worker does its work meanwhile");
@@ -244,7 +258,7 @@ fn a_promise_that_was_shared_first_settles_behind_a_write_that_was_left() {
         let (promise, resolver) = Cap::promise();
         reader.send(note(1, &[&promise])).unwrap();
         // These push the write into a later batch.
-        (0..3000).for_each(|_| reader.send(note(0, &[])).unwrap());
+        (0..BATCHES_FULL).for_each(|_| reader.send(filler()).unwrap());
         document.send(note(1, &[])).unwrap();
         resolver.resolve(document.clone());
     });
@@ -271,4 +285,33 @@ fn a_one_way_message_is_refused_at_once_when_its_host_has_shut_the_session() {
     });
     assert!(refusal.is_some());
     assert_eq!(log.read(), Vec::from_iter(0..accepted));
+}
+
+#[test]
+fn a_stop_waits_for_the_messages_that_were_left_while_its_shut_was_being_read() {
+    let star = Star::new();
+    let ((far, log), Spoke { vat, at_hub, at_spoke, .. }) = (star.far_log(NORTH), &star.spokes[NORTH]);
+    let (mut drain, accepted) = (vat.begin_stop(), Arc::new(AtomicU64::new(0)));
+    for _ in 0..100 {
+        if drain.poll() == Progress::Done {
+            break;
+        }
+        vat.tick();
+        while let Some(batch) = { vat.links().transmit(at_spoke.0, &mut at_spoke.1.lock()) } {
+            let (mut links, sender, far, accepted) =
+                (star.hub.links(), star.clone(), far.clone(), accepted.clone());
+            let flood = move || (0..BATCHES_FULL).take_while(|_| far.send(filler()).is_ok()).count();
+            if accepted.load(SeqCst) == 0 {
+                let elsewhere = move || accepted.store(sender.as_owner(SOUTH, flood) as u64, SeqCst);
+                AT_READING.set(Some(Box::new(move || spawn(elsewhere).join().unwrap())));
+            }
+            links.receive(at_hub.0, &batch.bytes).unwrap();
+        }
+        // One at a time, so that the host could stop between two.
+        let batch = star.hub.links().transmit(at_hub.0, &mut at_hub.1.lock());
+        batch.into_iter().for_each(|batch| vat.links().receive(at_spoke.0, &batch.bytes).unwrap());
+        vat.run(100_000);
+    }
+    assert_eq!((drain.poll(), accepted.load(SeqCst)), (Progress::Done, BATCHES_FULL as u64));
+    assert_eq!(log.read().len(), BATCHES_FULL);
 }
