@@ -71,7 +71,16 @@ The collapses had one worker with 490,000 messages and three with none, and movi
 | **With 1,048,576 rows** | 349 | 0 |
 
 A node now gets 2,097,152 rows, which is 8 MiB, when its second worker joins. One that has never needed that keeps the small table, and its cache.
-The other two were not taken. Their gains are small, from one run each, and may only be a later start of the same loop. They were not tried together with more rows.
+
+| The same load, with all of this (385ac69c) | Thousand starts a second, before | After | Errors, before | After |
+|---|---|---|---|---|
+| Seed 7462 | 241 | 248 | 0 | 221,161 |
+| 7463 | 108 | 296 | 6 | 0 |
+| 7464 | 65 | 237 | 8,704 | 249,036 |
+
+So the worst case does more work, but **more is refused.** In the run that was read, the backlog formed at the one worker that had three links when the load came, and the other three kept up. Nothing bounded it in these builds. The later build has other changes too.
+
+Smaller batches and turns by time were not taken. Their gains are small, from one run each, and may only be a later start of the same loop. They were not tried together with more rows.
 
 ## Ticks
 
@@ -94,7 +103,8 @@ So four cores carry 4.1 times what one does. They had 3.7 times that figure befo
 
 - **A message for an object that another worker has** is cleared and started under its link's lock, by that worker, which empties the tray too. With free cores the waits that are left are 10 to 20 ms a second for each worker. `big-tenant` has 15% of its messages on two objects, and on 14 cores, which it fills, they were 150 to 400 ms, and it had a million errors (seed 7454, bfaf738c, 15 s, a million objects).
   The owner could clear such a message as it mails it. But a refusal, a cancellation, a recall and a stop's hold all judge it later, and each would need a rule.
-- In that run the hot node spread over seven workers that each got a third of a core. The rule against recruiting for a starved worker did not hold.
+- **Reduced `rush-hour` on seed 7106 still fails,** with 132,205 bystander errors and a share p99 of 2.5 s (385ac69c, 14 cores, a million objects). Its hot node ran for at most 2.8 cores, and waited for 5.3.
+- In `big-tenant` the hot node spread over seven workers that each got a third of a core. The rule against recruiting for a starved worker did not hold.
 - One link is still read by one worker.
 - A call with a timeout or a promise needs its number, so its thread waits for a busy link, as `ready` does. It holds no lock meanwhile.
 - Adding, removing and freeing a peer take every worker's lock.

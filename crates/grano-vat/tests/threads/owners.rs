@@ -255,7 +255,7 @@ fn a_promise_that_was_shared_first_settles_behind_a_write_that_was_left() {
     let star = Star::new();
     let [(reader, _), (document, log)] = [(); 2].map(|()| star.far_log(NORTH));
     star.as_owner(SOUTH, || {
-        let (promise, resolver) = Cap::promise();
+        let (promise, resolver) = Cap::promised_gift();
         reader.send(note(1, &[&promise])).unwrap();
         // These push the write into a later batch.
         (0..BATCHES_FULL).for_each(|_| reader.send(filler()).unwrap());
@@ -289,20 +289,26 @@ fn a_one_way_message_is_refused_at_once_when_its_host_has_shut_the_session() {
 
 #[test]
 fn a_stop_waits_for_the_messages_that_were_left_while_its_shut_was_being_read() {
+    (0..3).for_each(stop_with_a_flood_in_batch);
+}
+
+fn stop_with_a_flood_in_batch(place: usize) {
     let star = Star::new();
     let ((far, log), Spoke { vat, at_hub, at_spoke, .. }) = (star.far_log(NORTH), &star.spokes[NORTH]);
-    let (mut drain, accepted) = (vat.begin_stop(), Arc::new(AtomicU64::new(0)));
+    let (mut drain, mut accepted, mut places) = (vat.begin_stop(), 0, 0..);
     for _ in 0..100 {
         if drain.poll() == Progress::Done {
             break;
         }
         vat.tick();
         while let Some(batch) = { vat.links().transmit(at_spoke.0, &mut at_spoke.1.lock()) } {
-            let (mut links, sender, far, accepted) =
-                (star.hub.links(), star.clone(), far.clone(), accepted.clone());
-            let flood = move || (0..BATCHES_FULL).take_while(|_| far.send(filler()).is_ok()).count();
-            if accepted.load(SeqCst) == 0 {
-                let elsewhere = move || accepted.store(sender.as_owner(SOUTH, flood) as u64, SeqCst);
+            // Once the session is shut, the other worker would wait for the link.
+            let is_open = places.next() == Some(place) && star.as_owner(SOUTH, || far.send(filler())).is_ok();
+            let (mut links, sender, far) = (star.hub.links(), star.clone(), far.clone());
+            if is_open {
+                accepted += 1 + BATCHES_FULL;
+                let flood = move || (0..BATCHES_FULL).for_each(|_| far.send(filler()).unwrap());
+                let elsewhere = move || sender.as_owner(SOUTH, flood);
                 AT_READING.set(Some(Box::new(move || spawn(elsewhere).join().unwrap())));
             }
             links.receive(at_hub.0, &batch.bytes).unwrap();
@@ -312,6 +318,7 @@ fn a_stop_waits_for_the_messages_that_were_left_while_its_shut_was_being_read() 
         batch.into_iter().for_each(|batch| vat.links().receive(at_spoke.0, &batch.bytes).unwrap());
         vat.run(100_000);
     }
-    assert_eq!((drain.poll(), accepted.load(SeqCst)), (Progress::Done, BATCHES_FULL as u64));
-    assert_eq!(log.read().len(), BATCHES_FULL);
+    assert_eq!(drain.poll(), Progress::Done);
+    assert!(accepted > 0 || place > 0);
+    assert_eq!(log.read().len(), accepted);
 }
