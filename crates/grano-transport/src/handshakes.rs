@@ -4,20 +4,23 @@
 //! dialler is live and at its address, and can already carry frames. The exception is an initiation with a first
 //! flight: its beacon shows that it is recent, so it opens a connection at once.
 
+mod apart;
+
 use std::time::Duration;
 
 use foldhash::HashMap;
 use grano_vat::{Cursor, LinkId, PublicKey, SecretKey, Time, Vat};
 use smallvec::SmallVec;
 
-use crate::admission::{Admission, Initiation};
+pub use self::apart::{Unanswered, Worked};
+use crate::admission::{Admission, Initiation, LONGEST_WAIT, Rebuff};
 use crate::allowance::{Allowance, Unproven};
 use crate::beacons::Beacons;
 use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, Header, Mac};
 use crate::dial::{Dial, initiation_mac};
 use crate::first_flight::{Arrival, MOST_PARTS};
-use crate::noise::{Greeted, Identity, Keys};
+use crate::noise::{Greeted, Identity, Keys, Responder};
 use crate::socket::{Way, send_plain};
 use crate::target::Target;
 
@@ -33,6 +36,31 @@ struct Answer {
     noise: Vec<u8>,
     started: Time,
     state: Answered,
+}
+
+impl Answer {
+    fn offer(
+        vat: &Vat,
+        now: Time,
+        (way, header): (Way, Header),
+        responder: Responder,
+        (remote, hello): (PublicKey, Vec<u8>),
+    ) -> Option<Answer> {
+        if hello.is_empty() {
+            let (_, noise) = responder.respond(header.from, &[])?;
+            return Some(Answer { noise, started: now, state: Answered::Probe });
+        }
+        let reply = vat.links().offer(remote, &hello);
+        let (keys, noise) = responder.respond(header.from, &reply)?;
+        let state = Answered::Offer(Offer { way, header, keys, remote, hello, reply }.into());
+        Some(Answer { noise, started: now, state })
+    }
+
+    fn send(&self, context: &mut Context<'_>, initiation: &Initiation) {
+        let response = Datagram::Response { to: initiation.from, noise: self.noise[..].into() };
+        // So a connection opens only if full datagrams pass both ways.
+        send_plain(context.socket, &initiation.way, &response, BASE_SIZE);
+    }
 }
 
 enum Answered {
@@ -74,6 +102,8 @@ pub struct Handshakes {
     key: PublicKey,
     dials: HashMap<ConnectionId, Dial>,
     dials_of: HashMap<LinkId, SmallVec<[ConnectionId; 2]>>,
+    /// Links whose other nodes have said not to dial until then.
+    put_off: HashMap<LinkId, Time>,
     pub admission: Admission,
     pub beacons: Beacons,
     unproven: Unproven,
@@ -92,6 +122,7 @@ impl Handshakes {
             key: secret.public(),
             dials: HashMap::default(),
             dials_of: HashMap::default(),
+            put_off: HashMap::default(),
             admission: Admission::default(),
             beacons: Beacons::default(),
             unproven: Unproven::default(),
@@ -159,7 +190,18 @@ impl Handshakes {
         self.dials.get_mut(&id).into_iter().for_each(|dial| dial.is_turned_away = true);
     }
 
+    pub fn take_later(&mut self, now: Time, id: ConnectionId, millis: u16) {
+        if let Some(dial) = self.dials.get(&id).filter(|dial| !dial.insists) {
+            self.put_off.insert(dial.link, now + Duration::from_millis(millis.into()).min(LONGEST_WAIT));
+        }
+    }
+
+    pub fn put_off_until(&self, link: LinkId) -> Time {
+        self.put_off.get(&link).copied().unwrap_or_default()
+    }
+
     pub fn stop_dialling(&mut self, link: LinkId) {
+        self.put_off.remove(&link);
         self.dials_of.remove(&link).into_iter().flatten().for_each(|id| _ = self.dials.remove(&id));
     }
 
@@ -189,13 +231,16 @@ impl Handshakes {
         Some((Opened { link, cursor, connection, allowance: None }, overtakers))
     }
 
-    pub fn take_initiation(&mut self, context: &mut Context<'_>, initiation: Initiation, cookie: Mac) {
-        let Initiation { way, from, .. } = initiation;
-        if initiation.mac == initiation_mac(self.key, from, &initiation.noise)
-            && let Some(cookie) =
-                self.admission.admit(context.now, &context.shared.secret, initiation, cookie)
+    pub fn take_initiation(&mut self, context: &mut Context<'_>, initiation: Initiation, claim: (Mac, bool)) {
+        let Initiation { way, from: to, .. } = initiation;
+        if initiation.mac == initiation_mac(self.key, to, &initiation.noise)
+            && let Some(rebuff) = self.admission.admit(context.now, &context.shared.secret, initiation, claim)
         {
-            send_plain(context.socket, &way, &Datagram::Cookie { to: from, cookie }, 0);
+            let reply = match rebuff {
+                Rebuff::Cookie(cookie) => Datagram::Cookie { to, cookie },
+                Rebuff::Later(wait) => Datagram::Later { to, millis: wait.as_millis() as u16 },
+            };
+            send_plain(context.socket, &way, &reply, 0);
         }
     }
 
@@ -218,9 +263,7 @@ impl Handshakes {
                 outcomes.extend(opened.map(|opened| Outcome::Opened(opened.into())));
             }
             let Some(answer) = self.answers.get_mut(&known.unwrap_or(id)) else { continue };
-            let response = Datagram::Response { to: initiation.from, noise: answer.noise[..].into() };
-            // So a connection opens only if full datagrams pass both ways.
-            send_plain(context.socket, &initiation.way, &response, BASE_SIZE);
+            answer.send(context, &initiation);
             if let (Some(id), Answered::Flight(arrival)) = (known, &mut answer.state) {
                 arrival.take(vat, &mut initiation.part);
                 outcomes.push(Outcome::Repeated(id));
@@ -239,12 +282,9 @@ impl Handshakes {
         let Initiation { way, from, .. } = *initiation;
         let (responder, Greeted { remote, hello, flight }) =
             self.identity.read(from, &initiation.noise, |beacon| self.beacons.secret(beacon))?;
-        if hello.is_empty() {
-            let (_, noise) = responder.respond(id, &[])?;
-            return Some((Answer { noise, started: now, state: Answered::Probe }, None));
-        }
         let header = Header { to: from, from: id, number: 0 };
-        if let Some(((beacon, key), allowance)) = flight.zip(self.unproven.allow())
+        if let Some(((beacon, key), allowance)) =
+            flight.filter(|_| !hello.is_empty()).zip(self.unproven.allow())
             && let Some((link, cursor)) = { vat.links().take_flight(remote, &hello, beacon) }
         {
             let mut arrival = Arrival::new(link, key);
@@ -255,10 +295,7 @@ impl Handshakes {
             let answer = Answer { noise, started: now, state: Answered::Flight(arrival.into()) };
             return Some((answer, Some(Opened { link, cursor, connection, allowance: Some(allowance) })));
         }
-        let reply = vat.links().offer(remote, &hello);
-        let (keys, noise) = responder.respond(id, &reply)?;
-        let state = Answered::Offer(Offer { way, header, keys, remote, hello, reply }.into());
-        Some((Answer { noise, started: now, state }, None))
+        Some((Answer::offer(vat, now, (way, header), responder, (remote, hello))?, None))
     }
 
     /// Takes the first sealed datagram of a connection that was offered, and leaves it as it came.
@@ -277,6 +314,7 @@ impl Handshakes {
     }
 
     pub fn expire(&mut self, now: Time) {
+        self.put_off.retain(|_, until| now < *until);
         self.failed += self.dials.extract_if(|_, dial| now > dial.started + DEADLINE).count() as u64;
         self.dials_of.retain(|_, ids| {
             ids.retain(|id| self.dials.contains_key(id));
