@@ -150,6 +150,15 @@ impl Intake {
         self.quickest = self.quickest.min(age);
     }
 
+    /// Call it every tick. A path may get longer, but the host's own queue must not pass for that.
+    pub fn review_path(&mut self) {
+        let quickest = std::mem::replace(&mut self.quickest, Duration::MAX);
+        if quickest != Duration::MAX {
+            let rise = if self.wary_ticks > 0 { self.round_trip / 128 } else { self.round_trip + SHORT_WAIT };
+            self.round_trip = (self.round_trip + rise).min(quickest).min(LONGEST_PATH);
+        }
+    }
+
     /// The link's round trip.
     pub fn path(&self) -> Duration {
         self.round_trip.min(self.quickest)
@@ -257,9 +266,6 @@ impl Intake {
     pub fn tick(&mut self, quotas: &mut Vec<(SessionId, Option<Quota>)>) -> Option<Demand> {
         let taken = self.taken().saturating_sub(self.taken_before).min(u32::MAX as u64 / 64) as u32;
         self.pace = (self.pace + taken) / 2;
-        // A path may get longer, but a queue must not pass for that.
-        let quickest = std::mem::replace(&mut self.quickest, Duration::MAX);
-        self.round_trip = (self.round_trip + self.round_trip / 128).min(quickest).min(LONGEST_PATH);
         let tight = self.least_floor() + self.work(self.pace.into(), Duration::ZERO);
         self.is_behind = self.low_water > tight / 4;
         let slack = if self.wary_ticks > 0 { self.slack.saturating_sub(taken / 2) } else { self.waiting };

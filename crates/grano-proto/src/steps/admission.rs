@@ -186,6 +186,7 @@ impl<H: Host> Link<H> {
 impl<H: Host> Link<H> {
     /// Call it every tick.
     pub(crate) fn review_admission(&mut self) {
+        self.intake.review_path();
         if !self.intake.is_at_rest() {
             let mut quotas = Vec::new();
             self.intake.tick(&mut quotas).into_iter().for_each(|demand| self.node.load.add(demand));
