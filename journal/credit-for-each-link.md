@@ -29,14 +29,14 @@ The judges were the 26 tests in `tests/overload`, whose limits were not changed,
 | Growth is judged for the whole link | By reading, it would refuse a fixed number of calls in flight beside another session's flood. |
 | The pool's part comes back as soon as the queue is short (cd4389f7) | The sender's whole queue came at once, 3,500 messages at a host that starts 400 in a tick, and the cycle began again. The link now stays wary for a second. |
 | The first few messages go uncounted even under a quota | They took the tenant's turns unseen, so its quota fell to nothing and the host idled. |
-| A tenant is slow if its part takes over two ticks | A small window hides it: a tenant that starts 100 in a tick holds a quick neighbour's senders to the same pace, and never looks slow. It is now slow if it holds most of the credit at two ticks in a row. |
+| A tenant is slow if its part takes over two ticks | A small window hides it: a tenant that starts 100 in a tick holds a quick neighbour's senders to the same pace, and never looks slow. It is now slow if it holds most of the credit at three ticks in a row. |
 | A slow tenant's reserve follows its quota | The flood's first backlog took the quota to one, and over 1,000 light calls were refused. |
 | A session's queue is a part of the link's pace | Too long for a slow tenant's sessions. It is now a tick of the session's own pace. |
 | `ready` waits for an empty lane | Beside a greedy task it got 159 calls in, of 2,000 that the test asks for. It now gets places in the queue, in turn. |
 | A session is forgiven whenever its queue empties (634c1b3a) | Middling sessions were then never refused, laps grew, and accepted calls had a p99 of 0.84 s against a limit of 0.6. |
 | A session's window grows with all the credit that its link gets (f1b79f47) | On a short path the credit for messages that were only set aside doubled it, and a move beside a busy facet missed its 45 s. It now grows only to about three round trips' credit. |
 
-That p99 is sensitive. Small changes to the turns moved it between under 0.6 s and 0.87 s.
+That p99 is sensitive. Small changes to the turns moved it between under 0.6 s and 0.95 s.
 
 ## Measurements
 

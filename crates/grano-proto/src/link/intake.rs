@@ -20,6 +20,8 @@ const LONGEST_PATH: Duration = Duration::from_secs(1);
 /// A link keeps to a small part of the pool for this many ticks after its host was behind, or all that waits at its
 /// sender would come at once.
 const WARY_TICKS: u8 = 10;
+/// A tenant may hold most of the credit at two ticks by chance, as a lap passes through its sessions.
+const HOG_TICKS: u8 = 3;
 /// Light sessions may send a slow tenant this many more in a tick than it has started.
 const LEAST_RESERVE: i64 = 16;
 /// A sender's last word on her queue stands for this many ticks.
@@ -40,6 +42,8 @@ struct Part {
     given: Option<u32>,
     /// How many waited when it was found so.
     first_backlog: u32,
+    /// At how many ticks in a row it has held most of the credit.
+    hog_ticks: u8,
 }
 
 impl Part {
@@ -193,6 +197,7 @@ impl Intake {
             gone: 0,
             given: None,
             first_backlog: 0,
+            hog_ticks: 0,
         });
         (part.session, part.waiting) = (session, part.waiting + 1);
         self.waiting += u32::from(!part.is_slow());
@@ -287,7 +292,8 @@ impl Intake {
     fn find_slow(&mut self, is_clogged: bool) {
         let most = self.waiting / 2;
         for part in self.parts.values_mut().filter(|part| !part.is_slow()) {
-            if part.waiting.min(part.before) > most || is_clogged && part.gone < part.before.div_ceil(2) {
+            part.hog_ticks = if part.waiting > most { part.hog_ticks.saturating_add(1) } else { 0 };
+            if part.hog_ticks >= HOG_TICKS || is_clogged && part.gone < part.before.div_ceil(2) {
                 (part.given, part.first_backlog) = (Some(0), part.waiting);
                 self.waiting -= part.waiting;
             }
