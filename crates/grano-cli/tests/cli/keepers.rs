@@ -12,16 +12,22 @@ fn id(site: &Site, node: usize) -> String {
     site.run(&format!("id -c node{node}")).text().trim().to_owned()
 }
 
-/// A keeper that knew only of silence would wait for 4.35 s at least.
+/// After silence alone it waits for 4.35 s at least. The tests on virtual time have the exact bound.
 #[test]
-fn a_keeper_serves_three_seconds_after_a_kill() {
+fn a_keeper_waits_for_no_outage_after_a_kill() {
     let mut site = Site::running(3);
     site.furnish("node0", "carol", "document", "plan");
     sleep(Duration::from_secs(1));
     let killed = std::time::Instant::now();
     site.stop(0, Signal::KILL);
+    eventually("a keeper serves", || {
+        [1, 2].iter().any(|node| {
+            let status = site.run(&format!("-c node{node} status --json")).json();
+            status["ledgers"].as_array().unwrap().iter().skip(1).any(|it| it["serving_here"] == true)
+        })
+    });
+    assert!(killed.elapsed() < Duration::from_secs(4), "it took {:?}", killed.elapsed());
     site.run("call plan.ticket append later").text();
-    assert!(killed.elapsed() < Duration::from_secs(3), "it took {:?}", killed.elapsed());
 }
 
 #[test]
