@@ -40,4 +40,5 @@ pub mod tray;
 pub mod turns;
 pub mod uploads;
 pub mod warnings;
+pub mod warrants;
 pub mod watched;

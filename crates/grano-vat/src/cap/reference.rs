@@ -4,17 +4,18 @@ use std::fmt;
 use std::sync::atomic::Ordering::Acquire;
 use std::sync::{Arc, OnceLock};
 
+use grano_proto::rules::Rule;
 use grano_proto::{Import, prefetch};
 use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
 
 use crate::call::{Awaits, Promise, Resolver};
-use crate::cap::once_arc::OnceArc;
+use crate::cap::once_arc::Once;
 use crate::cap::{Object, Servant, Session};
 use crate::gate::{Gate, Gates};
 use crate::membrane::{Membrane, Past};
 use crate::peer::Peer;
 use crate::run::Command;
-use crate::sends::Sends;
+use crate::sends::SharedSends;
 use crate::turn;
 
 /// A reference to an object: local, remote, promised or broken. Dropping the last copy releases it.
@@ -44,7 +45,7 @@ pub(crate) struct Gated {
     pub past: Past,
     /// The neighbour of its host that it was passed to. See `holder`.
     pub holder: Option<Arc<Peer>>,
-    pub sends: OnceArc<Sends>,
+    pub sends: Once<SharedSends>,
 }
 
 /// A reference with something that only its holder takes notice of.
@@ -67,7 +68,7 @@ pub(crate) struct Remote {
     pub session: Arc<Session>,
     pub export: ExportId,
     pub object: ObjectId,
-    pub sends: OnceArc<Sends>,
+    pub sends: Once<SharedSends>,
 }
 
 impl Cap {
@@ -288,8 +289,15 @@ impl Cap {
     pub(crate) fn gain(&self, added: &Gates, past: impl FnOnce() -> Past) -> Result<Cap> {
         let not_here = || Error::new(ErrorKind::Invalid, "only an object's host can put a gate on it");
         let (object, gates) = (self.object().ok_or_else(not_here)?, self.gates().union(added)?);
-        let is_new = gates.len() > self.gates().len();
-        Ok(if is_new { Cap::behind(object, past(), gates).held_by(self.holder()) } else { self.clone() })
+        let past = if gates.len() > self.gates().len() {
+            past()
+        } else if added.has_role() && *self.past() != Past::Unknown && Rule::RoleOutlastsRestoring.holds() {
+            // It may have that role only from a crossing that can be undone.
+            Past::Unknown
+        } else {
+            return Ok(self.clone());
+        };
+        Ok(Cap::behind(object, past, gates).held_by(self.holder()))
     }
 
     pub(crate) fn behind(object: &Arc<Object>, past: Past, gates: Gates) -> Cap {
@@ -300,7 +308,7 @@ impl Cap {
                 gates,
                 past,
                 holder: None,
-                sends: OnceArc::default(),
+                sends: Once::default(),
             }))),
         }
     }
@@ -358,7 +366,7 @@ impl fmt::Debug for Cap {
 
 impl Remote {
     pub fn cap(session: Arc<Session>, export: ExportId, object: ObjectId) -> Cap {
-        Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export, object, sends: OnceArc::default() })))
+        Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export, object, sends: Once::default() })))
     }
 
     fn failure(&self) -> Option<Error> {
