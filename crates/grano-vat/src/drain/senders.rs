@@ -8,13 +8,15 @@
 
 use std::collections::BTreeSet;
 
-use grano_proto::{AwaitedSender, MOST_HOPS, Opening, PeerId, ShutFeeds, Standing};
+use grano_proto::{AwaitedSender, MOST_HOPS, Opening, PeerId, ShutFeeds, Standing, TICK};
 use grano_wire::PublicKey;
 
 use super::facets::Fed;
 use super::steps::Drain;
 use crate::owed::{Extent, PATIENCE, Scope, Step};
 use crate::workers::Whole;
+
+const SHUT_PER_TICK: usize = 512;
 
 impl Drain {
     /// The next look at the senders shuts them.
@@ -119,6 +121,16 @@ impl Whole<'_> {
             self.ask_senders(peer, shut, asks_facets)
         };
         peers.into_iter().flat_map(&mut ask).collect()
+    }
+
+    /// A large ledger's tenants take turns, tick by tick.
+    pub(super) fn shut_some_senders_of(&mut self, extent: &Extent) {
+        let peers = self.peers_of(extent);
+        let (tick, mut slices) =
+            (self.host.awake.div_duration_f64(TICK) as usize, peers.chunks(SHUT_PER_TICK));
+        for &peer in slices.nth(tick % slices.len().max(1)).unwrap_or_default() {
+            self.ask_senders(peer, true, true);
+        }
     }
 
     /// For a drain that is over.

@@ -52,3 +52,18 @@ fn a_poll_costs_the_same_however_many_senders_have_yet_to_answer() {
     });
     assert!(!has_grown(few, many), "a poll went from {few} rows to {many}");
 }
+
+#[test]
+fn a_tick_in_a_hold_costs_the_same_however_many_tenants_move() {
+    let [few, many] = [512, 2048].map(|count| {
+        let mut net = Net::new();
+        let (user, tenants) = ([net.peer(GATEWAY)], net.peers(HOST, count));
+        let _docs = Vec::from_iter(tenants.iter().map(|tenant| net.ask_each(&user, tenant, "new")));
+        let vat = net.nodes[HOST].vat.clone();
+        let mut drain = vat.begin_move(Tenure::new(), &tenants);
+        drain.skip_to_hold();
+        assert_eq!(drain.poll(), Progress::Working);
+        longest_step(|| vat.tick())
+    });
+    assert!(!has_grown(few, many), "a tick went from {few} rows to {many}");
+}
