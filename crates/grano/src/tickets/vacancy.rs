@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::address::Address;
-use super::follow::answers;
 use super::requests::served_by_call;
 use super::{Routes, Ticket};
 use crate::{Peer, data};
@@ -54,16 +53,16 @@ impl Routes {
     }
 }
 
-/// Returns as soon as a member says anything but that a silent one serves, or none can be reached.
+/// Returns as soon as a member says anything but that another of them serves, or none can be reached. Only the server
+/// itself knows when it has taken its tenants in.
 async fn ask_until_filled(peer: &Peer, ticket: &Ticket) {
     let nodes = ticket.nodes();
     let unreachable = Mutex::new(vec![false; nodes.len()]);
-    let is_silent = |server: &Contact| nodes.contains(server) && !answers(peer.raw().vat(), server);
     let ask = async |index: usize, node: &Contact| loop {
         let named = server_named_by(peer, ticket, node).await;
         unreachable.lock()[index] = named.is_err();
         let goes_on = match named {
-            Ok(server) => server.is_some_and(|server| server.key != node.key && is_silent(&server)),
+            Ok(server) => server.is_some_and(|server| server.key != node.key && nodes.contains(&server)),
             Err(error) => error.is_broken() && unreachable.lock().contains(&false),
         };
         if !goes_on {
