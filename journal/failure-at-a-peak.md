@@ -26,7 +26,7 @@ Victims fail for three reasons, which `bad-minute` at a third of its load shows 
 |---|---|---|
 | Until a keeper serves | None | |
 | For 7 s before the hand-back | 75%, and then 35% | The drain has shut their senders, and waits for a lull: [4.75](bugs/4.75-hand-back-put-off-under-load.md). |
-| After it | Rising | The home and its holders must check each other's vouches again. In `many-tenants` that is 37,500 signatures, and a busy node checked 3,700 a second. A link's messages wait for those. |
+| After it | Rising | All holders open their tickets again, and so do the home's tenants. In `many-tenants` that is about 150,000 opens and 37,500 vouches at one node, and took it 7 to 10 s. |
 
 ## The changes
 
@@ -35,8 +35,8 @@ Victims fail for three reasons, which `bad-minute` at a third of its load shows 
 | Before | | 410 | 3,408 | After the load | 31 s |
 | 5172d168 | [A sooner takeover](takeover-after-a-kill.md). One search for all opens. Guests come and go 32 to a step, and take shifts with the keeper's own tenants. | 81 | 975 | 1,344 | 27 s |
 | 7d90e2f1 | A turnstile: 128 opens at a time for a ledger that is away from home. Rests while guests leave. | 39 | 92 | 836 | 21 s |
-| 3b15d00a, under a profiler | A turnstile of 1,024 for any crowd. | 65 | 101 | 1,425 | 20 s |
-LATEST
+| 3b15d00a, under a profiler | A turnstile of 1,024 for any crowd. Not kept. | 65 | 101 | 1,425 | 20 s |
+| d717566b | Five vouches a millisecond, not kept. A tick in a hold visits 512 guests. | 39 | 63 | 1,458 | 20 s |
 
 On a new seed, 8105:
 
@@ -44,18 +44,21 @@ On a new seed, 8105:
 |---|---|---|---|---|---|
 | Before | 418 | 9,568 | 5,898, still behind | 8,389 | 22 s |
 | 3b15d00a | 459 | 77 | 442 | 150 | 18 s |
-NEWSEED
+| d717566b | 96 | 35 | 1,442 | 541 | 19 s |
 
-No run had a bystander error or a violation. We did not trace the 459 ms.
+No run had a bystander error or a violation. On reading, the 459 ms came from a slow takeover, in which the other keeper named the new one before that could serve, so that all opens polled it. They now wait for its own word, which has not been timed.
+The hand-back varies from 0.4 to 1.5 s, and no change has been shown to help it. The shorter tick cut its standstills from 420 to 540 ms a second to 260 to 380.
 
-**Every run whose home returned by 22 s was invalid, before and after.** A restarted tenant has nothing to send on until it has refilled a slot, which it does at a random time within 10 s of having its desks again. So 2 to 5% of the arrivals were not issued.
+**Every run whose home returned by 22 s was invalid, before and after.** A restarted tenant has nothing to send on until it has refilled a slot, which it does at a random time within 10 s of having its desks again. So 2 to 6% of the arrivals were not issued.
 
 ## Options and wrong guesses
 
 - **Shifts alone were expected to cure the restart.** They cut it to a third. The keeper's own tenants hold a third of the broken references, so their opens stood in its own line. The crowd had to wait before it became work.
 - **Pacing opens at the server** was not built. A task cannot see the scheduler's rounds, so a permit that is taken and returned within one poll limits nothing. And the vouches would already be on the link.
 - **A window that follows the delay** was not built. A slow restore looks like a queue, and it would have slowed programs that have no fault. The turnstile is fixed, and gives a place up after 0.5 s.
-- **The turnstile of 1,024 did not speed recovery.** We had blamed the restarted home's 87,000 opens, which each polled their link. It bounds those, and the vouches that wait on a link. But the profile then showed the real limit, which was one signature in each millisecond.
+- **The turnstile of 1,024 did not speed recovery.** We had blamed the restarted home's 87,000 opens, which each polled their link. It bounds those, and the vouches that wait on a link. But victims recovered no sooner, and it would cap far paths, so it was taken out.
+- **Nor did checking vouches five times as often.** The profile showed one signature in each millisecond, and we took that for the limit. The links' arrears fell from 2,900 to none, but victims' success rose no sooner, and more arrivals went unissued.
+  The home then had 50,000 to 85,000 ready tasks for eight seconds, which is not traced. It would also give a stranger a quarter of a worker, so it was taken out too.
 
 ## What stands in the way
 

@@ -59,8 +59,6 @@ pub(crate) const REMAINS_PER_JOB: usize = 64;
 /// However busy a node is, slow work gets a job after this many others, and one for each [`SLOW_JOB_GAP`].
 const STEPS_PER_SLOW_JOB: usize = 128;
 const SLOW_JOB_GAP: Duration = Duration::from_millis(1);
-/// After a vouch the gap is shorter, since its link's messages wait for it. They get about a quarter of the time.
-const SLOW_CHECK_GAP: Duration = Duration::from_micros(200);
 /// How far those may be made up for after a long job.
 const SLOW_JOB_ARREARS: Duration = Duration::from_millis(50);
 
@@ -136,10 +134,8 @@ pub(crate) fn next_slow_job(state: &mut State, now: Time) -> Option<Job> {
     state.host.step %= 4;
     let owed_since = |due: Time| Time(now.0 - (now - due).min(SLOW_JOB_ARREARS).as_nanos() as u64);
     let has_any = state.has_chores() || state.has_slow_checks();
-    let is_check = state.has_slow_checks() && (state.host.did_chores_last || !state.has_chores());
-    let gap = if is_check { SLOW_CHECK_GAP } else { SLOW_JOB_GAP };
-    state.host.slow_due = state.host.slow_due.filter(|_| has_any).map(|due| owed_since(due) + gap);
-    if is_check {
+    state.host.slow_due = state.host.slow_due.filter(|_| has_any).map(|due| owed_since(due) + SLOW_JOB_GAP);
+    if state.has_slow_checks() && (state.host.did_chores_last || !state.has_chores()) {
         state.host.did_chores_last = false;
         return Some(state.next_slow_check().map(Box::new).map_or(Job::Slice, Job::Check));
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use grano_vat::{Payload, SecretKey};
 
 use crate::heartbeats::Desk;
-use crate::net::{GATEWAY, HOST, Net, calls, ready};
+use crate::net::{HOST, Net, ready};
 
 /// How long a call to one tenant takes, and how many of its 2,000 neighbours' calls have been answered after 200 ms of
 /// calls to it.
@@ -36,27 +36,4 @@ fn a_keepers_own_tenant_and_its_guests_take_equal_shifts() {
     assert!(among > Duration::from_millis(400), "in one line it took {among:?}");
     assert!(apart < Duration::from_millis(2), "it took {apart:?}");
     assert!((350..450).contains(&served), "the guests had {served} of 800 turns");
-}
-
-/// A check takes about 50 µs, and here no time at all.
-#[test]
-fn a_busy_node_checks_five_vouches_a_millisecond() {
-    let mut net = Net::new();
-    let (users, host) = (net.peers(GATEWAY, 500), net.peer(HOST));
-    let (spend, vat) = (net.nodes[HOST].spender(), net.nodes[HOST].vat.clone());
-    let busy = host.host(Box::new(Desk(Box::new(move |work| spend(work / 25)))));
-    let _link = net.ask(GATEWAY, HOST, "new");
-    let _greetings = Vec::from_iter(
-        users.iter().map(|it| it.root_of(&vat.contact(), host.key()).call(Payload::call("ping"))),
-    );
-    net.nodes[GATEWAY].run();
-    while let Some(packet) = net.intercept(GATEWAY, HOST) {
-        net.deliver(&packet);
-    }
-    let arrears = || vat.link_stats().iter().map(|it| it.arrears).sum::<usize>();
-    let (_calls, before, began) = (calls(&busy, "ask", 5000), arrears(), vat.now());
-    while vat.now() - began < Duration::from_millis(40) {
-        vat.run(1);
-    }
-    assert!((180..260).contains(&(before - arrears())), "{} of {before} are left", arrears());
 }

@@ -155,7 +155,7 @@ async fn restore_slowly(_: Peer, _: String) -> Result<Slow> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_crowd_of_opens_waits_at_its_own_node_and_more_so_for_a_keeper() -> Result<()> {
+async fn a_crowd_of_opens_waits_at_its_own_node_for_a_keeper_and_not_for_a_home() -> Result<()> {
     let it = Scene::new(0).await?;
     let carol = it.home.as_ref().unwrap().peer("carol").await?;
     let grants = try_join_all((0..2000).map(|key| carol.mint::<Slow>(&key.to_string()).outright())).await?;
@@ -168,7 +168,7 @@ async fn a_crowd_of_opens_waits_at_its_own_node_and_more_so_for_a_keeper() -> Re
     sleep(ms(6000)).await;
     let at_keeper = most_at_once().await?;
     assert!(
-        (257..=1280).contains(&at_home) && at_keeper <= 128,
+        at_home > 256 && at_keeper <= 128,
         "{at_home} at once at the home, and {at_keeper} at the keeper"
     );
     Ok(())
