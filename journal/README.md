@@ -28,6 +28,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Revoking a share ends the sharing](membranes.md), except for its forwarders
 - [The host checks the sharer's gate](held-gates.md)
+- [A role or an expiry is a gate that goes by value](roles.md)
 - [Every later holder checks a guard](inherited-guards.md)
 - [A facet's forward is its caller's message](forwards.md)
 - [A lost forward breaks its sender's reference](lost-forwards.md)
@@ -105,6 +106,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [One budget for the node](memory-budget.md)
 - [Pacing calls that are answered late](late-answers.md)
 - [A node whose packets fill its machine](full-nodes.md)
+- [A node with a crowd](crowds.md)
 - [A node that is behind answers at once](quick-replies.md)
 
 ### The network
@@ -123,6 +125,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 ### Threads and speed
 
 - [Workers: one node on several cores](workers.md)
+- [No worker waits for another](link-owners.md)
 - [When a second worker joins](when-workers-join.md)
 - [Experiments that are only in the history](last-experiments.md)
 - [One owner for the sockets](one-owner-for-sockets.md)

@@ -25,6 +25,7 @@ pub(crate) struct Kind {
     register: Box<dyn Fn(NodeBuilder) -> NodeBuilder + Send + Sync>,
     pub allow_saved_refs: Choice,
     pub show_holders: Choice,
+    pub follows: Choice,
     /// What the program has said of it.
     chosen: Vec<Choice>,
     mint: fn(&Peer, &str) -> Mint,
@@ -47,6 +48,7 @@ impl Kind {
             register: Box::new(NodeBuilder::saved::<T>),
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
             show_holders: NodeBuilder::show_holders::<T::Interface>,
+            follows: NodeBuilder::follows::<T::Interface>,
             chosen: Vec::new(),
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,
@@ -82,6 +84,7 @@ impl Kind {
             register: Box::new(register),
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
             show_holders: NodeBuilder::show_holders::<T::Interface>,
+            follows: NodeBuilder::follows::<T::Interface>,
             chosen: Vec::new(),
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,
