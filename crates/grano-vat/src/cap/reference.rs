@@ -4,18 +4,18 @@ use std::fmt;
 use std::sync::atomic::Ordering::Acquire;
 use std::sync::{Arc, OnceLock};
 
+use grano_proto::prefetch;
 use grano_proto::rules::Rule;
-use grano_proto::{Following, Import, prefetch};
-use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
+use grano_wire::{Error, ErrorKind, Identity, PublicKey, Result};
 
 use crate::call::{Awaits, Promise, Resolver};
+use crate::cap::handle::{Handle, Remote};
 use crate::cap::once_arc::Once;
 use crate::cap::{Object, Servant, Session};
 use crate::gate::{Gate, Gates};
 use crate::membrane::{Membrane, Past};
 use crate::moving::latest;
 use crate::peer::Peer;
-use crate::run::Command;
 use crate::sends::SharedSends;
 use crate::turn;
 
@@ -33,8 +33,7 @@ const _: fn(&Kind) -> &(dyn Send + Sync) = |field| field;
 pub(crate) enum Kind {
     Object(Arc<Object>),
     Gated(Arc<Gated>),
-    /// There are millions of these, so they do without a weak count.
-    Remote(triomphe::Arc<Remote>),
+    Remote(Handle),
     Promise(Arc<Promise>),
     Wrapped(Arc<Wrapped>),
     Broken(Error),
@@ -64,16 +63,6 @@ pub(crate) enum Role {
     Outright(u64),
 }
 
-/// One handle to a row of the import table.
-pub(crate) struct Remote {
-    pub session: Arc<Session>,
-    pub export: ExportId,
-    pub object: ObjectId,
-    pub sends: Once<SharedSends>,
-    /// Present if it came as one that follows a move.
-    pub following: Option<Arc<Following<Cap>>>,
-}
-
 impl Cap {
     /// A new object. Its host is the running peer, or else the first peer that passes it on.
     pub fn new(servant: Box<dyn Servant>) -> Cap {
@@ -98,7 +87,7 @@ impl Cap {
             cap = match &cap.0 {
                 Kind::Promise(promise) if let Some(next) = promise.resolution() => next,
                 Kind::Remote(remote)
-                    if let Some(it) = remote.following.as_ref().filter(|it| it.successor().is_some()) =>
+                    if let Some(it) = remote.following().filter(|it| it.successor().is_some()) =>
                 {
                     return latest(it);
                 }
@@ -374,39 +363,9 @@ impl fmt::Debug for Cap {
 }
 
 impl Remote {
-    pub fn cap(
-        session: Arc<Session>,
-        export: ExportId,
-        object: ObjectId,
-        following: Option<Arc<Following<Cap>>>,
-    ) -> Cap {
-        Cap(Kind::Remote(triomphe::Arc::new(Remote {
-            session,
-            export,
-            object,
-            sends: Once::default(),
-            following,
-        })))
-    }
-
     fn failure(&self) -> Option<Error> {
         let Session { failure, has_broken_import, vat, .. } = &*self.session;
         let own = || has_broken_import.load(Acquire).then(|| vat.lock().import_failure(self.import()))?;
         failure.get().cloned().or_else(own)
-    }
-
-    #[inline]
-    pub fn import(&self) -> Import {
-        Import { session: self.session.id, export: self.export, object: self.object }
-    }
-}
-
-impl Drop for Remote {
-    fn drop(&mut self) {
-        self.forget_inherited();
-        // The endpoint has let go of one that has moved.
-        if self.successor().is_none() {
-            self.session.vat.command(Command::DropImport(self.import()));
-        }
     }
 }

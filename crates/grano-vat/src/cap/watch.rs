@@ -63,7 +63,7 @@ impl Watch {
                         session.failure.get().cloned().expect("just seen")
                     }))
                 }
-                None if let Some(following) = &remote.following => {
+                None if let Some(following) = remote.following() => {
                     Watch::Following(Box::pin(remote_failure(remote)), following.clone())
                 }
                 None => Watch::Waiting(Box::pin(remote_failure(remote))),

@@ -139,7 +139,7 @@ impl Peer {
             _ => return Err(Error::refused("the host answered a hand-off with no object of its own")),
         };
         // Its successor would check no guard.
-        if remote.following.as_ref().is_some_and(|it| !it.bar()) {
+        if remote.following().is_some_and(|it| !it.bar()) {
             return Err(grano_proto::moved());
         }
         // One that was revoked still settles, as it does if only its host checks.

@@ -72,12 +72,12 @@ impl Vat {
 impl Remote {
     #[inline]
     pub(crate) fn successor(&self) -> Option<&Cap> {
-        self.following.as_ref()?.successor()
+        self.following()?.successor()
     }
 
     /// Whether it would follow a move of its host, which has shut its session for one.
     pub(crate) fn is_leaving(&self) -> bool {
-        self.following.as_ref().is_some_and(|it| it.may_follow()) && self.session.is_shut.load(SeqCst)
+        self.following().is_some_and(|it| it.may_follow()) && self.session.is_shut.load(SeqCst)
     }
 
     /// Whether that leaves it open for one-way messages.
@@ -123,7 +123,7 @@ impl Cap {
             cap = match &cap.0 {
                 Kind::Wrapped(wrapped) => &wrapped.cap,
                 Kind::Promise(promise) if let Some(next) = promise.resolution() => next,
-                Kind::Remote(remote) if let Some(following) = &remote.following => {
+                Kind::Remote(remote) if let Some(following) = remote.following() => {
                     return Some(Identity { node: remote.session.remote, object: following.name });
                 }
                 _ => break,
@@ -135,7 +135,7 @@ impl Cap {
 
     #[inline]
     pub(crate) fn following(&self) -> Option<&Arc<Following<Cap>>> {
-        if let Kind::Remote(remote) = &self.0 { remote.following.as_ref() } else { None }
+        if let Kind::Remote(remote) = &self.0 { remote.following() } else { None }
     }
 
     pub(crate) fn awaits_move(&self) -> bool {

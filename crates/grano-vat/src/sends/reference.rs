@@ -81,7 +81,7 @@ impl Cap {
     #[inline]
     fn slot(&self) -> Option<&Once<SharedSends>> {
         match &self.0 {
-            Kind::Remote(remote) => Some(&remote.sends),
+            Kind::Remote(remote) => Some(remote.sends()),
             Kind::Gated(gated) => Some(&gated.sends),
             Kind::Promise(promise) => Some(&promise.sends),
             Kind::Object(_) | Kind::Wrapped(_) | Kind::Broken(_) => None,
