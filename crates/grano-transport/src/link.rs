@@ -21,6 +21,7 @@ pub trait Link {
     fn has(&self, number: u64) -> bool;
     /// Takes a whole batch. Returns false if it must come again.
     fn take(&mut self, number: u64, batch: &[u8]) -> bool;
+    fn echo_early(&mut self) {}
     fn pulse(&mut self) -> Option<Pulse>;
     /// `part` is [`crate::reassembly::Reassembly::oldest`].
     fn take_pulse(&mut self, pulse: Pulse, part: (u64, usize));
@@ -44,6 +45,10 @@ impl Link for (&Vat, LinkId) {
             }
         }
         true
+    }
+
+    fn echo_early(&mut self) {
+        self.0.links().echo_early(self.1);
     }
 
     fn acknowledged(&self) -> u64 {

@@ -28,6 +28,7 @@ pub struct Received {
     acknowledged: u32,
     pub rebuilt: u8,
     pub ack_due: Time,
+    pub why: (Haste, bool),
     /// The other end will soon ask again unless it gets the next acknowledgement.
     pub is_awaited: bool,
     /// See [`crate::lag::Lag::hold`].
@@ -48,6 +49,7 @@ impl Default for Received {
             acknowledged: 0,
             rebuilt: 0,
             ack_due: Time::NEVER,
+            why: (Haste::Lazy, false),
             is_awaited: false,
             hold: Duration::ZERO,
             last_cut: Time(0),
@@ -113,6 +115,7 @@ impl Received {
             }
             _ => now + delay + self.hold,
         };
+        if due < self.ack_due { self.why = (haste, false); }
         self.ack_due = self.ack_due.min(due);
     }
 

@@ -111,7 +111,10 @@ impl Receiver {
             }
             // What is missing may be a reply, whose sender would not notice. Parity will probably fill a group's gap.
             if is_after_gap && (needs_ack || number == self.received.highest) {
-                self.received.hurry(now, if group.is_some() { Haste::Usual } else { Haste::Prompt });
+                let before = self.received.ack_due;
+                let haste = if group.is_some() { Haste::Usual } else if crate::trial::on('g') { Haste::Soon } else { Haste::Prompt };
+                self.received.hurry(now, haste);
+                self.received.why.1 |= self.received.ack_due < before;
             }
         }
         self.received.raise_floor(floor);

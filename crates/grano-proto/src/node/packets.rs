@@ -97,6 +97,14 @@ impl<H: Host> Endpoint<H> {
         self.on_served(link, step).unwrap_or(true)
     }
 
+    pub fn echo_early(&mut self, link: LinkId) {
+        self.on_served(link, |link| {
+            if link.is_open() && link.terms.is_some() {
+                link.want_flush(crate::link::log::Urgency::Upkeep);
+            }
+        });
+    }
+
     /// A stamp and an echo, for a connection that is behind with the link's batches.
     pub fn pulse(&mut self, link: LinkId) -> Option<Pulse> {
         self.on_served(link, |link| link.pulse())?

@@ -384,6 +384,9 @@ impl Sender {
         }
         // Output that was waiting for company takes the acknowledgement along.
         self.has_more |= turn.received.ack_due <= now;
+        if crate::trial::on('h') && turn.received.ack_due <= now && self.is_carrying() {
+            link.echo_early();
+        }
         let bytes = self.write_batches(link, turn);
         if turn.received.ack_due <= now || self.notice.is_some() {
             self.write_notice(turn, 0, Kind::Data);
@@ -454,6 +457,7 @@ impl Sender {
         let purpose = self.outbox.purpose();
         let parity_delay = self.parity_delay(turn, purpose);
         let haste = if is_probe { Haste::Prompt } else { self.haste(turn, purpose, parity_delay.is_some()) };
+        crate::trial::note(format_args!("data {purpose:?} {haste:?} probe={is_probe} parity={} repair={}", parity_delay.is_some(), self.outbox.has_repairs()));
         // The other end asks again only while it lacks the acknowledgement, so that goes with the end of a reply.
         let has_ack = haste != Haste::Lazy || self.outbox.bytes + HEADROOM <= limit;
         let number = self.begin(turn, parity_delay.is_some(), haste, has_ack);
@@ -528,6 +532,7 @@ impl Sender {
         let (size, _) = turn.train.finish(&self.key, at_least.max(self.least_size()));
         let cause = if is_tracked { PacketCause::Repair } else { PacketCause::Acknowledgement };
         turn.shared.sent[cause as usize] += 1;
+        crate::trial::note(format_args!("notice tracked={is_tracked} {:?}", turn.received.why));
         if is_tracked {
             let (pieces, ack_delay, parity_delay) =
                 (SmallVec::new(), haste.delay().unwrap_or_default(), Duration::ZERO);

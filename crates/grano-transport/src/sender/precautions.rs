@@ -21,6 +21,7 @@ impl Sender {
         let is_busy = self.gap.0 < 2 * PARITY_DELAY || self.last_burst == turn.now;
         match self.lag.protection() {
             _ if purpose == Purpose::Upkeep || !self.wants_parity(turn) => None,
+            _ if crate::trial::on('p') && self.rtt.least() < Duration::from_millis(4) => None,
             Protection::Everything | Protection::HandOffs if self.outbox.has_urgent() => {
                 Some(URGENT_PARITY_DELAY)
             }
@@ -44,7 +45,12 @@ impl Sender {
             // If it is lost, so is the acknowledgement, and the other end asks again.
             _ if is_quiet && turn.received.is_awaited && purpose != Purpose::Call => Haste::Lazy,
             Purpose::Upkeep if is_quiet => Haste::Lazy,
+            Purpose::OneWay if is_quiet && crate::trial::on('o') => Haste::Lazy,
             Purpose::OneWay if is_quiet => Haste::Slow,
+            Purpose::Reply | Purpose::Notice if is_quiet && crate::trial::on('r') => Haste::Slow,
+            Purpose::HandOff if is_quiet && has_parity && crate::trial::on('s') => Haste::Slow,
+            Purpose::HandOff if is_quiet && has_parity && crate::trial::on('S') => Haste::Lazy,
+            Purpose::Call if is_quiet && crate::trial::on('c') => Haste::Usual,
             _ if asks && is_lossy && !has_parity && !self.queue.is_long() => Haste::Soon,
             Purpose::Call if !self.lag.hold(turn.now).is_zero() && !self.queue.is_long() => Haste::Soon,
             _ => Haste::Usual,
