@@ -95,6 +95,19 @@ Our own first prefetching hints added 24 bytes to a session's other half, and so
 Three quarters of that is 3,208, which is less than the first sendings and the copies. The copies must stay: the path loses 1%, and a share has three steps, so one step without its copy already sets the p99.
 With no heartbeat, acknowledgement or repair at all, it would still send 0.81. On 500 machines the first sendings and copies were 0.83 too.
 
+We tried what was left, behind switches in commit `51f38a7d`. These five runs of 22 s, on seed 75031, shared 14 cores at once, so only their counts are results.
+
+| | Packets a second | Bare acknowledgements | Heartbeats | Copies |
+|---|---|---|---|---|
+| As it is | 4,327 | 363 | 337 | 312 |
+| A bare acknowledgement is a heartbeat too | 4,336 | 2 | 695 | 318 |
+| Late replies, and hand-offs with a copy, wait 200 ms for theirs | 4,295 | 342 | 332 | 311 |
+| The same, and one-way messages wait for the echo | 4,215 | 266 | 336 | 316 |
+| No copies on a path of under 4 ms | 4,229 | 368 | 332 | 241 |
+
+None was kept. An early heartbeat only brings the other side's echo forward, so it saves nothing. The last two save 2.6 and 2.3%, and make a loss cost up to a second, or a share's repair a round trip.
+What remains is to send fewer first packets, or to lengthen the lease.
+
 ## What stands in the way
 
 - **A share's instructions have no large part.** Its 1,000 bytes cost about 13,000 in ciphers, hashes and copies, the tree 5,000, the signature 4,000 and its 43 allocations 4,500. The largest function has 5,200, for nine frames, and its hottest line 360. No allocation or large move was removed.
