@@ -16,14 +16,15 @@ const STAGED: [Rule; 23] = [
     Rule::ExpiryAtSpending,
     Rule::OneExport,
     Rule::OpenMailFirst,
-    Rule::EmptyTrayFirst,
-    Rule::ShutEmptiesTray,
-    Rule::SettleBehindTray,
     Rule::PauseHoldsObject,
     Rule::AwaitClearedTurns,
     Rule::RemovalAwaitsTurns,
     Rule::NeighboursGoOn,
     Rule::UndecidedIsInexact,
+    // These three are in grano-vat's `tests/threads/owners.rs`. `GRANO_REMOVE_RULE` takes one out there.
+    Rule::EmptyTrayFirst,
+    Rule::ShutEmptiesTray,
+    Rule::SettleBehindTray,
     // These two are in `tests/races`.
     Rule::GoodbyeAwaitsWords,
     Rule::ReplyFollowsLoss,
