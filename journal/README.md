@@ -68,6 +68,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Making Raft safe on an old disk](ledger-rollback.md)
 - [Takeover is on by default](takeover.md)
+- [Taking over after a kill, without mistaking a firewall](takeover-after-a-kill.md)
+- [What a kill and a restart cost under load](failure-at-a-peak.md)
 - [Spare keepers](spare-keepers.md)
 - [Taking the journal back from fjall](ledger-journal.md), which revises [The ledger's store](ledger-store.md)
 - [A window of writes](ledger-window.md)
@@ -112,6 +114,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Noise or QUIC, and parity](datagrams.md)
 - [A window that ignores random loss, and is still fair](congestion.md)
 - [Packets on quiet links](quiet-links.md)
+- [Cheaper shares, packets and references](cheaper-shares-and-packets.md)
 - [A lease on a slow path](pulses.md)
 - [When a connection is replaced](stalls-and-new-keys.md)
 - [Datagrams from two copies of a machine](two-copies.md)
