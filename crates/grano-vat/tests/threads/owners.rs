@@ -82,8 +82,12 @@ fn now_or_never<T>(future: impl Future<Output = T>) -> Option<T> {
 
 impl Star {
     fn new() -> Arc<Star> {
+        Star::with(&Config::default())
+    }
+
+    fn with(config: &Config) -> Arc<Star> {
         let clock = Arc::new(Clock(1.into()));
-        let node = |seed| Vat::new(Config::default(), key(seed), vec!["here:1".into()], clock.clone());
+        let node = |seed| Vat::new(config.clone(), key(seed), vec!["here:1".into()], clock.clone());
         let hub = node(1);
         let (tenant, second) = (hub.add_peer(key(10)), hub.add_worker(clock.clone()).unwrap());
         let spokes = [(2, WorkerId(0)), (3, second)].map(|(seed, owner)| {
@@ -270,6 +274,59 @@ fn a_promise_that_was_shared_first_settles_behind_a_write_that_was_left() {
     }
     star.settle(&[NORTH, SOUTH]);
     assert_eq!(log.read(), [1, 2]);
+}
+
+/// Its links have credit for only a few messages at a time.
+fn short_of_credit() -> Arc<Star> {
+    Star::with(&Config { credit_pool: 8, ..Config::default() })
+}
+
+#[test]
+fn a_share_stays_behind_writes_that_were_left_and_then_wait_for_the_links_credit() {
+    const WRITES: u64 = 3000;
+    for sharer in [NORTH, SOUTH] {
+        let star = short_of_credit();
+        let [(reader, _), (document, log)] = [(); 2].map(|()| star.far_log(NORTH));
+        star.as_owner(SOUTH, || (0..WRITES).for_each(|number| document.send(note(number, &[])).unwrap()));
+        let shared = star.as_owner(sharer, || reader.call(note(WRITES - 1, &[&document])));
+        star.settle(&[NORTH]);
+        assert!(log.read().len() < WRITES as usize, "some are to wait");
+        (0..WRITES / 10).for_each(|_| star.settle(&[NORTH, SOUTH]));
+        now_or_never(shared).unwrap().unwrap();
+        assert_eq!(log.read(), Vec::from_iter(0..=WRITES));
+    }
+}
+
+#[test]
+fn no_notice_that_was_left_starts_once_its_guard_has_drained() {
+    const WRITES: u64 = 3000;
+    for (revoker, rounds) in [(NORTH, 0), (SOUTH, 0), (NORTH, 1), (SOUTH, 1)] {
+        let (star, gate) = (short_of_credit(), membrane(None));
+        let (far, log) = star.far_log(NORTH);
+        let (tray, sent) = mpsc::channel();
+        let tray = star.tenant.host(Box::new(Tray(tray))).through(&gate).unwrap();
+        tray.send(Payload { caps: vec![far], ..Payload::call("take") }).unwrap();
+        star.settle(&[NORTH, SOUTH]);
+        let shared = sent.try_recv().unwrap();
+        let write = |numbers: std::ops::Range<u64>| {
+            star.as_owner(SOUTH, || numbers.for_each(|number| shared.send(note(number, &[])).unwrap()));
+        };
+        write(0..WRITES);
+        (0..rounds).for_each(|_| star.settle(&[NORTH, SOUTH]));
+        let mut revoked = star.as_owner(revoker, || revoke(&gate));
+        let has_returned = (0..WRITES).any(|_| {
+            let has_returned = star.as_owner(revoker, || !is_pending(&mut revoked));
+            if !has_returned {
+                star.hub.tick();
+                star.settle(&[NORTH, SOUTH]);
+            }
+            has_returned
+        });
+        let started = log.read().len() as u64;
+        (0..WRITES / 10).for_each(|_| star.settle(&[NORTH, SOUTH]));
+        assert!(has_returned && started > 0);
+        assert_eq!(log.read(), Vec::from_iter(0..started));
+    }
 }
 
 #[test]
