@@ -36,7 +36,7 @@ pub enum Datagram<'a> {
         mac: Mac,
         #[serde(borrow)]
         noise: Bytes<'a>,
-        /// A part of the first flight as a `Sealed` datagram, or nothing.
+        /// A sealed part of the first flight, or nothing.
         #[serde(borrow)]
         part: Bytes<'a>,
     },

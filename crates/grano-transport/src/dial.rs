@@ -9,7 +9,7 @@ use crate::secret::mac;
 use crate::socket::{Socket, Way, send_plain};
 
 /// What an initiation with a first flight takes, besides its hello and the bytes of its part.
-const OVERHEAD: usize = 284;
+const OVERHEAD: usize = 275;
 /// Replies that are kept until the response, which they have passed, brings their key.
 const MOST_OVERTAKERS: usize = 4;
 

@@ -12,6 +12,8 @@ use crate::noise::Key;
 pub const MOST_PARTS: usize = 4;
 /// What a batch's length takes.
 const LENGTH_BYTES: usize = 2;
+/// A part is sealed as a datagram whose tag and ids are zeros. Those are not sent.
+const UNSENT: [u8; 9] = [0; 9];
 
 /// How much of a flight has been written.
 pub struct Space {
@@ -40,7 +42,7 @@ impl Space {
             let mut part = [&encode(&Datagram::Sealed(header)), bytes, &[0; TAG]].concat();
             key.seal(&mut part);
             self.used += 1;
-            part
+            part.split_off(UNSENT.len())
         });
         parts.collect()
     }
@@ -59,7 +61,8 @@ impl Arrival {
     }
 
     /// Takes a part, unless it is a forgery or a repeat, and gives the link the batches that are whole.
-    pub fn take(&mut self, vat: &Vat, sealed: &mut [u8]) -> Option<()> {
+    pub fn take(&mut self, vat: &Vat, part: &[u8]) -> Option<()> {
+        let sealed = &mut [&UNSENT, part].concat();
         let Datagram::Sealed(Header { number, .. }) = split(sealed)?.0 else { return None };
         let part = self.parts.get_mut(number as usize).filter(|part| part.is_empty())?;
         part.extend(self.key.open(sealed)?);

@@ -248,13 +248,13 @@ impl Handshakes {
     pub fn answer(&mut self, vat: &Vat, context: &mut Context<'_>, id: ConnectionId) -> Vec<Outcome> {
         let (mut has_worked, name) = (false, |it: &Initiation| (it.mac, it.way.target()));
         let mut outcomes = Vec::new();
-        while let Some(mut initiation) =
+        while let Some(initiation) =
             self.admission.next(!has_worked, |it| self.answered.contains_key(&name(it)))
         {
             let known = self.answered.get(&name(&initiation)).copied();
             if known.is_none() {
                 has_worked = true;
-                let Some((answer, opened)) = self.make_answer(vat, context.now, id, &mut initiation) else {
+                let Some((answer, opened)) = self.make_answer(vat, context.now, id, &initiation) else {
                     self.failed += 1;
                     continue;
                 };
@@ -265,7 +265,7 @@ impl Handshakes {
             let Some(answer) = self.answers.get_mut(&known.unwrap_or(id)) else { continue };
             answer.send(context, &initiation);
             if let (Some(id), Answered::Flight(arrival)) = (known, &mut answer.state) {
-                arrival.take(vat, &mut initiation.part);
+                arrival.take(vat, &initiation.part);
                 outcomes.push(Outcome::Repeated(id));
             }
         }
@@ -277,7 +277,7 @@ impl Handshakes {
         vat: &Vat,
         now: Time,
         id: ConnectionId,
-        initiation: &mut Initiation,
+        initiation: &Initiation,
     ) -> Option<(Answer, Option<Opened>)> {
         let Initiation { way, from, .. } = *initiation;
         let (responder, Greeted { remote, hello, flight }) =
@@ -288,7 +288,7 @@ impl Handshakes {
             && let Some((link, cursor)) = { vat.links().take_flight(remote, &hello, beacon) }
         {
             let mut arrival = Arrival::new(link, key);
-            arrival.take(vat, &mut initiation.part);
+            arrival.take(vat, &initiation.part);
             let reply = vat.links().hello(link)?;
             let (keys, noise) = responder.respond(id, &reply)?;
             let connection = Connection::new(keys, header, way, UNKNOWN_RTT, now);
