@@ -68,7 +68,10 @@ class TimedOut(Error):
 
 
 class Interrupted(Error):
-    """The call was running when its host moved. It may have done all, part or none of its work. The reference follows."""
+    """The call was running when its host moved. It may have done all, part or none of its work.
+
+    The reference follows.
+    """
 
     did_not_run = False
 
