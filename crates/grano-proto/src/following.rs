@@ -16,7 +16,7 @@ pub struct Following<C> {
 }
 
 impl<C> Following<C> {
-    pub(crate) fn new(name: ObjectId) -> Self {
+    pub fn new(name: ObjectId) -> Self {
         Following { name, fate: OnceLock::new(), shortcut: AtomicPtr::default() }
     }
 
@@ -38,7 +38,7 @@ impl<C> Following<C> {
     }
 
     /// Returns false if it has been barred.
-    pub(crate) fn lead_to(&self, successor: C) -> bool {
+    pub fn lead_to(&self, successor: C) -> bool {
         self.fate.set(Some(successor)).is_ok()
     }
 }

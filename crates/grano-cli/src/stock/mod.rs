@@ -22,7 +22,10 @@ pub(crate) fn register(app: App) -> App {
         .restored("folder", Folder::restore)
         .saved::<Bot>("bot")
         .facet_of::<Reader, Document>()
-        .facet_of::<Folder, Share>();
+        .facet_of::<Folder, Share>()
+        // A bot keeps a document in memory, and a reader and a folder forward.
+        .follows("document")
+        .follows("share");
     ["document", "reader", "share", "folder", "bot"].into_iter().fold(app, App::allow_saved_refs)
 }
 

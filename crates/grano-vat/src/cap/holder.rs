@@ -37,7 +37,12 @@ impl Peer {
 
     /// Completes with the [break](Cap::holders_break) of one of those.
     pub(crate) async fn when_cut_off(self: Arc<Self>, reference: Weak<Gated>) -> Error {
-        let gap = || reference.upgrade()?.gap();
+        // Its watcher goes on to its successor.
+        let gap = || {
+            reference
+                .upgrade()
+                .and_then(|it| it.gap().or_else(|| it.successor().map(|_| grano_proto::moved())))
+        };
         let has_gap = async {
             loop {
                 let change = self.gaps.changed.listen();
@@ -110,7 +115,7 @@ impl Drop for Gated {
 impl Cap {
     #[inline]
     pub(crate) fn holder(&self) -> Option<&Arc<Peer>> {
-        match &self.end().0 {
+        match &self.as_queued().0 {
             Kind::Gated(gated) => gated.holder.as_ref(),
             _ => None,
         }
@@ -152,6 +157,11 @@ impl Cap {
                 });
                 if !reference.gates.is_empty() {
                     holder.vat.books.lock().neighbourly.add(&reference);
+                }
+                if let Some((name, (_, host))) = self.lasting_name().zip(self.hosted())
+                    && !Arc::ptr_eq(host, holder)
+                {
+                    reference.let_follow(holder, host.id, name);
                 }
                 Cap(Kind::Gated(reference))
             }

@@ -97,12 +97,7 @@ impl Cap {
         loop {
             cap = match &cap.0 {
                 Kind::Promise(promise) if let Some(next) = promise.resolution() => next,
-                Kind::Remote(remote)
-                    if let Some(it) = remote.following.as_ref().filter(|it| it.successor().is_some()) =>
-                {
-                    return latest(it);
-                }
-                _ => return cap,
+                _ => return cap.moved().map_or(cap, latest),
             };
         }
     }
@@ -115,6 +110,12 @@ impl Cap {
             cap = wrapped.cap.shortest();
         }
         cap
+    }
+
+    /// The same, except that a reference which has been parked is still what its queued messages were sent on.
+    #[inline]
+    pub(crate) fn as_queued(&self) -> &Cap {
+        if matches!(self.0, Kind::Gated(_)) { self } else { self.end() }
     }
 
     /// The promise that this is, resolved or not, within any guards.
@@ -324,7 +325,7 @@ impl Cap {
 
     #[inline]
     pub(crate) fn past(&self) -> &Past {
-        match &self.end().0 {
+        match &self.as_queued().0 {
             Kind::Gated(gated) => &gated.past,
             _ => &Past::Unknown,
         }

@@ -23,7 +23,7 @@ use crate::wait::{any, either, until};
 enum Watch {
     Local(Option<Arc<Peer>>, Gates),
     Waiting(Pin<Box<dyn Future<Output = Error> + Send>>),
-    /// The same for an import, whose end is no break if it has a successor by then.
+    /// The same for one that follows, whose end is no break if it has a successor by then.
     Following(Pin<Box<dyn Future<Output = Error> + Send>>, Arc<Following<Cap>>),
     Promised(Cap),
     Broken(Error),
@@ -49,7 +49,11 @@ impl Watch {
         match &cap.0 {
             Kind::Gated(gated) if let Some(holder) = &gated.holder => {
                 let own = local_failure(cap.local_peer(), gated.gates.clone());
-                Watch::Waiting(Box::pin(either(holder.clone().when_cut_off(Arc::downgrade(gated)), own)))
+                let failure = Box::pin(either(holder.clone().when_cut_off(Arc::downgrade(gated)), own));
+                match gated.following() {
+                    Some(following) => Watch::Following(failure, following.clone()),
+                    None => Watch::Waiting(failure),
+                }
             }
             Kind::Object(_) | Kind::Gated(_) => Watch::Local(cap.local_peer(), cap.gates().clone()),
             Kind::Remote(remote) if let Some(inherited) = remote.inherited() => Watch::of(&inherited.guarded),

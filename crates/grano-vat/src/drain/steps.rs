@@ -11,6 +11,7 @@ use super::blame::Blame;
 use super::busy_facets::BusyFacets;
 use super::lull::Lull;
 use crate::gate::tenure::Tenure;
+use crate::moving::Parked;
 use crate::owed::{Extent, PATIENCE, Scope, Step};
 use crate::peer::Peer;
 use crate::vat::{State, Tables, Vat};
@@ -56,6 +57,8 @@ pub struct Drain {
     /// The tenants that a stop no longer waits for, once its grace is over.
     abandoned: Option<BTreeSet<Option<PeerId>>>,
     outcome: Option<Progress>,
+    /// Its neighbours' references that follow, from its hold on.
+    parked: Vec<Parked>,
 }
 
 /// How far a [`Drain`] has got.
@@ -154,6 +157,7 @@ impl Drain {
             next_hold: now,
             abandoned: None,
             outcome: None,
+            parked: Vec::new(),
         };
         drain.list_sends(&mut state);
         drain
@@ -227,9 +231,10 @@ impl Drain {
         self.extent.tenure().map_or(self.vat.has_stopped_work(), |tenure| tenure.has_stopped_work())
     }
 
-    /// Whether it is done, and no save is still under way.
-    pub fn has_committed(&self) -> bool {
-        self.outcome == Some(Progress::Done) && self.has_cut() && !self.has_errands()
+    /// If it is done and no save is still under way, references may follow. Then it gives up those that it has parked.
+    pub fn let_follow(&mut self) -> Option<Vec<Parked>> {
+        let has_committed = self.outcome == Some(Progress::Done) && self.has_cut() && !self.has_errands();
+        has_committed.then(|| std::mem::take(&mut self.parked))
     }
 
     /// What it has given up on, and is still unfinished. Another try at a move is of use once this is empty.
@@ -297,6 +302,7 @@ impl Drain {
         let now = state.host.awake;
         let scope = self.scope(state);
         if std::mem::replace(&mut scope.step, step) == Step::Hold && step != Step::Cut {
+            self.parked.clear();
             state.tables_mut().for_each(Tables::end_cuts);
             if !self.lull.is_forced {
                 self.open_senders(state);
@@ -423,6 +429,7 @@ impl Drain {
             if behind.is_empty() {
                 self.round = self.vat.rounds.begin();
             }
+            self.parked.clear();
             state.end_drains(|scope| scope.id == self.id);
             (self.outcome, self.slow_sessions) = (Some(Progress::GaveUp), BTreeSet::new());
             false
@@ -432,11 +439,13 @@ impl Drain {
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         self.next_hold = now + LONGEST_HOLD;
+        let are_queued = state.park_neighbours(&self.extent, &mut self.parked);
         // In this order, since a message that leaves its promise becomes other work.
         let (is_lull, mut behind) = (self.is_lull(state), self.owed(state, u32::MAX));
         let abandoned = self.abandoned.clone().filter(|_| held >= PATIENCE).unwrap_or_default();
         behind.retain(|it| !abandoned.contains(&it.id()));
-        let is_working = !behind.is_empty() || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
+        let is_working =
+            !behind.is_empty() || !are_queued || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
         // Each list costs a round trip, so it is made when the work has ended.
         if is_working {
             self.all_listed = None;
@@ -476,6 +485,7 @@ impl Drain {
             let (scope, behind) = (self.scope(state).clone(), self.owed(state, u32::MAX));
             state.strand_unfinished(&scope, &behind);
         }
+        state.unpark_callers(&mut self.parked);
         match self.extent.tenure() {
             Some(tenure) => tenure.stop_work(),
             None => _ = self.vat.cut(),

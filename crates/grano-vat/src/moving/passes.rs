@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use grano_proto::Follower;
 use grano_wire::{Limit, ObjectId, PublicKey, Result};
 
+use super::Parked;
 use crate::cap::object::{FACET, FORWARDS};
 use crate::cap::{Cap, Kind};
 use crate::gate::{Gate, GateSpec, Gates};
@@ -137,16 +138,19 @@ impl Cap {
     }
 }
 
-/// Those on other nodes who have yet to be given their passes.
+/// Those who have yet to be given their passes.
 pub struct Holders {
     host: Arc<Peer>,
     left: Vec<Follower<Vec<u8>>>,
+    neighbours: Vec<Parked>,
 }
 
 impl Peer {
-    /// Once a stop or a move has made its cut: has `seal` make a pass for each export that follows, given its holder.
+    /// Once a stop or a move has made its cut: has `seal` make a pass for each export that follows and each reference
+    /// that is `parked`, given its holder.
     pub fn make_passes(
         self: &Arc<Self>,
+        parked: Vec<Parked>,
         mut seal: impl FnMut(PublicKey, &Cap) -> Option<Vec<u8>>,
     ) -> Holders {
         let mut left = Vec::new();
@@ -160,18 +164,29 @@ impl Peer {
             }
         }
         left.retain(|it| !it.exports.is_empty());
-        Holders { host: self.clone(), left }
+        let neighbours = parked.into_iter().filter_map(|it| it.with_passes(&mut seal)).collect();
+        Holders { host: self.clone(), left, neighbours }
     }
 }
 
 impl Holders {
     /// Whether none is left.
     pub fn is_empty(&self) -> bool {
-        self.left.is_empty()
+        self.left.is_empty() && self.neighbours.is_empty()
     }
 
     /// Sends each her passes, and where to show them. One whose last replies have yet to leave stays.
     pub fn tell(&mut self, address: &[u8]) {
         self.left.retain(|it| !self.host.vat.lock().say_moved(it, address));
+        self.neighbours.sort_by_key(|it| it.holder.id);
+        while let Some(holder) = self.neighbours.last().map(|it| it.holder.clone()) {
+            let hers =
+                self.neighbours.split_off(self.neighbours.partition_point(|it| it.holder.id < holder.id));
+            holder.follow_move(
+                self.host.key,
+                address,
+                hers.into_iter().filter_map(Parked::into_lane).collect(),
+            );
+        }
     }
 }

@@ -23,8 +23,8 @@ pub struct MovedLane {
     pub identity: Identity,
     /// One for each.
     pub passes: Vec<Vec<u8>>,
-    resolvers: Vec<Resolver>,
-    twins: Option<Arc<Twins>>,
+    pub(super) resolvers: Vec<Resolver>,
+    pub(super) twins: Option<Arc<Twins>>,
 }
 
 impl MovedLane {
@@ -69,6 +69,15 @@ impl Vat {
     }
 }
 
+impl Peer {
+    pub(super) fn follow_move(self: &Arc<Self>, host: PublicKey, address: &[u8], lanes: Vec<MovedLane>) {
+        let follow = *self.vat.follow.lock();
+        if let Some(follow) = follow {
+            follow(self.clone(), host, address, lanes);
+        }
+    }
+}
+
 impl Remote {
     #[inline]
     pub(crate) fn successor(&self) -> Option<&Cap> {
@@ -94,8 +103,7 @@ pub(crate) fn latest(moved: &Following<Cap>) -> &Cap {
     let mut cap = unsafe { known.as_ref() }.or(moved.successor()).expect("it has moved");
     while let Some(next) = match &cap.0 {
         Kind::Promise(promise) => promise.resolution(),
-        Kind::Remote(remote) => remote.successor(),
-        _ => None,
+        _ => cap.moved().and_then(Following::successor),
     } {
         cap = next;
     }
@@ -105,11 +113,11 @@ pub(crate) fn latest(moved: &Following<Cap>) -> &Cap {
     cap
 }
 
-fn promise_of(session: &Session, twin: Option<Twin>) -> (Cap, Resolver) {
+pub(super) fn promise_of(holder: &Peer, twin: Option<Twin>) -> (Cap, Resolver) {
     let (promise, resolver) = Promise::open(Awaits::Move);
     // Nobody else has it yet, so its lock can be taken out of order.
     let mut pending = resolver.promise().pending.lock();
-    pending.account = Arc::downgrade(&session.local.owed);
+    pending.account = Arc::downgrade(&holder.owed);
     twin.into_iter().for_each(|twin| pending.rare.get_or_insert_default().twin = Some(twin));
     drop(pending);
     (promise, resolver)
@@ -129,7 +137,8 @@ impl Cap {
                 _ => break,
             };
         }
-        let lasting = cap.follows_as().zip(cap.host()).map(|(object, node)| Identity { node, object });
+        let lasting =
+            cap.follows_as().zip(cap.hosted()).map(|(object, (_, host))| Identity { node: host.key, object });
         lasting.or_else(|| cap.identity())
     }
 
@@ -148,7 +157,7 @@ impl Cap {
         let end = self.end();
         let Kind::Remote(remote) = &end.0 else { return end.awaits_move().then(|| end.clone()) };
         remote.is_leaving().then(|| {
-            let ((promise, resolver), import) = (promise_of(&remote.session, None), remote.clone());
+            let ((promise, resolver), import) = (promise_of(&remote.session.local, None), remote.clone());
             let waiting = async move {
                 until(&import.session.room, || !import.is_leaving()).await;
                 resolver.resolve(Cap(Kind::Remote(import)));
@@ -163,7 +172,7 @@ impl Session {
     pub(crate) fn successors(&self, count: usize) -> Vec<(Cap, Responder)> {
         let twins = (count > 1).then(Arc::<Twins>::default);
         let twin = |place| twins.clone().map(|twins| Twin { twins, place });
-        (0..count).map(|it| promise_of(self, twin(it))).map(|(cap, it)| (cap, it.into())).collect()
+        (0..count).map(|it| promise_of(&self.local, twin(it))).map(|(cap, it)| (cap, it.into())).collect()
     }
 
     /// Under the link's lock, while the messages' guards are still listed. Returns what is left to do without that.
@@ -175,9 +184,7 @@ impl Session {
         let (session, guards) = (self.clone(), self.guards_now());
         move || {
             let lanes = lanes.into_iter().map(|lane| session.take_back(lane, &guards)).collect();
-            if let Some(follow) = { *session.vat.follow.lock() } {
-                follow(session.local.clone(), session.remote, &address, lanes);
-            }
+            session.local.follow_move(session.remote, &address, lanes);
         }
     }
 

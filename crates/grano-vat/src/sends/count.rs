@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use grano_proto::Following;
 use grano_wire::{Error, ErrorKind, Lost, Result};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::cap::Object;
 use crate::cap::once_arc::OnceArc;
+use crate::cap::{Cap, Object};
 use crate::owed::Account;
 
 /// With no weak count, it takes 32 bytes and not 48.
@@ -20,7 +21,14 @@ pub(crate) struct Sends {
     pending: AtomicU64,
     /// Whose node reports what nobody has been told of.
     pub(super) sender: OnceArc<Account>,
-    rare: OnceArc<Mutex<Rare>>,
+    rare: OnceArc<Extra>,
+}
+
+#[derive(Default)]
+struct Extra {
+    rare: Mutex<Rare>,
+    /// Present for a neighbour's reference that follows, which has no word to spare.
+    following: Option<Arc<Following<Cap>>>,
 }
 
 // SAFETY: the compiler checks the fields, below. They lead to all of a node's tables, and a program that had to follow
@@ -110,11 +118,23 @@ impl Drop for Counted {
 }
 
 impl Sends {
+    pub fn of_follower(sender: &Arc<Account>, following: Following<Cap>) -> SharedSends {
+        let sends = Sends::default();
+        sends.sender.set(sender);
+        sends.rare.set(&Arc::new(Extra { following: Some(following.into()), ..Extra::default() }));
+        SharedSends::new(sends)
+    }
+
+    #[inline]
+    pub fn following(&self) -> Option<&Arc<Following<Cap>>> {
+        self.rare.get()?.following.as_ref()
+    }
+
     fn rare(&self) -> MutexGuard<'_, Rare> {
         if self.rare.get().is_none() {
             self.rare.set(&Arc::default());
         }
-        self.rare.get().expect("just set").lock()
+        self.rare.get().expect("just set").rare.lock()
     }
 
     /// Its losses with those of its parts, and how many messages of them all are pending.

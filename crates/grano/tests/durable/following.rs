@@ -248,6 +248,61 @@ async fn steady_calls_sends_and_shares_meet_no_error_and_start_once_in_order() -
     Ok(())
 }
 
+/// Her reference changes between local and remote at each step.
+#[tokio::test(start_paused = true)]
+async fn a_holder_on_the_old_home_or_the_new_one_meets_no_error() -> Result<()> {
+    for (change, node) in
+        [Change::Drain, Change::Move].into_iter().flat_map(|it| (0..3).map(move |node| (it, node)))
+    {
+        let mut it = Ring::start().await?;
+        let dave = it.node(node).transient_peer();
+        let (diary, twin) = (it.open(&dave, "diary").await?, it.open(&dave, "diary").await?);
+        let (broken, identity) = (tokio::spawn(diary.broken()), Ref::identity(&diary).await?);
+        let (one, twins) = (diary.clone(), [diary.clone(), twin]);
+        let calls = steadily(move |number| one.write("call", number));
+        let sends = steadily(move |number| {
+            std::future::ready(twins[number as usize % 2].oneway().write("send", number))
+        });
+        for _ in 0..2 {
+            // It keeps the hold open for a while.
+            let other = it.open(&it.alice, "other").await?;
+            other.stall(1_500).await?;
+            other.oneway().write("alice", 0)?;
+            it.there_and_back(change).await?;
+        }
+        let (calls, sends) = tokio::join!(calls, sends);
+        let lines = diary.lines().await?;
+        for (who, (count, errors)) in [("call", calls), ("send", sends)] {
+            assert_eq!(errors, [], "{who} at {node} in a {change:?}");
+            assert_eq!(numbers_of(&lines, who), Vec::from_iter(0..count), "{who} at {node} in a {change:?}");
+        }
+        assert!(!broken.is_finished());
+        assert_eq!(Ref::identity(&diary).await?, identity);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_that_is_called_off_delivers_what_has_waited_here_or_elsewhere() -> Result<()> {
+    let it = Ring::start().await?;
+    let holders = [it.node(0).transient_peer(), it.alice.clone()];
+    let diaries = [it.open(&holders[0], "diary").await?, it.open(&holders[1], "diary").await?];
+    let _running = diaries[1].never();
+    let calling_off = async {
+        sleep(2 * SECOND).await;
+        let sent =
+            diaries.iter().zip(["dave", "alice"]).try_for_each(|(diary, who)| diary.oneway().write(who, 0));
+        sleep(SECOND / 2).await;
+        it.node(0).undrain();
+        sent
+    };
+    let (drained, sent) = tokio::join!(it.node(0).drain(), calling_off);
+    assert!(drained.is_err() && sent.is_ok(), "{drained:?} {sent:?}");
+    Ref::flush(&diaries[0]).await?;
+    assert_eq!((diaries[1].lines().await?.len(), it.server()), (2, Some(0)));
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_idle_reference_that_was_handed_off_follows_and_is_still_revocable() -> Result<()> {
     for change in CHANGES {

@@ -67,7 +67,7 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
         })
         .await;
         match progress {
-            Progress::Done => return send_off(term, &group.peers(), &drain).await,
+            Progress::Done => return send_off(term, &group.peers(), &mut drain).await,
             Progress::GaveUp => {
                 *why.lock() = Some(give_up(group, &mut drain)).filter(|_| !group.is_own());
                 notice.put_off();

@@ -166,7 +166,7 @@ impl Departure {
             Progress::GaveUp => Err(Error::failed(why_given_up(group, &mut drain))),
             _ if self.own.is_ended() => Err(moved()),
             _ => {
-                send_off(&self.term, &[peer], &drain).await;
+                send_off(&self.term, &[peer], &mut drain).await;
                 self.term.moves.seal(&self.watch);
                 Ok(())
             }

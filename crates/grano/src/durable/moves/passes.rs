@@ -14,7 +14,7 @@ use grano_ledger::Batch;
 use grano_vat::rules::Rule;
 use grano_vat::wire::crypto::Cipher;
 use grano_vat::wire::{Limit, ObjectId};
-use grano_vat::{Cap, Crossed, Drain, Error, Gates, Holders, Payload, PublicKey, Result, Way, turn};
+use grano_vat::{Cap, Crossed, Drain, Error, Gates, Holders, Parked, Payload, PublicKey, Result, Way, turn};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
@@ -98,10 +98,13 @@ fn refused() -> Error {
 }
 
 /// Once `drain` is done: gives the holders of these tenants' objects their passes. Those who get none have a break.
-pub(in crate::durable) async fn send_off(term: &LeaderTerm, tenants: &[Peer], drain: &Drain) {
-    let tenants = tenants.iter().filter_map(Tenant::find).filter(|_| drain.has_committed());
-    join_all(tenants.map(async |tenant| {
-        if let Err(error) = tenant.send_off(term).await {
+pub(in crate::durable) async fn send_off(term: &LeaderTerm, tenants: &[Peer], drain: &mut Drain) {
+    let (Some(all), mut parked) = (drain.let_follow(), HashMap::<_, Vec<_>>::new()) else { return };
+    all.into_iter().for_each(|it| parked.entry(it.host()).or_default().push(it));
+    let tenants =
+        tenants.iter().filter_map(Tenant::find).map(|it| (it, parked.remove(&it.key).unwrap_or_default()));
+    join_all(Vec::from_iter(tenants).into_iter().map(async |(tenant, parked)| {
+        if let Err(error) = tenant.send_off(term, parked).await {
             tracing::warn!(peer = tenant.name, %error, "references to the peer's objects will not follow it");
         }
     }))
@@ -110,9 +113,9 @@ pub(in crate::durable) async fn send_off(term: &LeaderTerm, tenants: &[Peer], dr
 
 /// The old home.
 impl Tenant {
-    async fn send_off(&self, term: &LeaderTerm) -> Result<()> {
+    async fn send_off(&self, term: &LeaderTerm, parked: Vec<Parked>) -> Result<()> {
         let (term, late) = (self.term_in(term)?, || Error::failed("the ledger did not answer in time"));
-        let mut holders = timeout(FOR_RECORD, self.record_cut(&term)).await.map_err(|_| late())??;
+        let mut holders = timeout(FOR_RECORD, self.record_cut(&term, parked)).await.map_err(|_| late())??;
         if !holders.is_empty() {
             let address = records::to_bytes(&self.services().address(&term)?);
             let telling = until(|| {
@@ -126,12 +129,12 @@ impl Tenant {
         Ok(())
     }
 
-    async fn record_cut(&self, term: &LeaderTerm) -> Result<Holders> {
+    async fn record_cut(&self, term: &LeaderTerm, parked: Vec<Parked>) -> Result<Holders> {
         let (peer, memory) = (self.peer()?, term.memory(self.space));
         let book = std::mem::replace(&mut *memory.passes.0.lock().await, Book::Closed);
         let (id, expires) = (rand::random(), term.core.date() + HONOURED_FOR);
         let mut cut = Cut { id, expires, spent: Vec::new(), neighbours: BTreeSet::new() };
-        let holders = self.make_passes(term, peer.raw(), &mut cut);
+        let holders = self.make_passes(term, peer.raw(), parked, &mut cut);
         let mut cuts = match book {
             Book::InLedger if holders.is_empty() => return Ok(holders),
             Book::InLedger => self.recorded_cuts(term)?,
@@ -149,9 +152,15 @@ impl Tenant {
         Ok(holders)
     }
 
-    fn make_passes(&self, term: &LeaderTerm, host: &Arc<grano_vat::Peer>, cut: &mut Cut) -> Holders {
+    fn make_passes(
+        &self,
+        term: &LeaderTerm,
+        host: &Arc<grano_vat::Peer>,
+        parked: Vec<Parked>,
+        cut: &mut Cut,
+    ) -> Holders {
         let (cipher, mut count, mut named) = (cipher(host, &cut.id), 0, HashMap::new());
-        let holders = host.make_passes(|holder, reference| {
+        let holders = host.make_passes(parked, |holder, reference| {
             let name = |gates: &Gates| {
                 let access = || {
                     let (grants, roles) = gates.without_roles()?;
