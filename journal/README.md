@@ -87,6 +87,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [The fleet, measured](the-fleet-measured.md)
 - [A stop counts its work](a-stop-counts-its-work.md)
 - [A host shuts its senders](shutting-senders.md)
+- [References follow a planned move](following.md)
 - [Only a grant's host says whether it is closed](who-judges-a-grant.md)
 - [A restored tenant is served only after a census](asking-the-fleet.md)
 - [A stop counts the messages on a promise that breaks](stop-counts-broken-promises.md)
