@@ -1,0 +1,58 @@
+# References follow a planned move
+
+**The problem.** Each restart broke every live reference twice: once as its tenant left, and once as it came back. At a round trip of 60 ms, a caller who sent 200 messages a second had over a hundred calls fail and more one-way messages refused, even with `keep_open`. Whoever had his reference by a hand-off had no ticket, and lost the object for good.
+
+**The design.** A type opts in. Its holders keep each message until it has started. After the cut has committed, the host sends Moved with a sealed pass for each export. The holder shows that at the next home, and sends what she kept. [The protocol](../docs/protocol.md#following-a-move) has the rules.
+
+## What it gives
+
+Three node processes keep each other's ledgers. A fourth calls one saved object 200 times a second in each of several ways. It is a `dev` build on 14 cores of its own, and each row is one run.
+
+RESULTS
+
+## What it costs
+
+COSTS
+
+## Options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who has an unstarted message | Its sender | The old home could forward it, but new messages would overtake those. Or senders could park at Shut and keep nothing, which is free on a calm day. But the host must then hear from each of them before it cuts, so a holder who is paused for 3 s either stops the move or breaks. |
+| What a moved import leads to | A promise, in a slot that all its handles share | A queue of its own would repeat what promises do for guards, deadlines, cancelling and piping. The path for declined messages did all of that unchanged. |
+| Certificates that are on their way at the cut | None is made once the giver is shut: the reference goes as a promise | The first plan had the old home honour them after the cut, once the giver had reported that her earlier messages had started. That needs a removed peer to answer, a stop to stay for 4 s, and a further frame. The price of not doing so is that shares pause from the Shut, a round trip or two before calls do, and that a silent giver's recipient can get an error. |
+| How a pass is shown | Get a *binder*, and then call it | One call to the root would save a round trip. But the search for a host repeats its question, also to one node twice at once, and a pass works once. |
+| What a pass is | AES-GCM under a key from the tenant's secret and the cut | It must be secret, since it can hold a voucher for another ledger. A table in the ledger would write megabytes during the pause. The record has one bit for each pass. |
+| Holders on the host's own node | Parked when the hold begins | Keeping their messages in the mailbox needs a barrier for every local pass. A parked reference is a promise, which has that order already. |
+
+## The order of a write and a share
+
+Alice writes, and hands the object to Bob, who writes too. If both messages are left for the next home, Bob's can get there first. A model of the design found three ways to that, and each is closed by a rule:
+
+| Way | Rule | Its test fails without |
+|---|---|---|
+| His barrier opened while her write was only queued | The hold finishes what was queued before it. If it cannot, no reference to that object follows. | `FinishUnderBarrier` |
+| He redeems during the hold | That is refused while she has messages that have not started. | `RefuseLateHandOff` |
+| She shares while her write waits for the next home | The reference goes as a promise, which settles behind her messages. | `HandOffAwaitsMove` |
+
+Its other two findings were that one mark for a session loses messages, since lanes pass each other, and that a holder who is put back to a snapshot uses her pass twice. Started names each message, and `PassWorksOnce` covers the second.
+These are staged on the test network, with real ledgers and a paused clock. `grano-sim` has no move with a successor yet, so no random world has tried them.
+
+## What the model did not show
+
+- **A failure can pass Moved.** Fail, Lost and Gone are unordered, and in one batch they take effect first. So the holder would hear of a break just before her pass. They are ordered until Moved is acknowledged.
+- **A reply that waits to leave looks like a call that never started.** Moved waits for a session's uploads and certificates, and for word that other workers have left in the link's tray.
+- **An offer would lose its gates.** It holds an import, and describes that with the membrane's gates added. Once the import led to a promise, the code for a broken import would have sent the promise bare. Such an offer now breaks.
+- **A promise may be put off only once.** One that settled on a leaving import twice would have been a violation, and ended the link. The exporter now goes on waiting in place.
+- **Two references to one object share their order,** which two promises do not. Their successors share one queue.
+- **A pass could drop a gate.** Only grants, an object's own gates and roles fit one. Anything else keeps the reference from following, and a new field of `GateSpec` does not compile until it has been judged.
+- **`keep_open` took a planned stop for a takeover,** since the old node fell silent. Only real processes showed that. A saved reference would have been opened afresh, and could have overtaken its own messages.
+
+## What stands in the way
+
+- **The pause is as long as it was,** 1.0 to 1.7 s at a round trip of 60 ms. Moved names the old address, so the holder asks the old home, is turned away, and searches in steps of 250 ms. It then gets a binder, shows its pass and sends. Naming the successor in Moved is the next thing to try.
+- **Following is not the default.** That needs the macro to say whether a type can have listeners.
+- **A reference that came through another node's share breaks.** The giver's note is sealed over the object's old identity, so a document that was put back after a move would stay tied to its editor's access.
+- **An expiry does not follow,** since it is a time on the old node's clock.
+- **Each move adds about 400 bytes to a reference** (by the sizes of its parts), because other threads may be borrowing the steps in between. A shortcut keeps sends from walking them, and the old import is released at once.
+- **The lulls are still there.** A move of a tenant whose references all follow still waits for its neighbours' messages on promises.
