@@ -142,6 +142,21 @@ impl Cap {
         lasting.or_else(|| cap.identity())
     }
 
+    /// Gives a number that changes whenever this settled reference follows its host. It does not keep the object.
+    pub fn moves(&self) -> impl Fn() -> usize + Send + Sync + use<> {
+        let following = match &self.end().0 {
+            Kind::Gated(gated) => gated.following(),
+            _ => self.end().following(),
+        };
+        let following = following.map(Arc::downgrade).unwrap_or_default();
+        move || {
+            following
+                .upgrade()
+                .filter(|it| it.successor().is_some())
+                .map_or(0, |it| latest(&it).address().addr())
+        }
+    }
+
     #[inline]
     pub(crate) fn following(&self) -> Option<&Arc<Following<Cap>>> {
         if let Kind::Remote(remote) = &self.0 { remote.following.as_ref() } else { None }

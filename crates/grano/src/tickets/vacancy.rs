@@ -82,14 +82,22 @@ pub(super) async fn server_named_by(peer: &Peer, ticket: &Ticket, node: &Contact
 
 /// Shows the ticket to a keeper, once the node that last opened it has fallen silent. Its link ends only seconds later.
 ///
-/// `None` if no keeper can take that node's place, or none has.
-pub(crate) async fn taken_over(peer: &Peer, ticket: &Ticket, method: &'static str) -> Option<Cap> {
+/// `None` if no keeper can take that node's place, or none has. A reference that `moves` has lost nothing,
+/// and one that was opened in its place could overtake its messages.
+pub(crate) async fn taken_over(
+    peer: &Peer,
+    ticket: &Ticket,
+    method: &'static str,
+    moves: impl Fn() -> usize,
+) -> Option<Cap> {
     let vat = peer.raw().vat();
-    let link = Routes::link_for(vat, ticket)?;
+    let (mut link, mut place) = (Routes::link_for(vat, ticket)?, moves());
     loop {
         Routes::silence(vat, link).await;
         let opened = peer.ask_host(ticket, method).settled().await.ok()?;
-        if Routes::link_for(vat, ticket) != Some(link) {
+        if moves() != place {
+            (link, place) = (Routes::link_for(vat, ticket)?, moves());
+        } else if Routes::link_for(vat, ticket) != Some(link) {
             return Some(opened);
         }
         peer.sleep(ASK_AGAIN).await;

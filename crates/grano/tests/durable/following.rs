@@ -304,6 +304,17 @@ async fn a_hold_that_is_called_off_delivers_what_has_waited_here_or_elsewhere() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_ticket_that_is_kept_open_reports_no_break_though_its_old_host_falls_silent() -> Result<()> {
+    let it = Ring::start().await?;
+    let mut kept = it.alice.keep_open::<Diary>(it.grant::<Diary>("diary").await?.ticket());
+    kept.next().await?;
+    it.leave(Change::Restart).await?;
+    assert!(tokio::time::timeout(30 * SECOND, kept.next()).await.is_err());
+    assert_eq!(kept.get().await?.lines().await?, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_idle_reference_that_was_handed_off_follows_and_is_still_revocable() -> Result<()> {
     for change in CHANGES {
         let mut it = Ring::start().await?;

@@ -209,13 +209,13 @@ impl Handle {
             // Only now, or the row's release could reach the host first.
             drop(handle);
             // A host tells of an end only if it is asked to, and the next `get` must know.
-            let ended = reference.when_broken();
+            let (ended, moves) = (reference.when_broken(), reference.moves());
             drop(reference);
             tokio::select! {
                 biased;
                 _ = ended => return,
                 _ = &mut forgotten => return,
-                Some(_) = taken_over(&holder, &ticket, REOPEN) => drop(forgotten),
+                Some(_) = taken_over(&holder, &ticket, REOPEN, moves) => drop(forgotten),
             }
             // Nothing more can start through the old reference, so the next `get` need not wait for its link to end.
             let memory = term.upgrade().and_then(|term| term.memory_in_use(space));
