@@ -267,8 +267,9 @@ async fn a_holder_on_the_old_home_or_the_new_one_meets_no_error() -> Result<()> 
             // It keeps the hold open for a while.
             let other = it.open(&it.alice, "other").await?;
             other.stall(1_500).await?;
-            other.oneway().write("alice", 0)?;
+            let written = other.write("alice", 0);
             it.there_and_back(change).await?;
+            written.await?;
         }
         let (calls, sends) = tokio::join!(calls, sends);
         let lines = diary.lines().await?;
