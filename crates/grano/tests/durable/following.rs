@@ -393,7 +393,8 @@ async fn a_call_that_is_running_at_the_cut_is_interrupted_and_its_reference_work
         let running = diary.never();
         sleep(MOMENT).await;
         it.leave(change).await?;
-        assert_eq!(running.await.unwrap_err().kind(), ErrorKind::Interrupted, "{change:?}");
+        let outcome = tokio::time::timeout(10 * SECOND, running).await.expect("it has been sent again");
+        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::Interrupted, "{change:?}");
         assert_eq!(diary.lines().await?, []);
     }
     Ok(())

@@ -94,10 +94,18 @@ pub(super) async fn a_share_that_is_made_during_the_move_waits_behind_its_givers
 #[tokio::test(start_paused = true)]
 pub(super) async fn a_message_that_has_just_started_is_not_sent_again() -> Result<()> {
     let it = Ring::start().await?;
-    let diary = it.open(&it.alice, "diary").await?;
-    diary.stall(200).await?;
-    diary.oneway().write("alice", 0)?;
-    it.leave(Change::Move).await?;
+    let (diary, bobs) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "diary").await?);
+    let other = it.open(&it.bob, "other").await?;
+    other.stall(900).await?;
+    // This keeps the hold open, and his flush lets her message in just before it ends.
+    let _queued = other.write("bob", 0);
+    let sending = async {
+        sleep(SECOND / 2).await;
+        diary.oneway().write("alice", 0)?;
+        sleep(19 * MOMENT).await;
+        Ref::flush(&bobs).await
+    };
+    tokio::try_join!(it.leave(Change::Move), sending)?;
     assert_eq!(numbers_of(&diary.lines().await?, "alice"), [0]);
     Ok(())
 }

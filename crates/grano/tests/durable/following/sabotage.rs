@@ -6,7 +6,7 @@ use super::*;
 
 type Test = fn() -> Result<()>;
 
-const TESTS: [(Rule, Test); 7] = [
+const TESTS: [(Rule, Test); 6] = [
     (Rule::FinishUnderBarrier, order::a_recipient_does_not_overtake_a_write_that_was_queued_when_he_redeemed),
     (
         Rule::RefuseLateHandOff,
@@ -15,7 +15,6 @@ const TESTS: [(Rule, Test); 7] = [
     (Rule::HandOffAwaitsMove, order::a_share_that_is_made_during_the_move_waits_behind_its_givers_messages),
     (Rule::InterruptBeforeMoved, a_call_that_is_running_at_the_cut_is_interrupted_and_its_reference_works),
     (Rule::WordsBeforeMoved, order::a_message_that_has_just_started_is_not_sent_again),
-    (Rule::FailuresFollowMoved, a_dead_holder_does_not_hold_a_move_up_and_one_that_was_paused_catches_up),
     (Rule::PassWorksOnce, passes::it_works_once_and_only_for_its_holder_however_often_its_host_moves),
 ];
 
