@@ -105,6 +105,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [One budget for the node](memory-budget.md)
 - [Pacing calls that are answered late](late-answers.md)
 - [A node whose packets fill its machine](full-nodes.md)
+- [A node with a crowd](crowds.md)
 - [A node that is behind answers at once](quick-replies.md)
 
 ### The network
@@ -112,6 +113,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Noise or QUIC, and parity](datagrams.md)
 - [A window that ignores random loss, and is still fair](congestion.md)
 - [Packets on quiet links](quiet-links.md)
+- [Cheaper shares, packets and references](cheaper-shares-and-packets.md)
 - [A lease on a slow path](pulses.md)
 - [When a connection is replaced](stalls-and-new-keys.md)
 - [Datagrams from two copies of a machine](two-copies.md)
@@ -123,6 +125,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 ### Threads and speed
 
 - [Workers: one node on several cores](workers.md)
+- [No worker waits for another](link-owners.md)
 - [When a second worker joins](when-workers-join.md)
 - [Experiments that are only in the history](last-experiments.md)
 - [One owner for the sockets](one-owner-for-sockets.md)

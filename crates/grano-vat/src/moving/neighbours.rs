@@ -160,7 +160,7 @@ impl Cap {
     #[inline(always)]
     pub(crate) fn moved(&self) -> Option<&Following<Cap>> {
         let following = match &self.0 {
-            Kind::Remote(remote) => remote.following.as_ref(),
+            Kind::Remote(remote) => remote.following(),
             Kind::Gated(gated) => gated.following(),
             _ => None,
         };
