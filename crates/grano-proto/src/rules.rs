@@ -248,8 +248,6 @@ rules! {
     InterruptBeforeMoved,
     /// So is word of the one-way messages that have started.
     WordsBeforeMoved,
-    /// No word of a failure passes Moved.
-    FailuresFollowMoved,
     /// A pass works once.
     PassWorksOnce,
 }

@@ -8,7 +8,7 @@ use grano_vat::rules::{self, Rule};
 const SEEDS: u64 = 50_000;
 
 /// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
-const STAGED: [Rule; 23] = [
+const STAGED: [Rule; 22] = [
     // Random worlds do, but some then wait for an object that a held-up thread is in.
     Rule::ClaimObjects,
     Rule::LastCheck,
@@ -34,7 +34,6 @@ const STAGED: [Rule; 23] = [
     Rule::HandOffAwaitsMove,
     Rule::InterruptBeforeMoved,
     Rule::WordsBeforeMoved,
-    Rule::FailuresFollowMoved,
     Rule::PassWorksOnce,
 ];
 

@@ -51,14 +51,20 @@ impl<H: Host> Link<H> {
     }
 
     /// Most messages are written at once, and so need no copy.
-#[inline(never)]
-pub(crate) fn write_and_keep(&mut self, lane: Lane, message: Outgoing<H>, references: Vec<Reference<H>>, mut kept: Box<Kept<H>>) {
-self.write_to_lane(lane, &message, references, None);
-kept.message.payload = message.payload;
-self.keep(lane.session, message.number, kept);
-}
+    #[inline(never)]
+    pub(crate) fn write_and_keep(
+        &mut self,
+        lane: Lane,
+        message: Outgoing<H>,
+        references: Vec<Reference<H>>,
+        mut kept: Box<Kept<H>>,
+    ) {
+        self.write_to_lane(lane, &message, references, None);
+        kept.message.payload = message.payload;
+        self.keep(lane.session, message.number, kept);
+    }
 
-/// Puts it in the row of the message with this number, unless that is known to have started.
+    /// Puts it in the row of the message with this number, unless that is known to have started.
     #[inline]
     pub(crate) fn keep(&mut self, s: SessionSlot, number: u64, mut kept: Box<Kept<H>>) {
         let place = match kept.message.is_call {

@@ -115,6 +115,6 @@ impl<H: Host> Link<H> {
     /// Whether frames must be ordered, so that no word of a failure passes Moved.
     #[inline]
     pub(crate) fn follows_moved(&self) -> bool {
-        self.following.last_moved > self.log.acknowledged && Rule::FailuresFollowMoved.holds()
+        self.following.last_moved > self.log.acknowledged
     }
 }

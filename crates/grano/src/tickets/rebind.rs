@@ -70,19 +70,19 @@ impl Rebinding {
             let binder =
                 self.binder.lock().get_or_insert_with(|| self.holder.ask_host(&self.host, BINDER)).clone();
             let shown = async { binder.settled().await?.call(call.clone()).await };
-            match shown.await {
+            let error = match shown.await {
                 Ok(Payload { caps, .. }) => {
                     return Ok(caps.into_iter().map(|it| checked(it, lane)).collect());
                 }
-                Err(error) if error.kind() == ErrorKind::Overloaded && binder.failure().is_none() => {}
-                // The search that gave no binder has had its own time.
-                Err(error) if binder.identity().is_none() && self.holder.raw().vat().now() >= end => {
-                    return Err(error);
-                }
-                Err(error) if is_unserved(&error) && self.holder.raw().vat().now() < end + PATIENCE => {
-                    self.binder.lock().take_if(|it| it.address() == binder.address());
-                }
-                Err(error) => return Err(error),
+                Err(error) => error,
+            };
+            let is_busy = error.kind() == ErrorKind::Overloaded;
+            // A search that has given no binder has had its own time.
+            let end = if binder.identity().is_some() { end + PATIENCE } else { end };
+            if self.holder.raw().vat().now() >= end || !is_busy && !is_unserved(&error) {
+                return Err(error);
+            } else if !is_busy || binder.failure().is_some() {
+                self.binder.lock().take_if(|it| it.address() == binder.address());
             }
             self.holder.sleep(RETRY_AFTER).await;
         }
