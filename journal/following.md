@@ -8,11 +8,33 @@
 
 Three node processes keep each other's ledgers. A fourth calls one saved object 200 times a second in each of several ways. It is a `dev` build on 14 cores of its own, and each row is one run.
 
-RESULTS
+The program was built at 7feda1d8, and run with and without `follows`. Without it, three of the callers use `keep_open`. With it, all have a plain `Ref`.
+
+| Operation, round trip | Failed calls, plain `Ref` | The same, `keep_open` | Refused one-way | Failed shares | Longest pauses of calls, s |
+|---|---|---|---|---|---|
+| Move, 60 ms, before | 722, and for good | 89 | 115 | 89 | 0.95 |
+| The same, following | 0 of 3,179 | | 0 of 1,570 | 0 of 1,558 | 1.10 |
+| Rolling restart, 60 ms, before | 3,719, and for good | 109 | 151 | 109 | 1.30, then 0.62 |
+| The same, following | 0 of 8,569 | | 0 of 4,266 | 0 of 4,253 | 1.51, then 1.25 |
+| Move, 0 ms, following | 0 | | 0 | 0 | under 0.04 |
+| The same, with a dead holder | 0 | | 0 | 0 | 0.15 |
+| The same, with a holder of 50,000 | 0 | | 0 | 0 | 0.58 |
+
+Each message ran once. Shares paused longer than calls: up to 1.66 s in the restart, and 0.57 s with the dead holder. That move took 0.54 s, where a dead holder used to add a lease.
+In twelve more runs one of the two homes was killed 1.0 to 2.5 s into a move. No call ran twice, and none that was acknowledged was lost, by their counts. The machine was busy, so most kills probably came before the cut. The test network has them at every 40 ms of a move.
 
 ## What it costs
 
-COSTS
+Instructions for each operation, by `grano-instructions` in a `release` build, one run each. Its objects do nothing, so a saved one's share of the cost is smaller.
+
+| | Before (af80a9d0) | No following (e8d83827) | Behind a ledger's gate | The same, following | With a copy of each message (946c74c0) |
+|---|---|---|---|---|---|
+| Call | 13,229 | 13,320 (+0.7%) | 13,333 | 13,709 (+2.8%) | 14,052 |
+| One-way | 8,758 | 8,867 (+1.2%) | 9,088 | 9,719 (+6.9%) | 9,825 |
+| Share | 79,913 | 81,195 (+1.6%) | 77,465 | 82,073 (+5.9%) | 81,992 |
+| Local call | 6,094 | 6,165 (+1.2%) | 6,210 | 6,256 (+0.7%) | 6,256 |
+
+The aim was 5%, which one-way messages and shares on references that follow miss. I guessed that the copy was most of it, and it was for calls only. A train of one-way messages keeps hundreds of boxes and bodies, which overflows the allocator's cache. Keeping them in one ring for each link is the next thing to try. The share was not profiled: it adds an entry to a tree at each end, and an allocation.
 
 ## Options
 
@@ -40,7 +62,7 @@ These are staged on the test network, with real ledgers and a paused clock. `gra
 
 ## What the model did not show
 
-- **A failure can pass Moved.** Fail, Lost and Gone are unordered, and in one batch they take effect first. So the holder would hear of a break just before her pass. They are ordered until Moved is acknowledged.
+- **A failure can pass Moved.** Fail, Lost and Gone are unordered, and in one batch they take effect first. So the holder would hear of a break just before her pass. They are ordered until Moved is acknowledged. This was found by reading, and no test fails without it, since the test network reorders nothing.
 - **A reply that waits to leave looks like a call that never started.** Moved waits for a session's uploads and certificates, and for word that other workers have left in the link's tray.
 - **An offer would lose its gates.** It holds an import, and describes that with the membrane's gates added. Once the import led to a promise, the code for a broken import would have sent the promise bare. Such an offer now breaks.
 - **A promise may be put off only once.** One that settled on a leaving import twice would have been a violation, and ended the link. The exporter now goes on waiting in place.
@@ -50,9 +72,10 @@ These are staged on the test network, with real ledgers and a paused clock. `gra
 
 ## What stands in the way
 
-- **The pause is as long as it was,** 1.0 to 1.7 s at a round trip of 60 ms. Moved names the old address, so the holder asks the old home, is turned away, and searches in steps of 250 ms. It then gets a binder, shows its pass and sends. Naming the successor in Moved is the next thing to try.
+- **The pause is longer than it was,** 1.0 to 1.7 s at a round trip of 60 ms. Moved names the old address, so the holder asks the old home, is turned away, and searches in steps of 250 ms. It then gets a binder, shows its pass and sends. Naming the successor in Moved is the next thing to try.
 - **Following is not the default.** That needs the macro to say whether a type can have listeners.
 - **A reference that came through another node's share breaks.** The giver's note is sealed over the object's old identity, so a document that was put back after a move would stay tied to its editor's access.
 - **An expiry does not follow,** since it is a time on the old node's clock.
 - **Each move adds about 400 bytes to a reference** (by the sizes of its parts), because other threads may be borrowing the steps in between. A shortcut keeps sends from walking them, and the old import is released at once.
+- **A tenant that stays behind for a second still refuses one-way messages,** also on references that follow. The hold must finish all that came before it, and only that keeps it finite. Finishing just what is under a barrier would need the host to remember each one.
 - **The lulls are still there.** A move of a tenant whose references all follow still waits for its neighbours' messages on promises.
