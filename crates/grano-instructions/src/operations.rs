@@ -61,7 +61,7 @@ impl Object {
     }
 
     pub fn create(&self) -> Ref<Object> {
-        Ref::new(Self::default())
+        prepare(Ref::new(Self::default()))
     }
 
     pub async fn take(&self, object: Ref<Object>, data: Bytes) -> grano::Result<Bytes> {
@@ -71,7 +71,9 @@ impl Object {
 
 /// An object of `host`'s, which `holder` reaches through a gate, as through a ticket.
 async fn grant(host: &Peer, holder: &Peer) -> Result<Ref<Object>> {
-    Ok(give(host, &host.host(Object::default()).revocable()?.0, holder).await?)
+    let object = host.host(Object::default());
+    let object = if MODE.is_empty() { object.revocable()?.0 } else { prepare(object) };
+    Ok(give(host, &object, holder).await?)
 }
 
 /// Does `rounds` rounds, and lets the nodes clean up after them.
@@ -110,4 +112,21 @@ async fn repeat(operation: Operation, laps: usize, carols: Ref<Object>, bobs: Re
         ensure!(reply == message, "a reply differs from its request");
     }
     Ok(())
+}
+
+/// `gated` puts each object behind a ledger's gate, and `following` also has its references follow.
+static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MODE").unwrap_or_default());
+
+fn prepare(object: Ref<Object>) -> Ref<Object> {
+    use grano_vat::untyped::AsCap;
+    if MODE.is_empty() {
+        return object;
+    }
+    let tenure = grano_vat::Tenure::new();
+    tenure.extend(grano_vat::Time(u64::MAX / 2));
+    let gate = grano_vat::Gate::new(grano_vat::GateSpec { tenure: Some(tenure), ..Default::default() });
+    if *MODE == "following" {
+        object.as_cap().let_follow();
+    }
+    Ref::from_cap(object.as_cap().through(&gate).unwrap())
 }
