@@ -11,7 +11,8 @@ use tokio::sync::Semaphore;
 
 use super::address::Address;
 use super::requests::{BIND, BINDER, is_unserved, request};
-use super::{Routes, Secret, Ticket};
+use super::ticket::Secret;
+use super::{Routes, Ticket};
 use crate::Peer;
 
 /// For how long a holder's messages wait for a node that serves their host.
