@@ -267,8 +267,9 @@ async fn a_holder_on_the_old_home_or_the_new_one_meets_no_error() -> Result<()> 
             // It keeps the hold open for a while.
             let other = it.open(&it.alice, "other").await?;
             other.stall(1_500).await?;
-            other.oneway().write("alice", 0)?;
+            let written = other.write("alice", 0);
             it.there_and_back(change).await?;
+            written.await?;
         }
         let (calls, sends) = tokio::join!(calls, sends);
         let lines = diary.lines().await?;
@@ -300,6 +301,17 @@ async fn a_hold_that_is_called_off_delivers_what_has_waited_here_or_elsewhere() 
     assert!(drained.is_err() && sent.is_ok(), "{drained:?} {sent:?}");
     Ref::flush(&diaries[0]).await?;
     assert_eq!((diaries[1].lines().await?.len(), it.server()), (2, Some(0)));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ticket_that_is_kept_open_reports_no_break_though_its_old_host_falls_silent() -> Result<()> {
+    let it = Ring::start().await?;
+    let mut kept = it.alice.keep_open::<Diary>(it.grant::<Diary>("diary").await?.ticket());
+    kept.next().await?;
+    it.leave(Change::Restart).await?;
+    assert!(tokio::time::timeout(30 * SECOND, kept.next()).await.is_err());
+    assert_eq!(kept.get().await?.lines().await?, []);
     Ok(())
 }
 
@@ -381,7 +393,8 @@ async fn a_call_that_is_running_at_the_cut_is_interrupted_and_its_reference_work
         let running = diary.never();
         sleep(MOMENT).await;
         it.leave(change).await?;
-        assert_eq!(running.await.unwrap_err().kind(), ErrorKind::Interrupted, "{change:?}");
+        let outcome = tokio::time::timeout(10 * SECOND, running).await.expect("it has been sent again");
+        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::Interrupted, "{change:?}");
         assert_eq!(diary.lines().await?, []);
     }
     Ok(())
