@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use grano_wire::{Error, ErrorKind, ExportId, Malformed, ObjectId, Pass, Result, each};
+use grano_wire::{Error, ErrorKind, ExportId, Malformed, ObjectId, Pass, Payload, Result, each};
 
 use crate::accounts::Resource;
 use crate::duty::Reason;
@@ -15,6 +15,7 @@ use crate::following::Following;
 use crate::host::{Host, Message, MovedLane};
 use crate::ids::{Import, Lane, SessionSlot};
 use crate::link::chores::Chore;
+use crate::link::lanes::Outgoing;
 use crate::link::references::Reference;
 use crate::link::state::Link;
 use crate::rules::{Rule, mark};
@@ -27,9 +28,10 @@ type Places = BTreeMap<usize, (usize, usize, ObjectId)>;
 
 /// Keeping.
 impl<H: Host> Link<H> {
-    /// A copy of a message that is about to be sent on `target`, unless that would not follow.
+    /// What is to be kept of a message that is about to be sent on `target`, but for its payload. `None` if that would
+    /// not follow.
     #[inline]
-    pub(crate) fn copy_to_keep(
+    pub(crate) fn prepare_to_keep(
         &mut self,
         s: SessionSlot,
         target: &H::Cap,
@@ -43,9 +45,23 @@ impl<H: Host> Link<H> {
         let (Message { payload, caller, duty, options, from, .. }, peer) = (message, self.sessions[s].peer);
         let admit = || self.accounts.admit_many(peer, Resource::WaitingBytes, payload.cost(), 0);
         duty.check(Reason::Backlog, admit)?;
-        let (payload, stake, is_call) = (payload.clone(), duty.stake, caller.is_some());
+        let (payload, stake, is_call) = (Payload::default(), duty.stake, caller.is_some());
         let message = Piped { payload, options: *options, stake, from: *from, number: 0, is_call };
         Ok(Some(Box::new(Kept { message, target: target.clone() })))
+    }
+
+    /// Most messages are written at once, and so need no copy.
+    #[inline(never)]
+    pub(crate) fn write_and_keep(
+        &mut self,
+        lane: Lane,
+        message: Outgoing<H>,
+        references: Vec<Reference<H>>,
+        mut kept: Box<Kept<H>>,
+    ) {
+        self.write_to_lane(lane, &message, references, None);
+        kept.message.payload = message.payload;
+        self.keep(lane.session, message.number, kept);
     }
 
     /// Puts it in the row of the message with this number, unless that is known to have started.
