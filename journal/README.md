@@ -68,6 +68,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Making Raft safe on an old disk](ledger-rollback.md)
 - [Takeover is on by default](takeover.md)
+- [Taking over after a kill, without mistaking a firewall](takeover-after-a-kill.md)
+- [What a kill and a restart cost under load](failure-at-a-peak.md)
 - [Spare keepers](spare-keepers.md)
 - [Taking the journal back from fjall](ledger-journal.md), which revises [The ledger's store](ledger-store.md)
 - [A window of writes](ledger-window.md)
@@ -233,7 +235,8 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [What 0.5.0's fixes cost calls and shares](cost-of-the-fixes.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
 - [Where the time goes](where-the-time-goes.md)
-- [Three limits at a peak](three-limits-at-a-peak.md), whose changes are not yet in the product
+- [Three limits at a peak](three-limits-at-a-peak.md)
+- [Credit for each link](credit-for-each-link.md)
 
 ## Faults that were traced
 

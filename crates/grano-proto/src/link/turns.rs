@@ -2,7 +2,7 @@
 
 use grano_wire::ObjectId;
 
-use crate::config::{TURN, WINDOW};
+use crate::config::WINDOW;
 use crate::effort::{Deque, Sorted};
 use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
@@ -81,6 +81,11 @@ impl<H: Host> Lanes<H> {
         self.queues.get_mut(&lane)?.pop().inspect(|_| self.waiters -= 1)
     }
 
+    /// The first waiter, if that can start. [`Self::review`] must follow.
+    pub fn pop_if_able(&mut self, lane: Lane) -> Option<Waiter<H>> {
+        can_start(self.queues.get(&lane)?, self.upload_window).then(|| self.pop(lane))?
+    }
+
     pub fn withdraw(&mut self, lane: Lane, number: u64) -> Option<Waiter<H>> {
         self.queues.get_mut(&lane)?.withdraw(number).inspect(|_| self.waiters -= 1)
     }
@@ -102,6 +107,11 @@ impl<H: Host> Lanes<H> {
             self.queues.remove(&lane);
             Review::Dropped
         }
+    }
+
+    /// How many sessions have lanes that wait for a turn.
+    pub fn sessions(&self) -> usize {
+        self.rotations.len()
     }
 
     /// How many of a session's lanes wait for a turn.
@@ -164,9 +174,9 @@ impl Lap {
     /// Every slot, and one more, so that `left` is zero only when [`Self::go_to`] has said so.
     pub const WHOLE: u64 = (1 << u32::BITS) + 1;
 
-    /// The bytes that a session may send now.
-    pub fn turn_of(&mut self, slot: SessionSlot) -> usize {
-        self.interrupted.take().filter(|it| it.0 == slot).map_or(TURN, |it| it.1)
+    /// The bytes that are left of a session's turn, if that was cut short.
+    pub fn rest_of_turn(&mut self, slot: SessionSlot) -> Option<usize> {
+        self.interrupted.take().filter(|it| it.0 == slot).map(|it| it.1)
     }
 
     /// A session goes on when the link has room, or the `rest` of its turn would wait for another whole round.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use grano_proto::{JAM_DEPTH, TICK};
+use grano_proto::{Demand, JAM_DEPTH, TICK};
 use grano_wire::Time;
 
 use crate::overload::meter::Growth;
@@ -47,6 +47,15 @@ pub(crate) struct Reading {
     pub flood: u64,
     /// One of their senders is being refused.
     pub is_firm: bool,
+}
+
+impl Reading {
+    /// Adds what waits for the links' credit. The meters have counted some of the same messages.
+    pub fn add_demand(&mut self, demand: Demand) {
+        self.has_moved |= demand.messages > 0;
+        self.backlog = self.backlog.max(demand.messages);
+        self.is_firm |= demand.is_refusing;
+    }
 }
 
 impl Fullness {

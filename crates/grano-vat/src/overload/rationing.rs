@@ -57,8 +57,12 @@ pub(crate) fn review(vat: &Vat, tables: &mut Tables, peers: &[PeerId]) -> Review
 }
 
 /// Ends a tick, with the sum of all the workers' parts.
-pub(crate) fn conclude(vat: &Vat, state: &mut State, review: Review) {
-    vat.fullness.lock().note(&review.node, state.host.last_seen, vat.config.quotas.queue_delay);
+pub(crate) fn conclude(vat: &Vat, state: &mut State, mut review: Review) {
+    let mut fullness = vat.fullness.lock();
+    review.node.add_demand(state.take_demand());
+    fullness.note(&review.node, state.host.last_seen, vat.config.quotas.queue_delay);
+    state.set_full(fullness.is_full());
+    drop(fullness);
     for ((session, object), ration) in review.words {
         state.give_ration(session, object, ration);
     }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Payload, TICK, turn};
+use grano_vat::{Cap, Config, Error, ErrorKind, Gate, GateSpec, Payload, TICK, turn};
 
 use crate::doc::{keep, note};
 use crate::net::{GATEWAY, HOST, Net, THIRD, assert_all_broke, calls, ready, results, watch};
@@ -48,7 +48,9 @@ operations! {
 }
 
 fn assert_short(operation: fn(&mut Net, usize) -> usize, rows: usize) {
-    let [few, many] = [rows, 10 * rows].map(|rows| operation(&mut Net::new(), rows));
+    // All the rows are to reach the host, also when it is muted and can give no more credit.
+    let config = Config { credit_pool: 1 << 20, ..Config::default() };
+    let [few, many] = [rows, 10 * rows].map(|rows| operation(&mut Net::with(&config), rows));
     println!("{few} -> {many}");
     assert!(!has_grown(few, many), "with ten times {rows} rows, the longest step went from {few} to {many}");
 }
