@@ -27,6 +27,8 @@ Each grant's record has all its roles, with its ancestors'. They are its gate's 
 
 That opened a second case. A reference can have a role only from a crossing that can be undone, so narrowing it to that role would add nothing, and restoring would take the role off. So a role that adds nothing still ends the reference's past.
 
+**A model that wrote none of it then found four faults,** all where a limit meets a move or a record, which the search has neither of. The worst [took the role off a reference at a move](bugs/4.191-move-takes-a-role-off.md). The others [lost a refund](bugs/3.191-expiry-loses-a-refund.md), [let a post outlast its caller's expiry](bugs/6.191-due-post-outlasts-expiry.md), and [kept an inbox from saving its arguments](bugs/6.192-inbox-with-a-role-cannot-save.md).
+
 ## The search
 
 `simulate --roles` gives each reference a ceiling from how its holder came by it, and knows nothing of gates. No method may start above its ceiling. With no fault, every call below it must succeed, and no export may be left. A third of its worlds have faults, and all have skewed clocks.

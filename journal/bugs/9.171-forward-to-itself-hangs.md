@@ -4,10 +4,10 @@
 
 **How it shows.** Alice makes three calls at once. The facet forwards the first to itself, and the second to another object. The third has the facet as an argument. None is ever answered. Without that argument all three are.
 
-**Likely cause, from reading.** The second forward waits until the first has started, since [forwards go to one target at a time](../one-target-at-a-time.md), and her third call waits behind it. That call hands the facet to its own node, so `mailbox/handed.rs` has that node's messages wait behind it. The first forward is one of those.
+**Cause.** The second forward waits until the first has started, since [forwards go to one target at a time](../one-target-at-a-time.md), and her third call waits behind it. That call hands the facet to its own node, so `mailbox/handed.rs` has that node's messages wait behind it. The first forward is one of those.
 
 **A wrong guess** was a forward that waits for a promise, which gives up after 90 s. This still hung after 120.
 
-**It is open.** No fix was tried. A forward is its caller's own message, and is older than her third call, so it should not count as a recipient's.
+**Fix.** A forward to its own facet is its caller's message, which has had its turn there. So `admit_call_back` does not count it as a recipient's. A longer ring needs no such rule: the second forward waits only for the first to start at the next object.
 
-Its expected failure is `grano-known-issues/examples/case/cases/forward_to_itself_hangs.rs`.
+**Test.** `it_starts_before_a_later_call_that_brings_the_facet`.

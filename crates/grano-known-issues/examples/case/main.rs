@@ -12,7 +12,6 @@ mod cases {
     pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
     pub mod first_count_is_vague;
-    pub mod forward_to_itself_hangs;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -37,7 +36,6 @@ fn main() -> Fallible<()> {
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "first_count_is_vague" => finish(virtual_time()?, first_count_is_vague::run()),
-        "forward_to_itself_hangs" => finish(virtual_time()?, forward_to_itself_hangs::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),

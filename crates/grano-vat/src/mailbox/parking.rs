@@ -197,15 +197,18 @@ impl Mailbox {
     /// It passes none of its sender's own, and none of a giver's. Her forward is told to go on instead, and the hold
     /// for a call gives way.
     pub fn admit_call_back(&mut self, delivery: &Delivery) -> bool {
-        let Source::Local { from, .. } = delivery.source else { return false };
+        let Source::Local { from, duty, .. } = delivery.source else { return false };
         let object = delivery.object().id();
+        // It is still its caller's message, which has had its turn here. So it follows no giver.
+        let is_forward_to_itself = duty.stake.is_forward() && from == delivery.object().giver();
         if !self.is_call_back(delivery) {
             return false;
         }
         let (mut may_pass, mut giving_way) = (true, Vec::new());
         for (&key, it) in self.parked.range_mut((object, Sender::Here, 0)..=(object, Sender::Anyone, 0)) {
             let followers = self.handed.followers(key.1, object, it.handed);
-            let is_givers = followers.iter().any(|it| matches!(it, Sender::Here | Sender::Anyone));
+            let is_givers = !is_forward_to_itself
+                && followers.iter().any(|it| matches!(it, Sender::Here | Sender::Anyone));
             match it.purpose {
                 _ if !is_givers || it.target != Some(from) => {}
                 Purpose::Call => giving_way.push(key),

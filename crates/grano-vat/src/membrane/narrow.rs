@@ -22,6 +22,20 @@ impl Offer {
         self.outward.note.is_none() && !self.outward.is_echo || !Rule::NarrowingStandsAlone.holds()
     }
 
+    /// Whether it only narrows an import whose host has moved, or is about to. Any other offer breaks at a move.
+    pub(super) fn must_follow(&self) -> bool {
+        let Kind::Remote(remote) = &self.import.0 else { return false };
+        // In this order, so that a move which ends meanwhile is seen.
+        (remote.is_leaving() || remote.successor().is_some())
+            && self.gates.is_empty()
+            && self.guards.is_empty()
+    }
+
+    /// The same limits, on whatever the import then leads to.
+    pub(super) fn follow(&self) -> Cap {
+        self.import.put_off().as_ref().unwrap_or(&self.import).narrow(&self.outward.limits)
+    }
+
     /// The same import and gates, with more limits.
     fn narrowed(&self, limits: &[Limit]) -> Result<Cap> {
         let earlier = self.outward.limits.iter().filter(|_| Rule::AddLimits.holds());
@@ -76,7 +90,9 @@ impl Cap {
                 let outward = Outward { gates: Vec::new(), note: None, is_echo: false, limits };
                 Ok(Offer::of(self, Gates::default(), outward, guards.unwrap_or_default()))
             }
-            Kind::Promise(promise) if let Some(offer) = promise.offer().filter(|it| it.takes_limits()) => {
+            Kind::Promise(promise)
+                if let Some(offer) = promise.untaken_offer().filter(|it| it.takes_limits()) =>
+            {
                 offer.narrowed(limits)
             }
             Kind::Promise(_) => {
@@ -103,8 +119,8 @@ impl Cap {
     fn narrower(&self) -> Option<Arc<Peer>> {
         let of_promise = || {
             let Kind::Promise(promise) = &self.end().0 else { return None };
-            if let Some(offer) = promise.offer() {
-                return offer.import.holding_peer();
+            if let Some(offer) = promise.untaken_offer() {
+                return offer.import.narrower();
             }
             let (section, pending) = (Section::locked(), promise.pending.lock());
             let account = pending.account.upgrade();

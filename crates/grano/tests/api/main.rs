@@ -9,6 +9,7 @@ mod facets;
 mod forks;
 mod forwarded;
 mod forwards_at_breaks;
+mod forwards_to_itself;
 mod hand_offs;
 mod held_calls;
 mod identity;

@@ -1,6 +1,9 @@
 //! Roles and expiries, as a program would use them, on a paused clock.
 
+mod lasting;
 mod live;
+mod posts;
+mod ring;
 mod saved;
 
 use std::time::Duration;

@@ -203,9 +203,17 @@ async fn what_is_minted_or_saved_through_a_narrowed_reference_has_its_role_and_i
 
 #[tokio::test(start_paused = true)]
 async fn what_came_in_through_a_narrowed_reference_is_not_saved_without_its_guard() -> Result<()> {
-    let (site, [carols, daves]) = Site::new().await?;
-    let error = site.open(&carols).narrow(Page::EDITOR).link(site.open(&daves), false).await.unwrap_err();
-    assert!(error.message().contains("narrowed"), "{error}");
+    let (mut site, [carols, daves]) = Site::new().await?;
+    let narrowed = site.open(&carols).narrow(Page::EDITOR).expires_in(MINUTE * 10);
+    narrowed.link(site.open(&daves), false).await?;
+    site.restart().await?;
+    let linked = site.open(&carols).linked();
+    linked.edit().await?;
+    assert_forbidden(linked.roles_in_alarm().await);
+    sleep(MINUTE * 10).await;
+    assert_eq!(kind(linked.read().await), Some(ErrorKind::Revoked));
+    site.restart().await?;
+    assert_eq!(kind(site.open(&carols).linked().read().await), Some(ErrorKind::Revoked));
 
     let editors = site.open(&carols).share(Some(Page::EDITOR), false).await?;
     site.open(&editors).link(site.open(&daves), false).await

@@ -79,15 +79,17 @@ impl Tenant {
         Ok(self.peer()?.raw().host(Box::new(OneMethod(OFFER, offer))))
     }
 
-    /// The hidden grant that has this secret, whether or not its parents stand.
+    /// The hidden grant that has this secret, whether or not it has ended, since its holder may have posts to withdraw.
     pub fn check_hidden(&self, term: &LeaderTerm, secret: &Secret) -> Result<Stored> {
-        Some(self.check(term, secret)?).filter(|(_, record)| record.hidden.is_some()).ok_or_else(unknown)
+        Some(self.grant_with(term, secret)?).filter(|(_, record)| record.hidden.is_some()).ok_or_else(unknown)
     }
 
     /// The reference that a hidden grant's secret stands for.
     pub async fn reopen_saved(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
         let (key, record) = self.check_hidden(term, secret)?;
-        if record.is_closed() {
+        if record.is_expired(self.services().core.date()) {
+            return Err(unknown());
+        } else if record.is_closed() {
             return Err(Error::refused(CLOSED));
         }
         let gates = self.gates_as_saved(term, &record.access(key.host)).await?;

@@ -54,7 +54,7 @@ impl SavedLimits {
 
 /// Reads the last field of a record, which those before format 7 lack. Only the end of the record stands for none: to
 /// take damaged limits for that would widen the grant.
-pub(super) fn unless_record_ends<'de, D: Deserializer<'de>>(
+pub(in crate::durable) fn unless_record_ends<'de, D: Deserializer<'de>>(
     rest: D,
 ) -> Result<Option<SavedLimits>, D::Error> {
     struct Tagged;

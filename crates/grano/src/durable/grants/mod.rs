@@ -33,7 +33,7 @@ pub(super) use self::facets::{deleted, resume_deletions};
 pub(super) use self::hidden::{OneMethod, ended_as_revoked, offer_of_host};
 pub use self::holders::Holder;
 pub use self::inquiry::Share;
-pub(super) use self::limits::SavedLimits;
+pub(super) use self::limits::{SavedLimits, unless_record_ends};
 pub use self::listing::GrantInfo;
 pub(super) use self::listing::Stored;
 pub use self::mint::{Decided, Grant, Mint, Undecided};

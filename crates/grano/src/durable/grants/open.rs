@@ -37,8 +37,8 @@ fn absent(term: &LeaderTerm, host: &PublicKey) -> Result<Error> {
 impl Tenant {
     /// The reference that a ticket's secret stands for.
     pub async fn open(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
-        let (key, record) = self.check(term, secret)?;
-        if record.hidden.is_some() {
+        let (key, record) = self.grant_with(term, secret)?;
+        if record.hidden.is_some() || record.is_expired(self.services().core.date()) {
             return Err(unknown());
         }
         let gate = self.open_gate(term, key).await?;
@@ -130,12 +130,12 @@ impl Tenant {
         })
     }
 
-    pub(super) fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantKey, Judged)> {
+    /// The grant that has this secret, even if it has expired.
+    pub(super) fn grant_with(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantKey, Judged)> {
         let (id, proof) = secret.digest();
-        let (key, date) = (self.grant_key(id), self.services().core.date());
+        let key = self.grant_key(id);
         // Both sides are hashes, so the time that this takes tells nothing of the secret.
-        let record = term.grant(key)?.filter(|it| it.proof == proof);
-        Ok((key, record.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?))
+        Ok((key, term.grant(key)?.filter(|it| it.proof == proof).ok_or_else(unknown)?))
     }
 
     /// A grant's gate. Only the ancestors that have none in use are read, or asked for.

@@ -41,19 +41,25 @@ pub(in crate::durable) struct SavedAccess {
     pub limits: SavedLimits,
 }
 
+impl SavedAccess {
+    /// Whether nothing can end it.
+    pub fn is_outright(&self) -> bool {
+        self.parents.is_empty() && self.limits.until.is_none()
+    }
+}
+
 impl Tenant {
     /// For a record that has no place for limits. Those that a grant accounts for come back with that.
     pub async fn parents_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
         if gates.innermost().iter().any(|gate| gate.limit().is_some()) {
-            let why = "this reference came in through one that a holder has narrowed or given an expiry, so it cannot \
-                       be saved unless the method keeps it with `Ref::outright`";
+            let why = "an earlier holder got this reference through one that was given an expiry, so it cannot be saved";
             return Err(Error::new(ErrorKind::Invalid, why));
         }
         self.grants_among(term, gates).await
     }
 
     /// It leaves out their limits, without which these grants may allow more.
-    pub(super) async fn grants_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
+    pub async fn grants_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
         let (mut parents, others) = local_parents(term, gates)?;
         for gate in others {
             parents.remote.push(match gate.held_as() {
@@ -81,6 +87,16 @@ impl Tenant {
     fn access_under(&self, parents: Parents, gates: &Gates) -> SavedAccess {
         let through = serving::grant_among(gates, self.key).map(|id| id.gate_tag());
         SavedAccess { parents, through, limits: SavedLimits::of(gates, &self.services().core) }
+    }
+
+    /// The gates of these grants, and these limits. It is refused if any has ended.
+    pub async fn gates_under(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+        parents: &Parents,
+        limits: &SavedLimits,
+    ) -> Result<Gates> {
+        limits.put_on(self.gates_of(term, parents).await?, &self.services().core)
     }
 
     pub async fn gates_as_saved(

@@ -98,14 +98,16 @@ pub(super) struct Letter {
     /// Its method cannot mint for a caller, whose share it does not know.
     pub is_for_share: bool,
     pub content: Content,
-    /// The grants of the alarm that it was. They follow the rest of the record, unless there are none.
+    /// The access of the alarm that it was. Its grants and then its limits follow the rest of the record, if it has any.
     #[serde(skip)]
     pub under: SavedAccess,
 }
 
 impl Letter {
     pub fn to_bytes(&self) -> Vec<u8> {
-        if self.under.parents.is_empty() {
+        if !self.under.limits.is_empty() {
+            records::to_bytes(&(self, &self.under, &self.under.limits))
+        } else if self.under.parents.is_empty() {
             records::to_bytes(self)
         } else {
             records::to_bytes(&(self, &self.under))
@@ -115,7 +117,13 @@ impl Letter {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         match postcard::take_from_bytes(bytes).map_err(records::unreadable)? {
             (letter, []) => Ok(letter),
-            (letter, under) => Ok(Self { under: records::from_bytes(under)?, ..letter }),
+            (letter, under) => {
+                let under = match postcard::take_from_bytes(under).map_err(records::unreadable)? {
+                    (under, []) => under,
+                    (under, limits) => SavedAccess { limits: records::from_bytes(limits)?, ..under },
+                };
+                Ok(Self { under, ..letter })
+            }
         }
     }
 

@@ -22,7 +22,7 @@ pub use self::handle::SavedRef;
 pub(super) use self::handle::{Handle, loader, loading};
 pub(super) use self::release::{run, take_up};
 pub(super) use self::uses::{Pin, Save, no_posts, note_deletion, save};
-use super::grants::Parents;
+use super::grants::{Parents, SavedLimits, unless_record_ends};
 use super::records::Space;
 use super::slots::shrink;
 use super::state::SavedId;
@@ -42,6 +42,9 @@ struct Row {
     inherited: Parents,
     /// When its host first failed to answer its release.
     unanswered_since: Option<SystemTime>,
+    /// The roles and the expiry that it came in through, which are part of its guard.
+    #[serde(deserialize_with = "unless_record_ends")]
+    limits: Option<SavedLimits>,
 }
 
 impl Row {
