@@ -73,6 +73,7 @@ pub use redeeming::{GiftRefusal, GiftRequest};
 pub use session::exports::{Export, Exports};
 pub use session::imports::Imports;
 pub use session::running::Activity;
+pub use shared::load::Demand;
 pub use slab::Hasher;
 pub use stats::{LinkStats, Stats, Waits};
 pub use steps::cancelling::caller_cut_off;

@@ -19,6 +19,7 @@ impl<H: Host> Endpoint<H> {
             self.node.beacons.lock().forget_older(now, self.node.config.lease / 2);
         }
         self.accounts.look();
+        self.node.load.set_links(self.node.directory.lock().open_len());
         self.expire_flushes(now);
         // Chores may have had no turn, and no heartbeat waits for longer than this.
         while self.tick_links(&mut Slice::new()).is_err() {}

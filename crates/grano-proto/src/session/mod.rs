@@ -8,6 +8,7 @@ mod next_turns;
 pub mod questions;
 pub mod running;
 pub mod table;
+pub mod usage;
 
 use grano_wire::{Error, Pair, Time};
 
@@ -17,6 +18,7 @@ use crate::list::List;
 use crate::session::gifts::Gifts;
 use crate::session::next_turns::NextTurns;
 use crate::session::running::Running;
+use crate::session::usage::Usage;
 
 /// The two peers of a session, as rows of its link's table of names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,6 +100,7 @@ pub struct Session<S> {
     /// Our messages that have their credit, and wait only for certificates.
     pub started: usize,
     pub next_turns: NextTurns,
+    pub usage: Usage,
     /// Our replies that wait here.
     pub unsent_replies: usize,
     /// No later batch has a reply of ours.
@@ -171,6 +174,7 @@ impl<S> Session<S> {
             waiters: 0,
             started: 0,
             next_turns: NextTurns::default(),
+            usage: Usage::default(),
             unsent_replies: 0,
             last_reply: 0,
             last_seen: u64::MAX,

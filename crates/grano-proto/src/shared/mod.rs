@@ -5,6 +5,7 @@
 pub mod beacons;
 pub mod closing;
 pub mod directory;
+pub mod load;
 pub mod peers;
 pub mod room;
 pub mod rota;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use self::beacons::Beacons;
 use self::closing::Closing;
 use self::directory::{Directory, usable_hints};
+use self::load::Load;
 use self::peers::Peers;
 use self::rota::Rota;
 use crate::config::Config;
@@ -37,6 +39,7 @@ pub struct Shared {
     pub beacons: CachePadded<Mutex<Beacons>>,
     pub rota: CachePadded<Rota>,
     pub closing: Closing,
+    pub load: CachePadded<Load>,
     pub disturbances: Disturbances,
     /// The totals that belong to no link, or to one that has gone.
     pub totals: Mutex<Stats>,
@@ -66,6 +69,7 @@ impl Shared {
             hasher,
             rota: CachePadded::default(),
             closing,
+            load: Load::default().into(),
             disturbances: Disturbances::default(),
             totals,
             ready,

@@ -94,6 +94,8 @@ impl<H: Host> Link<H> {
             || !self.shutters.is_at_rest()
             || !self.suspensions.is_empty()
             || !self.allowances.is_empty()
+            || !self.intake.is_at_rest()
+            || !self.outlet.is_at_rest()
             || !self.relayed.is_at_rest()
             || !self.loans.rows.is_empty()
             || self.leaving.has_begun()

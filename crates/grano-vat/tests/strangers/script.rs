@@ -8,9 +8,9 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
-    After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing, Descriptor,
-    ExportId, Fault, Frame, GateName, GuardId, Marks, Note, Numbers, ObjectId, Packet, Pair, PartyId, Pass,
-    Ration, Target, Unsent, encode,
+    Admission, After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing,
+    Descriptor, ExportId, Fault, Frame, GateName, GuardId, Marks, Note, Numbers, ObjectId, Packet, Pair,
+    PartyId, Pass, Queued, Quota, Ration, Target, Unsent, encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
@@ -188,6 +188,9 @@ pub enum Step<'a> {
     Behind(Session, Option<Own>),
     Pace(Session, Option<Own>, Option<(u32, u32, bool)>),
     Waiting(Session, Option<Own>, u32),
+    Admit(u8, u8, bool),
+    Queued(u32, bool),
+    Slow(Session, Option<u8>),
     Flush(Session),
     Flushed(Session),
     ShutLane(Session, Own, bool),
@@ -676,6 +679,17 @@ impl Play<'_> {
             },
             Step::Flush(session) => Frame::Flush { session: session.pair() },
             Step::Flushed(session) => Frame::Flushed { session: session.pair() },
+            Step::Admit(limit, reserve, is_full) => {
+                let limit = if limit == u8::MAX { u64::MAX } else { limit.into() };
+                Frame::Admit {
+                    admission: Admission { limit, reserve: reserve.into(), is_behind: is_full, is_full },
+                }
+            }
+            Step::Queued(messages, is_refusing) => Frame::Queued { queued: Queued { messages, is_refusing } },
+            Step::Slow(session, messages) => Frame::Slow {
+                session: session.pair(),
+                quota: messages.map(|it| Quota { messages: it.into(), reserve: u32::from(it) / 2 }),
+            },
             Step::Waiting(session, own, messages) => Frame::Waiting {
                 session: session.pair(),
                 object: own.map(Own::object),
