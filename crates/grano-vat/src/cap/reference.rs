@@ -86,12 +86,7 @@ impl Cap {
         loop {
             cap = match &cap.0 {
                 Kind::Promise(promise) if let Some(next) = promise.resolution() => next,
-                Kind::Remote(remote)
-                    if let Some(it) = remote.following().filter(|it| it.successor().is_some()) =>
-                {
-                    return latest(it);
-                }
-                _ => return cap,
+                _ => return cap.moved().map_or(cap, latest),
             };
         }
     }
@@ -104,6 +99,12 @@ impl Cap {
             cap = wrapped.cap.shortest();
         }
         cap
+    }
+
+    /// The same, except that a reference which has been parked is still what its queued messages were sent on.
+    #[inline]
+    pub(crate) fn as_queued(&self) -> &Cap {
+        if matches!(self.0, Kind::Gated(_)) { self } else { self.end() }
     }
 
     /// The promise that this is, resolved or not, within any guards.
@@ -313,7 +314,7 @@ impl Cap {
 
     #[inline]
     pub(crate) fn past(&self) -> &Past {
-        match &self.end().0 {
+        match &self.as_queued().0 {
             Kind::Gated(gated) => &gated.past,
             _ => &Past::Unknown,
         }
