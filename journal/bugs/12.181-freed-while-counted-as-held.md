@@ -11,8 +11,33 @@ P4 at node 21: object 21:25390 was freed at 80.785 s, though it was held until 8
 
 The load ended at 80 s, and holders let go of everything within about 2 s of that. Clocks agreed within 166 ms.
 
-**Not traced.** The checker counts a reference as held until its holder drops it, unless the holder already knows of a break. Three guesses:
+**Not traced.** The run kept only its summaries, and the report did not say who had claimed each object, or how. It now does. The checker's rule is unchanged.
 
-- The host had ended the link, and the holder had not yet heard. The session was then not live, and the checker is wrong.
-- A hand-off from about 51 s was still unredeemed when its certificate's 30 s ran out.
-- The host freed an object that a live session held. That would break the brief's promise.
+## What the lease allows
+
+Let *S* be the last stamp that the host has sealed on a link. With the default settings:
+
+| Event | When | Why |
+|---|---|---|
+| The holder's lease lapses | By *S* + 10 s | The host has echoed nothing later than *S*. |
+| `Ref::failure` says so | By *S* + 20.1 s | Her fence is 1.01 leases from the last stamp that she read before that lapse. |
+| The host frees the export | From *S* + 32.5 s | It lingers for a heartbeat and a certificate's life (`latest_expiry`). |
+
+A session that breaks on a live link lingers as long, from its Break or Broken. So a holder whose node runs is warned at least 12.4 s before a free.
+
+This was staged in `api/unheard_breaks.rs`. In 400 seeds, holders fetched, shared and dropped objects while paths failed one way at a time and the host stalled. Of 16,946 frees under a holder, the least warning was 22.5 s. Those runs had no ledgers, one worker and no queues.
+
+**A host can free an object while `Ref::failure` is `None`,** if the holder's own node has stalled for over 12 s more. That is staged too. It breaks no promise: both leases have lapsed, so the session is not live, and her next call fails as broken.
+
+## The guesses
+
+| Guess | Verdict |
+|---|---|
+| The host had ended the link, and the holder had yet to hear | Not by itself. The host's last stamp would be from 49 s at the latest, so the holder would have been unaware for 33 s. |
+| A certificate from 51 s ran out unredeemed | No. The checker claims a hand-off for 15 s at most, and a reference only once it has answered. |
+| The checker claimed a hand-off that had no certificate | Possible, by reading. A giver whose link has lapsed shares until *S* + 20.1 s with `Ref::failure` still `None`, and the checker adds 15 s. That passes the free by up to 2.6 s, and all four overlaps are within that. But the giver must read the host's last packet 7.5 s late, and the recipient must fail 15 s late. The test network cannot hold a packet back so. |
+| The host freed what a live session held, or a break was never reported | Not ruled out. Three of the four claims end between 82.05 and 82.14 s, just when a holder with unanswered calls lets go of everything. That looks more like held references than hand-offs. No such path was found in the code. |
+
+The checker's 15 s were not cut to 12, since that would also pass early frees under a real certificate, and it is not shown to be the cause.
+
+**Next.** Repeat the run. "By a hand-off to node N" points to the checker, and "at node N" to that node's link to the host.

@@ -24,6 +24,8 @@ const UNSET: i32 = i32::MIN;
 struct Biography {
     /// The object had to live until then.
     needed_until: i32,
+    /// The node that has said so, and whether for a hand-off that it had yet to redeem.
+    needed_by: (u16, bool),
     /// When the clock for reclaiming starts, if every holder is accounted for.
     unneeded_from: i32,
     freed_at: i32,
@@ -57,7 +59,13 @@ struct Audit<'a> {
 /// Adds to `records` the violations, leaks and reclaim times that follow from the routed claims.
 /// `end` is when the run stopped.
 pub fn audit(plan: &Plan, records: &Records, folder: &Path, end: Nanos, tolerance: Nanos) -> io::Result<()> {
-    let blank = Biography { needed_until: UNSET, unneeded_from: UNSET, freed_at: UNSET, holders: Some(1) };
+    let blank = Biography {
+        needed_until: UNSET,
+        needed_by: (0, false),
+        unneeded_from: UNSET,
+        freed_at: UNSET,
+        holders: Some(1),
+    };
     let objects = records.lives.iter().map(|life| vec![blank.clone(); life.created.load(Relaxed) as usize]);
     let (late, gaps, explained, unmatched, stalls, originals, openers) = Default::default();
     let mut audit = Audit {
@@ -141,8 +149,8 @@ impl Audit<'_> {
         };
         object.holders = object.holders.map(|count| count.wrapping_add(holders));
         object.unneeded_from = object.unneeded_from.max(at);
-        if needed {
-            object.needed_until = object.needed_until.max(at);
+        if needed && at > object.needed_until {
+            (object.needed_until, object.needed_by) = (at, (sender as u16, claim.kind == ClaimKind::Pinned));
         }
     }
 
@@ -237,7 +245,9 @@ impl Audit<'_> {
             if lived_until + self.tolerance < nanos(object.needed_until) {
                 self.records.violation(Promise::P4, || {
                     let (at, until) = (to_seconds(lived_until), to_seconds(nanos(object.needed_until)));
-                    format!("object {id} was freed at {at:.3} s, though it was held until {until:.3} s")
+                    let (node, is_hand_off) = object.needed_by;
+                    let how = if is_hand_off { "by a hand-off to" } else { "at" };
+                    format!("object {id} was freed at {at:.3} s, though it was held until {until:.3} s {how} node {node}")
                 });
             }
         } else if self.is_stalled(name) {

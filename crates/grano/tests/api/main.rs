@@ -29,5 +29,6 @@ mod sidings;
 mod streams;
 mod support;
 mod truth;
+mod unheard_breaks;
 mod values;
 mod withdrawn;

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use grano::testing::{Network, give};
 use grano::{Bytes, ErrorKind, Node, Peer, Promise, Ref, Reply, Result, Revoker, Trace};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -252,5 +254,45 @@ async fn a_third_nodes_notices_outwait_a_busy_listener_and_short_outages() -> Re
         sleep(2 * SECOND).await;
         assert_eq!(it.heard.load(SeqCst), 300);
     }
+    Ok(())
+}
+
+/// Paths fail one way at a time, and nodes stall, before and during the revocation.
+#[tokio::test(start_paused = true)]
+async fn no_third_nodes_notice_starts_after_the_revocation_under_random_faults() -> Result<()> {
+    let mut delivered = 0;
+    for seed in 0..60 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (it, delay) = (Stage::with_third_node(seed % 4 == 0).await?, random.random_range(0_u32..120));
+        let places = [it.carol.clone(), it.alice.clone(), it.nodes[0].transient_peer()];
+        let faults = async {
+            for _ in 0..12 {
+                let [one, other] = [(); 2].map(|()| &places[random.random_range(0_usize..3)]);
+                match random.random_range(0_u8..12) {
+                    0..5 => it.network.mute(one, other),
+                    5 => it.network.pause(&it.nodes[random.random_range(0_usize..2)]),
+                    6 => it.network.heal(),
+                    7..9 => drop(it.listener.stay_busy(random.random_range(0_u32..16))),
+                    _ => drop(it.feed.publish(random.random_range(1_usize..4))),
+                }
+                sleep(random.random_range(0_u32..30) * SECOND / 10).await;
+            }
+            it.network.heal();
+        };
+        let revocation = async {
+            it.listener.oneway().stay_busy(seed as u32 % 25).unwrap();
+            drop(it.feed.publish(1));
+            sleep(delay * SECOND / 10).await;
+            let began = Instant::now();
+            it.revoker.revoke().await;
+            (began.elapsed(), it.heard.load(SeqCst))
+        };
+        let ((), (took, heard)) = tokio::join!(faults, revocation);
+        sleep(200 * SECOND).await;
+        assert_eq!(it.heard.load(SeqCst), heard, "seed {seed}");
+        assert!(took <= SECOND * 103 / 10, "seed {seed}: {took:?}");
+        delivered += heard;
+    }
+    assert!(delivered > 0);
     Ok(())
 }
