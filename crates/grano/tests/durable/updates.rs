@@ -535,3 +535,41 @@ async fn a_reference_in_a_value_is_saved_only_where_it_may_come_back_broken() ->
     assert_eq!(drawer.count().await?, (1, 1));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_is_it_saved_in_a_table_a_log_a_watch_or_a_post() -> Result<()> {
+    use grano::{Log, Table, Value, Watch};
+
+    #[derive(Default, Data)]
+    struct Shelf {
+        table: Table<u32, Value>,
+        log: Log<Value>,
+        watch: Watch<Option<Value>>,
+        next: Option<grano::SavedRef<Shelf>>,
+    }
+    #[grano::object]
+    impl Shelf {
+        pub fn put(&mut self, value: Value, place: u8) -> Result<()> {
+            match place {
+                0 => _ = self.table.insert(0, value),
+                1 => _ = self.log.push(value),
+                2 => _ = self.watch.set(Some(value)),
+                _ => self.next.as_ref().expect("it has one").post().put(value, 0u8).send()?,
+            }
+            Ok(())
+        }
+    }
+
+    let network = grano::testing::Network::new();
+    let node = network.node(Node::builder().temporary().saved::<Shelf>().allow_saved_refs::<Shelf>()).await?;
+    let carol = node.peer("carol").await?;
+    let inner = carol.create("inner", Shelf::default()).await?;
+    carol.create("outer", Shelf { next: Some(grano::Ref::save(&inner).await?), ..Shelf::default() }).await?;
+    for place in 0..4u8 {
+        let shelf = carol.load::<Shelf>("outer").await?;
+        shelf.put(Value::List(Vec::new()), place).await?;
+        let refusal = shelf.put(Value::Ref(inner.clone().cast()), place).await.unwrap_err();
+        assert!(refusal.message().contains("a restart"), "{place}: {refusal}");
+    }
+    Ok(())
+}

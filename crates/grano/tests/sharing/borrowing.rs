@@ -191,3 +191,63 @@ async fn a_borrowing_is_over_by_the_time_its_caller_has_the_reply() -> Result<()
     }
     Ok(())
 }
+
+#[derive(Default, grano::Data)]
+struct Press(u32);
+
+#[grano::object]
+impl Press {
+    pub fn stamp(&mut self, paper: Ref<Paper>) -> Result<()> {
+        self.0 += 1;
+        paper.oneway().mark()
+    }
+
+    pub async fn stamp_later(this: &grano::This<Self>, paper: Ref<Paper>) -> Result<()> {
+        sleep(Duration::from_secs(1)).await;
+        this.update(move |press| press.stamp(paper)).await?
+    }
+}
+
+#[derive(Default)]
+struct Paper(u32);
+
+#[grano::object]
+impl Paper {
+    pub fn mark(&mut self) {
+        self.0 += 1;
+    }
+
+    pub fn marks(&self) -> u32 {
+        self.0
+    }
+}
+
+#[derive(grano::Trace)]
+struct Office(Ref<Press>, Ref<Paper>);
+
+#[grano::object]
+impl Office {
+    pub fn contents(&self) -> (Ref<Press>, Ref<Paper>) {
+        (self.0.clone(), self.1.clone())
+    }
+}
+
+/// Its messages leave only after its save, when it has long since returned.
+#[tokio::test(start_paused = true)]
+async fn what_a_saved_method_sends_on_a_borrowed_reference_arrives() -> Result<()> {
+    for is_near in [true, false] {
+        let network = Network::new();
+        let node = network.node(Node::builder().temporary().saved::<Press>()).await?;
+        let carol = node.peer("carol").await?;
+        let alice = if is_near { node.transient_peer() } else { network.peer().await };
+        let office = Office(carol.create("press", Press::default()).await?, carol.host(Paper::default()));
+        let (share, _revoker) = carol.host(office).revocable()?;
+        let (press, paper) = give(&carol, &share, &alice).await?.contents().await?;
+        network.set_sync_time(&node, Duration::from_secs(1));
+        press.stamp(&paper).await?;
+        press.stamp_later(&paper).await?;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(paper.marks().await?, 2, "{is_near}");
+    }
+    Ok(())
+}
