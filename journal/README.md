@@ -68,6 +68,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 
 - [Making Raft safe on an old disk](ledger-rollback.md)
 - [Takeover is on by default](takeover.md)
+- [Taking over after a kill, without mistaking a firewall](takeover-after-a-kill.md)
+- [What a kill and a restart cost under load](failure-at-a-peak.md)
 - [Spare keepers](spare-keepers.md)
 - [Taking the journal back from fjall](ledger-journal.md), which revises [The ledger's store](ledger-store.md)
 - [A window of writes](ledger-window.md)
@@ -104,6 +106,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [One budget for the node](memory-budget.md)
 - [Pacing calls that are answered late](late-answers.md)
 - [A node whose packets fill its machine](full-nodes.md)
+- [A node with a crowd](crowds.md)
 - [A node that is behind answers at once](quick-replies.md)
 
 ### The network
@@ -111,6 +114,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Noise or QUIC, and parity](datagrams.md)
 - [A window that ignores random loss, and is still fair](congestion.md)
 - [Packets on quiet links](quiet-links.md)
+- [Cheaper shares, packets and references](cheaper-shares-and-packets.md)
 - [A lease on a slow path](pulses.md)
 - [When a connection is replaced](stalls-and-new-keys.md)
 - [Datagrams from two copies of a machine](two-copies.md)
@@ -122,6 +126,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 ### Threads and speed
 
 - [Workers: one node on several cores](workers.md)
+- [No worker waits for another](link-owners.md)
 - [When a second worker joins](when-workers-join.md)
 - [Experiments that are only in the history](last-experiments.md)
 - [One owner for the sockets](one-owner-for-sockets.md)
@@ -229,7 +234,8 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [What 0.5.0's fixes cost calls and shares](cost-of-the-fixes.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
 - [Where the time goes](where-the-time-goes.md)
-- [Three limits at a peak](three-limits-at-a-peak.md), whose changes are not yet in the product
+- [Three limits at a peak](three-limits-at-a-peak.md)
+- [Credit for each link](credit-for-each-link.md)
 
 ## Faults that were traced
 

@@ -21,7 +21,7 @@ use crate::link::rounds::lane_turn;
 use crate::link::state::Link;
 use crate::link::turns::{Lap, Review};
 use crate::link::uploads::{Large, Upload};
-use crate::receipt::Receipt;
+use crate::receipt::{Place, Receipt};
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::slice::{Slice, Unfinished};
@@ -52,25 +52,26 @@ impl<H: Host> Link<H> {
         is_large(payload) || self.is_long_for_path(s, payload)
     }
 
-    /// Whether the session may write a message to an export. The node's own work waits for no turn.
+    /// Whether the session's window and the path have room for a message. The node's own work waits for no turn.
     #[inline]
-    fn may_write(&self, s: SessionSlot) -> bool {
+    pub(crate) fn has_path(&self, s: SessionSlot) -> bool {
         let session = &self.sessions[s];
         let is_full = self.log.pace.is_full_of_messages;
         self.has_credit(s) && (!is_full || self.accounts.is_the_nodes(session.peer))
     }
 
     /// What each session may have outstanding. A fixed window would cap its rate on a long path, so this grows while
-    /// the host keeps up, and falls back within a second when it does not.
-    #[inline]
+    /// the host keeps up, to about three round trips' credit, and falls back within a second when it does not.
+    #[cold]
     fn session_window(&self) -> usize {
-        self.log.pace.credited.min(self.lanes.upload_window()).max(WINDOW)
+        let ticks = self.intake.path().div_duration_f32(TICK).min(1.);
+        ((self.log.pace.credited as f32 * ticks) as usize).min(self.lanes.upload_window())
     }
 
     #[inline]
     fn has_credit(&self, s: SessionSlot) -> bool {
         let session = &self.sessions[s];
-        (session.outstanding as usize) < self.session_window()
+        ((session.outstanding as usize) < WINDOW || (session.outstanding as usize) < self.session_window())
             && session.backlog < SESSION_BACKLOG
             && !self.is_congested()
     }
@@ -81,7 +82,8 @@ impl<H: Host> Link<H> {
         let is_held =
             |queue: &Queue<H>| queue.is_waiting() && Rule::WaitInOrder.holds() || queue.backlog >= WINDOW;
         self.needs_chunks(lane.session, payload)
-            || !self.may_write(lane.session) && !passes()
+            || !self.has_path(lane.session) && !passes()
+            || self.is_short_of_credit(lane.session) && !self.may_draw_on_reserve(lane.session, payload)
             || self.lanes.get(lane).is_some_and(is_held)
     }
 
@@ -134,7 +136,7 @@ impl<H: Host> Link<H> {
 
     fn is_round_long(&self, lane: Lane, limit: Duration, ahead: Duration) -> bool {
         // A host that gives rations is what makes the round long, and knows best whether that is an overload.
-        if self.allowance_key(lane).is_some() {
+        if self.allowance_key(lane).is_some() || self.outlet.is_host_behind() {
             return false;
         }
         let s = lane.session;
@@ -177,11 +179,12 @@ impl<H: Host> Link<H> {
     pub(crate) fn has_room(&self, import: Import) -> bool {
         let Some(s) = self.sessions.find(import.session) else { return true };
         let (session, lane) = (&self.sessions[s], Lane { session: s, object: import.object });
-        let flows =
-            !self.lanes.get(lane).is_some_and(Queue::is_waiting) && !self.refuses_sends(lane, import.export);
+        let has_places = self.has_standing_queue(s);
+        let is_stopped = |queue: &Queue<H>| queue.is_waiting() && !(has_places && queue.has_turn);
+        let flows = !self.lanes.get(lane).is_some_and(is_stopped) && !self.refuses_sends(lane, import.export);
         // Each of many lanes may have just one message waiting. The last quarter is for senders that wake together.
         let has_spare = session.waiting <= self.node.config.quotas.waiting_bytes_per_session / 4 * 3
-            && self.lanes.in_rotation(s) < JAM_DEPTH;
+            && (has_places || self.lanes.in_rotation(s) < JAM_DEPTH);
         session.reported().is_some() || session.is_live() && flows && has_spare
     }
 
@@ -265,22 +268,23 @@ impl<H: Host> Link<H> {
 
     /// Sends waiting messages while the session has credit, one from each lane in turn.
     pub(crate) fn pump(&mut self, s: SessionSlot) {
-        self.pump_some(s, usize::MAX);
+        self.pump_some(s, None);
     }
 
-    /// Returns whether it stopped only because it had sent `most`.
-    fn pump_some(&mut self, s: SessionSlot, most: usize) -> bool {
-        let least_left = self.sessions[s].waiting.saturating_sub(most);
-        while self.may_write(s) && self.sessions[s].is_live() && self.lanes.in_rotation(s) > 0 {
+    /// Returns whether it stopped only because it had used up its `turn` at the link.
+    fn pump_some(&mut self, s: SessionSlot, turn: Option<usize>) -> bool {
+        let least_left = turn.map_or(0, |turn| self.sessions[s].waiting.saturating_sub(turn));
+        while (!self.is_short_of_credit(s) || turn.is_some() && self.has_credit_in_turn(s))
+            && self.has_path(s)
+            && self.sessions[s].is_live()
+            && self.lanes.in_rotation(s) > 0
+        {
             if self.sessions[s].waiting < least_left {
                 return true;
             }
             let (lane, waiter) = self.lanes.take_turn(s).expect("just counted");
             if let Some(waiter) = waiter {
-                let bytes =
-                    if let Waiter::Message { message, .. } = &waiter { message.payload.cost() } else { 0 };
-                self.count_in_lane(lane, -(bytes as isize));
-                self.start(lane, waiter);
+                let bytes = self.start(lane, waiter);
                 self.lanes.go_on_with_turn(lane, bytes, &mut self.log.pace.rounds);
             }
             self.review(lane);
@@ -299,15 +303,30 @@ impl<H: Host> Link<H> {
 
     pub(crate) fn pump_link(&mut self, slice: &mut Slice) -> Result<(), Unfinished> {
         loop {
-            let (is_full, waiters) =
-                (self.is_congested() || self.log.pace.is_full_of_messages, self.lanes.waiters());
+            let is_full =
+                self.is_congested() || self.log.pace.is_full_of_messages || !self.outlet.has_credit();
             let Some(s) = self.lap.go_to(self.lanes.next_session(self.lap.next).filter(|_| !is_full)) else {
-                return Ok(());
-            };
-            let (turn, waiting) = (self.lap.turn_of(s), self.sessions[s].waiting);
-            if self.pump_some(s, turn) {
+                if is_full || !self.outlet.end_shortage() {
+                    return Ok(());
+                }
+                // A session may have got its window back after its turn.
                 self.lap.left = Lap::WHOLE;
-            } else if self.log.pace.is_full_of_messages && self.has_credit(s) {
+                continue;
+            };
+            let (waiting, waiters) = (self.sessions[s].waiting, self.lanes.waiters());
+            let turn = self.lap.rest_of_turn(s).unwrap_or_else(|| {
+                let mean = waiters / self.lanes.sessions();
+                self.outlet
+                    .begin_turn(s, &self.sessions[s].usage, self.sessions[s].waiters, mean)
+                    .unwrap_or(TURN)
+            });
+            if self.outlet.is_host_behind() && !self.outlet.places.contains_key(&self.sessions.id(s)) {
+                // A wait for `ready` may have begun before there were places to give out.
+                self.host.has_room(&self.sessions[s].shared);
+            }
+            if self.pump_some(s, Some(turn)) {
+                self.lap.left = Lap::WHOLE;
+            } else if (self.log.pace.is_full_of_messages || !self.outlet.has_credit()) && self.has_credit(s) {
                 let sent = waiting.saturating_sub(self.sessions[s].waiting);
                 self.lap.interrupt(s, turn.saturating_sub(sent));
             }
@@ -315,7 +334,11 @@ impl<H: Host> Link<H> {
         }
     }
 
-    fn start(&mut self, lane: Lane, waiter: Waiter<H>) {
+    /// Sends what has left its lane's queue, and returns its cost.
+    pub(crate) fn start(&mut self, lane: Lane, waiter: Waiter<H>) -> usize {
+        let bytes = if let Waiter::Message { message, .. } = &waiter { message.payload.cost() } else { 0 };
+        self.count_in_lane(lane, -(bytes as isize));
+        self.outlet.note_served(&mut self.sessions[lane.session].usage);
         match waiter {
             Waiter::Message { message, _target: target, .. }
                 if self.needs_chunks(lane.session, &message.payload) =>
@@ -341,6 +364,7 @@ impl<H: Host> Link<H> {
             }
             Waiter::Withdrawn => unreachable!("it is never first"),
         }
+        bytes
     }
 
     /// The live session that one of their frames is about.
@@ -379,10 +403,12 @@ impl<H: Host> Link<H> {
 impl<H: Host> Link<H> {
     pub(crate) fn set_aside(&mut self, receipt: &mut Receipt) {
         let has_room = |&s: &SessionSlot| self.sessions[s].undelivered < SESSION_BACKLOG / 2;
-        if let Some(s) = self.sessions.live(receipt.session).filter(has_room).filter(|_| !receipt.in_backlog)
+        if let Some(s) =
+            self.sessions.live(receipt.session).filter(has_room).filter(|_| receipt.place != Place::Backlog)
         {
             mark("a message moved to its lane's backlog");
-            receipt.in_backlog = true;
+            self.end_wait_for_turn(receipt);
+            receipt.place = Place::Backlog;
             self.change_backlog(Lane { session: s, object: receipt.object }, receipt.cost as isize, 0);
             self.owe(s, receipt.cost);
         }

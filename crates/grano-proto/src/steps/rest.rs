@@ -25,6 +25,10 @@ impl<H: Host> Link<H> {
         if listed.is_some() {
             // It has had no traffic since the last.
             self.log.free_buffers();
+            self.arrivals.free_buffers();
+            self.arrears.shrink_to_fit();
+            self.errands.shrink_to_fit();
+            self.later.shrink_to_fit();
         }
         self.rest = self.next_rest();
         self.node.rota.list(self.id.key, listed, self.rest);
@@ -90,6 +94,8 @@ impl<H: Host> Link<H> {
             || !self.shutters.is_at_rest()
             || !self.suspensions.is_empty()
             || !self.allowances.is_empty()
+            || !self.intake.is_at_rest()
+            || !self.outlet.is_at_rest()
             || !self.relayed.is_at_rest()
             || !self.loans.rows.is_empty()
             || self.leaving.has_begun()

@@ -63,7 +63,7 @@ impl Watch {
                         session.failure.get().cloned().expect("just seen")
                     }))
                 }
-                None if let Some(following) = &remote.following => {
+                None if let Some(following) = remote.following() => {
                     Watch::Following(Box::pin(remote_failure(remote)), following.clone())
                 }
                 None => Watch::Waiting(Box::pin(remote_failure(remote))),
@@ -232,6 +232,7 @@ impl Cap {
                             host.is_relay.load(SeqCst) && object.has(PAUSED) && object.has(BACKLOGGED);
                         let has_room = mailbox.has_room(object.id()) && !is_stuck;
                         mailbox.wants_room |= !has_room;
+                        state.host.stir(host.id);
                         has_room
                     };
                     until(&host.room, has_room).await;

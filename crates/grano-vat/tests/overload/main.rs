@@ -6,6 +6,7 @@ mod doc;
 mod far;
 mod guests;
 mod heartbeats;
+mod links;
 #[expect(dead_code)]
 #[path = "../short_steps/net.rs"]
 mod net;
