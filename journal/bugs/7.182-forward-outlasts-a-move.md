@@ -9,7 +9,7 @@ A keeper whose lease has lapsed for 8 s does not wait either. That was only read
 
 | Option | Verdict |
 |---|---|
-| A move waits as a removal does | Its callers would follow up to a lease later. A takeover has no drain, so it would drop one-way forwards that now arrive. Not built. |
+| A move waits as a removal does | Its callers would follow up to a lease later, and a reference from a ticket would still break at once, with the tenant's tenure. A takeover has no drain, so it would drop one-way forwards that now arrive. Not built. |
 | The drain recalls the calls that it gives up on, while the tenant is still served | It covers moves and hand-backs with no outage. A drain may fail, so the gate would have to be replaced. Not built yet. |
 
 **Expected failure.** `forward_outlasts_move.rs`.

@@ -553,7 +553,7 @@ async fn nor_is_it_saved_in_a_table_a_log_a_watch_or_a_post() -> Result<()> {
             match place {
                 0 => _ = self.table.insert(0, value),
                 1 => _ = self.log.push(value),
-                2 => _ = self.watch.set(Some(value)),
+                2 => self.watch.set(Some(value)),
                 _ => self.next.as_ref().expect("it has one").post().put(value, 0u8).send()?,
             }
             Ok(())

@@ -10,6 +10,8 @@ struct Note;
 impl Note {}
 
 pub async fn run() -> Fallible<()> {
+    // The runner gives each case a temporary folder of its own, which must pass for a shared one.
+    shell(r#"[ -k "${TMPDIR:-/tmp}" ] || chmod +t "$TMPDIR""#);
     let data = tempfile::tempdir()?;
     let start = || {
         let builder = Node::builder().threads(2).data_dir(data.path()).restore(|_| Ok(Note));
