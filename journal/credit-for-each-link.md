@@ -67,7 +67,7 @@ So a shorter wait cost no throughput, and 5 ms was chosen. The surge's first sec
 
 The new run was valid and kept every promise, with at most 7,200 waiting at the host. First seconds had a p99 of up to 381 ms. After the last surge its senders took over two seconds to empty, and some were still refused in the third.
 The best that one core carried in any run was 273,000, so these keep 63% to 69% of that at twice as much, and 53% to 71% at five times. The aims were 85% and 60%. Where the rest goes was not profiled.
-The old run never recovered. It gathered 1.5 million messages, broke 804 references, and the checker counted 230 recipients who overtook a write. **Those were not traced.** They may be writes that were lost with those breaks.
+The old run never recovered. It gathered 1.5 million messages, broke 804 references, and the checker counted 230 recipients who overtook a write. Those were [most likely lost with the breaks](bugs/10.231-recipients-miss-lost-writes.md).
 
 A calm `federation` at half its rates, seed 7472, had a share p99 excess of 6.6 ms before and 8.5 ms after, on 7.3 and 7.2 cores. One pair cannot tell that from noise. `far-pair`, seed 7473, had no error.
 

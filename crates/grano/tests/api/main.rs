@@ -2,6 +2,7 @@
 
 mod calls;
 mod collector;
+mod credit;
 mod deadlines;
 mod errors;
 mod facet_chains;

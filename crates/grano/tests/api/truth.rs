@@ -114,7 +114,9 @@ async fn a_method_that_returns_a_failed_promise_has_run() {
         let log = offer(&carol, Log::default(), &holder).await;
         for kind in ErrorKind::ALL {
             let told = log.failing(kind).await.unwrap_err().kind();
-            assert!(matches!(told, Failed | OutcomeUnknown | TimedOut), "{kind:?} became {told:?}");
+            let may_have_run =
+                matches!((kind, told), (_, Failed | OutcomeUnknown | TimedOut) | (Interrupted, Interrupted));
+            assert!(may_have_run, "{kind:?} became {told:?}");
         }
         let no_reference: Ref<Any> = log.cast();
         assert_eq!(no_reference.call_for_ref("count", &[]).await.unwrap_err().kind(), Failed);
