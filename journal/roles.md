@@ -27,7 +27,7 @@ Each grant's record has all its roles, with its ancestors'. They are its gate's 
 
 That opened a second case. A reference can have a role only from a crossing that can be undone, so narrowing it to that role would add nothing, and restoring would take the role off. So a role that adds nothing still ends the reference's past.
 
-**A model that wrote none of it then found four faults,** all where a limit meets a move or a record, which the search has neither of. The worst [took the role off a reference at a move](bugs/4.191-move-takes-a-role-off.md). The others [lost a refund](bugs/3.191-expiry-loses-a-refund.md), [let a post outlast its caller's expiry](bugs/6.191-due-post-outlasts-expiry.md), and [kept an inbox from saving its arguments](bugs/6.192-inbox-with-a-role-cannot-save.md).
+**A model that wrote none of it then found five faults,** all where a limit meets a move or a record. The search has neither. The worst [took the role off a reference at a move](bugs/4.191-move-takes-a-role-off.md). The others [lost a refund](bugs/3.191-expiry-loses-a-refund.md), [let a post outlast its caller's expiry](bugs/6.191-due-post-outlasts-expiry.md), [kept an inbox from saving its arguments](bugs/6.192-inbox-with-a-role-cannot-save.md), and [put a viewer's role on others' tickets](bugs/6.193-viewers-facet-narrows-others.md).
 
 ## The search
 

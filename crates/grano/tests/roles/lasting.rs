@@ -109,6 +109,52 @@ async fn nothing_that_is_narrowed_or_used_during_a_move_is_widened() -> Result<(
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_move_widens_nothing_that_is_held_at_the_old_home_or_the_new() -> Result<()> {
+    for (change, place) in
+        [(Change::Drain, CAROL), (Change::Move, CAROL), (Change::Move, 2), (Change::Drain, 1)]
+    {
+        let ring = Ring::start(true).await?;
+        let [holder, neighbour] = [(); 2].map(|()| ring.node(place).transient_peer());
+        let book: Ref<Book> = holder.open(&ring.ticket(CAROL, |it| it).await?).await?;
+        let narrowed = || [book.narrow(Book::VIEWER), book.expires_in(MINUTE)];
+        let (mut books, ungiven) = (Vec::from(narrowed()), narrowed());
+        for book in narrowed() {
+            book.read().await?;
+            books.extend([book.itself().await?, give(&holder, &book, &neighbour).await?, book]);
+        }
+        leave(&ring, change).await?;
+        books.extend(narrowed());
+        for book in ungiven {
+            books.extend(give(&holder, &book, &neighbour).await);
+        }
+        for book in &books {
+            drop(timeout(MINUTE, book.read()).await.expect("it is answered"));
+        }
+        sleep(MINUTE * 2).await;
+        for (index, book) in books.iter().enumerate() {
+            assert!(book.edit().await.is_err(), "{change:?} {place} {index}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_widens_nothing() -> Result<()> {
+    let ring = Ring::start(false).await?;
+    let viewers = ring.ticket(CAROL, |it| it.role(Book::VIEWER)).await?;
+    let (daves, hers) = (ring.book(DAVE).await?, ring.book(CAROL).await?.narrow(Book::VIEWER));
+    hers.link(&daves, false).await?;
+    for book in [hers, ring.open(&viewers)] {
+        assert_eq!(kind(book.spoil().await), Some(ErrorKind::Failed));
+        assert_views(&book).await?;
+        assert_views(&book.itself()).await?;
+        assert_eq!(book.read().await?.0, 0);
+    }
+    ring.book(CAROL).await?.notify().await?;
+    assert_views(&daves.heard().await?.unwrap()).await
+}
+
 #[derive(grano::Trace)]
 struct Shelf(Ref<Book>);
 

@@ -1,5 +1,6 @@
 //! Roles and expiries, as a program would use them, on a paused clock.
 
+mod facets;
 mod lasting;
 mod live;
 mod posts;

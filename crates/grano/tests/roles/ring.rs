@@ -87,6 +87,13 @@ impl Book {
         minutes.into_iter().fold(post, |post, minutes| post.after(MINUTE * minutes)).send()
     }
 
+    /// Its change is rolled back.
+    #[role(viewer)]
+    pub fn spoil(&mut self) {
+        self.edits += 1;
+        panic!("spoilt");
+    }
+
     #[post]
     fn refund(&mut self) {
         self.refunds += 1;

@@ -30,7 +30,10 @@ impl Whose {
             |held: &Cap| held.gates().iter().any(|gate| grants.iter().any(|it| Arc::ptr_eq(it, gate)));
         let mut held = object.inspect()?.holds;
         if grants.is_empty() {
-            return Some(Self::Anyones);
+            // With nothing but a role to go by, her own reference looks like any other that has it.
+            let may_be_hers =
+                |held: &Cap| held.gates().roles().any(|role| gates.roles().any(|it| it == role));
+            return Some(if held.iter().any(may_be_hers) { Self::Unknown } else { Self::Anyones });
         } else if held.iter().any(is_sharers) {
             return Some(Self::Sharers);
         } else if object.may_hide_references() {
@@ -51,7 +54,7 @@ impl Whose {
 
 pub(in crate::durable) fn unknown(name: &ObjectName) -> String {
     format!(
-        "the object that `mint_for` was given as {name} may hold a caller's own reference, in a `#[trace(skip)]` field \
-         or in one of its parts, and other tickets would then act under her grant: use `mint` with its key"
+        "the object that `mint_for` was given as {name} may hold a caller's own reference, in a `#[trace(skip)]` field, \
+         in one of its parts or as one with her role, and other tickets would then act under her grant: use `mint` with its key"
     )
 }
