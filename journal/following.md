@@ -73,7 +73,7 @@ These are staged on the test network, with real ledgers and a paused clock. `gra
 ## What stands in the way
 
 - **The pause is longer than it was,** 1.0 to 1.7 s at a round trip of 60 ms. Moved names the old address, so the holder asks the old home, is turned away, and searches in steps of 250 ms. It then gets a binder, shows its pass and sends. Naming the successor in Moved is the next thing to try.
-- **Following is not the default.** That needs the macro to say whether a type can have listeners.
+- **Following is not the default,** even for the stock objects, since a stop of the whole cluster [loses messages](bugs/4.241-cluster-stop-loses-sends.md). A default also needs the macro to say whether a type can have listeners.
 - **A reference that came through another node's share breaks.** The giver's note is sealed over the object's old identity, so a document that was put back after a move would stay tied to its editor's access.
 - **An expiry does not follow,** since it is a time on the old node's clock.
 - **Each move adds about 400 bytes to a reference** (by the sizes of its parts), because other threads may be borrowing the steps in between. A shortcut keeps sends from walking them, and the old import is released at once.

@@ -3,14 +3,17 @@
 mod forwards;
 mod group;
 mod pages;
+mod ring;
 mod slow_path;
 mod stage;
 
 mod cases {
     pub mod busy_facet_blocks_move;
+    pub mod cluster_stop_loses_sends;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
+    pub mod expiry_does_not_follow;
     pub mod first_count_is_vague;
     pub mod forward_outlasts_move;
     pub mod keeper_waits_for_deleted_files;
@@ -36,9 +39,11 @@ use tokio::runtime::{Builder, Runtime};
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
+        "cluster_stop_loses_sends" => finish(virtual_time()?, cluster_stop_loses_sends::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
+        "expiry_does_not_follow" => finish(virtual_time()?, expiry_does_not_follow::run()),
         "first_count_is_vague" => finish(virtual_time()?, first_count_is_vague::run()),
         "forward_outlasts_move" => finish(virtual_time()?, forward_outlasts_move::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),

@@ -13,7 +13,7 @@ use crate::duty::Reason;
 use crate::errors::{moved, moving};
 use crate::following::Following;
 use crate::host::{Host, Message, MovedLane};
-use crate::ids::{Import, Lane, SessionSlot};
+use crate::ids::{Import, Lane, PeerId, SessionId, SessionSlot};
 use crate::link::chores::Chore;
 use crate::link::lanes::Outgoing;
 use crate::link::references::Reference;
@@ -131,6 +131,23 @@ impl<H: Host> Link<H> {
     pub(crate) fn is_spared(&self, s: SessionSlot, export: ExportId) -> bool {
         self.shutters.shut.get(&s).is_some_and(|it| it.spares_followers)
             && self.following.imports.get(&export).is_some_and(|it| it.shared.may_follow())
+    }
+
+    pub(crate) fn followers_with_sends(&mut self, is_meant: impl Fn(PeerId) -> bool) -> Vec<SessionId> {
+        let spared = self.shutters.shut.iter().filter(|(_, it)| it.spares_followers).map(|(&s, _)| s);
+        let mut spared = Vec::from_iter(spared);
+        spared.retain(|&s| {
+            self.sessions[s].is_live() && is_meant(self.sessions[s].peer) && self.keeps_sends(s)
+        });
+        spared.into_iter().map(|s| self.sessions.id(s)).collect()
+    }
+
+    fn keeps_sends(&mut self, s: SessionSlot) -> bool {
+        let (sends, calls) =
+            (self.sent.numbers(s, &mut self.sessions), self.questions.numbers(s, &mut self.sessions));
+        let sends = sends.into_iter().filter_map(|it| self.sent.get(it)?.kept.as_ref());
+        let calls = calls.into_iter().filter_map(|it| self.questions.get(it)?.kept.as_ref());
+        sends.chain(calls).any(|it| it.message.stake.is_for_one_way())
     }
 
     /// A certificate that was made once its host is leaving might come too late. So the import goes as a promise,

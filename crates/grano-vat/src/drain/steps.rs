@@ -444,8 +444,15 @@ impl Drain {
         let (is_lull, mut behind) = (self.is_lull(state), self.owed(state, u32::MAX));
         let abandoned = self.abandoned.clone().filter(|_| held >= PATIENCE).unwrap_or_default();
         behind.retain(|it| !abandoned.contains(&it.id()));
-        let is_working =
-            !behind.is_empty() || !are_queued || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
+        let following = state.followers_with_sends(|it| self.extent.has(Some(it)));
+        if held >= PATIENCE {
+            // Two that follow each other would otherwise wait for as long as they both send.
+            self.slow_sessions.extend(&following);
+        }
+        let is_working = !behind.is_empty()
+            || !following.is_empty()
+            || !are_queued
+            || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
         // Each list costs a round trip, so it is made when the work has ended.
         if is_working {
             self.all_listed = None;

@@ -197,8 +197,11 @@ impl Session {
         lanes: Vec<grano_proto::MovedLane<Tables>>,
     ) -> impl FnOnce() + Send + use<> {
         let (session, guards) = (self.clone(), self.guards_now());
+        // Until the messages count on their promises, nothing else would keep their sender from leaving.
+        let owed = self.local.owed.tokens.token(crate::owed::Reach::Nobody, None);
         move || {
             let lanes = lanes.into_iter().map(|lane| session.take_back(lane, &guards)).collect();
+            drop(owed);
             session.local.follow_move(session.remote, &address, lanes);
         }
     }

@@ -4,16 +4,18 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use grano::testing::{Network, give};
-use grano::{Contact, Data, ErrorKind, Fleet, Grant, Node, Peer, Ref, Result, SecretKey};
+use grano::{Contact, Data, ErrorKind, Fleet, Grant, Node, Peer, Ref, Result, SavedRef, SecretKey, This};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
 use crate::objects::eventually;
 
+mod beside;
 mod order;
 mod passes;
 #[cfg(feature = "sabotage")]
 mod sabotage;
+mod stops;
 
 const SECOND: Duration = Duration::from_secs(1);
 const MOMENT: Duration = Duration::from_millis(20);
@@ -33,6 +35,14 @@ impl Diary {
     #[role(reader)]
     pub fn lines(&self) -> Vec<(String, u32)> {
         self.lines.clone()
+    }
+
+    pub fn weigh(&mut self, _ballast: String, number: u32) {
+        self.write("weighed".into(), number);
+    }
+
+    pub fn greet(&mut self, _reviewer: Ref<Reviewer>) {
+        self.write("greeted".into(), 0);
     }
 
     /// No other method starts meanwhile.
@@ -67,6 +77,24 @@ impl Case {
 
     pub fn returned(&self) -> Option<Ref<Diary>> {
         self.returned.clone()
+    }
+}
+
+/// Writes by post.
+#[derive(Default, Data)]
+struct Clerk {
+    diary: Option<SavedRef<Diary>>,
+}
+
+#[grano::object]
+impl Clerk {
+    pub async fn hire(this: &This<Self>, diary: Ref<Diary>) -> Result<()> {
+        let diary = Ref::save(&diary).await?;
+        this.update(|clerk| clerk.diary = Some(diary)).await
+    }
+
+    pub fn dictate(&mut self, number: u32) -> Result<()> {
+        self.diary.as_ref().unwrap().post().write("post", number).send()
     }
 }
 
@@ -122,6 +150,8 @@ impl Ring {
         let builder = Node::builder()
             .saved::<Diary>()
             .follows::<Diary>()
+            .allow_saved_refs::<Diary>()
+            .saved::<Clerk>()
             .restore(|_| Ok(Case::default()))
             .follows::<Case>()
             .key(self.keys[index].clone())

@@ -1,0 +1,44 @@
+//! Three nodes that keep each other's ledgers, on a test network. Alice holds a tally of the first one's.
+
+use grano::testing::Network;
+use grano::{Contact, Data, Node, Peer, Ref, Result};
+
+use crate::stage::pause;
+
+#[derive(Default, Data)]
+pub struct Tally {
+    count: u32,
+}
+
+#[grano::object]
+impl Tally {
+    pub fn add(&mut self) {
+        self.count += 1;
+    }
+}
+
+pub struct Ring {
+    pub nodes: Vec<Node>,
+    pub tally: Ref<Tally>,
+    _rest: (Network, Peer),
+}
+
+impl Ring {
+    pub async fn start(follows: bool) -> Result<Self> {
+        let (network, mut nodes) = (Network::seeded(1), Vec::new());
+        let keys = [(); 3].map(|()| network.key());
+        let contact =
+            |at: usize| Contact { key: keys[at % 3].public(), hints: vec!["test.invalid:1".into()] };
+        for (index, key) in keys.iter().enumerate() {
+            let others = [contact(index + 1), contact(index + 2)];
+            let builder = Node::builder().key(key.clone()).data_dir(index.to_string()).saved::<Tally>();
+            let builder = if follows { builder.follows::<Tally>() } else { builder };
+            nodes.push(network.node(builder.keepers(others.clone()).keeps_for(others)).await?);
+        }
+        let (carol, alice) = (nodes[0].peer("carol").await?, network.peer().await);
+        carol.create("tally", Tally::default()).await?;
+        let tally = alice.open::<Tally>(carol.mint::<Tally>("tally").outright().await?.ticket()).await?;
+        pause(5_000).await;
+        Ok(Self { nodes, tally, _rest: (network, alice) })
+    }
+}

@@ -1,0 +1,169 @@
+//! Stops in which a reference that follows has nowhere to go, or its holder is leaving too.
+
+use futures_util::future::join_all;
+
+use super::*;
+
+/// Sends one-way messages while `during` runs. Returns the numbers of those that were accepted.
+pub(super) async fn sending(diary: &Ref<Diary>, during: impl Future<Output = ()>) -> Vec<u32> {
+    let mut accepted = Vec::new();
+    let sends = async {
+        for number in 0.. {
+            accepted.extend(diary.oneway().write("alice", number).ok().map(|()| number));
+            sleep(MOMENT).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = sends => {}
+        () = during => {}
+    }
+    accepted
+}
+
+impl Ring {
+    /// Starts the nodes again, and returns what Alice has written.
+    async fn lines_after_restart(&mut self, ticket: &grano::Ticket) -> Result<Vec<u32>> {
+        self.nodes = Default::default();
+        for index in 0..3 {
+            self.start_node(index).await?;
+        }
+        sleep(15 * SECOND).await;
+        Ok(numbers_of(&self.bob.open::<Diary>(ticket).lines().await?, "alice"))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_is_closed_loses_nothing() -> Result<()> {
+    let mut it = Ring::start().await?;
+    let ticket = it.grant::<Diary>("diary").await?.into_ticket();
+    let diary = it.alice.open::<Diary>(&ticket).await?;
+    let accepted = sending(&diary, async {
+        sleep(SECOND).await;
+        assert!(join_all((0..3).map(|index| it.node(index).close())).await.concat().is_empty());
+        sleep(30 * SECOND).await;
+    })
+    .await;
+    assert_eq!(Ref::broken(&diary).await.lost().total(), 0);
+    assert_eq!(it.lines_after_restart(&ticket).await?, accepted);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_stop_of_the_whole_cluster_loses_is_the_last_and_is_counted() -> Result<()> {
+    for delays in [[0, 0, 0], [0, 20, 40], [0, 400, 400], [400, 0, 0], [0, 3000, 6000], [6000, 3000, 0]] {
+        let mut it = Ring::start().await?;
+        let ticket = it.grant::<Diary>("diary").await?.into_ticket();
+        let diary = it.alice.open::<Diary>(&ticket).await?;
+        let stop = async |index: usize| {
+            sleep(SECOND + Duration::from_millis(delays[index])).await;
+            it.node(index).shutdown().await
+        };
+        let mut unfinished = Vec::new();
+        let accepted = sending(&diary, async {
+            unfinished = join_all((0..3).map(stop)).await.concat();
+            sleep(40 * SECOND).await;
+        })
+        .await;
+        let (lost, lines) = (Ref::broken(&diary).await.lost(), it.lines_after_restart(&ticket).await?);
+        let missing = (accepted.len() - lines.len()) as u64;
+        assert_eq!(lines, accepted[..lines.len()], "{delays:?}");
+        let reported = lost.total() + unfinished.iter().map(|it| it.messages as u64).sum::<u64>();
+        assert!((lost.not_started..=reported).contains(&missing), "{delays:?}: {missing}, {lost:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_of_a_lone_node_loses_nothing() -> Result<()> {
+    let (network, folder) = (Network::new(), TempDir::new().unwrap());
+    let start = || network.node(Node::builder().saved::<Diary>().follows::<Diary>().data_dir(folder.path()));
+    let (node, alice) = (start().await?, network.peer().await);
+    let carol = node.peer("carol").await?;
+    let diary = give(&carol, &carol.create("diary", Diary::default()).await?, &alice).await?;
+    let _running = diary.never();
+    let accepted = sending(&diary, async {
+        sleep(SECOND).await;
+        assert!(node.shutdown().await.is_empty());
+        sleep(SECOND).await;
+    })
+    .await;
+    assert_eq!(Ref::failure(&diary).map(|it| it.lost().total()), Some(0));
+    drop((carol, node));
+    let node = start().await?;
+    let lines = node.peer("carol").await?.load::<Diary>("diary").await?.lines().await?;
+    assert_eq!(numbers_of(&lines, "alice"), accepted);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_stops_while_its_messages_wait_delivers_them() -> Result<()> {
+    for (twins, stops_at) in [1, 2].into_iter().flat_map(|twins| [1, 3, 6].map(|it| (twins, it))) {
+        let it = Ring::start().await?;
+        let node = it.network.node(Node::builder()).await?;
+        let (dave, mut diaries) = (node.transient_peer(), Vec::new());
+        for _ in 0..twins {
+            diaries.push(it.open(&dave, "diary").await?);
+        }
+        // The hold lasts for 4 s, and he reaches the next home 3 s later.
+        let _running = it.open(&it.bob, "other").await?.never();
+        (1..3).for_each(|index| it.network.cut(&node, it.node(index)));
+        let moving = async {
+            it.leave(Change::Move).await?;
+            sleep(3 * SECOND).await;
+            it.network.heal();
+            Result::<()>::Ok(())
+        };
+        let stopping = async {
+            sleep(stops_at * SECOND).await;
+            (0..4).try_for_each(|it| diaries[it as usize % twins].oneway().write("dave", it))?;
+            Ok(node.shutdown().await)
+        };
+        let ((), unfinished) = tokio::try_join!(moving, stopping)?;
+        let lines = it.node(1).peer("carol").await?.load::<Diary>("diary").await?.lines().await?;
+        let case = format!("{twins} references, at {stops_at} s: {unfinished:?}");
+        assert_eq!((numbers_of(&lines, "dave"), unfinished.len()), (vec![0, 1, 2, 3], 0), "{case}");
+    }
+    Ok(())
+}
+
+/// Dave lives with another home, or with Carol's, and moves while his messages wait for her next home.
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_moves_while_its_messages_wait_delivers_them() -> Result<()> {
+    for (home, delay) in [0, 2].into_iter().flat_map(|home| [1_000, 3_900, 4_100].map(|it| (home, it))) {
+        let it = Ring::start().await?;
+        let dave = it.node(home).peer("dave").await?;
+        let diary = it.open(&dave, "diary").await?;
+        let other = it.open(&it.bob, "other").await?;
+        other.stall(3_950).await?;
+        let _queued = other.write("bob", 0);
+        let moving_too = async {
+            sleep(Duration::from_millis(delay)).await;
+            (0..4).try_for_each(|it| diary.oneway().write("dave", it))?;
+            it.node(home).move_peer(&dave, it.node(1).key()).await
+        };
+        tokio::try_join!(it.leave(Change::Move), moving_too)?;
+        sleep(20 * SECOND).await;
+        let lines = it.node(1).peer("carol").await?.load::<Diary>("diary").await?.lines().await?;
+        assert_eq!(numbers_of(&lines, "dave"), [0, 1, 2, 3], "from {home}, at {delay} ms");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_that_send_to_each_other_can_move_at_once() -> Result<()> {
+    let it = Ring::start().await?;
+    let (carol, dave) = (it.node(0).peer("carol").await?, it.node(2).peer("dave").await?);
+    let daves = give(&dave, &dave.create("diary", Diary::default()).await?, &carol).await?;
+    let carols = it.open(&dave, "diary").await?;
+    let (began, _running) = (Instant::now(), (daves.never(), carols.never()));
+    let move_of = async |home: usize, peer| it.node(home).move_peer(peer, it.node(1).key()).await.unwrap();
+    let accepted = tokio::join!(sending(&carols, move_of(2, &dave)), sending(&daves, move_of(0, &carol)));
+    assert!(began.elapsed() < 15 * SECOND, "it took {:?}", began.elapsed());
+    sleep(5 * SECOND).await;
+    for (name, accepted) in [("carol", accepted.0), ("dave", accepted.1)] {
+        let lines = it.node(1).peer(name).await?.load::<Diary>("diary").await?.lines().await?;
+        assert_eq!(numbers_of(&lines, "alice"), accepted, "{name}");
+    }
+    Ok(())
+}

@@ -1,0 +1,12 @@
+# 4.244: a holder that leaves together with its host loses its messages
+
+**Found by** stopping a holder's node, and by moving a holder, one second into its host's hold. All four of its one-way messages were lost, and its stop reported nothing.
+
+**Cause.** During a hold the host leaves a follower's messages for its next home, and only their sender can take them there. But her own stop or move took a message that was on a link for one that would start without her.
+
+**Fix.** Her hold lasts while she keeps a one-way message in a session that its host has shut. After Moved the message waits on a promise, which a hold waits for already.
+Two tenants that send to each other could hold each other up until the grace ended. So after a second each refuses new messages in that session, and the next hold finishes the earlier ones. The refusal must outlast the hold: when it did not, both moves gave up.
+
+**What is left.** A holder who does not answer Shut within 0.5 s, and has made her cut by then, can still lose what is on its way. Her reference counts it.
+
+**Tests.** `a_holder_that_stops_while_its_messages_wait_delivers_them`, `a_holder_that_moves_while_its_messages_wait_delivers_them` and `two_that_send_to_each_other_can_move_at_once`.
