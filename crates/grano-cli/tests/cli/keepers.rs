@@ -2,32 +2,29 @@
 
 use std::fs;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, kill_process};
 
-use crate::site::{Site, eventually, get};
+use crate::site::{Site, eventually, first_line, get};
 
 fn id(site: &Site, node: usize) -> String {
     site.run(&format!("id -c node{node}")).text().trim().to_owned()
 }
 
-/// After silence alone it waits for 4.35 s at least. The tests on virtual time have the exact bound.
+/// A keeper that knew only of silence would wait for 4.35 s at least. The command exits later than it answers (11.221).
 #[test]
-fn a_keeper_waits_for_no_outage_after_a_kill() {
+fn a_keeper_answers_three_seconds_after_a_kill() {
     let mut site = Site::running(3);
     site.furnish("node0", "carol", "document", "plan");
     sleep(Duration::from_secs(1));
-    let killed = std::time::Instant::now();
+    let killed = Instant::now();
     site.stop(0, Signal::KILL);
-    eventually("a keeper serves", || {
-        [1, 2].iter().any(|node| {
-            let status = site.run(&format!("-c node{node} status --json")).json();
-            status["ledgers"].as_array().unwrap().iter().skip(1).any(|it| it["serving_here"] == true)
-        })
-    });
-    assert!(killed.elapsed() < Duration::from_secs(4), "it took {:?}", killed.elapsed());
-    site.run("call plan.ticket append later").text();
+    let mut call = site.command("call plan.ticket append later").spawn().unwrap();
+    let (answer, took) = (first_line(&mut call), killed.elapsed());
+    assert!(call.wait().unwrap().success());
+    assert_eq!(answer, "1");
+    assert!(took < Duration::from_secs(3), "it took {took:?}");
 }
 
 #[test]
@@ -229,7 +226,7 @@ fn a_ticket_opens_while_its_home_stops_on_slow_disks() {
     site.furnish("node0", "carol", "document", "plan");
     site.sh("touch slow");
     kill_process(site.pid(0), Signal::TERM).unwrap();
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     while began.elapsed() < Duration::from_secs(20) {
         let read = site.run("call plan.ticket read");
         assert!(!read.stderr.contains("cannot open"), "{}", read.stderr);
