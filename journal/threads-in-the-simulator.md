@@ -38,6 +38,9 @@ A review had listed sixteen races that this allows, and five faults of the proto
 
 "No" means not within 25 s of seeds on one core.
 
+`SumEveryWorker` once changed only the sum that exact admission reads. When admission's quick answer came to cover most cases, 100 s of seeds no longer noticed it.
+It now changes every reading of an account, and seed 8 fails with a queue that never ends.
+
 ## What it found
 
 - **A spin.** While one thread checked a new peer's vouch, any other parsed the waiting batch again and again. Nine of the first 24 seeds never came to rest. The link's arrears now rest until the check has ended.

@@ -38,11 +38,14 @@ pub fn search(
     seeds: Range<u64>,
     run: impl Fn(u64) -> Result<Summary, Failure> + Sync,
 ) -> Result<Summary, Failure> {
-    let mut total = Summary::default();
-    let step = 16 * rayon::current_num_threads();
-    for start in seeds.clone().step_by(step) {
-        let results: Vec<_> = (start..seeds.end.min(start + step as u64)).into_par_iter().map(&run).collect();
+    let (mut total, mut start, threads) =
+        (Summary::default(), seeds.start, rayon::current_num_threads() as u64);
+    while start < seeds.end {
+        // The first steps are short, since a missing rule fails most seeds, and each of those waits out every limit.
+        let end = seeds.end.min(start + (start - seeds.start).clamp(threads, 16 * threads));
+        let results: Vec<_> = (start..end).into_par_iter().map(&run).collect();
         total = results.into_iter().try_fold(total, |total, result| Ok(total + result?))?;
+        start = end;
     }
     Ok(total)
 }

@@ -140,17 +140,23 @@ impl Books {
 
     pub fn count(&self, owner: PeerId, resource: Resource) -> usize {
         let parts = self.account(owner).parts.lock();
-        at_least_zero(parts.iter().fold(0, |sum, part| sum.wrapping_add(part[resource as usize].get())))
+        at_least_zero(
+            each_workers(&parts).fold(0, |sum, part| sum.wrapping_add(part[resource as usize].get())),
+        )
     }
 
     /// How many of each resource an owner has.
     pub fn used(&self, owner: PeerId) -> [usize; RESOURCES] {
-        let most = if Rule::SumEveryWorker.holds() { usize::MAX } else { 1 };
-        sum(self.account(owner).parts.lock().iter().take(most).map(|part| &**part)).map(at_least_zero)
+        sum(each_workers(&self.account(owner).parts.lock())).map(at_least_zero)
     }
 
     /// The bytes of each kind that everyone has.
     pub fn totals(&self) -> [usize; KINDS] {
         sum(self.everyone.totals.iter().map(|(_, totals)| &***totals)).map(at_least_zero)
     }
+}
+
+#[inline(always)]
+fn each_workers(parts: &[Arc<Part>]) -> impl Iterator<Item = &Part> {
+    parts.iter().take(if Rule::SumEveryWorker.holds() { usize::MAX } else { 1 }).map(|part| &**part)
 }
