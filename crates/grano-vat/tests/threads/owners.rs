@@ -379,3 +379,38 @@ fn stop_with_a_flood_in_batch(place: usize) {
     assert!(accepted > 0 || place > 0);
     assert_eq!(log.read().len(), accepted);
 }
+
+/// Is held up, as by its arguments, while something else happens. Then it tells whether its method could be called.
+struct HeldUp(Mutex<Option<Box<dyn FnOnce() + Send>>>, mpsc::Sender<bool>);
+
+impl Servant for HeldUp {
+    fn method(&self, _: &str) -> Option<Method> {
+        Some(Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    fn call(&self, _: Call) {
+        spawn(self.0.lock().take().unwrap()).join().unwrap();
+        self.1.send(matches!(grano_vat::last_check(), Poll::Ready(Ok(())))).unwrap();
+    }
+}
+
+/// The clock stands still, so the lease that the message was cleared under still holds.
+#[test]
+fn the_last_check_sees_what_has_ended_before_its_lease() {
+    let may_start = |meanwhile: fn(&Star, &Spoke)| {
+        let (star, (verdicts, verdict)) = (Star::new(), mpsc::channel());
+        let (spoke, elsewhere) = (&star.spokes[NORTH], star.clone());
+        let meanwhile = move || {
+            meanwhile(&elsewhere, &elsewhere.spokes[NORTH]);
+            elsewhere.read(NORTH);
+        };
+        let object = star.tenant.host(Box::new(HeldUp(Mutex::new(Some(Box::new(meanwhile))), verdicts)));
+        let _reply = star.import(&spoke.peer, (&star.hub, &star.tenant), &object).call(note(0, &[]));
+        star.settle(&[NORTH]);
+        verdict.try_recv().unwrap()
+    };
+    assert!(may_start(|_, _| ()));
+    assert!(may_start(|star, _| star.hub.links().abandon(star.spokes[SOUTH].at_hub.0, "another link")));
+    assert!(!may_start(|star, spoke| star.hub.links().abandon(spoke.at_hub.0, "its link")));
+    assert!(!may_start(|_, spoke| spoke.vat.remove_peer(&spoke.peer)));
+}
