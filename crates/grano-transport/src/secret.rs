@@ -47,3 +47,23 @@ impl Versions {
 pub fn mac(key: &[u8; 32], bytes: &[u8]) -> Mac {
     *blake3::keyed_hash(key, bytes).as_bytes().first_chunk().expect("the hash has 32 bytes")
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// The batch is the associated data of an empty message, which the cipher pads with zeros and reads in blocks.
+    #[test]
+    fn a_version_depends_on_its_key_and_on_every_byte_of_the_batch_and_their_number() {
+        let [versions, others] = [1, 2].map(|key| Secret::new([key; 32]).versions());
+        let (mut batch, mut seen) = (vec![0; 1500], BTreeSet::new());
+        for at in 0..batch.len() {
+            assert!(seen.insert(versions.of(&batch[..at])) && seen.insert(others.of(&batch[..at])));
+            batch[at] = 1;
+            assert!(seen.insert(versions.of(&batch)), "byte {at} is left out");
+            batch[at] = 0;
+        }
+    }
+}
