@@ -2,6 +2,7 @@
 
 mod calls;
 mod collector;
+mod credit;
 mod deadlines;
 mod errors;
 mod facet_chains;
@@ -30,5 +31,6 @@ mod sidings;
 mod streams;
 mod support;
 mod truth;
+mod unheard_breaks;
 mod values;
 mod withdrawn;
