@@ -30,7 +30,15 @@ These are incremental release builds, all with the tidying off. The third column
 | A packet | 15,500 | 15,500 | 12,700 |
 
 The `dist` build of `c5ae00ca` takes 12,384 for a call, 8,270 for a one-way message, 76,549 for a share, 37,661 for a creation, 5,424 for a local call, 39,175 for a lone call and 436,992 for a lone share.
-No later commit was counted in that build.
+Later commits brought link credit, link owners, roles, warrants and references that follow.
+
+| `dist` | Call | One-way | Share | Creation | Local call | Lone call | Lone share |
+|---|---|---|---|---|---|---|---|
+| `167f7950`, with all of those | 12,637 | 8,615 | 77,399 | 38,882 | 5,635 | 34,041 | 430,794 |
+| `73fb397b`, with three functions inlined again | 12,624 | 8,604 | 77,460 | 38,919 | 5,588 | 34,025 | 430,831 |
+
+No one change explains the rise. Of a one-way message's 345, running its turn has 115, sending 86 and polling its sender's task 72.
+`Cap::shortest`, `claim_from_here` and `Claims::take` had stopped being inlined. Forcing them saves 47 of a local call's 211, and costs a share 61.
 
 Each change's own part is from the differences between the profiles, function by function.
 

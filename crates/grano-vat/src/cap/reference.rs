@@ -80,7 +80,7 @@ impl Cap {
     }
 
     /// This reference with its resolved promises taken off, and the imports whose hosts have moved.
-    #[inline]
+    #[inline(always)]
     pub fn shortest(&self) -> &Cap {
         let mut cap = self;
         loop {

@@ -70,7 +70,7 @@ impl Claims {
     }
 
     /// Adds a claim, and returns the worker that has the object until that is released. Call it under a worker's lock.
-    #[inline]
+    #[inline(always)]
     pub fn take(&self, object: ObjectId, preferred: WorkerId) -> WorkerId {
         let add = |row: u32| Some(if row < ONE { ONE + u32::from(preferred.0) } else { row.strict_add(ONE) });
         let (first, later) = (self.first.of(object), self.later.get());

@@ -183,7 +183,7 @@ impl Vat {
     }
 
     /// Claims an object likewise, but takes the lock of this thread's worker. Returns the one that has the object too.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn claim_from_here(&self, object: ObjectId) -> (Links<'_>, WorkerId) {
         // The thread may work for another node, under a number that this one lacks.
         let own = self.workers.current();
