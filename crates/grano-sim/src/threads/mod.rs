@@ -149,7 +149,13 @@ impl World {
         as_worker(WorkerId(0), || self.machines[node].vat.links().empty_trays());
     }
 
-    /// Carries one of them.
+    /// Makes a worker the node's reader, and the owner of every other link. The first keeps the rest.
+    pub fn share_links(&mut self, node: usize, worker: WorkerId) {
+        self.machines[node].reader = worker;
+        as_worker(worker, || self.machines[node].vat.links().carry_each(|place| place % 2 == 1));
+    }
+
+    /// Carries one of the errands that a node keeps.
     pub fn carry_errand(&mut self, node: usize, index: usize) {
         self.note_step(node, format_args!("errand {index} of {:?}", self.errands(node)));
         let (worker, place, _) = self.kept_errands(node).nth(index).expect("that errand is kept");

@@ -76,6 +76,27 @@ fn budget_two_workers_do_not_each_admit_a_whole_quota() {
     });
 }
 
+/// A plain call is admitted by its link's owner, whoever makes it.
+#[test]
+fn budget_nor_do_the_owners_of_two_links() {
+    for callers in [[FIRST, SECOND], [SECOND, FIRST]] {
+        needs(&[Rule::SumEveryWorker], || {
+            let mut setup = Setup::default();
+            setup.configs[ALICE.0].quotas.questions = 20;
+            stage_in(setup, |world, carols| {
+                world.expect_refusals();
+                let bobs = open(world, ALICE, BOB);
+                world.share_links(ALICE.0, SECOND);
+                let turns = callers.into_iter().zip([carols, bobs]).cycle().take(60);
+                let calls: Vec<_> =
+                    turns.map(|(worker, on)| as_worker(worker, || world.call(on, Op::Later, &[]))).collect();
+                world.advance(secs(0.5));
+                assert_eq!(calls.iter().filter(|&&call| world.delivered(call)).count(), 20);
+            });
+        });
+    }
+}
+
 /// Once it has been called it holds itself, so only the collector of cycles frees it.
 struct Knot {
     itself: Option<Cap>,
