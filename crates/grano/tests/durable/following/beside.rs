@@ -359,7 +359,7 @@ async fn what_is_dropped_at_any_step_is_freed() -> Result<()> {
             let _queued = it.prolong_hold().await?;
             let dropping = async {
                 sleep(Duration::from_millis(delay)).await;
-                diaries.into_iter().try_for_each(|it| it.oneway().greet(&holder.host(Reviewer)))
+                diaries.into_iter().try_for_each(|it| it.oneway().greet(holder.host(Reviewer)))
             };
             tokio::try_join!(it.leave(change), dropping)?;
             sleep(60 * SECOND).await;
