@@ -66,3 +66,7 @@ The load is open, so it ends on every machine at once. The later phases have tai
 | A packet costs about 200 µs outside the process, for both ends together, which is twice all that grano does for it. | Send fewer. Parity, upkeep, acknowledgements, repairs and handshakes are 30% of them. Fewer instructions gain little on such machines. |
 | Six slow machines of 500 set the p99. | Move tenants off a node whose messages wait. No copy of an object exists elsewhere, so its work cannot be repeated there. |
 | After a long fault, repairs drown the keepers. | Bound what a node takes in, and serve its leases first. |
+
+## After credit, link owners and quicker takeovers
+
+The question: with those three changes, does a keeper still drown when a paused region wakes, and does 12.181 return? That took hundreds of dials at a one-core machine, which one large machine did not show. Both builds run on one set of machines.
