@@ -9,4 +9,8 @@ By reading, so it does for any folder whose snapshot is from before 0.6.0 and so
 
 **Why it is open.** Refusing the first would stop every test that gives a node a temporary folder, and refusing the second every upgrade. Both break assumption 13.1. A named witness ends the first.
 
+| Option | Verdict |
+|---|---|
+| Keep the witness in a folder of the user's own inside the temporary one, as `/dev/shm/grano-UID` is | Nobody could plant it, and it would pass the expected failure. But each temporary folder would leave a file behind, and a program that empties a fixed one between runs would be refused. A snapshot of the whole temporary folder would hold the witness too, and the old snapshots would remain. Only read, not built. |
+
 **Expected failure.** `temporary_folder_hides_rollback.rs`.

@@ -27,6 +27,6 @@ If a second facet on the node had sent the message on to another node, nothing w
 
 **Cost.** Such a forward takes a notice's lock and count at both ends. Removing a peer that has unanswered ones takes a round trip, 2.5 s if their target is busy, and a lease if its node is silent.
 
-**Not covered.** A move does not wait so, since its drain has waited for the one-way messages. Nor does a keeper whose lease has lapsed for 8 s, since the next leader counts on its peers' end. Both are open as [7.182](7.182-forward-outlasts-a-move.md).
+**Not covered.** A move does not wait so, since its drain has waited for the one-way messages. Nor does a keeper whose lease has lapsed for 8 s, since the next leader counts on its peers' end. The first was fixed as [7.182](7.182-forward-outlasts-a-move.md), and the second is open as [7.251](7.251-forward-outlasts-a-lease.md).
 
 **Test.** `no_forward_starts_on_another_node_once_a_facet_s_removal_has_broken_a_neighbour_s_reference`.

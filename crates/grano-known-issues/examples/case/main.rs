@@ -12,7 +12,7 @@ mod cases {
     pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
     pub mod first_count_is_vague;
-    pub mod forward_outlasts_move;
+    pub mod forward_outlasts_lease;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -40,7 +40,7 @@ fn main() -> Fallible<()> {
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "first_count_is_vague" => finish(virtual_time()?, first_count_is_vague::run()),
-        "forward_outlasts_move" => finish(virtual_time()?, forward_outlasts_move::run()),
+        "forward_outlasts_lease" => finish(virtual_time()?, forward_outlasts_lease::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),

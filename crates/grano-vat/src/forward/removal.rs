@@ -1,12 +1,14 @@
-//! A neighbour's forwards that have left for another node when their facet's peer is removed.
+//! A neighbour's forwards that have left for another node when their facet's peer is removed or moves.
 //!
 //! She has no session, and so no mandate, and would see her reference break at once. So they go as notices under a gate
-//! of that peer's (`membrane::recall`), and its removal revokes that gate first.
+//! of that peer's (`membrane::recall`), and its removal revokes that gate first. A move revokes only that of the
+//! calls, since its drain has waited for the one-way messages.
 
 use std::sync::{Arc, OnceLock};
 
-use grano_proto::peer_removed;
+use grano_proto::{Stake, peer_removed};
 use grano_wire::{Error, ErrorKind};
+use parking_lot::Mutex;
 
 use super::Trail;
 use crate::call::Upstream;
@@ -14,35 +16,75 @@ use crate::flat;
 use crate::gate::{Gate, GateSpec, Gates};
 use crate::peer::Peer;
 
-/// A peer's gate for them. Few need one.
+/// A peer's gates for them. Few need any.
 #[derive(Default)]
-pub(crate) struct FarForwards(OnceLock<(Arc<Gate>, Gates)>);
+pub(crate) struct FarForwards(OnceLock<Box<Guards>>);
+
+#[derive(Default)]
+struct Guards {
+    sends: Guard,
+    /// A move that is called off replaces it.
+    calls: Mutex<Guard>,
+}
+
+struct Guard(Arc<Gate>, Gates);
+
+impl Default for Guard {
+    fn default() -> Self {
+        let gate = Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() });
+        let gates = Gates::NONE.with(&gate).expect("one gate is not too many");
+        Guard(gate, gates)
+    }
+}
 
 impl FarForwards {
-    fn gate(&self) -> &(Arc<Gate>, Gates) {
-        self.0.get_or_init(|| {
-            let gate = Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() });
-            let gates = Gates::NONE.with(&gate).expect("one gate is not too many");
-            (gate, gates)
-        })
+    fn guards(&self) -> &Guards {
+        self.0.get_or_init(Box::default)
+    }
+
+    fn gate_of_calls(&self) -> Arc<Gate> {
+        self.guards().calls.lock().0.clone()
     }
 }
 
 impl Trail {
-    /// The guard for its forwards that may leave this node.
-    pub(super) fn far_guard(self: &Arc<Self>) -> Option<Gates> {
+    /// The guard for a forward of its that may leave this node.
+    pub(super) fn far_guard(self: &Arc<Self>, stake: Stake) -> Option<Gates> {
         let first = Some(self.first()).filter(|it| matches!(it.came_by, Some(Upstream::Neighbour(_))))?;
-        Some(first.host.upgrade()?.far_forwards.gate().1.clone())
+        let host = first.host.upgrade()?;
+        let guards = host.far_forwards.guards();
+        Some(if stake.is_for_one_way() { guards.sends.1.clone() } else { guards.calls.lock().1.clone() })
     }
 }
 
 impl Peer {
+    /// Closes `gate`, and returns whether a forward that has passed it can still start.
+    fn recall_forwards(&self, gate: &Gate) -> bool {
+        gate.close(Error::new(ErrorKind::Revoked, peer_removed().message()));
+        !self.forwarded.lock().is_empty() && gate.is_draining()
+    }
+
+    /// For one that is about to move. Completes once no call that its facets have forwarded to another node for a
+    /// neighbour can start. Later ones fail, until [`Self::resume_far_calls`].
+    pub async fn recall_far_calls(&self) {
+        let gate = self.far_forwards.gate_of_calls();
+        if self.recall_forwards(&gate) {
+            gate.drained().await;
+        }
+    }
+
+    /// For one that stays after [`Self::recall_far_calls`] has completed.
+    pub fn resume_far_calls(&self) {
+        let fresh = Guard::default();
+        let _closed = std::mem::replace(&mut *self.far_forwards.guards().calls.lock(), fresh);
+    }
+
     /// For one whose turns have stopped. If any of those forwards can still start, this retires it once none can.
     pub(crate) fn retires_behind_forwards(self: &Arc<Self>) -> bool {
-        let gate = self.far_forwards.gate().0.clone();
-        gate.close(Error::new(ErrorKind::Revoked, peer_removed().message()));
+        let mut gates = vec![self.far_forwards.guards().sends.0.clone(), self.far_forwards.gate_of_calls()];
+        gates.retain(|gate| self.recall_forwards(gate));
         // Its ledger's next leader counts on the end of one that has outstayed its lease.
-        if self.forwarded.lock().is_empty() || !gate.is_draining() || self.has_outstayed(self.vat.now()) {
+        if gates.is_empty() || self.has_outstayed(self.vat.now()) {
             return false;
         }
         let vat = &self.vat;
@@ -51,7 +93,9 @@ impl Peer {
         });
         let wait = async move {
             let _leaving = leaving;
-            gate.drained().await;
+            for gate in gates {
+                gate.drained().await;
+            }
         };
         vat.spawn(vat.workers.current().tasks.list(wait)).detach();
         true

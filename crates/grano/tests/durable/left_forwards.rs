@@ -214,3 +214,105 @@ async fn no_forward_starts_once_its_caller_has_heard_of_her_removal_or_the_facet
     }
     Ok(())
 }
+
+/// Alice's reference through a facet of Bob's, and then through those of more neighbours, to `doc` on `far`.
+async fn through_neighbours(doc: &Doc, far: &Node, more: usize, node: &Node, bob: &Peer) -> Result<Ref<Doc>> {
+    let mut host = far.transient_peer();
+    let mut front = host.host(doc.clone());
+    for next in (0..more).map(|_| node.transient_peer()).chain([bob.clone()]) {
+        (front, host) = (next.host(Facet(give(&host, &front, &next).await?)).cast(), next);
+    }
+    give(bob, &front, &node.transient_peer()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forwarded_call_starts_once_a_move_has_broken_a_neighbour_s_reference() -> Result<()> {
+    for case @ (more, is_cut) in [(1, false), (0, false), (1, true), (0, true)] {
+        let (it, doc) = (Estate::new(2).await?, Doc::default());
+        let (far, bob) = (it.network.node(Node::builder()).await?, it.nodes[0].peer("bob").await?);
+        let hers = through_neighbours(&doc, &far, more, &it.nodes[0], &bob).await?;
+        let _calls = [hers.append(0u32, if is_cut { 7u32 } else { 30 }), hers.append(1u32, 0u32)];
+        sleep(SECOND).await;
+        if is_cut {
+            it.network.cut(&it.nodes[0], &far);
+        }
+        let (moved, by_then) = tokio::join!(it.send(&bob, 1), async {
+            hers.broken().await;
+            doc.lines()
+        });
+        moved?;
+        sleep(60 * SECOND).await;
+        assert_eq!(doc.lines(), by_then, "{case:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_recalls_no_one_way_forward_of_a_neighbour_s() -> Result<()> {
+    for more in [0, 1] {
+        let (it, doc) = (Estate::new(2).await?, Doc::default());
+        let (far, bob) = (it.network.node(Node::builder()).await?, it.nodes[0].peer("bob").await?);
+        let hers = through_neighbours(&doc, &far, more, &it.nodes[0], &bob).await?;
+        let _busy = hers.append(0u32, 15u32);
+        hers.oneway().append(1u32, 0u32)?;
+        sleep(SECOND).await;
+        it.send(&bob, 1).await?;
+        sleep(60 * SECOND).await;
+        assert_eq!(doc.lines(), [0, 1], "{more}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_facet_forwards_calls_again_when_its_move_is_called_off_after_the_cut() -> Result<()> {
+    let (it, doc) = (Estate::new(2).await?, Doc::default());
+    let (far, bob) = (it.network.node(Node::builder()).await?, it.nodes[0].peer("bob").await?);
+    let hers = through_neighbours(&doc, &far, 1, &it.nodes[0], &bob).await?;
+    let (_busy, stalled) = (hers.append(0u32, 30u32), hers.append(1u32, 0u32));
+    sleep(SECOND).await;
+    let (moved, ()) = tokio::join!(it.nodes[0].move_peer(&bob, it.nodes[1].key()), async {
+        sleep(2 * SECOND).await;
+        it.network.cut(&it.nodes[0], &it.nodes[1]);
+    });
+    assert!(moved.is_err() && stalled.await.is_err());
+    let hers = through_neighbours(&doc, &far, 1, &it.nodes[0], &bob).await?;
+    hers.append(2u32, 0u32).await?;
+    sleep(60 * SECOND).await;
+    assert_eq!(doc.lines(), [0, 2]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forwarded_call_starts_once_a_hand_back_has_broken_a_neighbour_s_reference() -> Result<()> {
+    let (network, doc, served) = (Network::new(), Doc::default(), Arc::new(Mutex::new(None)));
+    let keys = [(); 3].map(|()| network.key());
+    let contact = |at: usize| grano::Contact { key: keys[at].public(), hints: vec!["test.invalid:1".into()] };
+    let mut nodes = Vec::new();
+    for (at, key) in keys.iter().enumerate() {
+        let served = served.clone();
+        let builder = Node::builder().key(key.clone()).temporary().restore_with(move |bob, _| {
+            *served.lock().unwrap() = Some((at, bob));
+            async { Ok(Doc::default()) }
+        });
+        let builder = match at {
+            0 => builder.keepers([contact(1), contact(2)]),
+            _ => builder.keeps_for([contact(0)]),
+        };
+        nodes.push(network.node(builder).await?);
+    }
+    sleep(20 * SECOND).await;
+    let grant = nodes[0].peer("bob").await?.mint::<Doc>("doc").outright().await?;
+    network.isolate(&nodes[0]);
+    sleep(30 * SECOND).await;
+    let far = network.node(Node::builder()).await?;
+    far.transient_peer().open::<Doc>(grant.ticket()).await?;
+    let (keeper, bob) = served.lock().unwrap().take().expect("a keeper serves him");
+    let hers = through_neighbours(&doc, &far, 1, &nodes[keeper], &bob).await?;
+    let _calls = [hers.append(0u32, 100u32), hers.append(1u32, 0u32)];
+    sleep(SECOND).await;
+    network.heal();
+    timeout(90 * SECOND, hers.broken()).await.expect("the ledger is handed back");
+    sleep(120 * SECOND).await;
+    assert_eq!(doc.lines(), [0]);
+    Ok(())
+}

@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use grano_ledger::Notice;
 use grano_vat::{Drain, Error, ErrorKind, Progress, PublicKey, Result, TICK};
 use parking_lot::Mutex;
@@ -67,7 +68,13 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
         })
         .await;
         match progress {
-            Progress::Done => return send_off(term, &group.peers(), &mut drain).await,
+            Progress::Done => {
+                // A keeper's peers end with its term. A home's stay.
+                if !group.is_own() {
+                    join_all(tenants.iter().map(|peer| peer.recall_far_calls())).await;
+                }
+                return send_off(term, &group.peers(), &mut drain).await;
+            }
             Progress::GaveUp => {
                 *why.lock() = Some(give_up(group, &mut drain)).filter(|_| !group.is_own());
                 notice.put_off();

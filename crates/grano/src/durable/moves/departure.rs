@@ -1,6 +1,6 @@
 //! The source's side of a move.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use grano_ledger::Batch;
@@ -46,6 +46,8 @@ pub(super) struct Departure {
     own: Arc<LeaderTerm>,
     pub watch: Arc<Watch>,
     pub mentions: Arc<Mutex<Mentions>>,
+    /// Its peer, once that forwards no more of its neighbours' calls.
+    recalled: OnceLock<Arc<grano_vat::Peer>>,
 }
 
 impl Durable {
@@ -74,7 +76,13 @@ pub(in crate::durable) async fn move_tenant(
     let watch = own.tenancy.clone().and_then(|tenancy| term.moves.watch(tenancy));
     let watch = watch.ok_or_else(|| invalid(format!("peer {name:?} is being moved already")))?;
     let mentions = Arc::new(Mutex::new(Mentions::new(tenant.space)));
-    Arc::new(Departure { groups, to, tenant, term, own, watch, mentions }).run().await
+    let departure =
+        Arc::new(Departure { groups, to, tenant, term, own, watch, mentions, recalled: OnceLock::new() });
+    let outcome = departure.clone().run().await;
+    if let Some(peer) = departure.recalled.get().filter(|_| outcome.is_err()) {
+        peer.resume_far_calls();
+    }
+    outcome
 }
 
 impl Departure {
@@ -166,6 +174,7 @@ impl Departure {
             Progress::GaveUp => Err(Error::failed(why_given_up(group, &mut drain))),
             _ if self.own.is_ended() => Err(moved()),
             _ => {
+                self.recalled.get_or_init(|| peer.raw().clone()).recall_far_calls().await;
                 send_off(&self.term, &[peer], &mut drain).await;
                 self.term.moves.seal(&self.watch);
                 Ok(())
