@@ -287,10 +287,10 @@ async fn no_forwarded_call_starts_once_a_hand_back_has_broken_a_neighbour_s_refe
     let (network, doc, served) = (Network::new(), Doc::default(), Arc::new(Mutex::new(None)));
     let keys = [(); 3].map(|()| network.key());
     let contact = |at: usize| grano::Contact { key: keys[at].public(), hints: vec!["test.invalid:1".into()] };
-    let mut nodes = Vec::new();
+    let (folder, mut nodes) = (tempfile::tempdir().unwrap(), Vec::new());
     for (at, key) in keys.iter().enumerate() {
-        let served = served.clone();
-        let builder = Node::builder().key(key.clone()).temporary().restore_with(move |bob, _| {
+        let (served, data) = (served.clone(), folder.path().join(at.to_string()));
+        let builder = Node::builder().key(key.clone()).data_dir(data).restore_with(move |bob, _| {
             *served.lock().unwrap() = Some((at, bob));
             async { Ok(Doc::default()) }
         });

@@ -33,10 +33,11 @@ pub async fn run() -> Fallible<()> {
     let contact = |at: usize| Contact { key: keys[at].public(), hints: vec!["test.invalid:1".into()] };
     let mut nodes = Vec::new();
     for (at, key) in keys.iter().enumerate() {
-        let builder = Node::builder().key(key.clone()).temporary().restore_with(move |bob, _| {
-            *SERVED.lock().unwrap() = Some((at, bob));
-            async { Ok(Doc) }
-        });
+        let builder =
+            Node::builder().key(key.clone()).data_dir(at.to_string()).restore_with(move |bob, _| {
+                *SERVED.lock().unwrap() = Some((at, bob));
+                async { Ok(Doc) }
+            });
         let builder = match at {
             0 => builder.keepers([contact(1), contact(2)]),
             _ => builder.keeps_for([contact(0)]),
