@@ -15,7 +15,7 @@ mod cases {
     pub mod empty_objects_fill_memory;
     pub mod expiry_does_not_follow;
     pub mod first_count_is_vague;
-    pub mod forward_outlasts_move;
+    pub mod forward_outlasts_lease;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -45,7 +45,7 @@ fn main() -> Fallible<()> {
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "expiry_does_not_follow" => finish(virtual_time()?, expiry_does_not_follow::run()),
         "first_count_is_vague" => finish(virtual_time()?, first_count_is_vague::run()),
-        "forward_outlasts_move" => finish(virtual_time()?, forward_outlasts_move::run()),
+        "forward_outlasts_lease" => finish(virtual_time()?, forward_outlasts_lease::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
