@@ -71,3 +71,15 @@ Not known:
 
 - **Whether `bad-minute` got better or worse.** The earlier entry found more errors there in all three pairs, and 0.5.0 still collapses in it. It needs a run of its own, with a longer limit.
 - The other small cases vary too much to show a change. `local`, at 1.31 earlier, is now below the range at 0.89, but one of its two runs is within it. The two small rises above the range also rest on one run each.
+
+## `bad-minute` by itself
+
+17d12099 and fe68bda9 then ran it in turn, as `--release` builds on 32 cores, with seeds 52501 to 52503 and a limit of 170 s. **It has become worse.**
+
+| | 17d12099 | fe68bda9 |
+|---|---|---|
+| Bystander errors | 1,110,305; 590,300; 1,621,245 | 2,463,293; no report; no report |
+| The run took, s | 129; 126; 133 | 121; over 170; over 170 |
+| The cores waited for their host, s | 4; 4; 10 | 17; 44; 29 |
+
+No run that ended broke a promise or a bystander's reference. In each, the first listed error was a refused call to tenant 0, before the kill. With the two above, the new code has been cut off in four runs of five. Whether it hangs is not traced.
