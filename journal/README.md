@@ -235,6 +235,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [What 0.5.0's fixes cost calls and shares](cost-of-the-fixes.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Credit, owners and quicker takeovers, beside 0.5.0](credit-and-owners-beside-0.5.0.md)
 - [Three limits at a peak](three-limits-at-a-peak.md)
 - [Credit for each link](credit-for-each-link.md)
 

@@ -70,3 +70,28 @@ The load is open, so it ends on every machine at once. The later phases have tai
 ## After credit, link owners and quicker takeovers
 
 The question: with those three changes, does a keeper still drown when a paused region wakes, and does 12.181 return? That took hundreds of dials at a one-core machine, which one large machine did not show. Both builds run on one set of machines.
+
+These were 500 other machines, whose hosts took less, and both builds are `--release`. "Before" is 17d12099, and "after" 6a0074f3. Each column is **one run**, in the order after, before, after, before, with seeds 52071 and 52072. Bare UDP had a median of 2.8 ms and a p99 of 47 on the median machine, and under 115 on nine in ten.
+
+| | No fault, before | After | With faults, before | After |
+|---|---|---|---|---|
+| Excess: median; p99 | 0.9; 438 ms | 1.1; **233 ms** | 1.0; 119 ms | 1.1; **373 ms** |
+| Each machine's own p99: half; 90%; the worst | 79; 623; 14,680 ms | 83; 340; 2,851 ms | 46; 158 ms; errors | 99; 459; 4,096 ms |
+| Bystanders' errors; broken references | 799; 294 | **0; 0** | 7,464; 11,289 | **19; 0** |
+| The checker's violations | 0 | 0 | 0 | **1 of early freeing** |
+| Tickets answer after the kills | | | 4.9 s | 2.7 s |
+| Victims recover: from the kills; from the pause | | | 30 s; not seen | 23 s; not seen |
+| Cores in grano's processes | 64 | 64 | 69 | 69 |
+| Packets a second | 532,000 | 544,000 | 545,000 | 557,000 |
+| Setting up: half; 90%; the last | 4.6; 5.3; 7.0 s | 5.3; 6.5; 11.4 s | 8.8; 10.0; 11.1 s | 5.5; 9.5; 22.3 s |
+| Letting go and trying every ticket | 23.1; 30.5; 41.6 s | 23.1; 30.4; 32.6 s | 23.6; 30.8; 34.3 s | 23.6; 30.7; 32.4 s |
+| The least loaded 90%: computing; system calls; outside the process | 8; 4; 25% | 8; 4; 26% | | |
+| The same: disk; the host; idle | 0.1; 0.6; 63% | 0.1; 0.5; 62% | | |
+
+- **No bystander drowned with the new build, and some did in both runs of the old.** In the calm one, node 29 fell 14 s behind and lost its ledger. Two pairs are few, and which machines are slow changes by the minute.
+- **The p99 is not shown to be better.** It was half in one pair and three times as much in the other. Five machines were in 87 to 90% of the slowest shares of the new build's runs. In the calm one, their hosts took 37 to 60% from the four with one core. The time taken was not recorded in runs with faults.
+- **Packets rose by 2%, and the aim was a quarter fewer.** Those for one-way messages rose by a quarter in both pairs, and acknowledgements by an eighth. That is not traced.
+- **12.181 returned,** once, and [its entry](bugs/12.181-freed-while-counted-as-held.md) has the new clue.
+- The errors that were sampled came from node 1, which again lacked its tenants 22 s after its restart, and from node 29, which stopped serving its ledger at about 79 s.
+
+**What stands in the way** is a few machines that get half a core, and 1,200 packets a second that cost a quarter of one. Nothing moves a tenant off such a machine yet.

@@ -40,4 +40,16 @@ This was staged in `api/unheard_breaks.rs`. In 400 seeds, holders fetched, share
 
 The checker's 15 s were not cut to 12, since that would also pass early frees under a real certificate, and it is not shown to be the cause.
 
-**Next.** Repeat the run. "By a hand-off to node N" points to the checker, and "at node N" to that node's link to the host.
+## It returned
+
+The same workload at 6a0074f3, with seed 52072, gave one more. No bystander's reference broke in that run.
+
+```text
+P4 at node 197: object 197:57 was freed at 80.156 s, though it was held until 80.328 s at node 187
+```
+
+So the claim was for a reference that its holder took for working, and not for a hand-off. That rules out the third guess for this one. Node 197 had been paused from 36 to 50 s, and 187 had not. Clocks agreed within 12 ms.
+
+**All five frees came 30.2 to 31.5 s after the paused region woke,** which is a certificate's life. That suggests an export or a certificate that was given up just as a node woke, and a holder who was never told. It is a guess.
+
+**Next.** Stage hand-offs in the instant that their host or their giver wakes from a pause of 14 s, and watch the recipient's reference for a minute. The benchmark's `is_stale` decides which references count as from after the fault, so check that too.
