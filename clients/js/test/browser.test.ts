@@ -44,14 +44,15 @@ function reverseProxy(site: Site, onlyPort?: number, others: 'fail' | 'hang' = '
     serveFile(request, response.setHeader('content-security-policy', 'connect-src https: wss:'));
   });
   server.on('upgrade', ({ url = '', headers }, outside) => {
-    if (onlyPort && url !== `/${onlyPort}`)
+    const port = Number.parseInt(url.slice(1), 10);
+    if (onlyPort && port !== onlyPort)
       return void (others === 'fail'
         ? outside.destroy()
         : outside
             .on('error', () => {})
             .on('end', outside.destroy)
             .resume());
-    const inside = connect(Number(url.slice(1)), site.host);
+    const inside = connect(port, site.host);
     const lines = Object.entries(headers).map(([name, value]) => `${name}: ${value}\r\n`);
     inside.write(`GET ${url} HTTP/1.1\r\n${lines.join('')}\r\n`);
     pipeline(outside, inside, outside, () => {});

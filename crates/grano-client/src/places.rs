@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use grano_transport::route::Found;
-use grano_transport::{Address, NO_ADDRESS, Scope, Socket, Target};
+use grano_transport::{Address, NO_ADDRESS, NodeName, Scope, Socket, Target};
 use grano_vat::{Contact, LinkId, Time};
 
 use crate::seam::{Event, Place};
@@ -47,6 +47,7 @@ impl Places {
         let (mut addresses, mut problem, mut is_partial) = (Vec::new(), NO_ADDRESS.to_owned(), false);
         for hint in contact.hints.iter().take(MAX_ADDRESSES) {
             let (hint, label) = Target::read_hint(hint, contact.key);
+            let hint = &*if label.is_none() { NodeName::of(contact.key).add_to(hint) } else { hint.into() };
             let new = Lookup { asked: now, answer: None, links: BTreeSet::new() };
             let lookup = self.lookups.entry(hint.into()).or_insert(new);
             if !lookup.links.is_empty() {

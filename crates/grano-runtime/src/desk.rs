@@ -11,10 +11,12 @@ use grano_transport::{Address, Detached};
 use grano_vat::{LinkId, WorkerId, spin};
 
 use crate::census::thread_cpu_time;
-use crate::udp::Dedicated;
+use crate::crew::Berth;
 
-/// Beyond this many letters, datagrams are dropped, as a full socket would drop them.
+/// Beyond this many letters, datagrams are dropped, as a full socket would drop them. A crowd's small ones get more room.
 const MOST_DATAGRAMS: usize = 1024;
+const MOST_SMALL_DATAGRAMS: usize = 16_384;
+const SMALL_BYTES: usize = 512;
 /// A load is measured over this long, and each reading counts as much as all before it.
 pub(crate) const SPAN: Duration = Duration::from_millis(10);
 /// A thread that has had less than this part of its working time as CPU time never counts as full.
@@ -31,21 +33,35 @@ impl Traffic {
         self.0.fetch_add(bytes as u64 + DATAGRAM_BYTES, Relaxed);
     }
 
+    pub(crate) fn peek(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
     pub(crate) fn take(&self) -> u64 {
         self.0.swap(0, Relaxed)
     }
 }
 
+/// The terms on which a further worker has a link.
+pub(crate) struct Tenancy {
+    /// It goes back if its other end leaves there.
+    pub(crate) address: Address,
+    pub(crate) traffic: Traffic,
+    pub(crate) is_lodger: bool,
+}
+
 pub(crate) enum Letter {
     /// From the first worker.
-    Carry(Detached, Dedicated, Traffic),
+    Carry(Detached, Berth, Tenancy),
     GiveBack(LinkId),
     /// To the first worker.
-    Returned(Detached, Dedicated),
+    Returned(Detached, Berth, Tenancy),
     /// A link has output at a worker that does not have it.
     Unknown(LinkId),
     /// It has come to the wrong worker's socket.
     Datagram(Address, Vec<u8>),
+    /// Datagrams of that size, for a socket that their sender does not have.
+    Output(Address, Vec<u8>, usize),
 }
 
 #[derive(Default)]
@@ -74,7 +90,17 @@ impl Desk {
     }
 
     pub(crate) fn put(&self, letter: Letter) {
-        if !matches!(letter, Letter::Datagram(..)) || self.letters.len() < MOST_DATAGRAMS {
+        let most = match &letter {
+            Letter::Datagram(_, bytes) | Letter::Output(_, bytes, _) => {
+                if bytes.len() <= SMALL_BYTES {
+                    MOST_SMALL_DATAGRAMS
+                } else {
+                    MOST_DATAGRAMS
+                }
+            }
+            _ => usize::MAX,
+        };
+        if self.letters.len() < most {
             self.letters.push(letter);
         }
     }

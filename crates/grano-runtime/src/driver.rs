@@ -6,8 +6,8 @@ use std::sync::{Arc, Once};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
-use grano_transport::Transport;
 use grano_transport::relay::Switchboard;
+use grano_transport::{NodeName, Transport};
 use grano_vat::{Config, Contact, SecretKey, Vat};
 use mio::Poll;
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ use crate::shard::Shard;
 use crate::stats::{Counters, NetStats};
 use crate::timers::Sleep;
 use crate::trace::{Trace, WorkerTrace};
+use crate::websocket::Usher;
 use crate::worker::Runtime;
 
 /// How long closing blocks its caller, and how long it waits for running methods to return.
@@ -76,13 +77,14 @@ impl Driver {
         let resolver = Resolver::new(addresses.clone(), counters.clone(), env.wakeup.clone());
         let datagrams = Transport::new(vat.clone(), &key, rand::random()).with_relays(net.relays);
         let switchboard = datagrams.switchboard().clone();
+        let usher = Usher::new(NodeName::of(key.public()), addresses.clone());
         let network = Network::new(
             &key,
             vat.clone(),
             datagrams,
             poll.registry(),
             port.clone(),
-            (resolver, spreading, Greeters::new(vat.clone(), env.wakeup.clone(), net.threads)),
+            (resolver, spreading, Greeters::new(vat.clone(), env.wakeup.clone(), net.threads), usher),
             counters.clone(),
         )?;
         let runtime = Runtime::new(vat.clone(), env.clone(), FIRST);

@@ -9,6 +9,7 @@ use mio::{Interest, Registry, Token};
 use parking_lot::Mutex;
 use socket2::Socket;
 
+use crate::address::may_reach;
 use crate::socket;
 use crate::wakeup::WAKE;
 
@@ -76,6 +77,13 @@ impl Port {
             *datagrams = new;
         }
         old.set_reuse_port(true).map(|()| adopted)
+    }
+
+    /// Whether the listening socket is the one to dial from. The network may pass nothing from the machine's other
+    /// addresses.
+    pub(crate) fn can_dial(&self, remote: SocketAddr) -> bool {
+        let (ours, theirs) = (self.address.ip(), remote.ip());
+        may_reach(ours, theirs) || ours.is_unspecified() && ours.is_ipv4() == theirs.is_ipv4()
     }
 
     pub(crate) fn is_free(&self) -> bool {

@@ -105,7 +105,7 @@ pub struct Transport {
     links: HashMap<LinkId, SmallVec<[ConnectionId; MAX_CONNECTIONS]>>,
     /// The connections that siblings have, and where their links were.
     away: HashMap<ConnectionId, LinkId>,
-    addresses_away: HashMap<LinkId, Address>,
+    links_away: HashMap<LinkId, (Option<Address>, SmallVec<[ConnectionId; MAX_CONNECTIONS]>)>,
     timers: BinaryHeap<Reverse<(Time, ConnectionId)>>,
     reviews: BTreeSet<(Time, ConnectionId)>,
     is_backlogged: bool,
@@ -139,7 +139,7 @@ impl Transport {
             entries: HashMap::default(),
             links: HashMap::default(),
             away: HashMap::default(),
-            addresses_away: HashMap::default(),
+            links_away: HashMap::default(),
             timers: BinaryHeap::new(),
             reviews: BTreeSet::new(),
             is_backlogged: false,
@@ -169,7 +169,7 @@ impl Transport {
 
     /// Where `link`'s other end has last proved to be, with no relay between.
     pub fn address_of(&self, link: LinkId) -> Option<Address> {
-        let Some(ids) = self.links.get(&link) else { return self.addresses_away.get(&link).copied() };
+        let Some(ids) = self.links.get(&link) else { return self.links_away.get(&link)?.0 };
         let entries = ids.iter().map(|id| &self.entries[id]);
         let proved = entries.filter(|it| it.allowance.is_none() && it.connection.way.label.is_none());
         proved.max_by_key(|it| it.connection.last_heard).map(|it| it.connection.way.address)

@@ -55,7 +55,7 @@ pub async fn run(args: Args) -> Result<()> {
         .restore(|_| Ok(Lobby::default()))
         .saved::<Document>()
         .advertise(address)
-        .advertise(format_args!("ws://{address}"))
+        .advertise(format_args!("ws://{address}/"))
         .net(|net| net.trusted.extend((0..args.homes).map(contact)));
     builder = match is_home {
         true => builder.keepers((args.homes..args.nodes.len()).map(contact)),

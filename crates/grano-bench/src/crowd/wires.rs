@@ -102,7 +102,8 @@ impl WebSockets {
     }
 
     fn dial(&mut self, client: u32, url: String) -> Option<Token> {
-        let mut stream = TcpStream::connect(url.strip_prefix("ws://")?.parse().ok()?).ok()?;
+        let mut stream =
+            TcpStream::connect(url.strip_prefix("ws://")?.split('/').next()?.parse().ok()?).ok()?;
         stream.set_nodelay(true).ok()?;
         self.last_token.0 += 1;
         self.registry.register(&mut stream, self.last_token, Interest::READABLE | Interest::WRITABLE).ok()?;

@@ -1,25 +1,29 @@
 //! The links of a worker other than the first.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use grano_transport::{Address, Totals, Transport};
 use grano_vat::{LinkId, Time, Vat};
-use mio::{Events, Registry, Token};
+use mio::{Events, Token};
 
-use crate::desk::{Letter, Traffic};
+use super::berths::{Berths, Mooring};
+use super::lodgers;
+use crate::desk::{Letter, Tenancy};
 use crate::env::SystemEnv;
 use crate::port::Port;
 use crate::shard::Wires;
-use crate::udp::{DedicatedSockets, Inbox};
+
+/// Datagrams that have been passed on are read in turns of about the length that a socket's are.
+const LETTERS_PER_TURN: usize = 128;
 
 struct Carried {
-    address: Address,
-    socket: Token,
-    traffic: Traffic,
+    tenancy: Tenancy,
+    mooring: Mooring,
+    /// When it is next looked at.
+    due: Time,
 }
 
 pub(super) struct Carrier {
@@ -28,11 +32,13 @@ pub(super) struct Carrier {
     first: Arc<SystemEnv>,
     port: Arc<Port>,
     datagrams: Transport,
-    sockets: DedicatedSockets,
-    inbox: Inbox,
+    sockets: Berths,
     links: HashMap<LinkId, Carried>,
+    by_websocket: HashMap<Token, LinkId>,
+    agenda: BTreeSet<(Time, LinkId)>,
     /// Those that go back to the first worker.
     leaving: BTreeSet<LinkId>,
+    departed: Vec<LinkId>,
     reported: Totals,
 }
 
@@ -43,20 +49,35 @@ impl Carrier {
         first: Arc<SystemEnv>,
         port: Arc<Port>,
         datagrams: Transport,
-        registry: &Registry,
-    ) -> io::Result<Self> {
-        let (inbox, links, leaving, reported) = Default::default();
-        let sockets = DedicatedSockets::new(registry, env.counters.clone())?;
-        Ok(Self { vat, env, first, port, datagrams, sockets, inbox, links, leaving, reported })
+        sockets: Berths,
+    ) -> Self {
+        let (links, by_websocket, agenda, leaving, departed, reported) = Default::default();
+        Self {
+            vat,
+            env,
+            first,
+            port,
+            datagrams,
+            sockets,
+            links,
+            by_websocket,
+            agenda,
+            leaving,
+            departed,
+            reported,
+        }
     }
 
-    fn read_letters(&mut self) {
-        for _ in 0..self.env.desk.letters.len() {
+    fn read_letters(&mut self, heard: &mut dyn FnMut(LinkId)) {
+        for _ in 0..self.env.desk.letters.len().min(LETTERS_PER_TURN) {
             match self.env.desk.letters.pop() {
-                Some(Letter::Carry(connections, socket, traffic)) => {
-                    let (link, address) = (connections.link, socket.address);
-                    let (socket, is_watched) = self.sockets.add(socket);
-                    self.links.insert(link, Carried { address, socket, traffic });
+                Some(Letter::Carry(connections, berth, tenancy)) => {
+                    let (link, (mooring, is_watched)) = (connections.link, self.sockets.add(berth));
+                    if let Mooring::Web(_, token) = mooring {
+                        self.by_websocket.insert(token, link);
+                    }
+                    self.links.insert(link, Carried { tenancy, mooring, due: Time(0) });
+                    self.agenda.insert((Time(0), link));
                     self.leaving.extend((!is_watched).then_some(link));
                     self.datagrams.attach(connections);
                     self.vat.links().carry(link);
@@ -65,23 +86,60 @@ impl Carrier {
                     _ = self.leaving.insert(link)
                 }
                 Some(Letter::Datagram(address, mut bytes)) if self.datagrams.knows(&bytes) => {
-                    self.datagrams.receive(&mut self.sockets, self.vat.now(), address, &mut bytes);
+                    let (socket, now) = (&mut self.sockets.writer(), self.vat.now());
+                    if let Some(link) = self.datagrams.receive(socket, now, address, &mut bytes) {
+                        self.links[&link].tenancy.traffic.count(bytes.len());
+                        heard(link);
+                    }
+                }
+                Some(Letter::Output(Address { remote, .. }, bytes, size)) => {
+                    self.sockets.web.send(remote, &bytes, size);
                 }
                 _ => {}
             }
         }
     }
+
+    /// When to look at a link again, unless it must go back.
+    fn review(&self, link: LinkId, now: Time) -> Option<Time> {
+        let Tenancy { address, traffic, is_lodger } = &self.links[&link].tenancy;
+        let status =
+            self.vat.links().status(link).filter(|it| !it.is_closed && !it.until_overdue.is_zero())?;
+        self.datagrams.steady_address(link).filter(|it| it == address)?;
+        match is_lodger {
+            true if traffic.peek() > lodgers::HEAVY_BETWEEN_LOOKS => None,
+            true => {
+                traffic.take();
+                Some(now + status.until_overdue)
+            }
+            false => Some(now),
+        }
+    }
+
+    fn give_back(&mut self, link: LinkId) {
+        let Some(Carried { mooring, due, tenancy }) = self.links.remove(&link) else { return };
+        self.agenda.remove(&(due, link));
+        self.departed.push(link);
+        if let Mooring::Web(_, token) = mooring {
+            self.by_websocket.remove(&token);
+        }
+        self.first.leave(Letter::Returned(
+            self.datagrams.detach(link),
+            self.sockets.remove(mooring),
+            tenancy,
+        ));
+    }
 }
 
 impl Wires for Carrier {
     fn receive(&mut self, events: &Events, heard: &mut dyn FnMut(LinkId)) {
-        self.read_letters();
-        events.iter().for_each(|event| self.sockets.notice(event.token()));
-        self.sockets.read(&mut self.inbox, |sockets, address, datagram| {
+        self.read_letters(heard);
+        events.iter().for_each(|event| self.sockets.notice(event));
+        self.sockets.read(self.vat.now(), |sockets, address, datagram| {
             if !self.datagrams.knows(datagram) {
                 self.first.leave(Letter::Datagram(address, datagram.to_vec()));
             } else if let Some(link) = self.datagrams.receive(sockets, self.vat.now(), address, datagram) {
-                self.links[&link].traffic.count(datagram.len());
+                self.links[&link].tenancy.traffic.count(datagram.len());
                 heard(link);
             }
         });
@@ -105,8 +163,8 @@ impl Wires for Carrier {
 
     fn flush(&mut self, link: LinkId, is_urgent: bool) {
         let Some(carried) = self.links.get(&link) else { return self.first.leave(Letter::Unknown(link)) };
-        carried.traffic.count(0);
-        self.datagrams.flush(&mut self.sockets, self.vat.now(), link, is_urgent);
+        carried.tenancy.traffic.count(0);
+        self.datagrams.flush(&mut self.sockets.writer(), self.vat.now(), link, is_urgent);
     }
 
     fn maintain(&mut self, link: LinkId) {
@@ -116,30 +174,37 @@ impl Wires for Carrier {
     }
 
     fn finish_turn(&mut self) {
-        self.datagrams.send_as_sibling(&mut self.sockets, self.vat.now());
+        self.datagrams.send_as_sibling(&mut self.sockets.writer(), self.vat.now());
         self.leaving.extend(std::iter::from_fn(|| self.datagrams.next_changed()));
+        self.leaving.extend(self.sockets.web.take_closed().filter_map(|token| self.by_websocket.get(&token)));
         // A link must not wait for threads that are all held up in methods.
         if !self.leaving.is_empty() && (!self.vat.has_results() || !self.env.pool.has_room()) {
-            for link in std::mem::take(&mut self.leaving) {
-                if let Some(Carried { socket, .. }) = self.links.remove(&link) {
-                    self.first
-                        .leave(Letter::Returned(self.datagrams.detach(link), self.sockets.remove(socket)));
-                }
-            }
+            std::mem::take(&mut self.leaving).into_iter().for_each(|link| self.give_back(link));
         }
         self.env.counters.report(self.datagrams.totals(), &mut self.reported, 0);
     }
 
+    fn next_departed(&mut self) -> Option<LinkId> {
+        self.departed.pop()
+    }
+
     fn tick(&mut self, _: Instant, lag: Duration) {
+        let now = self.vat.now();
         self.datagrams.set_lag(lag);
         self.env.counters.ticks_behind.add((!lag.is_zero()).into());
+        self.sockets.tidy(now);
         // A socket that outlived the port would take its next owner's datagrams.
-        let is_free = self.port.is_free();
-        for (&link, carried) in &self.links {
-            let is_well =
-                self.vat.links().status(link).is_some_and(|it| !it.is_closed && !it.until_overdue.is_zero());
-            if is_free || !is_well || self.datagrams.steady_address(link) != Some(carried.address) {
-                self.leaving.insert(link);
+        if self.port.is_free() {
+            return self.leaving.extend(self.links.keys());
+        }
+        while let Some(&(_, link)) = self.agenda.first().filter(|(due, _)| *due < now) {
+            self.agenda.pop_first();
+            match self.review(link, now) {
+                Some(due) => {
+                    self.links.get_mut(&link).expect("a listed link is carried").due = due;
+                    self.agenda.insert((due, link));
+                }
+                None => _ = self.leaving.insert(link),
             }
         }
     }

@@ -1,11 +1,13 @@
 //! The workers that join a node's first when that is nearly full.
 //!
 //! The first worker listens, dials, and carries every link that needs care. It [spreads](spreading) steady links over the
-//! others, as their [loads](balance) require. Each of those is a [`Runtime`] of its own, whose [carrier] has a socket for
-//! each link. So a message is read, run and answered on one core.
+//! others, as their [loads](balance) require. Each of those is a [`Runtime`] of its own, whose [carrier] takes each link
+//! with its [socket](berths). So a message is read, run and answered on one core. A crowd's links are [lodgers].
 
 mod balance;
+mod berths;
 mod carrier;
+mod lodgers;
 mod spreading;
 
 use std::io;
@@ -17,12 +19,15 @@ use grano_vat::{MAX_WORKERS, SecretKey, Vat, WorkerId};
 use mio::Poll;
 use parking_lot::Mutex;
 
+pub(crate) use self::berths::Berth;
+use self::berths::Berths;
 use self::carrier::Carrier;
 pub(crate) use self::spreading::Spreading;
 use crate::env::SystemEnv;
 use crate::port::Port;
 use crate::shard::Shard;
 use crate::stats::NetStats;
+use crate::websocket::WebSockets;
 use crate::worker::Runtime;
 
 pub(crate) const FIRST: WorkerId = WorkerId(0);
@@ -51,7 +56,7 @@ impl Crew {
         [&self.first].into_iter().chain(self.others().map(|other| &other.env))
     }
 
-    fn env(&self, worker: WorkerId) -> &SystemEnv {
+    fn env(&self, worker: WorkerId) -> &Arc<SystemEnv> {
         self.envs().nth(worker.0.into()).unwrap_or(&self.first)
     }
 
@@ -66,7 +71,7 @@ impl Crew {
     }
 
     /// Starts one more worker.
-    fn grow(&self, first: &Transport) -> io::Result<()> {
+    fn grow(&self, first: &Transport, web: &WebSockets) -> io::Result<()> {
         let (has_stopped, poll) = (self.has_stopped.lock(), Poll::new()?);
         let env = Arc::new(self.first.sibling(poll.registry())?);
         let carrier = Carrier::new(
@@ -75,8 +80,8 @@ impl Crew {
             self.first.clone(),
             self.port.clone(),
             first.sibling(&self.key, rand::random()),
-            poll.registry(),
-        )?;
+            Berths::new(&env, self.first.clone(), self.port.clone(), web, poll.registry())?,
+        );
         let (count, vat) = (self.others().count(), self.vat.clone());
         let shard = Shard::new(vat.clone(), env.clone(), poll, Box::new(carrier))?;
         // Its threads come first, since work may be left for a worker as soon as the vat has it.

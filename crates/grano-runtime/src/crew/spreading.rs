@@ -5,18 +5,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use grano_transport::{Address, Transport};
+use grano_transport::{Address, Socket as _, Transport};
 use grano_vat::{Env, LinkId, Time, WorkerId};
 use tracing::debug;
 
 use super::balance::{Balance, FULL, Move, Reading};
-use super::{Crew, FIRST};
-use crate::desk::{Letter, SPAN, Traffic};
+use super::lodgers::{HEAVY_LATELY, Lodgers};
+use super::{Berth, Crew, FIRST};
+use crate::desk::{Letter, SPAN, Tenancy, Traffic};
 use crate::socket;
 use crate::udp::UdpSockets;
 
 /// Each takes several system calls.
 const MOVES_PER_TURN: usize = 8;
+const LODGERS_PER_TURN: usize = 64;
 /// The pause after a worker or a socket could not be made.
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -32,13 +34,15 @@ struct Place {
 pub(crate) struct Spreading {
     crew: Arc<Crew>,
     places: HashMap<LinkId, Place>,
+    lodgers: Lodgers,
     /// How many links each worker has been given. The first's count stays zero.
     given: Vec<usize>,
     /// The links that will go to another worker, once the first has them.
     plan: Vec<(LinkId, WorkerId)>,
     balance: Balance,
     last_review: Time,
-    most_sockets: usize,
+    /// How many more UDP sockets may be made for single links.
+    spare_sockets: usize,
     is_restless: bool,
 }
 
@@ -49,11 +53,12 @@ impl Spreading {
         Self {
             crew,
             places,
+            lodgers: Lodgers::new(given.len()),
             given,
             plan,
             balance,
             last_review,
-            most_sockets: socket::descriptors() / 4,
+            spare_sockets: socket::descriptors() / 4,
             is_restless,
         }
     }
@@ -68,7 +73,7 @@ impl Spreading {
     }
 
     fn worker_of(&self, link: LinkId) -> WorkerId {
-        self.places.get(&link).map_or(FIRST, |place| place.worker)
+        self.lodgers.home(link).or_else(|| Some(self.places.get(&link)?.worker)).unwrap_or(FIRST)
     }
 
     pub(crate) fn is_away(&self, link: LinkId) -> bool {
@@ -85,6 +90,15 @@ impl Spreading {
         if let Some(place) = self.places.get_mut(&link).filter(|it| it.worker != FIRST && !it.is_recalled) {
             place.is_recalled = true;
             self.crew.env(place.worker).leave(Letter::GiveBack(link));
+        } else if let Some(worker) = self.lodgers.home(link) {
+            self.crew.env(worker).leave(Letter::GiveBack(link));
+        }
+    }
+
+    /// Has one of a crowd's links, which needs nothing just now, go to another worker for good.
+    pub(crate) fn lodge(&mut self, link: LinkId) {
+        if self.given.len() > 1 && self.places.get(&link).is_none_or(|it| it.lately < HEAVY_LATELY) {
+            self.lodgers.arrivals.push_back(link);
         }
     }
 
@@ -97,14 +111,26 @@ impl Spreading {
         &mut self,
         datagrams: &mut Transport,
         sockets: &mut UdpSockets,
+        heard: &mut dyn FnMut(LinkId),
     ) -> Vec<LinkId> {
         let mut returned = Vec::new();
         for _ in 0..self.crew.first.desk.letters.len() {
             match self.crew.first.desk.letters.pop() {
-                Some(Letter::Returned(connections, socket)) => {
+                Some(Letter::Returned(connections, berth, Tenancy { traffic, .. })) => {
                     let link = connections.link;
                     datagrams.attach(connections);
-                    sockets.retire(socket);
+                    match berth {
+                        Berth::Udp(socket) => {
+                            self.spare_sockets += 1;
+                            sockets.retire(socket);
+                        }
+                        Berth::Web(socket) => _ = sockets.web.adopt(socket),
+                        Berth::Shared => {}
+                    }
+                    if let Some(worker) = self.lodgers.remove(link) {
+                        let lately = traffic.take();
+                        self.places.insert(link, Place { worker, traffic, lately, is_recalled: false });
+                    }
                     self.place(link, FIRST);
                     self.crew.vat.links().carry(link);
                     returned.push(link);
@@ -112,8 +138,13 @@ impl Spreading {
                 Some(Letter::Unknown(link)) if !self.is_away(link) => self.crew.vat.links().carry(link),
                 Some(Letter::Datagram(address, mut bytes)) => match datagrams.link_away(&bytes) {
                     Some(link) => self.pass_on(link, address, &bytes),
-                    None => _ = datagrams.receive(sockets, self.crew.vat.now(), address, &mut bytes),
+                    None => {
+                        _ = datagrams
+                            .receive(sockets, self.crew.vat.now(), address, &mut bytes)
+                            .map(&mut *heard)
+                    }
                 },
+                Some(Letter::Output(address, bytes, size)) => sockets.send(address, &bytes, size),
                 _ => {}
             }
         }
@@ -125,6 +156,10 @@ impl Spreading {
         let before = std::mem::replace(&mut place.worker, worker);
         place.is_recalled = false;
         let (other, change) = if worker == FIRST { (before, -1) } else { (worker, 1) };
+        self.count_given(other, change);
+    }
+
+    fn count_given(&mut self, other: WorkerId, change: isize) {
         let given = &mut self.given[usize::from(other.0)];
         *given = given.strict_add_signed(change);
         self.crew.env(other).desk.is_needed.store(*given > 0, Relaxed);
@@ -140,17 +175,28 @@ impl Spreading {
         may_move: impl Fn(LinkId) -> bool,
     ) {
         if self.given.len() > 1 && now >= self.last_review + SPAN {
-            self.review(now, |link| may_move(link) && datagrams.steady_address(link).is_some());
+            self.review(now, |link| {
+                may_move(link) && datagrams.steady_address(link).is_some() && !datagrams.is_new(link)
+            });
         }
-        if self.plan.is_empty() || self.crew.vat.has_results() {
+        if self.plan.is_empty() && self.lodgers.arrivals.is_empty() || self.crew.vat.has_results() {
             return;
+        }
+        for _ in 0..LODGERS_PER_TURN {
+            let Some(link) = self.lodgers.arrivals.pop_front() else { break };
+            if may_move(link)
+                && let Err(error) = self.give(link, self.lodgers.emptiest(), true, datagrams, sockets)
+            {
+                debug!(%error, "cannot start another worker");
+                self.lodgers.arrivals.clear();
+            }
         }
         let mut plan = std::mem::take(&mut self.plan);
         let due: Vec<_> =
             plan.extract_if(.., |(link, _)| !self.is_away(*link)).take(MOVES_PER_TURN).collect();
         self.plan = plan;
         for (link, worker) in due.into_iter().filter(|it| may_move(it.0)) {
-            if let Err(error) = self.give(link, worker, datagrams, sockets) {
+            if let Err(error) = self.give(link, worker, false, datagrams, sockets) {
                 debug!(%error, "cannot give a link to another worker");
                 (self.plan, self.last_review) = (Vec::new(), now + RETRY);
                 return;
@@ -162,20 +208,47 @@ impl Spreading {
         &mut self,
         link: LinkId,
         worker: WorkerId,
+        is_lodger: bool,
         datagrams: &mut Transport,
         sockets: &mut UdpSockets,
     ) -> std::io::Result<()> {
-        let has_room = self.given.iter().sum::<usize>() < self.most_sockets;
-        let traffic = self.places.get(&link).filter(|_| has_room).map(|place| place.traffic.clone());
-        let Some((address, traffic)) = datagrams.steady_address(link).zip(traffic) else { return Ok(()) };
+        // A link that this node has dialled is patient for the other end's sake.
+        let address = datagrams.steady_address(link).filter(|it| !is_lodger || it.local.is_some());
+        let traffic = match is_lodger {
+            true => Some(Traffic::default()),
+            false => self.places.get(&link).map(|place| place.traffic.clone()),
+        };
+        let Some((address, traffic)) = address.zip(traffic) else { return Ok(()) };
         while self.crew.others().count() < worker.0.into() {
-            self.crew.grow(datagrams)?;
+            self.crew.grow(datagrams, &sockets.web)?;
         }
-        let socket = sockets.dedicate(address)?;
+        let berth = if datagrams.datagrams(link).is_relayed {
+            Berth::Shared
+        } else if address.is_websocket() {
+            let socket = sockets.web.send_away(self.crew.vat.now(), address.remote, self.crew.env(worker));
+            let Some(socket) = socket else { return Ok(()) };
+            Berth::Web(socket)
+        } else if is_lodger || self.spare_sockets == 0 {
+            Berth::Shared
+        } else {
+            let socket = sockets.dedicate(address)?;
+            self.spare_sockets -= 1;
+            Berth::Udp(socket)
+        };
         debug!(address = %address.remote, worker = worker.0, "a link has gone to another worker");
-        self.place(link, worker);
+        if is_lodger {
+            self.places.remove(&link);
+            self.lodgers.add(link, worker);
+            self.count_given(worker, 1);
+        } else {
+            self.place(link, worker);
+        }
         self.crew.first.counters.links_moved.add(1);
-        self.crew.env(worker).leave(Letter::Carry(datagrams.send_away(link), socket, traffic));
+        self.crew.env(worker).leave(Letter::Carry(
+            datagrams.send_away(link),
+            berth,
+            Tenancy { address, traffic, is_lodger },
+        ));
         Ok(())
     }
 

@@ -13,8 +13,8 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::bound::{Bound, Inbox, Train};
+use crate::port::FIRST_CROWD_TOKEN;
 use crate::stats::Counters;
-use crate::wakeup::WAKE;
 
 /// The longest that one turn reads for.
 const TURN_TIME: Duration = Duration::from_millis(2);
@@ -41,7 +41,14 @@ pub(crate) struct DedicatedSockets {
 impl DedicatedSockets {
     pub(crate) fn new(registry: &Registry, counters: Arc<Counters>) -> io::Result<Self> {
         let (sockets, by_remote, ready) = Default::default();
-        Ok(Self { sockets, by_remote, ready, last_token: WAKE, registry: registry.try_clone()?, counters })
+        Ok(Self {
+            sockets,
+            by_remote,
+            ready,
+            last_token: FIRST_CROWD_TOKEN,
+            registry: registry.try_clone()?,
+            counters,
+        })
     }
 
     /// Also returns whether its input will be noticed.
@@ -92,16 +99,14 @@ impl DedicatedSockets {
             }
         }
     }
-}
 
-impl grano_transport::Socket for DedicatedSockets {
-    fn send(&mut self, Address { remote, local }: Address, bytes: &[u8], size: usize) {
-        // An end that has moved has no socket, until the first worker has had its link back.
-        let stand_in = || self.sockets.values().find(|it| it.address.local == local);
-        if let Some(socket) = self.by_remote.get(&remote).map(|token| &self.sockets[token]).or_else(stand_in)
-            && socket.bound.send(remote, None, bytes, size).is_ok()
-        {
+    /// Returns whether it has a socket for that address.
+    pub(crate) fn send(&mut self, address: Address, bytes: &[u8], size: usize) -> bool {
+        let socket = self.by_remote.get(&address.remote).map(|token| &self.sockets[token]);
+        let Some(socket) = socket.filter(|it| it.address == address) else { return false };
+        if socket.bound.send(address.remote, None, bytes, size).is_ok() {
             self.counters.sent(bytes.len().div_ceil(size), bytes.len());
         }
+        true
     }
 }

@@ -3,22 +3,34 @@
 use std::io::{ErrorKind, Read as _};
 use std::net::SocketAddr;
 
+use grano_transport::NodeName;
 use grano_vat::Time;
 use socket2::Socket;
 use tungstenite::protocol::frame::coding::{Control, OpCode};
 
 use super::frames::{self, Read, Reader};
-use super::upgrade;
+use super::upgrade::{self, Answer};
 
 /// Datagrams beyond this are dropped, as by a router, so that the transport slows down.
 const MAX_QUEUED: usize = 256 << 10;
 
+/// Why a connection is served here no more.
+pub(super) enum End {
+    Closed(String),
+    /// It asks for the node at these addresses.
+    Misdirected(Vec<String>),
+}
+
+/// Says what is to become of a good request for that node: a refusal, the addresses of another, or else `None`.
+pub(super) type Doorman<'a> =
+    &'a mut dyn FnMut(Option<NodeName>) -> Result<Option<Vec<String>>, upgrade::Refusal>;
+
 pub(super) struct Connection {
-    socket: Socket,
+    pub(super) socket: Socket,
     pub(super) remote: SocketAddr,
     /// Present once it has been upgraded.
     reader: Option<Reader>,
-    input: Vec<u8>,
+    pub(super) input: Vec<u8>,
     output: Vec<u8>,
     pub(super) has_hung_up: bool,
     /// When it is to be closed, and when it is listed for a look at that.
@@ -62,15 +74,15 @@ impl Connection {
     pub(super) fn serve(
         &mut self,
         scratch: &mut [u8],
-        may_open: bool,
+        doorman: Doorman<'_>,
         datagrams: &mut Vec<Vec<u8>>,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, End> {
         self.write(&[]);
         let length = match self.socket.read(scratch) {
-            Ok(0) => return Err("the other end has closed it".into()),
+            Ok(0) => return Err(End::Closed("the other end has closed it".into())),
             Ok(length) => length,
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
-            Err(error) => return Err(error.to_string()),
+            Err(error) => return Err(End::Closed(error.to_string())),
         };
         let (mut input, mut replies) = (std::mem::take(&mut self.input), Vec::new());
         input.extend_from_slice(&scratch[..length]);
@@ -78,7 +90,7 @@ impl Connection {
         let is_news =
             self.is_open() || scratch[..length].contains(&b'\n') || input.len() >= upgrade::MAX_REQUEST;
         let mut rest = &input[..];
-        let outcome = if is_news { self.take(&mut rest, may_open, datagrams, &mut replies) } else { Ok(()) };
+        let outcome = if is_news { self.take(&mut rest, doorman, datagrams, &mut replies) } else { Ok(()) };
         let taken = input.len() - rest.len();
         take_off(&mut input, taken);
         self.input = input;
@@ -89,17 +101,22 @@ impl Connection {
     fn take(
         &mut self,
         input: &mut &[u8],
-        may_open: bool,
+        doorman: Doorman<'_>,
         datagrams: &mut Vec<Vec<u8>>,
         replies: &mut Vec<u8>,
-    ) -> Result<(), String> {
+    ) -> Result<(), End> {
         if self.reader.is_none() {
-            let answer =
-                upgrade::answer(input).and_then(|it| if may_open { Ok(it) } else { Err(upgrade::FULL) });
-            let answer = answer.inspect_err(|refusal| replies.extend(upgrade::refuse(refusal).bytes()))?;
-            let Some((length, response)) = answer else { return Ok(()) };
+            let mut refuse = |refusal| {
+                replies.extend(upgrade::refuse(refusal).bytes());
+                End::Closed(refusal.into())
+            };
+            let answer = upgrade::answer(input).map_err(&mut refuse)?;
+            let Some(Answer { request_length, wanted, response }) = answer else { return Ok(()) };
+            if let Some(addresses) = doorman(wanted).map_err(refuse)? {
+                return Err(End::Misdirected(addresses));
+            }
             replies.extend(response.bytes());
-            *input = &input[length..];
+            *input = &input[request_length..];
         }
         let (has_room, reader) = (self.has_room(false), self.reader.get_or_insert_default());
         loop {
@@ -112,7 +129,7 @@ impl Connection {
                 Ok(Some(_)) => {}
                 Err(code) => {
                     frames::write_close(code, replies);
-                    return Err(format!("it is closed with code {code}"));
+                    return Err(End::Closed(format!("it is closed with code {code}")));
                 }
             }
         }

@@ -5,22 +5,31 @@
 
 mod connection;
 mod frames;
+mod travel;
 mod upgrade;
+mod usher;
 
 use std::collections::BTreeSet;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use grano_transport::Address;
 use grano_vat::Time;
-use mio::Token;
+use mio::{Registry, Token};
 use socket2::Socket;
 use tracing::debug;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 
-use self::connection::Connection;
+use self::connection::{Connection, End};
+pub(crate) use self::travel::Travelling;
+pub(crate) use self::usher::Usher;
+use crate::desk::Letter;
+use crate::env::SystemEnv;
 use crate::stats::Counters;
 
 /// What one turn reads from one connection. The shortest message takes 6 of these.
@@ -44,10 +53,33 @@ pub(crate) struct WebSockets {
     deadlines: BTreeSet<(Time, Token)>,
     /// How many there may be.
     room: usize,
-    buffered: usize,
+    /// Those that further workers have.
+    away: HashMap<SocketAddr, (Token, Arc<SystemEnv>)>,
+    /// Those that have closed at this one, if it is a further one.
+    closed: Vec<Token>,
+    /// The first worker's.
+    usher: Option<Usher>,
+    buffered: Buffered,
+    registry: Registry,
     scratch: Vec<u8>,
     frames: Vec<u8>,
     counters: Arc<Counters>,
+}
+
+/// What the buffers of every worker's connections take.
+#[derive(Clone, Default)]
+struct Buffered(Arc<AtomicUsize>);
+
+impl Buffered {
+    fn get(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    fn change(&self, before: usize, after: usize) {
+        if before != after {
+            self.0.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
 }
 
 /// A connection to the node's port that began with an HTTP request. It is still registered under its token.
@@ -58,19 +90,40 @@ pub(crate) struct Upgrade {
 }
 
 impl WebSockets {
-    pub(crate) fn new(counters: Arc<Counters>) -> Self {
-        let (connections, tokens, unproven, ready, deadlines, room, buffered, frames) = Default::default();
-        let scratch = vec![0; TURN_BYTES];
-        Self { connections, tokens, unproven, ready, deadlines, room, buffered, scratch, frames, counters }
+    pub(crate) fn new(
+        registry: &Registry,
+        usher: Option<Usher>,
+        counters: Arc<Counters>,
+    ) -> io::Result<Self> {
+        let (connections, tokens, unproven, ready, deadlines, room, away, closed, buffered, frames) =
+            Default::default();
+        let (registry, scratch) = (registry.try_clone()?, vec![0; TURN_BYTES]);
+        Ok(Self {
+            connections,
+            tokens,
+            unproven,
+            ready,
+            deadlines,
+            room,
+            away,
+            closed,
+            usher,
+            buffered,
+            registry,
+            scratch,
+            frames,
+            counters,
+        })
     }
 
+    /// The node's sockets for WebSockets.
     pub(crate) fn len(&self) -> usize {
-        self.connections.len()
+        self.connections.len() + self.away.len() + self.usher.as_ref().map_or(0, Usher::sockets)
     }
 
     /// What they take, here and in the kernel.
     pub(crate) fn bytes(&self) -> usize {
-        self.len() * SOCKET_BYTES + self.buffered
+        self.len() * SOCKET_BYTES + self.buffered.get()
     }
 
     /// Beyond `room` connections the oldest unproven one goes, so idlers cannot lock others out.
@@ -110,20 +163,28 @@ impl WebSockets {
     pub(crate) fn serve(&mut self, now: Time, token: Token) -> Option<(Address, Vec<Vec<u8>>)> {
         let may_open = self.len() <= self.room;
         let (connection, mut datagrams) = (self.connections.get_mut(&token)?, Vec::new());
-        self.buffered -= connection.bytes();
-        let (result, remote) =
-            (connection.serve(&mut self.scratch, may_open, &mut datagrams), connection.remote);
-        self.buffered += connection.bytes();
+        let mut doorman = |wanted: Option<_>| {
+            let usher = self.usher.as_mut().filter(|_| may_open).ok_or(upgrade::FULL)?;
+            match wanted.and_then(|wanted| usher.find(wanted)) {
+                // Under an even load they take less, and the rest is kept for this node's own pages.
+                Some(_) if usher.sockets() > self.room / 3 * 2 => Err(upgrade::FULL),
+                addresses => Ok(addresses),
+            }
+        };
+        let (before, remote) = (connection.bytes(), connection.remote);
+        let result = connection.serve(&mut self.scratch, &mut doorman, &mut datagrams);
+        self.buffered.change(before, connection.bytes());
         let is_unproven = self.unproven.contains(&token);
         if !datagrams.is_empty() && !is_unproven {
             connection.deadline = now + SILENT;
         }
         match result {
-            Ok(_) if is_unproven && connection.bytes() > 0 && self.buffered > MAX_BUFFERED => {
+            Ok(_) if is_unproven && connection.bytes() > 0 && self.buffered.get() > MAX_BUFFERED => {
                 self.close(token, "too much has come in part")
             }
             Ok(has_more) => self.ready.extend(has_more.then_some(token)),
-            Err(why) => self.close(token, &why),
+            Err(End::Closed(why)) => self.close(token, &why),
+            Err(End::Misdirected(addresses)) => self.pass_on(token, addresses),
         }
         self.counters.received(datagrams.len(), datagrams.iter().map(Vec::len).sum());
         Some((Address::of_websocket(remote), datagrams))
@@ -136,19 +197,25 @@ impl WebSockets {
         }
     }
 
-    /// Sends `bytes` as datagrams of `size`. They may be lost.
-    pub(crate) fn send(&mut self, remote: SocketAddr, bytes: &[u8], size: usize) {
-        let connection = self.tokens.get(&remote).and_then(|token| self.connections.get_mut(token));
-        let is_short = self.buffered > MAX_BUFFERED;
-        let Some(connection) = connection.filter(|it| it.is_open() && it.has_room(is_short)) else { return };
+    /// Sends `bytes` as datagrams of `size`. They may be lost. Returns whether it knows where that connection is.
+    pub(crate) fn send(&mut self, remote: SocketAddr, bytes: &[u8], size: usize) -> bool {
+        let Some(connection) = self.tokens.get(&remote).and_then(|token| self.connections.get_mut(token))
+        else {
+            let letter = || Letter::Output(Address::of_websocket(remote), bytes.to_vec(), size);
+            return self.away.get(&remote).map(|(_, worker)| worker.leave(letter())).is_some();
+        };
+        if !connection.is_open() || !connection.has_room(self.buffered.get() > MAX_BUFFERED) {
+            return true;
+        }
         self.frames.clear();
         for datagram in bytes.chunks(size).filter(|it| it.len() <= grano_transport::WEBSOCKET_SIZE) {
             frames::write(OpCode::Data(Data::Binary), datagram, &mut self.frames);
             self.counters.sent(1, datagram.len());
         }
-        self.buffered -= connection.bytes();
+        let before = connection.bytes();
         connection.write(&self.frames);
-        self.buffered += connection.bytes();
+        self.buffered.change(before, connection.bytes());
+        true
     }
 
     /// Closes those that are past their deadline.
@@ -166,13 +233,19 @@ impl WebSockets {
     }
 
     fn close(&mut self, token: Token, why: &str) {
-        let Some(connection) = self.connections.remove(&token) else { return };
+        let Some(connection) = self.remove(token) else { return };
         debug!(address = %connection.remote, why, "connection over WebSocket ended");
         self.counters.handshakes_failed.add(usize::from(!connection.is_open()));
-        self.buffered -= connection.bytes();
+        self.closed.extend(self.usher.is_none().then_some(token));
+    }
+
+    fn remove(&mut self, token: Token) -> Option<Box<Connection>> {
+        let connection = self.connections.remove(&token)?;
+        self.buffered.change(connection.bytes(), 0);
         self.deadlines.remove(&(connection.listed, token));
         self.tokens.remove(&connection.remote);
         self.unproven.remove(&token);
         self.ready.remove(&token);
+        Some(connection)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Every request gets one, since a proxy takes silence for a dead server.
 
+use grano_transport::NodeName;
 use httparse::{EMPTY_HEADER, Request, Status};
 use tungstenite::handshake::derive_accept_key;
 
@@ -12,6 +13,7 @@ const BAD: &str = "400 Bad Request";
 const NOT_GET: &str = "405 Method Not Allowed\r\nAllow: GET";
 const NO_UPGRADE: &str = "426 Upgrade Required\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13";
 const TOO_LARGE: &str = "431 Request Header Fields Too Large";
+pub(super) const UNREACHABLE: &str = "502 Bad Gateway";
 pub(super) const FULL: &str = "503 Service Unavailable\r\nRetry-After: 10";
 
 /// A status, with any headers that go with it.
@@ -21,8 +23,21 @@ pub(super) fn refuse(refusal: Refusal) -> String {
     format!("HTTP/1.1 {refusal}\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
 }
 
-/// The request's length and the response, or `None` until it is whole.
-pub(super) fn answer(bytes: &[u8]) -> Result<Option<(usize, String)>, Refusal> {
+/// The same request for whichever node gets it, so that none passes it on again.
+pub(super) fn without_target(request: &[u8]) -> Vec<u8> {
+    let headers = request.trim_ascii_start().splitn(2, |&byte| byte == b'\n').nth(1);
+    [b"GET / HTTP/1.1\r\n", headers.unwrap_or_default()].concat()
+}
+
+/// To a good request.
+pub(super) struct Answer {
+    pub(super) request_length: usize,
+    pub(super) wanted: Option<NodeName>,
+    pub(super) response: String,
+}
+
+/// `None` until the request is whole.
+pub(super) fn answer(bytes: &[u8]) -> Result<Option<Answer>, Refusal> {
     let mut headers = [EMPTY_HEADER; MAX_HEADERS];
     let mut request = Request::new(&mut headers);
     let length = match request.parse(bytes) {
@@ -49,5 +64,5 @@ pub(super) fn answer(bytes: &[u8]) -> Result<Option<(usize, String)>, Refusal> {
         "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: {}\r\n\r\n",
         derive_accept_key(key.ok_or(BAD)?)
     );
-    Ok(Some((length, response)))
+    Ok(Some(Answer { request_length: length, wanted: request.path.and_then(NodeName::in_url), response }))
 }

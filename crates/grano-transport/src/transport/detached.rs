@@ -6,7 +6,7 @@
 use grano_vat::{LinkId, SecretKey, Time};
 
 use super::{Entry, MAX_CONNECTIONS, Transport};
-use crate::datagram::{ConnectionId, Datagram, Header, split};
+use crate::datagram::{ConnectionId, Datagram, ENVELOPE, Header, split};
 use crate::socket::{Address, Socket};
 
 /// A link's connections, between two transports. The last one carries it.
@@ -19,6 +19,10 @@ pub struct Detached {
 fn addressee(bytes: &[u8]) -> Option<ConnectionId> {
     match split(bytes)?.0 {
         Datagram::Sealed(Header { to, .. }) | Datagram::Reset { to, .. } => Some(to),
+        Datagram::FromRelay(_) => match split(bytes.get(ENVELOPE..)?)?.0 {
+            Datagram::Sealed(Header { to, .. }) | Datagram::Reset { to, .. } => Some(to),
+            _ => None,
+        },
         _ => None,
     }
 }
@@ -29,14 +33,13 @@ impl Transport {
         Self { shared: self.shared.sibling(random), ..Self::new(self.vat.clone(), key, random) }
     }
 
-    /// Where `link`'s other end is, if a sibling could carry it: it has been answered there, over plain UDP.
+    /// Where `link`'s other end is, if a sibling could carry it: a datagram has come from there, and nothing is amiss.
     pub fn steady_address(&self, link: LinkId) -> Option<Address> {
         let mut entries = self.links.get(&link)?.iter().map(|id| &self.entries[id]);
         let carrier = entries.clone().next_back()?;
-        let is_plain =
-            entries.all(|it| it.connection.way.label.is_none() && !it.connection.way.address.is_websocket());
-        let is_steady = self.proven(link) > Some(Time(0)) && carrier.closing.is_none();
-        (is_plain && is_steady).then_some(carrier.connection.way.address)
+        let is_well = self.proven(link).is_some_and(|time| time > Time(0) || self.is_new(link));
+        let is_steady = is_well && carrier.closing.is_none() && entries.all(|it| it.allowance.is_none());
+        is_steady.then_some(carrier.connection.way.address)
     }
 
     /// Takes a link's connections out.
@@ -47,7 +50,8 @@ impl Transport {
 
     /// The same for the first transport, which remembers them until they are [attached](Self::attach) again.
     pub fn send_away(&mut self, link: LinkId) -> Detached {
-        self.addresses_away.extend(self.address_of(link).map(|address| (link, address)));
+        let (address, ids) = (self.address_of(link), self.links.get(&link).cloned().unwrap_or_default());
+        self.links_away.insert(link, (address, ids));
         let detached = self.detach(link);
         self.away.extend(detached.entries.iter().map(|&(id, _)| (id, link)));
         detached
@@ -55,8 +59,11 @@ impl Transport {
 
     /// Puts them in. One that has opened here meanwhile is newer, and goes on carrying the link.
     pub fn attach(&mut self, Detached { link, entries }: Detached) {
-        self.away.retain(|_, it| *it != link);
-        self.addresses_away.remove(&link);
+        self.links_away
+            .remove(&link)
+            .into_iter()
+            .flat_map(|it| it.1)
+            .for_each(|id| _ = self.away.remove(&id));
         for (id, mut entry) in entries.into_iter().rev() {
             let ids = self.links.entry(link).or_default();
             if ids.len() == MAX_CONNECTIONS {

@@ -3,15 +3,16 @@
 use std::future::pending;
 use std::time::Duration;
 
-use grano_transport::VIA;
+use grano_transport::{NodeName, VIA};
 use grano_vat::{Cap, Contact, Error, ErrorKind, Payload, PublicKey};
 use tokio::sync::watch;
 
 use crate::tickets::Routes;
 use crate::{Any, Connection, Peer, Ref, Result, Ticket, data};
 
-/// Other nodes keep no more of a node's hints.
+/// Other nodes keep no more of a node's hints, and none that is longer.
 const MAX_HINTS: usize = 8;
+const MAX_HINT_BYTES: usize = 120;
 const RETRY: Duration = Duration::from_secs(2);
 /// Its link can lose its datagrams without a break.
 const CONFIRM_EVERY: Duration = Duration::from_secs(10);
@@ -31,14 +32,21 @@ struct Attached {
     is_advertised: bool,
 }
 
+/// A URL says which relay it is for, since it may lead to any of a fleet.
+fn hints_through(relay: &Contact) -> impl Iterator<Item = String> {
+    relay.hints.iter().filter(|hint| !hint.starts_with(VIA)).map(|hint| {
+        let hint = format!("{VIA}{hint}");
+        Some(NodeName::of(relay.key).add_to(&hint)).filter(|it| it.len() <= MAX_HINT_BYTES).unwrap_or(hint)
+    })
+}
+
 impl Relays {
     /// Adds the hints that lead through these relays. A relay's keepers may take its place, so they get any room
     /// that is left.
     pub fn advertise(tickets: &[Ticket], hints: &mut Vec<String>) -> Result<()> {
         for rank in 0..3 {
             let nodes = tickets.iter().filter_map(|ticket| ticket.nodes().get(rank));
-            let direct = nodes.flat_map(|node| &node.hints).filter(|hint| !hint.starts_with(VIA));
-            for hint in direct.map(|hint| format!("{VIA}{hint}")) {
+            for hint in nodes.flat_map(hints_through) {
                 if hints.contains(&hint) {
                     continue;
                 } else if hints.len() < MAX_HINTS {

@@ -1,0 +1,131 @@
+//! The sockets of a worker other than the first.
+
+use std::io;
+use std::sync::Arc;
+
+use grano_transport::Address;
+use grano_vat::Time;
+use mio::event::Event;
+use mio::{Registry, Token};
+
+use crate::desk::Letter;
+use crate::env::SystemEnv;
+use crate::port::Port;
+use crate::udp::{Dedicated, DedicatedSockets, Inbox, Outlet};
+use crate::websocket::{Travelling, WebSockets};
+
+/// The socket that goes to another worker with a link.
+pub(crate) enum Berth {
+    Udp(Dedicated),
+    Web(Travelling),
+    /// None does, since many links use it. Whoever reads it passes the link's datagrams on.
+    Shared,
+}
+
+/// Where [`Berths`] has put one.
+#[derive(Clone, Copy)]
+pub(super) enum Mooring {
+    Udp(Token),
+    Web(Address, Token),
+    Shared,
+}
+
+pub(super) struct Berths {
+    udp: DedicatedSockets,
+    pub(super) web: WebSockets,
+    outlet: Outlet,
+    inbox: Inbox,
+    first: Arc<SystemEnv>,
+}
+
+impl Berths {
+    pub(super) fn new(
+        env: &SystemEnv,
+        first: Arc<SystemEnv>,
+        port: Arc<Port>,
+        web: &WebSockets,
+        registry: &Registry,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            udp: DedicatedSockets::new(registry, env.counters.clone())?,
+            web: web.sibling(registry, env.counters.clone())?,
+            outlet: Outlet::new(port, env.counters.clone()),
+            inbox: Inbox::default(),
+            first,
+        })
+    }
+
+    /// Also returns whether its input will be noticed.
+    pub(super) fn add(&mut self, berth: Berth) -> (Mooring, bool) {
+        match berth {
+            Berth::Udp(socket) => {
+                let (token, is_watched) = self.udp.add(socket);
+                (Mooring::Udp(token), is_watched)
+            }
+            Berth::Web(socket) => {
+                (Mooring::Web(Address::of_websocket(socket.remote), socket.token), self.web.adopt(socket))
+            }
+            Berth::Shared => (Mooring::Shared, true),
+        }
+    }
+
+    pub(super) fn remove(&mut self, mooring: Mooring) -> Berth {
+        match mooring {
+            Mooring::Udp(token) => Berth::Udp(self.udp.remove(token)),
+            Mooring::Web(address, token) => Berth::Web(self.web.give_up(address.remote, token)),
+            Mooring::Shared => Berth::Shared,
+        }
+    }
+
+    pub(super) fn notice(&mut self, event: &Event) {
+        if !self.web.notice(event.token(), event.is_read_closed() || event.is_error()) {
+            self.udp.notice(event.token());
+        }
+    }
+
+    pub(super) fn has_input(&self) -> bool {
+        self.udp.has_input() || self.web.has_input()
+    }
+
+    /// Reads for one turn. `take` gets the sockets back, so that it can reply.
+    pub(super) fn read(&mut self, now: Time, mut take: impl FnMut(&mut Writer<'_>, Address, &mut [u8])) {
+        let Self { udp, web, outlet, inbox, first } = self;
+        udp.read(inbox, |udp, address, datagram| {
+            take(&mut Writer { udp, web, outlet, first }, address, datagram)
+        });
+        for token in web.take_ready() {
+            let Some((address, datagrams)) = web.serve(now, token) else { continue };
+            for mut datagram in datagrams {
+                take(&mut Writer { udp, web, outlet, first }, address, &mut datagram);
+            }
+        }
+    }
+
+    pub(super) fn writer(&mut self) -> Writer<'_> {
+        Writer { udp: &mut self.udp, web: &mut self.web, outlet: &mut self.outlet, first: &self.first }
+    }
+
+    pub(super) fn tidy(&mut self, now: Time) {
+        self.outlet.let_go();
+        self.web.tidy(now);
+    }
+}
+
+pub(super) struct Writer<'a> {
+    udp: &'a mut DedicatedSockets,
+    web: &'a mut WebSockets,
+    outlet: &'a mut Outlet,
+    first: &'a SystemEnv,
+}
+
+impl grano_transport::Socket for Writer<'_> {
+    fn send(&mut self, address: Address, bytes: &[u8], size: usize) {
+        let is_taken = match address.is_websocket() {
+            true => self.web.send(address.remote, bytes, size),
+            false => self.udp.send(address, bytes, size) || self.outlet.send(address, bytes, size),
+        };
+        if !is_taken {
+            self.first.leave(Letter::Output(address, bytes.to_vec(), size));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The links of a crowd, which are dealt among the further workers as they come, and stay there.
+//!
+//! Each is too light to show in a load, and all may wake at once, as for one line of a document. So they are not
+//! [balanced](super::balance), and no review visits them.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use grano_vat::{LinkId, WorkerId};
+
+/// One more worker joins for each so many.
+const EACH: usize = 1024;
+/// A link with more traffic than this, between two of its worker's looks or in the first worker's last few reviews, is
+/// balanced as any other.
+pub(super) const HEAVY_BETWEEN_LOOKS: u64 = 4 << 20;
+pub(super) const HEAVY_LATELY: u64 = 32 << 10;
+
+pub(super) struct Lodgers {
+    homes: HashMap<LinkId, WorkerId>,
+    /// How many each worker but the first has.
+    counts: Vec<usize>,
+    /// Those that have yet to leave the first.
+    pub(super) arrivals: VecDeque<LinkId>,
+}
+
+impl Lodgers {
+    pub(super) fn new(workers: usize) -> Self {
+        Self { homes: HashMap::default(), counts: vec![0; workers - 1], arrivals: VecDeque::new() }
+    }
+
+    #[inline]
+    pub(super) fn home(&self, link: LinkId) -> Option<WorkerId> {
+        if self.homes.is_empty() { None } else { self.homes.get(&link).copied() }
+    }
+
+    /// Where the next should go.
+    pub(super) fn emptiest(&self) -> WorkerId {
+        let open = self.counts.iter().take(1 + self.homes.len() / EACH);
+        WorkerId((1..).zip(open).min_by_key(|it| it.1).expect("there is a further worker").0)
+    }
+
+    pub(super) fn add(&mut self, link: LinkId, worker: WorkerId) {
+        self.homes.insert(link, worker);
+        self.counts[usize::from(worker.0) - 1] += 1;
+    }
+
+    pub(super) fn remove(&mut self, link: LinkId) -> Option<WorkerId> {
+        self.homes.remove(&link).inspect(|worker| self.counts[usize::from(worker.0) - 1] -= 1)
+    }
+}
