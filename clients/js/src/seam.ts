@@ -52,6 +52,7 @@ export interface Orders {
   Cancel: [wait: Id];
   Answer: [call: Id, result: Outcome];
   WhileShared: [reference: Id];
+  Read: [source: Id];
   Drop: [id: Id];
   Resolved: [hint: string, places: Found];
   Receive: [from: Place, datagram: Uint8Array];

@@ -2,7 +2,7 @@
 import { Failed, Invalid, NotDelivered, OutcomeUnknown, Overloaded, Revoked } from './errors.js';
 import { cancel, release, withOptions } from './operations.js';
 import { Unreadable } from './reader.js';
-import { ASYNC_DISPOSE, ENGINE, targetOf } from './references.js';
+import { ASYNC_DISPOSE, ENGINE, ID, targetOf } from './references.js';
 import { admit } from './steps.js';
 import type { CallOptions, Ref, Reference } from './types.js';
 
@@ -74,6 +74,7 @@ class Items<T> implements AsyncGenerator<T, void> {
       const settled = await stream;
       const [source, engine] = [withOptions(settled, options), targetOf(settled)[ENGINE]];
       opened = settled;
+      engine.tell('Read', targetOf(settled)[ID]());
       for (let seen = 0; ;) {
         let failure: Failed | undefined;
         const batch = await this.#nextBatch(() => source.next(seen)).catch((error: Failed) => {

@@ -54,6 +54,7 @@ class _Items(AsyncGenerator[T, None]):
                             # A cancelled wait must not cancel the call that makes the stream.
                             await self._stream._ended()
                         self._source = await self._stream
+                        self._source._engine.tell("Read", self._source._get_id())
                     if self._batch:
                         engine = self._source._engine
                         engine.steps.admit(woken := engine.loop.create_future())

@@ -51,12 +51,16 @@ impl Client {
             Command::Relayed { wait } => self.wait(wait, self.relays.clone()?.any()),
             Command::Call { wait, target, method, arguments, timeout_ms, start_within_ms } => {
                 let (timeout, start_within) = (duration(timeout_ms)?, duration(start_within_ms)?);
+                let message = message(method, arguments)?;
+                if timeout.or(start_within).is_none() && self.read(wait, target, &message)? {
+                    return Ok(());
+                }
                 let deadline =
                     timeout.into_iter().chain(start_within).min().map(|it| self.clock.instant() + it);
                 self.calls.add(Unsent {
                     wait,
                     target: tables.cap(target)?,
-                    message: message(method, arguments)?,
+                    message,
                     options: Options { deadline, is_binding: start_within.is_some(), ..Options::default() },
                     end: timeout.map(|it| self.clock.now() + it),
                     scope,
@@ -136,7 +140,12 @@ impl Client {
             }
             Command::Outright { new, reference } => name(new, Ref::outright(&typed(reference)?).into_cap()),
             Command::WhileShared { reference } => drop(Ref::while_shared(&typed(reference)?)),
+            Command::Read { source } => {
+                tables.cap(source)?;
+                self.readers.lock().entry(source).or_default();
+            }
             Command::Drop { id } => {
+                let _reader = self.readers.lock().remove(&id);
                 drop(tables.take(id, |row| !matches!(row, Row::Waiting(_) | Row::Serving(..))))
             }
             Command::Close { wait } => match &mut *self.closing.lock() {

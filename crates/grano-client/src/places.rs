@@ -66,12 +66,14 @@ impl Places {
         Found { addresses: if addresses.is_empty() { Err(problem) } else { Ok(addresses) }, is_partial }
     }
 
-    /// Returns the links for which the answer is news.
+    /// Returns the links for which the answer is news. One with no place would only have them dial the others again.
     pub fn resolved(&mut self, hint: &str, places: Result<Vec<Place>, String>) -> BTreeSet<LinkId> {
         let answer = Some(places.and_then(|places| self.admit(places)));
         let Some(lookup) = self.lookups.get_mut(hint) else { return BTreeSet::new() };
         let links = std::mem::take(&mut lookup.links);
-        if std::mem::replace(&mut lookup.answer, answer) == lookup.answer { BTreeSet::new() } else { links }
+        let is_news = std::mem::replace(&mut lookup.answer, answer) != lookup.answer;
+        let is_empty = matches!(&lookup.answer, Some(Ok(addresses)) if addresses.is_empty());
+        if is_news && !is_empty { links } else { BTreeSet::new() }
     }
 
     fn admit(&mut self, places: Vec<Place>) -> Result<Vec<SocketAddr>, String> {

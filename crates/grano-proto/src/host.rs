@@ -233,6 +233,11 @@ pub trait Host: Gatekeeper + Sized {
     /// Arranges to show the passes at the next home of the session's other peer, and so to resolve the successors.
     fn follow_move(&mut self, session: &Self::Session, address: Vec<u8>, lanes: Vec<MovedLane<Self>>);
 
+    /// Whether nothing on this node could take a caller's access away. Its host would go on pushing parts.
+    fn may_listen(caller: &Self::Caller) -> bool;
+    /// A part that has come ahead of a result. Returns whether its caller had given credit for it.
+    fn take_part(&mut self, caller: &Self::Caller, bytes: &[u8]) -> bool;
+
     /// A result. `declined` is present if the other side ran nothing that was piped on it.
     fn complete(
         &mut self,

@@ -23,6 +23,8 @@ const MANY_CONNECTIONS: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Strain {
+    /// Most of its packets are then for links that have one at a time, which no hold would merge.
+    pub(crate) has_crowd: bool,
     hold: Duration,
     /// How long packets waited on average, up to the last review.
     queue: Duration,
@@ -75,6 +77,7 @@ impl Strain {
         let hold = match part / SOCKETS_PART {
             // A node that is only short of CPU for its methods would gain nothing, and delay its own heartbeats.
             1.3.. if are_dear && is_queueing && 5 * idle < length => (2 * self.hold).max(self.queue),
+            _ if self.has_crowd => self.hold / 2,
             // The square makes it quick to let go once the load has fallen.
             excess if are_dear => self.hold.max(SHORTEST_HOLD).mul_f64((excess * excess).clamp(0.5, 1.25)),
             // Letting go at once would bring the queue straight back.
@@ -164,6 +167,14 @@ mod tests {
         assert_eq!(hold(100, 3 * DEAR, 0.2), ms(0));
         assert_eq!(hold(100, DEAR / 3, 0.5), ms(0), "cheap packets");
         assert_eq!(hold(5, 3 * DEAR, 0.5), ms(0), "few links");
+    }
+
+    #[test]
+    fn a_crowds_heartbeats_hold_nothing_while_there_is_time_to_spare() {
+        let mut strain = Strain { has_crowd: true, ..Strain::default() };
+        assert_eq!(after(&mut strain, 50, [50, 40, 0]), ms(0));
+        assert_eq!(after(&mut strain, 10, [90, 0, 100]), LONGEST_HOLD);
+        assert_eq!(after(&mut strain, 8, [60, 30, 0]), ms(0));
     }
 
     #[test]

@@ -106,13 +106,15 @@ impl Admission {
         if self.waiting.len() >= CROWD {
             let ahead = own.map_or(self.hosts.len(), |_| self.waiting.len());
             let is_polite = !insists && !self.places.contains_key(&remote);
+            // TCP has shown where it comes from.
+            let is_located = initiation.way.address.is_websocket() && initiation.way.label.is_none();
             if is_polite && ahead >= if cookie == Mac::default() { THRONG } else { 2 * THRONG } {
                 return Some(Rebuff::Later(self.next_wait(now, initiation.mac)));
             }
             let period = now.0 / COOKIE_PERIOD.as_nanos() as u64;
             let cookie_in = |period: u64| secret.mac(&encode(&("cookie", period, remote)));
             let current = cookie_in(period);
-            if cookie != current && cookie != cookie_in(period.wrapping_sub(1)) {
+            if !is_located && cookie != current && cookie != cookie_in(period.wrapping_sub(1)) {
                 return Some(Rebuff::Cookie(current));
             }
             // A dialler that has grown impatient keeps its place, and takes no second one.

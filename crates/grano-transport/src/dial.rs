@@ -80,6 +80,10 @@ impl Dial {
         })
     }
 
+    pub fn has_flight(&self) -> bool {
+        self.flight.is_some()
+    }
+
     pub fn send(&self, socket: &mut dyn Socket) {
         self.send_with(socket, self.flight.as_ref().map_or(&[], |flight| &flight.first));
     }

@@ -151,7 +151,7 @@ impl Handshakes {
         };
         dial.cookie = last.map_or(Mac::default(), |dial| dial.cookie);
         dial.send(context.socket);
-        if last.is_none() {
+        if last.is_none() && (dial.has_flight() || !way.is_lossless()) {
             // A first meeting cannot wait to find out that it was lost.
             dial.send(context.socket);
         }
@@ -263,7 +263,10 @@ impl Handshakes {
                 outcomes.extend(opened.map(|opened| Outcome::Opened(opened.into())));
             }
             let Some(answer) = self.answers.get_mut(&known.unwrap_or(id)) else { continue };
-            answer.send(context, &initiation);
+            // A page queues its repeats while its socket opens, and they come together.
+            if known.is_none() || !initiation.way.is_lossless() || context.now >= answer.started + STALE {
+                answer.send(context, &initiation);
+            }
             if let (Some(id), Answered::Flight(arrival)) = (known, &mut answer.state) {
                 arrival.take(vat, &initiation.part);
                 outcomes.push(Outcome::Repeated(id));

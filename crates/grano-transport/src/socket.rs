@@ -68,6 +68,12 @@ impl Way {
         Target { address: self.address.remote, label: self.label }
     }
 
+    /// Whether it loses datagrams only with a connection: it is a WebSocket, for which a client makes up an address
+    /// with no port.
+    pub fn is_lossless(&self) -> bool {
+        self.label.is_none() && (self.address.is_websocket() || self.address.remote.port() == 0)
+    }
+
     /// See [`Socket::send`].
     #[inline]
     pub fn send(&self, socket: &mut dyn Socket, bytes: &[u8], size: usize) {
@@ -102,7 +108,7 @@ pub fn send_plain(socket: &mut dyn Socket, way: &Way, datagram: &Datagram<'_>, a
 /// Sealed datagrams on their way to one address. Those of equal size leave in one write.
 pub struct Train<'a> {
     socket: &'a mut dyn Socket,
-    way: &'a Way,
+    pub way: &'a Way,
     /// Finished datagrams, and then the one that is being written.
     pub bytes: &'a mut Vec<u8>,
     finished: usize,

@@ -75,6 +75,8 @@ pub struct Reply<H: Host> {
     /// Present if its body has gone ahead in chunks.
     pub upload: Option<u8>,
     pub urgency: Urgency,
+    /// It must not pass what has gone ahead of it.
+    pub is_ordered: bool,
 }
 
 /// Who has presented a certificate, and to whom.

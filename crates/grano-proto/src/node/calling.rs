@@ -89,6 +89,11 @@ impl<H: Host> Endpoint<H> {
         self.on(session.link, |link| link.orphan(session, number));
     }
 
+    /// Lets a call's method push parts of its result.
+    pub fn listen(&mut self, session: SessionId, number: u64, credit: u16) {
+        self.on(session.link, |link| link.listen(session, number, credit));
+    }
+
     /// Asks that a call not run. Its answer says whether that was in time.
     pub fn cancel(&mut self, session: SessionId, number: u64) {
         self.on(session.link, |link| link.cancel(session, number));

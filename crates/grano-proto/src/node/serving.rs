@@ -100,6 +100,11 @@ impl<H: Host> Endpoint<H> {
         self.on(session.link, |link| link.answer(session, question, result));
     }
 
+    /// Sends a part ahead of a call's answer, if its caller has room for it. Returns whether it has.
+    pub fn push_part(&mut self, session: SessionId, question: u64, bytes: &[u8]) -> bool {
+        self.on(session.link, |link| link.push(session, question, bytes)).unwrap_or_default()
+    }
+
     /// Whether the session's methods that have started should wait before they go on, and perhaps make replies.
     pub fn must_hold_replies(&mut self, session: SessionId) -> bool {
         self.on(session.link, |link| link.must_hold_replies(session)).unwrap_or_default()

@@ -22,6 +22,9 @@ pub struct Answer<H: Host> {
     pub is_open_redemption: bool,
     /// A one-way message is piped on it, which no stop or move has counted.
     pub has_uncounted: bool,
+    /// What its caller takes of parts, and whether any has been written.
+    pub credit: u16,
+    pub has_parts: bool,
 }
 
 /// A call that has no row is over, and whatever is piped on it is declined.

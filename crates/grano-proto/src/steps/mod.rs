@@ -3,7 +3,7 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | A plain call | `send` on the caller's side, and `serve` on the host's |
-//! | Other calls | `piping`, `cancelling`, `lines`, `refusing`, `relayed` |
+//! | Other calls | `piping`, `pushing`, `cancelling`, `lines`, `refusing`, `relayed` |
 //! | One-way messages | `started` |
 //! | Forwards | `mandates` towards their caller, and `loans` towards their target |
 //! | References | `references`, `promises`, `watch`, `cut_export` |
@@ -45,6 +45,7 @@ mod parting;
 pub mod piping;
 mod promises;
 mod pulse;
+mod pushing;
 mod rations;
 pub mod recalling;
 mod receive;

@@ -190,6 +190,8 @@ impl<H: Host> Link<H> {
             is_orphan: false,
             is_open_redemption: false,
             has_uncounted: false,
+            credit: 0,
+            has_parts: false,
         };
         let answers = &mut self.answers;
         if answers.get(number).is_none() {
@@ -510,7 +512,7 @@ impl<H: Host> Link<H> {
             }
             (Ok((payload, references)), _) => self.start_reply(
                 s,
-                Reply { question, payload, upload: None, urgency },
+                Reply { question, payload, upload: None, urgency, is_ordered: answer.has_parts },
                 references,
                 Some(answer),
             ),
@@ -543,7 +545,7 @@ impl<H: Host> Link<H> {
         references: Vec<Reference<H>>,
         answer: Option<Answer<H>>,
     ) {
-        let Reply { question, ref payload, upload, urgency } = *reply;
+        let Reply { question, ref payload, upload, urgency, is_ordered } = *reply;
         let host = match references[..] {
             [Reference::Described(Described::Object { host, .. })] => Some(host),
             _ => None,
@@ -568,14 +570,13 @@ impl<H: Host> Link<H> {
         }
         self.leaving.note_message(self.log.open_number());
         self.sessions[s].last_reply = self.log.open_number();
-        let follows_loss = self.follows_loss(s);
-        let early =
-            self.early_batch(s, payload, After::Nothing).filter(|_| upload.is_none() && !follows_loss);
+        let is_ordered = is_ordered || self.follows_loss(s);
+        let early = self.early_batch(s, payload, After::Nothing).filter(|_| upload.is_none() && !is_ordered);
         // Its references may belong to the session, so it follows a break as a call would.
         let follows_break = !payload.caps.is_empty() && self.follows_break(s);
         let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
         let content = Content { references: described.bytes[..].into(), body };
-        let is_ordered = follows_break || follows_loss || described.is_ordered || upload.is_some();
+        let is_ordered = is_ordered || follows_break || described.is_ordered || upload.is_some();
         self.write_in(early, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
         let has_sends = has_uncounted || self.sessions[s].piped_sends > 0;
         if let Some(host) = host.filter(|&host| has_unread || has_sends && host != self.sessions[s].peer) {

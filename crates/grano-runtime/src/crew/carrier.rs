@@ -38,6 +38,7 @@ pub(super) struct Carrier {
     agenda: BTreeSet<(Time, LinkId)>,
     /// Those that go back to the first worker.
     leaving: BTreeSet<LinkId>,
+    lodgers: usize,
     departed: Vec<LinkId>,
     reported: Totals,
 }
@@ -51,7 +52,7 @@ impl Carrier {
         datagrams: Transport,
         sockets: Berths,
     ) -> Self {
-        let (links, by_websocket, agenda, leaving, departed, reported) = Default::default();
+        let (links, by_websocket, agenda, leaving, lodgers, departed, reported) = Default::default();
         Self {
             vat,
             env,
@@ -63,6 +64,7 @@ impl Carrier {
             by_websocket,
             agenda,
             leaving,
+            lodgers,
             departed,
             reported,
         }
@@ -76,6 +78,7 @@ impl Carrier {
                     if let Mooring::Web(_, token) = mooring {
                         self.by_websocket.insert(token, link);
                     }
+                    self.lodgers += usize::from(tenancy.is_lodger);
                     self.links.insert(link, Carried { tenancy, mooring, due: Time(0) });
                     self.agenda.insert((Time(0), link));
                     self.leaving.extend((!is_watched).then_some(link));
@@ -119,6 +122,7 @@ impl Carrier {
     fn give_back(&mut self, link: LinkId) {
         let Some(Carried { mooring, due, tenancy }) = self.links.remove(&link) else { return };
         self.agenda.remove(&(due, link));
+        self.lodgers -= usize::from(tenancy.is_lodger);
         self.departed.push(link);
         if let Mooring::Web(_, token) = mooring {
             self.by_websocket.remove(&token);
@@ -182,6 +186,10 @@ impl Wires for Carrier {
             std::mem::take(&mut self.leaving).into_iter().for_each(|link| self.give_back(link));
         }
         self.env.counters.report(self.datagrams.totals(), &mut self.reported, 0);
+    }
+
+    fn has_crowd(&self) -> bool {
+        self.lodgers > 0
     }
 
     fn next_departed(&mut self) -> Option<LinkId> {

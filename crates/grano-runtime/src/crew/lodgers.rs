@@ -28,6 +28,10 @@ impl Lodgers {
         Self { homes: HashMap::default(), counts: vec![0; workers - 1], arrivals: VecDeque::new() }
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.homes.len()
+    }
+
     #[inline]
     pub(super) fn home(&self, link: LinkId) -> Option<WorkerId> {
         if self.homes.is_empty() { None } else { self.homes.get(&link).copied() }

@@ -76,6 +76,10 @@ impl Spreading {
         self.lodgers.home(link).or_else(|| Some(self.places.get(&link)?.worker)).unwrap_or(FIRST)
     }
 
+    pub(crate) fn lodgers(&self) -> usize {
+        self.lodgers.len()
+    }
+
     pub(crate) fn is_away(&self, link: LinkId) -> bool {
         self.worker_of(link) != FIRST
     }

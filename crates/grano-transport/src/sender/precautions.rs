@@ -43,6 +43,10 @@ impl Sender {
             _ if is_failing && purpose > Purpose::Upkeep && is_keeping_up => Haste::Prompt,
             // If it is lost, so is the acknowledgement, and the other end asks again.
             _ if is_quiet && turn.received.is_awaited && purpose != Purpose::Call => Haste::Lazy,
+            // Among a crowd the acknowledgements would be a third of the packets, and would find no loss.
+            _ if is_quiet && !self.flight.patient_gap.is_zero() && turn.train.way.is_lossless() => {
+                Haste::Lazy
+            }
             Purpose::Upkeep if is_quiet => Haste::Lazy,
             Purpose::OneWay if is_quiet => Haste::Slow,
             _ if asks && is_lossy && !has_parity && !self.queue.is_long() => Haste::Soon,

@@ -8,7 +8,7 @@ use grano_proto::{cancelled, timed_out, too_late};
 use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
-use crate::call::{Commission, Payload, Promise, Refuser, Responder};
+use crate::call::{Commission, Payload, Promise, Pushed, Refuser, Responder};
 use crate::cap::Session;
 use crate::env::Instant;
 use crate::relay::party::{Hearing, Party};
@@ -22,6 +22,8 @@ pub struct Control {
     pub(crate) promise: Option<Arc<Promise>>,
     /// Present for a facet's forward, if its caller is on another node.
     pub(crate) commission: OnceLock<Arc<Commission>>,
+    /// Present if its caller listens for parts.
+    pub(crate) pushed: OnceLock<Pushed>,
     pub(crate) state: Mutex<Controlled>,
     pub(crate) changed: Event,
 }
@@ -44,7 +46,7 @@ pub(crate) enum Stage {
 }
 
 impl Stage {
-    fn question(&self) -> Option<(Arc<Session>, u64)> {
+    pub(super) fn question(&self) -> Option<(Arc<Session>, u64)> {
         match self {
             Stage::Sent(session, number) => Some((session.clone(), *number)),
             Stage::Queued | Stage::Running => None,
@@ -68,6 +70,7 @@ impl Control {
             is_binding,
             promise,
             commission: OnceLock::new(),
+            pushed: OnceLock::new(),
             state,
             changed: Event::new(),
         })

@@ -159,6 +159,13 @@ impl Exit {
         turn::is_starting(self.call) && !self.gates.is_quiet() || !Rule::CutLateReplies.holds()
     }
 
+    /// Whether one that is made now would leave at once.
+    pub fn lets_out_now(&self) -> bool {
+        self.judgement.is_none()
+            && (self.is_open()
+                || self.peer.judge_late(&self.gates, &turn::excused(self.call)) == Verdict::Pass)
+    }
+
     /// For a result that has just been made.
     #[inline]
     pub fn judge(&mut self, result: &mut Result<Payload>) {

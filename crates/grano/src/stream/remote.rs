@@ -1,9 +1,10 @@
-//! The reader's side of a stream. It asks for one batch while it hands out the last.
+//! The reader's side of a stream. It asks for one batch while it hands out the last, and takes those that are pushed meanwhile.
 
 use std::task::{Context, Poll, ready};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use grano_vat::Pushed;
 
 use super::NEXT;
 use crate::data::shape::Shape;
@@ -19,11 +20,19 @@ pub(super) struct Remote<T> {
     items: std::vec::IntoIter<T>,
     /// Why the item after those cannot be read.
     unreadable: Option<Error>,
-    asking: Option<(Reply<Option<Batch<T>>>, Canceller)>,
+    asking: Option<Asking<T>>,
     /// The wait after a refusal.
     room: Option<BoxFuture<'static, ()>>,
     /// A call that is revoked while it waits has only `Failed`. One more call tells whether that is why.
     failure: Option<Error>,
+}
+
+struct Asking<T> {
+    reply: Reply<Option<Batch<T>>>,
+    /// It waits here while parts are left, since those came first.
+    answer: Option<Result<Option<Batch<T>>>>,
+    call: Canceller,
+    pushed: Option<Pushed>,
 }
 
 /// A list that is read up to its first unreadable item, since the reader is owed those before it.
@@ -71,14 +80,32 @@ impl<T> Remote<T> {
         }
     }
 
-    fn ask(&mut self) -> &mut Reply<Option<Batch<T>>> {
+    fn ask(&mut self) -> &mut Asking<T> {
         self.is_begun = true;
         let call = || Outgoing::new(NEXT, 1).arg::<u64>(&self.seen).call(Target::of(self.source.as_cap()));
-        &mut self.asking.get_or_insert_with(|| CallOptions::new().cancellable(call)).0
+        self.asking.get_or_insert_with(|| {
+            let (reply, call) = CallOptions::new().cancellable(call);
+            Asking { reply, answer: None, pushed: call.listen(), call }
+        })
     }
 }
 
 impl<T: OwnedData> Remote<T> {
+    fn poll_batch(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Batch<T>>>> {
+        let Asking { reply, answer, pushed, .. } = self.ask();
+        if answer.is_none()
+            && let Poll::Ready(result) = reply.poll_unpin(context)
+        {
+            *answer = Some(result);
+        }
+        if let Some(part) = pushed.as_ref().and_then(|it| it.take(context)) {
+            return Poll::Ready(data::decode(part).map(Some));
+        }
+        let Some(answer) = answer.take() else { return Poll::Pending };
+        self.asking = None;
+        Poll::Ready(answer)
+    }
+
     pub fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<T>>> {
         loop {
             if let Some(item) = self.items.next() {
@@ -89,8 +116,7 @@ impl<T: OwnedData> Remote<T> {
                 ready!(room.poll_unpin(context));
                 self.room = None;
             }
-            let answer = ready!(self.ask().poll_unpin(context));
-            self.asking = None;
+            let answer = ready!(self.poll_batch(context));
             match (answer, self.failure.take()) {
                 (Err(error), _) if error.kind() == ErrorKind::Revoked || error.is_broken() => {
                     return Poll::Ready(Err(error));
@@ -129,6 +155,6 @@ async fn room_at(source: Ref<Any>) {
 impl<T> Drop for Remote<T> {
     /// The call would keep the source alive until its next item.
     fn drop(&mut self) {
-        self.asking.iter().for_each(|(_, call)| call.cancel());
+        self.asking.iter().for_each(|it| it.call.cancel());
     }
 }

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
-use grano_vat::{BoxFuture, Call, Cap, Method, Payload, Servant, turn};
+use grano_vat::{BoxFuture, Call, Cap, Method, Payload, Responder, Servant, turn};
 use parking_lot::Mutex;
 
 use super::remote::Remote;
@@ -56,7 +56,7 @@ pub(super) fn pass_on(source: &Cap) -> Cap {
 
 impl<T: Data + 'static> Source<T> {
     /// A reference can be copied, so only its count tells a reader that she has missed items.
-    async fn next(&self, seen: Option<u64>) -> Result<Payload> {
+    async fn next(&self, seen: Option<u64>, responder: &Responder) -> Result<Payload> {
         let busy = Error::failed("this stream has another reader");
         let mut rest = {
             let Rest { ref mut items, given } = *self.0.lock();
@@ -67,35 +67,58 @@ impl<T: Data + 'static> Source<T> {
             items.as_ref().map_err(Error::clone)?;
             Rest { items: std::mem::replace(items, Err(busy)), given }
         };
-        let given = rest.given;
-        let taking = async {
-            let Some(origin) = &self.1 else { return poll_fn(|context| take(&mut rest, context)).await };
-            // Nothing else counts a batch until it is a reply, and each reader has its own copy of the items.
-            loop {
-                let unless_crowded = |context: &mut Context<'_>| match origin.object.is_crowded() {
-                    true => Poll::Ready(None),
-                    false => origin.enter(|| take(&mut rest, context)).map(Some),
-                };
-                match poll_fn(unless_crowded).await {
-                    Some(batch) => return batch,
-                    None => origin.confirm(0).await?,
+        let (mut interruption, mut has_pushed) = (pin!(interruption()), false);
+        let batch = loop {
+            let (given, mut has_waited) = (rest.given, false);
+            let (mut batch, origin) = tokio::select! {
+                biased;
+                batch = self.take(&mut rest, &mut has_waited) => (batch, self.1.as_ref()),
+                answer = &mut interruption => (answer, None),
+            };
+            // An end or an error may come of an unsaved change too.
+            if let Some(origin) = origin
+                && let Err(undone) = origin.confirm(batch.as_ref().map_or(0, |it| it.bytes.len())).await
+            {
+                (batch, rest) = (Err(undone.clone()), Rest { items: Err(undone), given });
+            }
+            // Items that come one by one would cost a call each.
+            let is_trickle = rest.given > given && (has_waited || has_pushed);
+            match batch {
+                Ok(part) if is_trickle && part.caps.is_empty() && responder.push(&part.bytes) => {
+                    has_pushed = true
                 }
+                // A failure could pass the parts, so the next call gets it.
+                Err(_) if has_pushed && rest.items.is_err() => break nothing(),
+                batch => break batch,
             }
         };
-        let (mut batch, origin) = tokio::select! {
-            biased;
-            batch = taking => (batch, self.1.as_ref()),
-            nothing = interruption() => (nothing, None),
-        };
-        // An end or an error may come of an unsaved change too.
-        if let Some(origin) = origin
-            && let Err(undone) = origin.confirm(batch.as_ref().map_or(0, |it| it.bytes.len())).await
-        {
-            (batch, rest) = (Err(undone.clone()), Rest { items: Err(undone), given });
-        }
         *self.0.lock() = rest;
         batch
     }
+
+    async fn take(&self, rest: &mut Rest<T>, has_waited: &mut bool) -> Result<Payload> {
+        let mut take = |context: &mut Context<'_>| {
+            let batch = take(rest, context);
+            *has_waited |= batch.is_pending();
+            batch
+        };
+        let Some(origin) = &self.1 else { return poll_fn(take).await };
+        // Nothing else counts a batch until it is a reply, and each reader has its own copy of the items.
+        loop {
+            let unless_crowded = |context: &mut Context<'_>| match origin.object.is_crowded() {
+                true => Poll::Ready(None),
+                false => origin.enter(|| take(context)).map(Some),
+            };
+            match poll_fn(unless_crowded).await {
+                Some(batch) => return batch,
+                None => origin.confirm(0).await?,
+            }
+        }
+    }
+}
+
+fn nothing() -> Result<Payload> {
+    data::encode(&Vec::<()>::new())
 }
 
 /// The answer to a call that should wait no longer.
@@ -106,7 +129,7 @@ async fn interruption() -> Result<Payload> {
     tokio::select! {
         biased;
         why = turn::caller_gone() => Err(why),
-        () = leaving, if is_staying => data::encode(&Vec::<()>::new()),
+        () = leaving, if is_staying => nothing(),
     }
 }
 
@@ -181,7 +204,10 @@ impl<T: Data + 'static> Servant for Source<T> {
     fn call_async(&self, call: Call) -> BoxFuture<'_> {
         let (mut request, answer) = Request::open(Incoming(call), "Stream.next");
         let seen = request.read(|arguments| arguments.next("seen"));
-        Box::pin(async move { answer.responder.reply(async { self.next(seen?).await }.await) })
+        Box::pin(async move {
+            let batch = async { self.next(seen?, &answer.responder).await }.await;
+            answer.responder.reply(batch)
+        })
     }
 
     fn may_hide_references(&self) -> bool {
