@@ -1,6 +1,7 @@
 """Runs three nodes for the packages' tests, prints their tickets as a line of JSON, and ends with its input.
 
-With `--relays` it runs two more, each by itself, as relays.
+With `--relays` it runs two more, each by itself, as relays. With `--url URL` the three are at 10.0.0.1 to 10.0.0.3,
+which must be this machine's, and all advertise that.
 
 `GRANO` names the program to run, which is grano-cli's example `desk`.
 """
@@ -23,6 +24,8 @@ HOST = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.{random.randint(1
 PORTS = {"carol": 7390, "alice": 7392, "bob": 7394}
 RELAY_PORTS = {"firstRelay": 7400, "secondRelay": 7402}
 PROXY_PORT = 7443
+URL = sys.argv[sys.argv.index("--url") + 1] if "--url" in sys.argv else None
+ADDRESSES = [f"10.0.0.{n}:7100" for n in (1, 2, 3)] if URL else [f"{HOST}:{it}" for it in PORTS.values()]
 
 
 def grano(*words: object) -> str:
@@ -32,7 +35,8 @@ def grano(*words: object) -> str:
 def start(folder: Path, port: int) -> subprocess.Popen[bytes]:
     config = folder / "grano.toml"
     text = config.read_text().replace("127.0.0.1", HOST)
-    config.write_text(text.replace("advertise = [", f'advertise = ["wss://{HOST}:{PROXY_PORT}/{port}", '))
+    url = URL or f"wss://{HOST}:{PROXY_PORT}/{port}"
+    config.write_text(text.replace("advertise = [", f'advertise = ["{url}", '))
     with (folder / "node.log").open("w") as log:
         return subprocess.Popen(
             [GRANO, "-c", folder, "node"], stdin=subprocess.DEVNULL, stdout=log, stderr=log
@@ -62,7 +66,7 @@ def mint(folder: Path, tenant: str, kind: str, *options: str) -> str:
 def main() -> None:
     with contextlib.ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        grano("init", root, *(f"-a{HOST}:{port}" for port in PORTS.values()))
+        grano("init", root, *(f"-a{address}" for address in ADDRESSES))
         folders = {name: root / f"node{index}" for index, name in enumerate(PORTS)}
         nodes = {}
         for name, port in PORTS.items():

@@ -1,14 +1,13 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { once } from 'node:events';
-import { existsSync, readFileSync } from 'node:fs';
 import http from 'node:http';
 import https from 'node:https';
 import { type AddressInfo, connect, type Socket } from 'node:net';
 import { type Duplex, pipeline } from 'node:stream';
 import { test } from 'node:test';
 import type { Browser, Page } from 'playwright-core';
-import { launch } from './chromium.js';
+import { launch, serveFile } from './chromium.js';
 import { startCluster, startClusterWithRelays } from './cluster.js';
 import type * as Loops from './loops.js';
 import { loops } from './loops.js';
@@ -22,18 +21,6 @@ declare function killCarol(): Promise<void>;
 declare function killRelay(): Promise<void>;
 declare function drop(): Promise<void>;
 declare function stall(): Promise<void>;
-
-const PAGE = `<script type="importmap">{"imports": {"grano": "/node_modules/grano/dist/browser.js"}}</script>
-<script type="module">import * as scenario from '/scenario.js'; window.scenario = scenario;</script>
-<script type="module">import { runLoop } from '/loops.js'; window.runLoop = runLoop;</script>`;
-
-function serveFile(request: http.IncomingMessage, response: http.ServerResponse): void {
-  const file = `.${new URL(request.url ?? '/', 'http://localhost').pathname}`;
-  const type = file.endsWith('.wasm') ? 'application/wasm' : 'text/javascript';
-  if (file === './') response.setHeader('content-type', 'text/html').end(PAGE);
-  else if (existsSync(file)) response.setHeader('content-type', type).end(readFileSync(file));
-  else response.writeHead(404).end();
-}
 
 /** Serves the page over HTTPS, and passes `wss://HOST/PORT` on to the node at that port. */
 function reverseProxy(site: Site, onlyPort?: number, others: 'fail' | 'hang' = 'fail'): http.Server {

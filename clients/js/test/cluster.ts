@@ -19,6 +19,7 @@ export function grano(...words: string[]): string {
 
 export const startCluster = () => start<Site>();
 export const startClusterWithRelays = () => start<RelayedSite>('--relays');
+export const startClusterBehind = (url: string) => start<Site>('--url', url);
 
 async function start<S>(...options: string[]): Promise<S & AsyncDisposable> {
   const child = spawn('python3', [`${CHECKOUT}/clients/cluster.py`, ...options], {

@@ -536,3 +536,18 @@ export async function outlastStall(site: Site, stall: () => unknown): Promise<vo
   await stall();
   same(await grano.withOptions(desk, { timeoutMs: 7500 }).echo(1), 1);
 }
+
+/** A load balancer deals their sockets among three nodes, so most land on the wrong one. */
+export async function shareBehindOneUrl(site: Site, restartProxy: () => unknown): Promise<void> {
+  await using clients = new AsyncDisposableStack();
+  const logs: Ref<Log>[] = [];
+  for (const line of upTo(4)) {
+    const me = clients.use(await grano.connect());
+    const log = await me.open<Desk>(site.carol).new_log();
+    grano.oneway(log).append(line);
+    same(await me.open<Desk>(site.bob).ask(log, 'read', []), { Ok: [line] });
+    logs.push(log);
+  }
+  await restartProxy();
+  same(await Promise.all(logs.map((log) => log.read())), [[0], [1], [2], [3]]);
+}

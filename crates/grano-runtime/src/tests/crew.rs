@@ -11,19 +11,19 @@ use super::support::{Latch, Node, PATIENCE, echo, eventually, object};
 use crate::NetConfig;
 use crate::crew::FIRST;
 
-fn restless() -> NetConfig {
+pub(super) fn restless() -> NetConfig {
     NetConfig { threads: 4, has_restless_workers: true, ..NetConfig::default() }
 }
 
 /// Gives a node a root that notes which workers have run it.
-fn watch(node: &Node) -> Arc<Mutex<BTreeSet<WorkerId>>> {
+pub(super) fn watch(node: &Node) -> Arc<Mutex<BTreeSet<WorkerId>>> {
     let workers = Arc::new(Mutex::new(BTreeSet::new()));
     let seen = workers.clone();
     node.peer.set_root(node.peer.host(object(move || _ = seen.lock().insert(current_worker()))));
     workers
 }
 
-async fn call_until(root: &Cap, is_done: impl Fn() -> bool) {
+pub(super) async fn call_until(root: &Cap, is_done: impl Fn() -> bool) {
     let end = Instant::now() + PATIENCE;
     while !is_done() {
         assert!(Instant::now() < end, "the link never went where it should");
@@ -88,4 +88,20 @@ async fn a_node_that_closes_ends_every_workers_threads() {
     carol.driver.close();
     eventually("the threads ended", || carol.driver.crew.envs().all(|env| env.pool.threads() == 0)).await;
     eventually("the reference broke", || root.failure().is_some()).await;
+}
+
+#[tokio::test]
+async fn a_crowds_link_goes_to_a_further_worker_at_once_and_stays_there() {
+    let net = NetConfig { threads: 2, has_restless_workers: false, ..NetConfig::default() };
+    let carol = Node::keyed(net, Config { eager_links: 0, ..Config::default() }, super::support::new_key());
+    let (workers, alice) = (watch(&carol), Node::start());
+    let root = alice.reach(&carol);
+    call_until(&root, || workers.lock().contains(&WorkerId(1))).await;
+    // Two workers that are this idle would become one by then.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    workers.lock().clear();
+    root.call(Payload::call("ping")).await.unwrap();
+    assert_eq!(*workers.lock(), [WorkerId(1)].into());
+    drop((root, alice));
+    eventually("its connection ended", || carol.driver.stats().connections == 0).await;
 }

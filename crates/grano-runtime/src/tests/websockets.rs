@@ -1,6 +1,8 @@
 //! A node behind a stand-in for a browser, which passes another node's datagrams on over WebSocket.
 
 use futures_util::{SinkExt, StreamExt};
+use grano_transport::NodeName;
+use grano_vat::{Config, Contact, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::sync::mpsc;
@@ -8,23 +10,44 @@ use tokio_tungstenite::WebSocketStream;
 use tungstenite::Message;
 use tungstenite::protocol::frame::coding::CloseCode;
 
-use super::support::{Node, echo};
+use super::crew::{call_until, restless, watch};
+use super::support::{Node, echo, new_key};
 use crate::{DialPolicy, NetConfig};
 
 async fn connect(address: std::net::SocketAddr) -> WebSocketStream<TcpStream> {
+    open(address, &format!("ws://{address}/any/path")).await.unwrap()
+}
+
+async fn open(address: std::net::SocketAddr, url: &str) -> tungstenite::Result<WebSocketStream<TcpStream>> {
     let stream = TcpStream::connect(address).await.unwrap();
-    tokio_tungstenite::client_async(format!("ws://{address}/any/path"), stream).await.unwrap().0
+    Ok(tokio_tungstenite::client_async(url, stream).await?.0)
+}
+
+fn url_of(node: &Contact) -> String {
+    NodeName::of(node.key).add_to("ws://127.0.0.1/grano")
 }
 
 /// A node that can be reached only over WebSocket. Each message to the sender replaces the connection.
 async fn behind_websocket() -> (Node, mpsc::Sender<()>) {
+    behind(NetConfig::default(), Config::default(), None).await
+}
+
+/// Its WebSockets come by way of any `other` node, which is told where it is.
+async fn behind(net: NetConfig, config: Config, other: Option<&Node>) -> (Node, mpsc::Sender<()>) {
     let udp = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let advertise = vec!["wss://127.0.0.1:1/passed-over".into(), udp.local_addr().unwrap().to_string()];
     let node =
-        Node::with(NetConfig { advertise, dial_policy: DialPolicy::PublicOnly, ..NetConfig::default() });
-    let (address, (cut, mut cuts)) = (node.driver.local_addr(), mpsc::channel(1));
+        Node::keyed(NetConfig { advertise, dial_policy: DialPolicy::PublicOnly, ..net }, config, new_key());
+    let contact = Contact { key: node.contact().key, hints: vec![node.driver.local_addr().to_string()] };
+    let (address, url, (cut, mut cuts)) =
+        (other.unwrap_or(&node).driver.local_addr(), url_of(&contact), mpsc::channel(1));
+    other.inspect(|other| other.driver.trusting()(contact));
+    let connect = move || {
+        let url = url.clone();
+        async move { open(address, &url).await.unwrap() }
+    };
     tokio::spawn(async move {
-        let (mut web, mut buffer, mut caller) = (connect(address).await, vec![0; 1 << 16], None);
+        let (mut web, mut buffer, mut caller) = (connect().await, vec![0; 1 << 16], None);
         loop {
             tokio::select! {
                 Ok((length, from)) = udp.recv_from(&mut buffer) => {
@@ -35,7 +58,7 @@ async fn behind_websocket() -> (Node, mpsc::Sender<()>) {
                     assert!(message.len() <= 9000, "it would hold a slow line up");
                     let _ = udp.send_to(&message.into_data(), caller.unwrap()).await;
                 }
-                Some(()) = cuts.recv() => web = connect(address).await,
+                Some(()) = cuts.recv() => web = connect().await,
             }
         }
     });
@@ -44,7 +67,53 @@ async fn behind_websocket() -> (Node, mpsc::Sender<()>) {
 
 #[tokio::test]
 async fn calls_of_any_size_arrive_in_order_and_outlast_their_connection() {
-    let (alice, (carol, cut)) = (Node::start(), behind_websocket().await);
+    calls_outlast_connections(behind_websocket().await).await;
+}
+
+#[tokio::test]
+async fn so_do_those_that_another_node_of_the_fleet_passes_on() {
+    let other = Node::start();
+    calls_outlast_connections(behind(NetConfig::default(), Config::default(), Some(&other)).await).await;
+    assert_eq!(other.driver.stats().handshakes, 0);
+}
+
+#[tokio::test]
+async fn a_request_for_a_node_that_is_down_gets_502() {
+    let (node, down) = (Node::start(), Node::start());
+    let contact = down.contact();
+    drop(down);
+    node.driver.trusting()(contact.clone());
+    let refusal = open(node.driver.local_addr(), &url_of(&contact)).await.unwrap_err();
+    assert!(matches!(&refusal, tungstenite::Error::Http(response) if response.status() == 502), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_websocket_moves_among_the_workers_with_its_link() {
+    let (alice, (carol, cut)) = (Node::start(), behind(restless(), Config::default(), None).await);
+    let (workers, root) = (watch(&carol), alice.reach(&carol));
+    for _ in 0..3 {
+        call_until(&root, || workers.lock().len() == 4).await;
+        workers.lock().clear();
+        cut.send(()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn so_does_one_of_a_crowd_and_it_can_be_replaced_there() {
+    let net = NetConfig { threads: 2, has_restless_workers: false, ..NetConfig::default() };
+    let (carol, cut) = behind(net, Config { eager_links: 0, ..Config::default() }, None).await;
+    let (workers, alice) = (watch(&carol), Node::start());
+    let root = alice.reach(&carol);
+    for round in 1..3 {
+        call_until(&root, || carol.driver.stats().links_moved >= round).await;
+        workers.lock().clear();
+        call_until(&root, || workers.lock().contains(&WorkerId(1))).await;
+        cut.send(()).await.unwrap();
+    }
+}
+
+async fn calls_outlast_connections((carol, cut): (Node, mpsc::Sender<()>)) {
+    let alice = Node::start();
     let root = alice.reach(&carol);
     for round in 0..3 {
         let calls = [0, 1, 5000, 900_000].map(|length| echo(&root, &vec![7; length]));

@@ -304,3 +304,107 @@ async fn a_channel_ends_only_when_its_producer_says_so() -> Result<()> {
     assert!(sum_until(None).await.unwrap_err().message().contains("dropped before its end"));
     Ok(())
 }
+
+const A_MOMENT: Duration = Duration::from_millis(10);
+
+/// A tap whose reader has asked, and has had nothing yet.
+async fn awaited_tap(spring: &Ref<Spring>) -> Result<Stream<u64>> {
+    let mut items = spring.tap().await?;
+    assert!(timeout(A_WHILE, items.next()).await.is_err());
+    Ok(items)
+}
+
+#[tokio::test(start_paused = true)]
+async fn items_that_come_one_by_one_need_no_word_from_their_reader() -> Result<()> {
+    let network = Network::new();
+    let alice = network.peer().await;
+    let (spring, _revoker, own, host) = shared(&network, &alice).await?;
+    let mut items = awaited_tap(&spring).await?;
+    network.mute(&alice, &host);
+    for item in 0..20 {
+        own.pour(item).await?;
+        assert_eq!(timeout(A_WHILE, items.next()).await.expect("it is pushed")?, Some(item));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn pushing_stops_with_its_credit_and_loses_nothing() -> Result<()> {
+    let network = Network::new();
+    let alice = network.peer().await;
+    let (spring, _revoker, own, _host) = shared(&network, &alice).await?;
+    let (mut items, mut poured) = (awaited_tap(&spring).await?, 0);
+    while own.pour(poured).await? == 1 {
+        poured += 1;
+        assert!(poured < 520, "16 KiB and the channel hold no more");
+        sleep(A_MOMENT).await;
+    }
+    assert!(poured > 400, "{poured}");
+    for item in 0..poured {
+        assert_eq!(items.next().await?, Some(item));
+    }
+    own.pour(poured).await?;
+    assert_eq!(items.next().await?, Some(poured));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_pushed_after_a_revocation() -> Result<()> {
+    let network = Network::new();
+    let alice = network.peer().await;
+    let (spring, revoker, own, _host) = shared(&network, &alice).await?;
+    let mut items = awaited_tap(&spring).await?;
+    own.pour(1).await?;
+    sleep(A_MOMENT).await;
+    revoker.revoke().await;
+    own.pour(2).await?;
+    assert_eq!(items.next().await?, Some(1));
+    assert_eq!(items.next().await.unwrap_err().kind(), ErrorKind::Revoked);
+    Ok(())
+}
+
+/// Its maker knows nothing of that gate.
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_came_in_through_a_share_is_pushed_nothing() -> Result<()> {
+    let network = Network::new();
+    let alice = network.peer().await;
+    let (spring, revoker, own, _host) = shared(&network, &alice).await?;
+    let (tap, items) = mpsc::channel::<Result<Option<u64>>>(8);
+    spring.keep(Stream::from(items)).await?;
+    let first = own.next_kept();
+    sleep(A_WHILE).await;
+    tap.send(Ok(Some(0))).await.unwrap();
+    assert_eq!(first.await?, Some(0));
+    revoker.revoke().await;
+    for item in 1..4 {
+        let _ = tap.send(Ok(Some(item))).await;
+        sleep(A_WHILE).await;
+    }
+    // The call that was waiting may bring one.
+    let later = [own.next_kept().await, own.next_kept().await];
+    assert_eq!(later[1].as_ref().map_err(Error::kind), Err(ErrorKind::Revoked), "{later:?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_end_or_a_failure_comes_after_all_that_was_pushed() -> Result<()> {
+    let network = Network::new();
+    let alice = network.peer().await;
+    for ending in [Ok(None), Err(Error::failed("a bad sector"))] {
+        let (host, (tap, items)) = (network.peer().await, mpsc::channel(8));
+        let own = host.host(Spring::default());
+        let spring = give(&host, &own, &alice).await?;
+        spring.keep(Stream::from(items)).await?;
+        let first = own.next_kept();
+        for item in (0..5).map(|it| Ok(Some(it))).chain([ending.clone()]) {
+            sleep(A_WHILE).await;
+            tap.send(item).await.unwrap();
+        }
+        assert_eq!(first.await?, Some(0));
+        for item in 1..5 {
+            assert_eq!(own.next_kept().await?, Some(item));
+        }
+        assert_eq!(own.next_kept().await.map_err(|it| it.kind()), ending.map_err(|it| it.kind()));
+    }
+    Ok(())
+}
