@@ -8,6 +8,8 @@ use grano_client::seam::Place;
 use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use tungstenite::handshake::MidHandshake;
 use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{ClientHandshake, Error, HandshakeError, Message, WebSocket};
@@ -18,6 +20,9 @@ pub const MOST_CLIENTS: u32 = 1 << 23;
 const READS: usize = 16;
 /// What a WebSocket keeps while it opens.
 const EARLY_DATAGRAMS: usize = 4;
+
+/// The kernel takes milliseconds to find a port once half of an address's are in use.
+const WEBSOCKETS_AT_ADDRESS: u32 = 4096;
 
 /// Takes a client's number, where a datagram came from, and its bytes.
 pub type Take<'a> = &'a mut dyn FnMut(u32, Place, &[u8]);
@@ -102,8 +107,7 @@ impl WebSockets {
     }
 
     fn dial(&mut self, client: u32, url: String) -> Option<Token> {
-        let mut stream =
-            TcpStream::connect(url.strip_prefix("ws://")?.split('/').next()?.parse().ok()?).ok()?;
+        let mut stream = connect(client, url.strip_prefix("ws://")?.split('/').next()?.parse().ok()?).ok()?;
         stream.set_nodelay(true).ok()?;
         self.last_token.0 += 1;
         self.registry.register(&mut stream, self.last_token, Interest::READABLE | Interest::WRITABLE).ok()?;
@@ -112,6 +116,18 @@ impl WebSockets {
             Connection { client, url, phase: Some(Phase::Connecting(stream)), early: Vec::new() };
         self.connections.insert(self.last_token, connection);
         Some(self.last_token)
+    }
+}
+
+/// Many share an address, as behind a proxy.
+fn connect(client: u32, to: SocketAddr) -> io::Result<TcpStream> {
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?;
+    let own = Ipv4Addr::from_bits(FIRST_ADDRESS + client / WEBSOCKETS_AT_ADDRESS);
+    net::bind(&socket, &SocketAddr::from((own, 0)))?;
+    match net::connect(&socket, &to) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(TcpStream::from_std(socket.into())),
+        Err(error) => Err(error.into()),
     }
 }
 
