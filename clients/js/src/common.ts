@@ -1,5 +1,5 @@
 // All that the package exports, but for `connect`.
-export type { Client, Reconnecting } from './client.js';
+export type { Client } from './client.js';
 export {
   Cancelled,
   type ErrorKind,
@@ -18,6 +18,7 @@ export {
 export { type Call, currentCall, type Roles } from './hosting.js';
 export { expose } from './methods.js';
 export * from './operations.js';
+export type { Reconnecting } from './reconnecting.js';
 export type { Items } from './sources.js';
 export { items, type Stream } from './streams.js';
 export type * from './types.js';

@@ -30,6 +30,12 @@ export interface Log {
   stall(): string;
 }
 
+interface Plan {
+  append(line: string): number;
+  read(): string;
+  follow(after: string | 0): grano.Stream<[string, string]>;
+}
+
 export interface Desk {
   echo(value: unknown): unknown;
   typed(sample: object): object;
@@ -412,15 +418,28 @@ export async function run(name: string, site: Site): Promise<void> {
 /** `kill` ends Carol's node. */
 export async function followTakeover(site: Site, kill: () => unknown): Promise<void> {
   await using me = await grano.connect();
-  using plan = me.keepOpen<{ append(line: string): number; read(): string }>(site.plan);
+  using plan = me.keepOpen<Plan>(site.plan);
   const before = await plan.get();
   await before.append('Saved.');
+  const lines = plan.resuming(0, (doc, after) => doc.follow(after));
+  same((await lines.next()).value?.[1], 'Saved.');
+  const second = lines.next();
   await kill();
+  let attempts = 0;
+  const retried = plan.retry((doc) => (attempts++ > 0 ? doc : before).read());
   same((await grano.broken(before)).name, 'NotDelivered');
   await fails(before.append('Lost.'), grano.NotDelivered);
   same(await plan.get().read(), 'Saved.\n');
   await using newcomer = await grano.connect();
   same(await newcomer.open(site.plan).read(), 'Saved.\n');
+  same([await retried, attempts > 1], ['Saved.\n', true]);
+  await plan.retry((doc) => doc.append('Later.'));
+  same((await second).value?.[1], 'Later.');
+  await lines.return();
+  await fails(
+    plan.retry((doc) => grano.call(doc, 'no_such_method')),
+    grano.Invalid,
+  );
 }
 
 class Greeter {

@@ -32,6 +32,21 @@ test('streams', async (all) => {
     await fails(items(plan.follow(0), { signal: AbortSignal.timeout(300) }).next(), Cancelled);
   });
 
+  await all.test('lines are pushed to a reader who does not ask', async () => {
+    await using site = await startCluster();
+    await using me = await connect();
+    const plan = me.open<Document>(site.plan);
+    const lines = items(plan.follow(0));
+    const first = lines.next();
+    const pause = () => new Promise((wake) => setTimeout(wake, 300));
+    await pause();
+    for (const line of ['a', 'b', 'c']) await plan.append(line);
+    await pause();
+    process.kill(site.carolsPid, 'SIGKILL');
+    const heard = [await first, await lines.next(), await lines.next()];
+    assert.equal(heard.map(({ value }) => value?.[1]).join(''), 'abc');
+  });
+
   await all.test('a reader hears lines until she is revoked', async () => {
     const lines = items(plan.follow(0));
     const first = lines.next();

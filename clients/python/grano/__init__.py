@@ -2,7 +2,7 @@
 
 from msgpack import ExtType as Extension
 
-from ._client import Client, Connecting, Reconnecting, connect
+from ._client import Client, Connecting, connect
 from ._errors import (
     Cancelled,
     Error,
@@ -35,6 +35,7 @@ from ._operations import (
     revocable,
     with_options,
 )
+from ._reconnecting import Reconnecting
 from ._references import AnyRef, Ref, Reply
 from ._streams import Stream, items
 

@@ -1,31 +1,15 @@
 import asyncio
 from collections.abc import AsyncIterable, Generator, Iterable, Sequence
-from typing import Any, Generic, Self, TypeVar, cast, overload
+from typing import Any, TypeVar, cast, overload
 
 from ._hosting import Objects, Roles
 from ._maker import Maker
-from ._references import AnyRef, Handle, Ref, Reply, ask, start_wait
+from ._reconnecting import Reconnecting
+from ._references import AnyRef, Handle, Ref, Reply, start_wait
 from ._streams import Stream
 
 R = TypeVar("R", bound=Ref)
 T = TypeVar("T")
-
-
-class Reconnecting(Generic[R]):
-    """A ticket that is kept open. `with` stops that at the end of the block."""
-
-    def __init__(self, handle: Handle) -> None:
-        self._handle = handle
-
-    def get(self) -> R:
-        """A reference that has not broken. It waits for one, and fails once the ticket is refused."""
-        return cast(R, ask("Current", self._handle))
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._handle._release()
 
 
 class Client:

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import os
+import signal
 import subprocess
 from dataclasses import dataclass
 
@@ -80,3 +81,32 @@ async def test_no_item_is_missing_before_one_that_cannot_be_read(me: grano.Clien
     for _ in range(2):
         with pytest.raises(grano.Failed, match="cannot be read"):
             await anext(reading)
+
+
+async def test_a_kept_ticket_resumes_and_retries_through_a_kill(me: grano.Client, own_site: Site) -> None:
+    with me.keep_open(own_site["plan"]) as plan:
+        before = await plan.get()
+        await before.append("one")
+        lines = plan.resuming(0, lambda doc, after: doc.follow(after))
+        assert (await anext(lines))[1] == "one"
+        second = asyncio.ensure_future(anext(lines))
+        os.kill(int(own_site["carolsPid"]), signal.SIGKILL)
+        stale = [before]
+        assert await plan.retry(lambda doc: (stale.pop() if stale else doc).read()) == "one\n"
+        await plan.retry(lambda doc: doc.append("two"))
+        assert (await second)[1] == "two"
+        await lines.aclose()
+        with pytest.raises(grano.Invalid):
+            await plan.retry(lambda doc: doc.no_such_method())
+
+
+async def test_lines_are_pushed_to_a_reader_who_does_not_ask(me: grano.Client, own_site: Site) -> None:
+    plan = me.open(own_site["plan"])
+    lines = grano.items(plan.follow())
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(anext(lines), 0.3)
+    for number in range(5):
+        await plan.append(str(number))
+    await asyncio.sleep(0.3)
+    os.kill(int(own_site["carolsPid"]), signal.SIGKILL)
+    assert [(await anext(lines))[1] for _ in range(5)] == list("01234")

@@ -1,14 +1,5 @@
 // A document of the workspace, used through any number of breaks.
-import {
-  type Client,
-  call,
-  GranoError,
-  Invalid,
-  items,
-  type Reconnecting,
-  type Ref,
-  type Stream,
-} from 'grano';
+import { type Client, call, Invalid, type Reconnecting, type Ref, type Stream } from 'grano';
 
 export type GrantId = Uint8Array;
 
@@ -41,8 +32,6 @@ export interface Follower {
   clear(): void;
 }
 
-const PASSING = ['NotDelivered', 'OutcomeUnknown', 'Overloaded'];
-const PAUSE_MS = 250;
 const WATCH_MS = 2000;
 
 const sleep = (ms: number) => new Promise((wake) => setTimeout(wake, ms));
@@ -61,15 +50,8 @@ export class OpenDoc {
   }
 
   /** Tries again after each break, so `use` must be safe to repeat. */
-  async insist<T>(use: (doc: Ref<Doc>) => Promise<T>): Promise<T> {
-    for (;;) {
-      try {
-        return await this.once(use);
-      } catch (error) {
-        if (!(error instanceof GranoError && PASSING.includes(error.name))) throw error;
-      }
-      await sleep(PAUSE_MS);
-    }
+  insist<T>(use: (doc: Ref<Doc>) => Promise<T>): Promise<T> {
+    return this.#kept.retry(use);
   }
 
   /** Every try has the same key, so the line is added once. */
@@ -85,18 +67,15 @@ export class OpenDoc {
   }
 
   async #read(follower: Follower): Promise<never> {
-    let last: string | 0 = 0;
     for (;;) {
+      let hasLines = false;
       try {
-        await this.insist(async (doc) => {
-          for await (const [position, line] of items(doc.follow(last))) {
-            last = position;
-            follower.add(line);
-          }
-        });
+        for await (const [, line] of this.#kept.resuming(0, (doc, after) => doc.follow(after))) {
+          hasLines = true;
+          follower.add(line);
+        }
       } catch (error) {
-        if (!(error instanceof Invalid && last)) throw error;
-        last = 0;
+        if (!(error instanceof Invalid && hasLines)) throw error;
         follower.clear();
       }
     }

@@ -124,7 +124,7 @@ async function show(ticket: string): Promise<void> {
 addEventListener('hashchange', () => location.reload());
 addEventListener('beforeunload', (event) => part('unsaved').hasChildNodes() && event.preventDefault());
 show(location.hash.slice(1)).catch((error) => {
-  const hasEnded = error instanceof Revoked || error instanceof Refused;
+  const hasEnded = [error, error.cause].some((it) => it instanceof Revoked || it instanceof Refused);
   offer([]);
   showStatus('ended', hasEnded ? 'Your access has ended.' : `Cannot show the document: ${reason(error)}`);
 });

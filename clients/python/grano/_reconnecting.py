@@ -1,0 +1,98 @@
+"""A ticket that is kept open, and work that goes on through its breaks."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from typing import Generic, Self, TypeVar, cast
+
+from ._errors import Error, Failed, Invalid, OutcomeUnknown, Refused, Revoked
+from ._references import Handle, Ref, ask
+from ._streams import Stream, items
+
+R = TypeVar("R", bound=Ref)
+T = TypeVar("T")
+
+_FIRST_PAUSE_SECONDS = 0.05
+_LONGEST_PAUSE_SECONDS = 5.0
+# Far less than a host keeps a key for.
+_GIVE_UP_SECONDS = 86_400
+
+
+class _Setbacks:
+    """The errors since the last success."""
+
+    def __init__(self) -> None:
+        self._pause = _FIRST_PAUSE_SECONDS
+        self._has_failed = False
+
+    async def outlast(self, error: Error) -> bool:
+        """Pauses and returns true, if another attempt may fare better."""
+        # It may be an undone save. The method's own error will come again.
+        has_failed = isinstance(error, Failed) and not error.is_lost_forward
+        if isinstance(error, Revoked | Refused | Invalid) or (has_failed and self._has_failed):
+            return False
+        self._has_failed = has_failed
+        await asyncio.sleep(self._pause * random.uniform(0.5, 1))
+        self._pause = min(2 * self._pause, _LONGEST_PAUSE_SECONDS)
+        return True
+
+
+class Reconnecting(Generic[R]):
+    """A ticket that is kept open. `with` stops that at the end of the block."""
+
+    def __init__(self, handle: Handle) -> None:
+        self._handle = handle
+
+    def get(self) -> R:
+        """A reference that has not broken. It waits for one, and fails once the ticket is refused."""
+        return cast(R, ask("Current", self._handle))
+
+    async def retry(self, attempt: Callable[[R], Awaitable[T]]) -> T:
+        """Runs `attempt` with such a reference, and again after each break, timeout or overload, for a day.
+
+        So its calls must be harmless to repeat, or have the same key each time. An error that `did_not_run`
+        holds for every attempt, and any other that ends it is the `__cause__` of an `OutcomeUnknown`.
+        """
+        setbacks, may_have_run, end = _Setbacks(), False, time.time() + _GIVE_UP_SECONDS
+        while True:
+            opened = None
+            try:
+                with (opened := await self.get()):
+                    return await attempt(opened)
+            except Error as error:
+                if opened is not None and time.time() < end and await setbacks.outlast(error):
+                    may_have_run |= not error.did_not_run
+                elif may_have_run and error.did_not_run:
+                    why = f"an earlier attempt may have run, and the last did not: {error}"
+                    raise OutcomeUnknown(why) from error
+                else:
+                    raise
+
+    async def resuming(
+        self, after: str | int, follow: Callable[[R, str | int], Stream[tuple[str, T]]]
+    ) -> AsyncGenerator[tuple[str, T], None]:
+        """Follows a log through restarts and takeovers, with no gap and no repeat.
+
+        `follow` is given the position of the last item, at first `after`. A revocation or a failure ends it,
+        and so does a wait that is cancelled.
+        """
+        setbacks = _Setbacks()
+        while True:
+            with await self.get() as opened:
+                try:
+                    async with contextlib.aclosing(items(follow(opened, after))) as each:
+                        async for position, item in each:
+                            after, setbacks = position, _Setbacks()
+                            yield position, item
+                    return
+                except Error as error:
+                    if not await setbacks.outlast(error):
+                        raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._handle._release()
