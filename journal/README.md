@@ -108,6 +108,9 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Pacing calls that are answered late](late-answers.md)
 - [A node whose packets fill its machine](full-nodes.md)
 - [A node with a crowd](crowds.md)
+- [A crowd on several cores](crowds-on-workers.md)
+- [Pushing a stream's items](pushed-items.md)
+- [One URL for a whole fleet](one-url.md)
 - [A node that is behind answers at once](quick-replies.md)
 
 ### The network

@@ -76,6 +76,7 @@ impl Driver {
         let spreading = Spreading::new(crew.clone(), net.has_restless_workers);
         let resolver = Resolver::new(addresses.clone(), counters.clone(), env.wakeup.clone());
         let datagrams = Transport::new(vat.clone(), &key, rand::random()).with_relays(net.relays);
+        let datagrams = if net.threads > 1 { datagrams.keep_first_datagrams() } else { datagrams };
         let switchboard = datagrams.switchboard().clone();
         let usher = Usher::new(NodeName::of(key.public()), addresses.clone());
         let network = Network::new(

@@ -105,7 +105,7 @@ counters! {
     wakeups,
     /// Times that a slow method made another thread take the sockets over.
     takeovers,
-    /// Times that a link was given to a further worker, because another was nearly full.
+    /// Times that a link was given to a further worker, because another was nearly full or it is one of a crowd's.
     links_moved,
 }
 

@@ -19,7 +19,7 @@ const CROWD: usize = 32;
 const FEW: usize = 8;
 /// One who would wait behind this many is put off, or behind twice as many once he has brought a cookie.
 const THRONG: usize = 128;
-/// Those who are put off are to return this far apart. Beyond half of the longest wait, they are spread over the rest.
+/// Those who are put off are to return a little faster than others are answered, but at least this far apart. Beyond half of the longest wait, they are spread over the rest.
 const RETURN_GAP: Duration = Duration::from_micros(200);
 const SHORTEST_WAIT: Duration = Duration::from_millis(50);
 pub const LONGEST_WAIT: Duration = Duration::from_secs(7);
@@ -81,6 +81,8 @@ pub struct Admission {
     serial: u64,
     /// When the last who was put off is to return.
     last_return: Time,
+    /// The usual time between two answers while a throng waits, and when the last was.
+    pace: (Duration, Time),
 }
 
 /// The round in which an initiation is answered, and its serial number. A host has one in each round. Round zero is
@@ -134,9 +136,18 @@ impl Admission {
     /// If they came again as they liked, refusing them would leave no time for letting any in.
     fn next_wait(&mut self, now: Time, [random, ..]: Mac) -> Duration {
         let half = LONGEST_WAIT / 2;
-        self.last_return = (self.last_return + RETURN_GAP).clamp(now + SHORTEST_WAIT, now + half);
+        self.last_return =
+            (self.last_return + RETURN_GAP.max(self.pace.0 * 3 / 4)).clamp(now + SHORTEST_WAIT, now + half);
         let wait = self.last_return - now;
         if wait == half { half + half * random.into() / 256 } else { wait }
+    }
+
+    pub fn note_answer(&mut self, now: Time) {
+        let gap = now - std::mem::replace(&mut self.pace.1, now);
+        if self.waiting.len() >= CROWD {
+            // A stall says nothing of the pace after it.
+            self.pace.0 = (self.pace.0 * 255 + gap.min(SHORTEST_WAIT)) / 256;
+        }
     }
 
     fn insert(&mut self, round: u64, initiation: Initiation) {
@@ -228,6 +239,19 @@ mod tests {
         let in_second = |second| waits.iter().filter(|wait| wait.as_secs() == second).count();
         assert!((0..7).all(|second| (4500..25_000).contains(&in_second(second))) && in_second(7) == 0);
         assert_eq!(dial(100_000, true), None);
+    }
+
+    #[test]
+    fn those_who_are_put_off_return_about_as_fast_as_they_can_be_answered() {
+        let (mut admission, gap) = (Admission::default(), Duration::from_millis(2));
+        for port in 1..100 {
+            let (from, mac, noise, part) = Default::default();
+            let way = Target::from(SocketAddr::from(([127, 0, 0, 1], port))).into();
+            admission.insert(1, Initiation { way, from, mac, noise, part });
+        }
+        (0..2000).for_each(|answer| admission.note_answer(Time(0) + gap * answer));
+        let last = (0..1000).map(|_| admission.next_wait(Time(0), Mac::default())).last().unwrap();
+        assert!((700 * gap..1000 * gap).contains(&last), "{last:?}");
     }
 
     #[test]

@@ -254,6 +254,7 @@ impl Handshakes {
             let known = self.answered.get(&name(&initiation)).copied();
             if known.is_none() {
                 has_worked = true;
+                self.admission.note_answer(context.now);
                 let Some((answer, opened)) = self.make_answer(vat, context.now, id, &initiation) else {
                     self.failed += 1;
                     continue;

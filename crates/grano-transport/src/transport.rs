@@ -106,6 +106,8 @@ pub struct Transport {
     /// The connections that siblings have, and where their links were.
     away: HashMap<ConnectionId, LinkId>,
     links_away: HashMap<LinkId, (Option<Address>, SmallVec<[ConnectionId; MAX_CONNECTIONS]>)>,
+    /// See [`Self::keep_first_datagrams`].
+    first_datagrams: Option<Vec<(Address, Vec<u8>)>>,
     timers: BinaryHeap<Reverse<(Time, ConnectionId)>>,
     reviews: BTreeSet<(Time, ConnectionId)>,
     is_backlogged: bool,
@@ -140,6 +142,7 @@ impl Transport {
             links: HashMap::default(),
             away: HashMap::default(),
             links_away: HashMap::default(),
+            first_datagrams: None,
             timers: BinaryHeap::new(),
             reviews: BTreeSet::new(),
             is_backlogged: false,
@@ -384,7 +387,14 @@ impl Transport {
     ) -> Option<LinkId> {
         let Some(entry) = self.entries.get_mut(&id) else {
             if let Some(opened) = self.handshakes.take_proof(&self.vat, now, id, bytes) {
+                let link = opened.link;
                 self.add(opened);
+                if let Some(kept) = self.first_datagrams.as_mut().filter(|_| way.label.is_none())
+                    && self.vat.links().status(link).is_some_and(|it| it.is_patient)
+                {
+                    kept.push((way.address, bytes.to_vec()));
+                    return None;
+                }
                 return self.receive_sealed(socket, now, way, Header { to: id, from, number }, bytes);
             } else if !self.handshakes.keep(id, bytes) && self.resets.take(now) {
                 send_plain(socket, way, &Datagram::Reset { to: from, from: id }, 0);

@@ -18,7 +18,8 @@ use crate::clock::{NEVER, Nanos, duration, from_seconds, monotonic};
 
 /// A client gets its turns as a browser's background tab does, but on time for its links.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-const TURNS_BETWEEN_READS: usize = 32;
+/// Timers get at least this long between two reads, and as long as reading took.
+const TIMERS_SLICE: Nanos = 1_000_000;
 const ORDERS: Token = Token(usize::MAX);
 
 pub enum Order {
@@ -103,6 +104,7 @@ impl Browser {
         loop {
             let wait = self.timers.first().map(|&(due, _)| duration(due - monotonic()));
             let _ = poll.poll(&mut events, wait);
+            let woken = monotonic();
             for (client, order) in orders.try_iter() {
                 let index = (client / self.threads) as usize;
                 match order {
@@ -122,8 +124,10 @@ impl Browser {
                 });
             }
             stirred.drain(..).for_each(|index| self.turn(index));
-            for _ in 0..TURNS_BETWEEN_READS {
-                let now = monotonic();
+            let end = monotonic() + TIMERS_SLICE.max(monotonic() - woken);
+            while let now = monotonic()
+                && now < end
+            {
                 let Some(&(due, index)) = self.timers.first().filter(|(due, _)| *due <= now) else { break };
                 self.tally.times.lateness.record(Some(now - due));
                 self.turn(index);

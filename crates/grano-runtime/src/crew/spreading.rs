@@ -178,6 +178,10 @@ impl Spreading {
         sockets: &mut UdpSockets,
         may_move: impl Fn(LinkId) -> bool,
     ) {
+        // They are read after the moves, and so by the links' new workers.
+        for (address, bytes) in datagrams.take_first_datagrams() {
+            self.crew.first.desk.put(Letter::Datagram(address, bytes));
+        }
         if self.given.len() > 1 && now >= self.last_review + SPAN {
             self.review(now, |link| {
                 may_move(link) && datagrams.steady_address(link).is_some() && !datagrams.is_new(link)

@@ -55,6 +55,7 @@ impl Handshakes {
     ) {
         let name = (initiation.mac, initiation.way.target());
         self.answered.remove(&name);
+        self.admission.note_answer(context.now);
         match answer {
             Some(answer) => {
                 answer.send(context, &initiation);

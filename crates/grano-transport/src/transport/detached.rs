@@ -79,6 +79,17 @@ impl Transport {
         }
     }
 
+    /// From now on, the datagram that opens a connection of a crowd's is kept unread. It brings most of a newcomer's
+    /// work, which the link's next worker can do.
+    pub fn keep_first_datagrams(self) -> Self {
+        Self { first_datagrams: Some(Vec::new()), ..self }
+    }
+
+    /// Each must be received again.
+    pub fn take_first_datagrams(&mut self) -> impl Iterator<Item = (Address, Vec<u8>)> {
+        self.first_datagrams.iter_mut().flat_map(|kept| kept.drain(..))
+    }
+
     /// Whether a datagram is for one of its connections.
     #[inline]
     pub fn knows(&self, bytes: &[u8]) -> bool {

@@ -300,3 +300,24 @@ fn the_error_for_an_absent_guest_names_its_relays_beside_its_own_address() {
         Ok(())
     });
 }
+
+#[test]
+fn a_relayed_link_moves_among_the_workers_at_both_ends() {
+    case(async {
+        let relay = Server::at("127.0.0.1:0", "default").await?;
+        let restless = async |builder: NodeBuilder| {
+            let node =
+                builder.threads(4).net(|net| net.has_restless_workers = true).listen("127.0.0.1:0").await?;
+            Result::<_>::Ok(Site { peer: node.transient_peer(), node })
+        };
+        let (alice, carol) = (restless(host()).await?, attached(restless(relay.guest()).await?).await?);
+        let mirror: Ref<Mirror> = alice.peer.open(&ticket_of(&carol).await?).await?;
+        let data = Bytes::from(vec![7; 3000]);
+        // Alice has no other link.
+        while [&alice, &carol].iter().any(|site| site.node.net_stats().links_moved < 20) {
+            assert_eq!(mirror.echo(&data).await?, data);
+        }
+        assert!(relay.site.node.net_stats().relay_bytes > 6000);
+        Ok(())
+    });
+}
