@@ -73,12 +73,16 @@ export function keepOpen<T>(engine: Engine, ticket: string): Reconnecting<T> {
           return await attempt(opened);
         } catch (error) {
           const didNotRun = error instanceof GranoError && error.didNotRun;
-          if (opened && Date.now() < end && (await setbacks.outlast(error, signal))) mayHaveRun ||= !didNotRun;
+          if (opened && Date.now() < end && (await setbacks.outlast(error, signal)))
+            mayHaveRun ||= !didNotRun;
           else if (!(mayHaveRun && didNotRun)) throw error;
           else
-            throw new OutcomeUnknown(`an earlier attempt may have run, and the last did not: ${error.message}`, {
-              cause: error,
-            });
+            throw new OutcomeUnknown(
+              `an earlier attempt may have run, and the last did not: ${error.message}`,
+              {
+                cause: error,
+              },
+            );
         } finally {
           if (opened) release(opened);
         }

@@ -45,7 +45,10 @@ async function useFleet(): Promise<void> {
   using _folder = { [Symbol.dispose]: () => rmSync(folder, { recursive: true }) };
   writeFileSync(`${folder}/nginx.conf`, inManual(/```nginx\n(.*?)```/s));
   const request = 'req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test';
-  execFileSync('openssl', `${request} -keyout key.pem -out cert.pem`.split(' '), { cwd: folder, stdio: 'pipe' });
+  execFileSync('openssl', `${request} -keyout key.pem -out cert.pem`.split(' '), {
+    cwd: folder,
+    stdio: 'pipe',
+  });
   let stopNginx = startNginx(folder);
   await using _nginx = { [Symbol.asyncDispose]: async () => void (await stopNginx()) };
 
