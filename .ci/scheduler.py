@@ -64,8 +64,10 @@ def threads_under(roots: Iterable[int]) -> list[int]:
 
 def confine(roots: Iterable[int], cores: set[int]) -> None:
     for thread in threads_under(roots):
-        with suppress(ProcessLookupError):
-            os.sched_setaffinity(thread, cores)
+        with suppress(ProcessLookupError, FileNotFoundError, PermissionError):
+            # The linker counts its cores twice, and crashes if it has more the second time.
+            if Path(f"/proc/{thread}/exe").readlink().name != "rust-lld":
+                os.sched_setaffinity(thread, cores)
 
 
 class Scheduler:

@@ -45,6 +45,17 @@ class Scheduling(unittest.TestCase):
         test = Job("test", f"[[ $(nproc) == 1 ]]; {wait_until('[[ -e moved ]]')}", ("short",), cores=1)
         self.assertTrue(self.passes(long, Job("short", "true"), test))
 
+    @unittest.skipIf(CORES < 2, "it needs two cores")
+    def test_a_linker_is_not_moved(self) -> None:
+        is_moved = wait_until(f"[[ $(nproc) == {CORES - 1} ]]")
+        linker = f"./rust-lld -c 'touch began; {wait_until('[[ -e moved ]]')}; taskset -p $$ > after; true'"
+        link = f"cp $BASH rust-lld; taskset -p $$ > before; {linker} & {is_moved}; touch moved; wait $!"
+        short = Job("short", wait_until("[[ -e began ]]"))
+        test = Job("test", wait_until("[[ -s after ]]"), ("short",), cores=1)
+        self.assertTrue(self.passes(Job("link", link), short, test))
+        before, after = (Path(name).read_text().split()[-1] for name in ("before", "after"))
+        self.assertEqual(before, after)
+
     def test_an_offline_job_has_its_own_loopback(self) -> None:
         is_apart = f"[[ $(readlink /proc/self/ns/net) != '{os.readlink('/proc/self/ns/net')}' ]]"
         is_up = "[[ $(ip link show lo) == *,UP* ]]"
