@@ -53,3 +53,9 @@ So the claim was for a reference that its holder took for working, and not for a
 **All five frees came 30.2 to 31.5 s after the paused region woke,** which is a certificate's life. That suggests an export or a certificate that was given up just as a node woke, and a holder who was never told. It is a guess.
 
 **Next.** Stage hand-offs in the instant that their host or their giver wakes from a pause of 14 s, and watch the recipient's reference for a minute. The benchmark's `is_stale` decides which references count as from after the fault, so check that too.
+
+## A run with histories
+
+The load also ended at 80 s, so the 30 s may be chance: all five frees fell while holders were letting go. Three runs on one machine, with 24 and 60 nodes and a third of them paused (seeds 53001 to 53003), had none.
+
+**The question for 500 machines:** what did each node do with such an object? `grano bench machine` now takes `--history`, so the same run can say.
