@@ -21,7 +21,8 @@ test('a ticket and a holder can both narrow', async () => {
     assert.match(await viewer.read(), /hello/);
     await assert.rejects(async () => viewer.append('mine'), /does not allow/);
   }
-  assert((await broken(expiresIn(doc, 200))) instanceof Revoked);
+  using brief = expiresIn(doc, 200);
+  assert((await broken(brief)) instanceof Revoked);
   await doc.append('still');
 });
 

@@ -20,7 +20,8 @@ async def test_a_ticket_and_a_holder_can_both_narrow(me: grano.Client, own_site:
         assert "hello" in await viewer.read()
         with pytest.raises(grano.Invalid, match="does not allow"):
             await viewer.append("mine")
-    assert isinstance(await grano.broken(grano.expires_in(doc, 0.2)), grano.Revoked)
+    brief = grano.expires_in(doc, 0.2)
+    assert isinstance(await grano.broken(brief), grano.Revoked)
     await doc.append("still")
 
 
