@@ -27,6 +27,11 @@ impl<H: Host> Endpoint<H> {
         room.neighbours.contains(node) || room.own_passes.contains_key(node)
     }
 
+    /// Whether the node has begun to shut down, so that its links are ending.
+    pub fn is_closing(&self) -> bool {
+        self.node.closing.has_begun()
+    }
+
     /// Says what the links' sockets and their buffers take just now.
     pub fn set_socket_bytes(&mut self, bytes: usize) {
         self.node.directory.lock().room.socket_bytes = bytes;

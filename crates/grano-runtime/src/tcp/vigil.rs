@@ -41,7 +41,12 @@ impl Watchers {
     }
 
     pub(super) fn tidy(&mut self, vat: &Vat) {
-        self.0.extract_if(|node, _| vat.links().open_link(node).is_none()).for_each(|(_, it)| reset(it));
+        // A node that shuts down ends its links before it closes its sockets.
+        let is_unwanted = |node: &PublicKey| {
+            let has_link = vat.links().open_link(node).is_some();
+            !has_link && !vat.links().is_closing()
+        };
+        self.0.extract_if(|node, _| is_unwanted(node)).for_each(|(_, it)| reset(it));
     }
 }
 

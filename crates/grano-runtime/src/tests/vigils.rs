@@ -31,6 +31,18 @@ async fn a_vigil_tells_an_end_from_being_replaced_or_dropped() {
 }
 
 #[tokio::test]
+async fn a_vigil_outlasts_the_links_of_a_node_that_is_shutting_down() {
+    let (keeper, home) = (Node::start(), Node::start());
+    let root = keeper.reach(&home);
+    echo(&root, b"").await.unwrap();
+    let (_vigil, ended) = keep(&keeper, home.contact()).await;
+    home.driver.vat().close();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(home);
+    assert_eq!(ended.await, Ok(VigilOutcome::Ended));
+}
+
+#[tokio::test]
 async fn no_vigil_is_kept_through_a_proxy() {
     let (keeper, home, _proxy) = relayed().await;
     let root = keeper.reach(&home);
