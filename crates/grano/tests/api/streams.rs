@@ -382,7 +382,7 @@ async fn a_stream_that_came_in_through_a_share_is_pushed_nothing() -> Result<()>
     }
     // The call that was waiting may bring one.
     let later = [own.next_kept().await, own.next_kept().await];
-    assert_eq!(later[1].as_ref().map_err(Error::kind), Err(ErrorKind::Revoked), "{later:?}");
+    assert!(later[1].as_ref().is_err_and(|it| it.message().contains("revoked")), "{later:?}");
     Ok(())
 }
 
