@@ -111,7 +111,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         let wait = match urgency {
             Urgency::Urgent => return self.urgent.push_back(link),
             Urgency::Plenty => Duration::ZERO,
-            Urgency::Normal | Urgency::Upkeep => {
+            Urgency::Normal | Urgency::Aside | Urgency::Upkeep => {
                 let is_busy = self.overlaps.are_frequent(now);
                 let is_streaming = is_busy && state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD);
                 let is_active = last_offer.is_some_and(|last| now < last + SILENT_WAITS * hold);

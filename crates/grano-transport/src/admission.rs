@@ -19,7 +19,7 @@ const CROWD: usize = 32;
 const FEW: usize = 8;
 /// One who would wait behind this many is put off, or behind twice as many once he has brought a cookie.
 const THRONG: usize = 128;
-/// Those who are put off are to return a little faster than others are answered, but at least this far apart. Beyond half of the longest wait, they are spread over the rest.
+/// Those who are put off are to return a little faster than others are answered, but at least this far apart. Beyond the longest wait, they are spread over its second half.
 const RETURN_GAP: Duration = Duration::from_micros(200);
 const SHORTEST_WAIT: Duration = Duration::from_millis(50);
 pub const LONGEST_WAIT: Duration = Duration::from_secs(7);
@@ -136,10 +136,10 @@ impl Admission {
     /// If they came again as they liked, refusing them would leave no time for letting any in.
     fn next_wait(&mut self, now: Time, [random, ..]: Mac) -> Duration {
         let half = LONGEST_WAIT / 2;
-        self.last_return =
-            (self.last_return + RETURN_GAP.max(self.pace.0 * 3 / 4)).clamp(now + SHORTEST_WAIT, now + half);
+        self.last_return = (self.last_return + RETURN_GAP.max(self.pace.0 * 3 / 4))
+            .clamp(now + SHORTEST_WAIT, now + LONGEST_WAIT);
         let wait = self.last_return - now;
-        if wait == half { half + half * random.into() / 256 } else { wait }
+        if wait == LONGEST_WAIT { half + half * random.into() / 256 } else { wait }
     }
 
     pub fn note_answer(&mut self, now: Time) {

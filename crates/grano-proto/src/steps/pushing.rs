@@ -51,8 +51,7 @@ impl<H: Host> Link<H> {
         (answer.credit, answer.has_parts) = (credit, true);
         self.leaving.note_message(self.log.open_number());
         self.sessions[s].last_reply = self.log.open_number();
-        // One item may be for all of a crowd, and calls should not wait behind that.
-        let urgency = if self.is_patient { Urgency::Upkeep } else { Urgency::Normal };
+        let urgency = if self.is_patient { Urgency::Aside } else { Urgency::Normal };
         self.write(&Frame::Part { question, bytes: bytes.into() }, true, Some(urgency));
         true
     }
