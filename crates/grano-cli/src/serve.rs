@@ -189,11 +189,10 @@ async fn follow_fleet_file(host: Arc<Host>) {
     let mut has_warned = false;
     loop {
         tokio::time::sleep(READ_FLEET).await;
-        match host.config.fleet() {
-            Ok(fleet) => {
-                host.node.set_fleet(fleet);
-                has_warned = false;
-            }
+        let host = host.clone();
+        let reading = tokio::task::spawn_blocking(move || host.config.read_fleet_into(&host.node));
+        match reading.await.unwrap_or_else(|error| Err(Failure::new(Exit::Failed, error))) {
+            Ok(()) => has_warned = false,
             Err(_) if std::mem::replace(&mut has_warned, true) => {}
             Err(failure) => tracing::warn!(why = failure.message, "going on with the fleet as it was"),
         }

@@ -13,14 +13,19 @@ use crate::failure::Outcome;
 pub(crate) struct Untold {
     pub node: String,
     pub why: String,
+    /// It is only silent, and nothing waits for it.
+    pub catches_up: bool,
 }
 
 impl Untold {
-    pub(super) fn all(nodes: Vec<(PublicKey, Error)>) -> Vec<Self> {
-        nodes
-            .into_iter()
-            .map(|(key, why)| Self { node: key.to_string(), why: why.message().into() })
-            .collect()
+    /// The command is not done without the word of those that are `needed`.
+    pub(super) fn all(nodes: Vec<(PublicKey, Error)>, needed: &[PublicKey]) -> Vec<Self> {
+        let describe = |(key, why): (PublicKey, Error)| Self {
+            node: key.to_string(),
+            why: why.message().into(),
+            catches_up: why.is_broken() && !needed.contains(&key),
+        };
+        nodes.into_iter().map(describe).collect()
     }
 }
 
@@ -66,9 +71,10 @@ impl Host {
                     outcome => outcome?,
                 }
             }
-            chosen.push(format_contact(&keeper));
+            chosen.push(keeper);
         }
-        Ok((chosen, Untold::all(untold)))
+        let keys = Vec::from_iter(chosen.iter().map(|keeper| keeper.key));
+        Ok((chosen.iter().map(format_contact).collect(), Untold::all(untold, &keys)))
     }
 
     /// By its address, its id or the start of its key.

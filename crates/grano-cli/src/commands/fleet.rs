@@ -10,7 +10,7 @@ use crate::args::FleetCommand;
 use crate::config::layout::{self, Site};
 use crate::config::{Address, FILE_NAME, NodeConfig, fleet, format_contact, parse_contact};
 use crate::failure::{Exit, Failure, Outcome};
-use crate::output::{Output, cell, progress, short, table};
+use crate::output::{Output, cell, note, progress, short, table};
 use crate::secrets;
 
 pub(super) async fn run(command: FleetCommand, admin: &Ref<Admin>, output: Output) -> Outcome {
@@ -26,10 +26,10 @@ pub(super) async fn run(command: FleetCommand, admin: &Ref<Admin>, output: Outpu
             let (key, untold) =
                 progress("Moving its keeping and its tenants", admin.retire_node(node, to)).await??;
             let cure = format!(
-                "It has retired, so stop it. Those that are down hear of it once the whole fleet runs. On the others, take {key} out of `keeps_for` and the fleet file"
+                "It has retired, so stop it. They try again by themselves: mend what they say, or take {key} out of their `keeps_for` and fleet files"
             );
-            check_all_told(&untold, &cure)?;
-            output.show(&json!({ "retired": key }), |_| {
+            let silent = check_all_told(&untold, &cure)?;
+            output.show(&json!({ "retired": key, "silent": silent }), |_| {
                 format!("{} has no tenants, keeps no ledger and has left the fleet. Stop it, delete its folder, and back its tenants' new homes up.", short(&key))
             })
         }
@@ -79,18 +79,24 @@ async fn add(
         let site = Site { folder: folder.clone(), address, metrics: None };
         layout::write_config(&site, &contacts(&keepers)?, &[], fleet::CONFIG_LINES)?;
     }
-    check_all_told(&untold, "Repeat this command once they run, or add its id to their fleet files")?;
+    let silent = check_all_told(&untold, "Repeat this command once they can")?;
     let folder = folder.display().to_string();
-    output.show(&json!({ "folder": folder, "id": id }), |_| {
+    output.show(&json!({ "folder": folder, "id": id, "silent": silent }), |_| {
         format!("Added {id}. Copy {folder} to its machine, with its permissions, and run `grano node` in it.")
     })
 }
 
-fn check_all_told(untold: &[Untold], cure: &str) -> Outcome {
-    if untold.is_empty() {
-        return Ok(());
+/// Returns the keys of the nodes that will catch up.
+fn check_all_told<'a>(untold: &'a [Untold], cure: &str) -> Outcome<Vec<&'a str>> {
+    let (silent, unable): (Vec<_>, Vec<_>) = untold.iter().partition(|it| it.catches_up);
+    if !silent.is_empty() {
+        let names = Vec::from_iter(silent.iter().map(|it| short(&it.node))).join(", ");
+        note(format_args!("These nodes did not answer, and will catch up by themselves: {names}"));
+    }
+    if unable.is_empty() {
+        return Ok(silent.iter().map(|it| &*it.node).collect());
     }
     let lines =
-        String::from_iter(untold.iter().map(|it| format!("  {}: {}\n", short(&it.node), cell(&it.why))));
+        String::from_iter(unable.iter().map(|it| format!("  {}: {}\n", short(&it.node), cell(&it.why))));
     Err(Failure::new(Exit::Failed, format!("some nodes have not taken the change:\n{lines}{cure}")))
 }

@@ -2,14 +2,22 @@
 
 use std::path::Path;
 
-use grano::{Contact, FleetChange};
+use grano::{Contact, FleetChange, Node};
 
 use super::NodeConfig;
 use super::layout::list;
 use crate::failure::{Exit, Failure, Outcome};
 use crate::secrets::PrivateFile;
 
+static ONE_AT_A_TIME: std::sync::Mutex<()> = std::sync::Mutex::new(());
+
 impl NodeConfig {
+    /// No change is saved meanwhile, or the node would go back to a list from before that. It blocks.
+    pub(crate) fn read_fleet_into(&self, node: &Node) -> Outcome {
+        let _alone = ONE_AT_A_TIME.lock();
+        self.fleet().map(|fleet| node.set_fleet(fleet))
+    }
+
     pub(crate) fn save_change(&self, change: &FleetChange) -> Outcome {
         match change {
             FleetChange::Keepers(nodes) => save_lists(&self.path, &[("keepers", nodes)]),
@@ -24,7 +32,6 @@ impl NodeConfig {
 
 /// The rest of the file stays as it is.
 pub(super) fn save_lists(path: &Path, lists: &[(&str, &[Contact])]) -> Outcome {
-    static ONE_AT_A_TIME: std::sync::Mutex<()> = std::sync::Mutex::new(());
     let _alone = ONE_AT_A_TIME.lock();
     // Renaming over a symbolic link would leave the real file as it was.
     let path = path.canonicalize().map_err(Failure::io("read", path))?;

@@ -58,7 +58,7 @@ impl Writer {
     }
 }
 
-fn add(site: &mut Site, by: usize, node: usize, address: usize) {
+pub fn add(site: &mut Site, by: usize, node: usize, address: usize) {
     site.run(&format!("-c node{by} fleet add node{node} -a {}", site.address(address))).text();
     site.set(node, "metrics", &format!("\"{}\"", site.metrics_address(node)));
     site.set(node, "threads", "2");

@@ -1,5 +1,6 @@
 //! Runs the real `grano` binary as its users do.
 
+mod absentees;
 mod addresses;
 mod admin;
 mod arguments;

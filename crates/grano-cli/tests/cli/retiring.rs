@@ -62,7 +62,8 @@ fn a_node_that_was_down_hears_of_a_retirement() {
     let mut site = fleet(3, false);
     let leaving = key(&site, 0);
     site.stop(1, Signal::INT);
-    site.run(&format!("fleet retire {leaving}")).fails(1, "has retired");
+    let retired = site.run(&format!("fleet retire {leaving} --json")).json();
+    assert_eq!(retired["silent"], serde_json::json!([key(&site, 1)]));
     site.stop(0, Signal::KILL);
     site.start(1);
     eventually("it has heard", || !site.read("node1/fleet.toml").contains(&leaving));
@@ -73,10 +74,10 @@ fn a_node_hears_of_a_retirement_that_the_one_which_added_it_had_missed() {
     let mut site = fleet(4, false);
     let leaving = key(&site, 0);
     site.stop(1, Signal::INT);
-    site.run(&format!("fleet retire {leaving}")).fails(1, "has retired");
+    site.run(&format!("fleet retire {leaving}")).text();
     site.stop(0, Signal::KILL);
-    // Node 1 takes the news only once every other node has answered.
-    site.stop(2, Signal::INT);
+    // Nobody is there to tell node 1.
+    [2, 3].into_iter().for_each(|node| site.stop(node, Signal::INT));
     site.start(1);
     site.await_ready(1);
     let [first, second, new] = [1, 3, 4].map(|node| site.address(node));
@@ -86,7 +87,7 @@ fn a_node_hears_of_a_retirement_that_the_one_which_added_it_had_missed() {
 
     site.set(4, "metrics", &format!("{:?}", site.metrics_address(4)));
     site.set(4, "threads", "2");
-    [2, 4].into_iter().for_each(|node| site.start(node));
+    [2, 3, 4].into_iter().for_each(|node| site.start(node));
     eventually("every listed node takes the change", || site.run(&add).code == 0);
     for node in [1, 4] {
         eventually("it has heard", || !site.read(&format!("node{node}/fleet.toml")).contains(&leaving));

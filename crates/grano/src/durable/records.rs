@@ -7,6 +7,7 @@
 //! | `d` peer `i` type `\0` key `\xff` grant id | nothing: that grant is for that object |
 //! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
+//! | `d` peer `X` a tenant's public key, a grant's id | nothing: that grant is under one of that tenant's. `X` alone says that none is left out |
 //! | `d` peer `S` grant id, a tenant's public key | where to ask that tenant, outside the fleet, what she has minted under it |
 //! | `d` peer `C` | its latest [`Closing`](crate::durable::recovery::closings::Closing) |
 //! | `d` peer `M` | the [passes](super::moves::passes) that its next term is to honour |
@@ -32,7 +33,7 @@
 //! | `W` any tenant's public key | at a seed, or where it was removed: that tenant's signed address |
 //! | `A` or `M` and a peer's public key, `G` or `R` and a name, `E` | what [moves](super::moves) leave |
 //! | `T` any tenant's public key | its count of moves when a node that has [retired](super::fleet) removed it |
-//! | `N` a node's key | that node has retired, and who has yet to hear of it |
+//! | `N` a node's key | left by 0.5.0, and not read: that node has retired |
 //! | `U` | nothing: the ledger was restored, and has yet to ask the fleet which of its peers have moved since |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
 //! | `c` | [`LedgerClosing`](crate::durable::recovery::closings::LedgerClosing) |
@@ -57,7 +58,6 @@ pub(super) const KEPT: &[u8] = b"k";
 pub(super) const DROPPED: &[u8] = b"K";
 pub(super) const NOTICES: &[u8] = b"W";
 pub(super) const BEQUEATHED: &[u8] = b"T";
-pub(super) const RETIREMENTS: &[u8] = b"N";
 pub(super) const UNASKED: &[u8] = b"U";
 pub(super) const GENERATION: &[u8] = b"n";
 pub(super) const CLOSING: &[u8] = b"c";
@@ -134,8 +134,8 @@ impl Space {
     }
 
     /// The indexes that can be made from the grants' records.
-    pub fn grant_indexes(&self) -> [Vec<u8>; 3] {
-        [b"i", b"c", b"q"].map(|kind| [self.all(), kind].concat())
+    pub fn grant_indexes(&self) -> [Vec<u8>; 4] {
+        [b"i", b"c", b"q", b"X"].map(|kind| [self.all(), kind].concat())
     }
 
     pub fn facets(&self) -> Vec<u8> {
@@ -161,6 +161,14 @@ impl Space {
 
     pub fn children_of(&self, parent: GrantId) -> Vec<u8> {
         [self.all(), b"c", &parent.0].concat()
+    }
+
+    pub fn offshoots(&self) -> Vec<u8> {
+        [self.all(), b"X"].concat()
+    }
+
+    pub fn offshoots_of(&self, host: &PublicKey) -> Vec<u8> {
+        [self.all(), b"X", &host.0].concat()
     }
 
     pub fn stubs(&self) -> Vec<u8> {

@@ -1,6 +1,8 @@
 //! What a program can ask of a node's ledger: its named peers, its keepers and its backups.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use grano_vat::{Contact, Error, PublicKey, Result};
 
@@ -144,11 +146,29 @@ impl Node {
         self.durable().fleet()
     }
 
-    /// Adds a node to the fleet of every node in this one's. Returns those that did not take the change, and why.
+    /// Adds a node to the fleet of every node in this one's. Returns those that have yet to take the change, and why.
     ///
-    /// When the new node starts, it asks its keepers to keep for it.
+    /// Those take it by themselves, within seconds of being able to. When the new node starts, it asks its keepers to keep for it.
     pub async fn add_node(&self, node: Contact) -> Result<Vec<(PublicKey, Error)>> {
         self.durable().add_node(node).await
+    }
+
+    /// Has `answer` reply to what the nodes of the fleet [ask](Self::ask_node) this one. No other node can ask.
+    ///
+    /// It runs on tokio's threads, to its end even if the asker gives up. It replaces any earlier one, and is dropped
+    /// when the node stops.
+    pub fn answer_fleet<F>(&self, answer: impl Fn(Vec<u8>) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<Vec<u8>>> + Send + 'static,
+    {
+        self.durable().answer_fleet(Arc::new(move |question| Box::pin(answer(question))));
+    }
+
+    /// Asks the program of a node of the fleet, which may be this one, and waits that long for its [answer](Self::answer_fleet).
+    ///
+    /// This needs no ticket and no ledger, so it works on a node that cannot serve its tenants.
+    pub async fn ask_node(&self, node: PublicKey, question: Vec<u8>, patience: Duration) -> Result<Vec<u8>> {
+        self.durable().ask_node(node, question, patience).await
     }
 
     /// Has `keeper` agree to keep for a node that was [added](Self::add_node) and has yet to start, so that it does not
@@ -160,8 +180,8 @@ impl Node {
     /// Retires a node for good: this one, or a lost one whose ledger this one serves as its keeper.
     ///
     /// Other nodes take its place as a keeper, and its peers [move](Self::move_peer) to `heirs`, or with none to the
-    /// whole fleet in turn. Then it is taken out of every node's fleet. Returns the nodes that did not take that
-    /// change, and why. After an error, call it again.
+    /// whole fleet in turn. Then it is taken out of every node's fleet. Returns the nodes that have yet to take that
+    /// change, and why. They catch up by themselves. After an error, call it again.
     pub async fn retire_node(&self, node: PublicKey, heirs: &[PublicKey]) -> Result<Vec<(PublicKey, Error)>> {
         self.durable().retire_node(node, heirs).await
     }

@@ -1,4 +1,4 @@
-//! What retired nodes leave in the others' own ledgers: that they have retired, and whom they had removed.
+//! What retired nodes leave in the others' own ledgers: whom they had removed.
 
 use grano_ledger::Batch;
 use grano_vat::{Error, PublicKey, Result};
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::durable::leadership::group::Group;
 use crate::durable::leadership::term::LeaderTerm;
-use crate::durable::records::{self, BEQUEATHED, RETIREMENTS};
+use crate::durable::records::{self, BEQUEATHED};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::durable) struct Removal {
@@ -14,19 +14,8 @@ pub(in crate::durable) struct Removal {
     pub moves: u64,
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(in crate::durable) struct Retired {
-    pub node: PublicKey,
-    /// The nodes that were silent then, until all [have been told](super::absentees).
-    pub absent: Vec<PublicKey>,
-}
-
 fn removal_key(tenant: &PublicKey) -> Vec<u8> {
     [BEQUEATHED, &tenant.0].concat()
-}
-
-fn retirement_key(node: &PublicKey) -> Vec<u8> {
-    [RETIREMENTS, &node.0].concat()
 }
 
 pub(super) fn unserved() -> Error {
@@ -39,23 +28,7 @@ pub(super) async fn inherit(own: &Group, removals: Vec<Removal>) -> Result<()> {
     own.services.patiently(own.leased().ok_or_else(unserved)?.write(batch)?).await
 }
 
-/// It tells that node, if it repeats the command, so it is enough that some have it.
-pub(super) async fn note_retirement(own: &Group, retired: &Retired) -> Result<()> {
-    let Some(term) = own.leased() else { return Ok(()) };
-    let mut batch = Batch::new();
-    batch.put(&retirement_key(&retired.node), &records::to_bytes(retired));
-    own.services.patiently(term.write(batch)?).await
-}
-
 impl LeaderTerm {
-    pub fn knows_retired(&self, node: &PublicKey) -> bool {
-        matches!(self.read(&retirement_key(node)), Ok(Some(())))
-    }
-
-    pub(super) fn retirements(&self) -> Result<Vec<Retired>> {
-        self.scan(RETIREMENTS.to_vec()).map(|record| records::from_bytes(&record?.1)).collect()
-    }
-
     pub fn inherited_removals(&self) -> Result<Vec<Removal>> {
         let read = |(key, moves): (Vec<u8>, Vec<u8>)| {
             Ok(Removal { tenant: PublicKey(records::from_bytes(&key)?), moves: records::from_bytes(&moves)? })

@@ -1,7 +1,7 @@
 //! Asking every ledger of the fleet, before a tenant is served without the word of its last home.
 //!
-//! A node's list of the fleet may be as old as its backup. So each answer comes with its sender's list, and every node
-//! in any of those is asked too.
+//! A node's list of the fleet may be as old as its backup. So each answer comes with the fingerprint of its sender's
+//! list. A list that differs is fetched, and every node in any of those is asked too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -12,33 +12,34 @@ use futures_util::{StreamExt, stream};
 use grano_vat::{Contact, PublicKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
+use super::fingerprint;
+use super::history::Digest;
 use super::requests::{Request, is_unlisted};
 use crate::durable::Services;
 use crate::durable::leadership::group::Groups;
 
 const AT_ONCE: usize = 64;
-const MOST_NAMED: usize = 8;
+const MOST_NAMED: usize = 50;
 
 /// Nodes, with their addresses.
-type Nodes = BTreeMap<PublicKey, Vec<String>>;
+pub(super) type Nodes = BTreeMap<PublicKey, Vec<String>>;
 
 /// One node's answer.
 #[derive(Serialize, Deserialize)]
 pub(in crate::durable) struct Answer<T> {
     /// By the homes of the ledgers that it leads.
     findings: BTreeMap<PublicKey, T>,
-    fleet: Nodes,
+    fleet: Digest,
 }
 
 impl<T> Answer<T> {
     pub fn new(groups: &Groups, findings: BTreeMap<PublicKey, T>) -> Self {
-        Self { findings, fleet: listed(groups) }
+        Self { findings, fleet: fingerprint(groups.own.services.directory.fleet.borrow().keys()) }
     }
 }
 
-fn listed(groups: &Groups) -> Nodes {
+pub(super) fn listed(groups: &Groups) -> Nodes {
     let directory = &groups.own.services.directory;
     let fleet = directory.fleet.borrow().clone();
     fleet.everyone().map(|node| (node.key, directory.with_advertised(node.clone()).hints)).collect()
@@ -102,26 +103,38 @@ impl<T: DeserializeOwned> Canvass<T> {
             return Err(Gaps::NoFleet);
         }
         let mut known = listed(&self.groups);
+        // By each list's fingerprint: the nodes that only it has.
+        let mut lists = BTreeMap::from([(fingerprint(known.keys().copied()), Nodes::new())]);
         known.entry(services.key).or_default();
         let (mut asked, mut running, mut next) = (BTreeSet::new(), BTreeSet::new(), known.clone());
         while !next.is_empty() {
             asked.extend(next.keys().copied());
             let asks = next.into_iter().map(|(key, hints)| {
                 let (groups, question, node) = (self.groups.clone(), question(), Contact { key, hints });
-                async move { (key, timeout(patience, groups.ask::<Answer<T>>(&node, question)).await) }
+                async move { (groups.ask_within::<Answer<T>>(patience, &node, question).await, node) }
             });
             let mut answers = stream::iter(asks).buffer_unordered(AT_ONCE);
-            while let Some((node, answer)) = answers.next().await {
+            while let Some((answer, node)) = answers.next().await {
                 match answer {
-                    Ok(Ok(Answer { findings, mut fleet })) => {
-                        fleet.retain(|key, _| !known.contains_key(key));
-                        self.hearsay.insert(node, fleet);
-                        self.findings.extend(findings);
-                        self.refusers.remove(&node);
-                        running.insert(node);
+                    Ok(Answer { findings, fleet }) => {
+                        self.refusers.remove(&node.key);
+                        running.insert(node.key);
+                        if !lists.contains_key(&fleet)
+                            && let Ok(mut list) =
+                                self.groups.ask_within::<Nodes>(patience, &node, Request::List).await
+                        {
+                            let fetched = fingerprint(list.keys().copied());
+                            list.retain(|key, _| !known.contains_key(key));
+                            lists.insert(fetched, list);
+                        }
+                        // An answer counts only with the very list that its sender then had.
+                        if let Some(others) = lists.get(&fleet) {
+                            self.hearsay.insert(node.key, others.clone());
+                            self.findings.extend(findings);
+                        }
                     }
-                    Ok(Err(error)) if is_unlisted(&error) => _ = self.refusers.insert(node),
-                    _ => {}
+                    Err(error) if is_unlisted(&error) => _ = self.refusers.insert(node.key),
+                    Err(_) => {}
                 }
             }
             next = self
@@ -192,6 +205,7 @@ impl fmt::Display for Gaps {
                 format!("node {node} (add this node to its fleet file, unless this one has retired)")
             }
         };
-        f.write_str(&Vec::from_iter(gaps.iter().take(MOST_NAMED).map(describe)).join(" and "))
+        let more = (gaps.len() > MOST_NAMED).then(|| format!("{} more", gaps.len() - MOST_NAMED));
+        f.write_str(&Vec::from_iter(gaps.iter().take(MOST_NAMED).map(describe).chain(more)).join(" and "))
     }
 }

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::Fleet;
+use super::history::History;
+use super::questions::Answerer;
 use crate::durable::settings::Trust;
 use crate::durable::{Settings, write_line};
 
@@ -31,8 +33,8 @@ pub(super) type Entries = BTreeMap<PublicKey, Entry>;
 pub(in crate::durable) struct Directory {
     own: PublicKey,
     pub fleet: watch::Sender<Fleet>,
-    /// Held while this node [hears of retirements](super::absentees) that it has missed.
-    pub(super) catching_up: tokio::sync::Mutex<()>,
+    pub(super) history: History,
+    pub answerer: Mutex<Option<Answerer>>,
     /// How often each seed has greeted this node, as it does whenever it starts.
     pub(super) greetings: Mutex<BTreeMap<PublicKey, u64>>,
     expects_fleet: bool,
@@ -82,7 +84,8 @@ impl Directory {
         let this = Self {
             own,
             fleet,
-            catching_up: Default::default(),
+            history: History::load(settings.data_dir()),
+            answerer: Mutex::default(),
             greetings: Mutex::default(),
             expects_fleet: settings.expects_fleet,
             entries: entries.into(),
@@ -100,8 +103,10 @@ impl Directory {
     }
 
     pub fn set_fleet(&self, fleet: Fleet) {
-        fleet.everyone().for_each(|node| self.welcome(node));
-        self.fleet.send_replace(fleet);
+        if fleet != *self.fleet.borrow() {
+            fleet.everyone().for_each(|node| self.welcome(node));
+            self.fleet.send_replace(fleet);
+        }
     }
 
     /// Whether it has a fleet that it has yet to be given.

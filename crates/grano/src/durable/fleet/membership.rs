@@ -11,14 +11,16 @@ use grano_ledger::MemberId;
 use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result};
 use tokio::time::sleep;
 
-use super::bequests::{self, Retired};
+use super::history::Event;
 use super::requests::Request;
-use super::{Fleet, absentees};
+use super::{ENOUGH_SEEDS, Fleet, news};
 use crate::durable::leadership::group::Groups;
 use crate::durable::leadership::stays;
 use crate::durable::{Durable, Services, contact, ledger_error, member};
 
 const ASKED_AT_ONCE: usize = 64;
+/// A node that is slower to take a newcomer catches up by itself.
+const FOR_JOINING: Duration = Duration::from_secs(5);
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// A spare may have been rebuilt from a folder that is older than its agreement.
 const REMIND_SPARE: Duration = Duration::from_secs(10);
@@ -44,14 +46,18 @@ pub(super) fn invalid(why: String) -> Error {
 }
 
 impl Services {
-    async fn record(&self, change: FleetChange) -> Result<()> {
+    pub(super) fn recorder(&self) -> Result<Recorder> {
         let fixed =
             || Error::refused(format_args!("the program of node {} has no `on_fleet_change`", self.key));
-        let recorder = self.recorder.clone().ok_or_else(fixed)?;
+        self.recorder.clone().ok_or_else(fixed)
+    }
+
+    async fn record(&self, change: FleetChange) -> Result<()> {
+        let recorder = self.recorder()?;
         self.blocking(move || recorder(change)).await
     }
 
-    async fn change_fleet(&self, change: impl FnOnce(&mut Fleet)) -> Result<()> {
+    pub(super) async fn change_fleet(&self, change: impl FnOnce(&mut Fleet)) -> Result<()> {
         let _one_at_a_time = self.recording.lock().await;
         let mut fleet = self.directory.fleet.borrow().clone();
         change(&mut fleet);
@@ -110,22 +116,38 @@ impl Groups {
         services.ledger.replace_keeper(MemberId(old.0), member(new)).await.map_err(ledger_error)
     }
 
+    /// Waits for each node until it answers, or its link breaks.
     pub(super) async fn tell(
         self: &Arc<Self>,
         nodes: Vec<Contact>,
         news: impl Fn(usize) -> Request,
     ) -> Untold {
+        self.tell_within(Duration::MAX, nodes, news).await
+    }
+
+    async fn tell_within(
+        self: &Arc<Self>,
+        patience: Duration,
+        nodes: Vec<Contact>,
+        news: impl Fn(usize) -> Request,
+    ) -> Untold {
         let tell = |(index, node): (usize, Contact)| {
             let (groups, news) = (self.clone(), news(index));
-            async move { groups.ask::<()>(&node, news).await.err().map(|error| (node.key, error)) }
+            async move {
+                groups.ask_within::<()>(patience, &node, news).await.err().map(|error| (node.key, error))
+            }
         };
         let told = stream::iter(Vec::from_iter(nodes.into_iter().enumerate().map(tell)));
-        told.buffered(ASKED_AT_ONCE).filter_map(std::future::ready).collect().await
+        // In any order, or each silent node would hold up those behind it.
+        let mut untold: Untold =
+            told.buffer_unordered(ASKED_AT_ONCE).filter_map(std::future::ready).collect().await;
+        untold.sort_by_key(|(node, _)| *node);
+        untold
     }
 }
 
 /// At a start: asks the keepers and spares that are in the fleet to keep this node's ledger, until they do.
-/// It also passes retirements on to the nodes that have missed them.
+/// It also keeps up with changes to the fleet.
 pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<Contact>) {
     let services = &groups.own.services;
     let enlist = async |keeper: Contact| {
@@ -140,11 +162,7 @@ pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<
         }
     };
     let enlisting = services.ledger.keepers().into_iter().map(contact).chain(spares.clone()).map(&enlist);
-    tokio::join!(join_all(enlisting), absentees::keep_telling(&groups));
-}
-
-pub(super) async fn hear_of_joining(services: &Services, node: Contact) -> Result<()> {
-    services.change_fleet(|fleet| fleet.add(node)).await
+    tokio::join!(join_all(enlisting), news::keep_up(&groups));
 }
 
 /// If `leaving` is one of this node's keepers, puts the first of `heirs` that agrees in its place.
@@ -174,21 +192,19 @@ pub(super) async fn relieve(groups: &Arc<Groups>, leaving: PublicKey, heirs: Vec
     Err(failure)
 }
 
-pub(super) async fn hear_of_retirement(groups: &Groups, news: Retired) -> Result<()> {
-    let (services, retired) = (&groups.own.services, news.node);
-    bequests::note_retirement(&groups.own, &news).await?;
-    if retired == services.key || services.keepers().iter().any(|keeper| keeper.key == retired) {
+/// Stops keeping the ledger of a node that has retired.
+pub(super) async fn forget(groups: &Groups, retired: PublicKey) -> Result<()> {
+    let services = &groups.own.services;
+    if services.keepers().iter().any(|keeper| keeper.key == retired) {
         return Err(Error::failed("its ledger still has that node as a member"));
     }
-    {
-        let (_one_at_a_time, mut homes) = (services.recording.lock().await, services.keeps_for());
-        if homes.extract_if(.., |home| home.key == retired).count() > 0 {
-            services.record(FleetChange::KeepsFor(homes)).await?;
-            services.ledger.stop_keeping(MemberId(retired.0)).await.map_err(ledger_error)?;
-            groups.remove(&retired);
-        }
+    let (_one_at_a_time, mut homes) = (services.recording.lock().await, services.keeps_for());
+    if homes.extract_if(.., |home| home.key == retired).count() > 0 {
+        services.record(FleetChange::KeepsFor(homes)).await?;
+        services.ledger.stop_keeping(MemberId(retired.0)).await.map_err(ledger_error)?;
+        groups.remove(&retired);
     }
-    services.change_fleet(|fleet| fleet.remove(retired)).await
+    Ok(())
 }
 
 impl Durable {
@@ -203,11 +219,14 @@ impl Durable {
         if node.key.is_weak() {
             return Err(invalid(format!("anyone can sign for the key {}, so it names no node", node.key)));
         }
-        let others = Vec::from_iter(self.fleet().everyone().filter(|it| it.key != node.key).cloned());
-        let groups = self.groups.clone();
+        let (fleet, groups) = (self.fleet(), self.groups.clone());
+        let others = Vec::from_iter(fleet.everyone().filter(|it| it.key != node.key).cloned());
+        let is_seed = fleet.is_seed(node.key) || !fleet.has(node.key) && fleet.seeds.len() < ENOUGH_SEEDS;
+        let change =
+            self.services.directory.history.next(&node.key, Event::Joined { is_seed, hints: node.hints });
         self.spawn(async move {
-            hear_of_joining(&groups.own.services, node.clone()).await?;
-            Ok(groups.tell(others, |_| Request::Joined(node.clone())).await)
+            news::hear(&groups, node.key, change.clone()).await?;
+            Ok(groups.tell_within(FOR_JOINING, others, |_| Request::Changed(node.key, change.clone())).await)
         })
         .await
     }

@@ -1,14 +1,18 @@
 //! One operator's nodes: where they are now, and where their tenants are.
 
-mod absentees;
 mod bequests;
 pub(super) mod census;
 mod directory;
 pub(super) mod greetings;
+mod history;
 pub(super) mod membership;
+pub(super) mod news;
+mod questions;
 pub(super) mod requests;
 mod retirement;
 pub(super) mod seeds;
+
+use std::collections::BTreeSet;
 
 use grano_vat::{Contact, PublicKey};
 
@@ -17,6 +21,11 @@ pub use self::membership::FleetChange;
 
 /// A ticket names two seeds that are not among its three nodes.
 const ENOUGH_SEEDS: usize = 5;
+
+/// Of keys that are in order.
+fn fingerprint(keys: impl IntoIterator<Item = PublicKey>) -> history::Digest {
+    history::digest(&Vec::from_iter(keys.into_iter().flat_map(|key| key.0)))
+}
 
 /// The nodes of one operator, for [`NodeBuilder::fleet`](crate::NodeBuilder::fleet).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,12 +49,13 @@ impl Fleet {
         }
     }
 
-    /// Another node takes a seed's place.
-    fn remove(&mut self, key: PublicKey) {
-        self.nodes.retain(|node| node.key != key);
-        if self.seeds.extract_if(.., |seed| seed.key == key).count() > 0 && !self.nodes.is_empty() {
-            self.seeds.push(self.nodes.remove(0));
-        }
+    /// Nodes that have the same one list the same nodes, whichever are seeds and in whatever order.
+    pub fn fingerprint(&self) -> u128 {
+        u128::from_le_bytes(fingerprint(self.keys()))
+    }
+
+    fn keys(&self) -> BTreeSet<PublicKey> {
+        self.everyone().map(|node| node.key).collect()
     }
 
     fn is_seed(&self, key: PublicKey) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -10,8 +11,9 @@ use grano_vat::{Contact, Error, ErrorKind, Payload, PublicKey, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::bequests::{self, Removal, Retired};
-use super::{absentees, membership, retirement};
+use super::bequests::{self, Removal};
+use super::history::{Change, Changes, Digest, Parts};
+use super::{census, membership, news, questions, retirement};
 use crate::data;
 use crate::durable::disk::Margin;
 use crate::durable::leadership::group::Groups;
@@ -52,14 +54,15 @@ pub(in crate::durable) enum Request {
         others: Vec<PublicKey>,
     },
     Keep(#[serde(with = "WrittenContact")] Contact),
-    Joined(#[serde(with = "WrittenContact")] Contact),
+    Changed(PublicKey, Change),
     Relieve {
         leaving: PublicKey,
         heirs: Vec<PublicKey>,
     },
-    Retired(Retired),
-    Missed(Vec<Retired>),
-    Roster,
+    Compare(Digest),
+    Trade(Parts, Changes),
+    List,
+    Program(Vec<u8>),
     Reshares(HashSet<PublicKey>),
     Trace(PublicKey),
     Revive {
@@ -96,6 +99,16 @@ impl Groups {
         let reply = services.call_node(node, request(FLEET, &[&to_bytes(&asked)])).await?;
         from_bytes(&data::decode::<Bytes>(reply)?)
     }
+
+    pub async fn ask_within<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        patience: Duration,
+        node: &Contact,
+        asked: Request,
+    ) -> Result<T> {
+        let late = |_| Error::new(ErrorKind::OutcomeUnknown, format!("no answer within {patience:?}"));
+        tokio::time::timeout(patience, self.ask(node, asked)).await.map_err(late)?
+    }
 }
 
 pub(in crate::durable) async fn answer(
@@ -105,18 +118,12 @@ pub(in crate::durable) async fn answer(
 ) -> Result<Payload> {
     let services = &groups.own.services;
     if !from.is_some_and(|from| services.directory.fleet.borrow().has(from)) {
-        let has_retired = groups.own.leased().zip(from).is_some_and(|(term, from)| term.knows_retired(&from));
-        let why = if has_retired { RETIRED } else { "" };
+        let why = if from.is_some_and(|from| services.knows_retired(&from)) { RETIRED } else { "" };
         return Err(Error::refused(format_args!("the fleet of node {} {UNLISTED}{why}", services.key)));
     }
     // In a task, so that it ends even if its caller has gone, and holds up no worker.
     let (groups, asked) = (groups.clone(), from_bytes(asked)?);
-    let answering = services.runtime.spawn(async move {
-        if let (Request::Joined(new), Some(adder)) = (&asked, from) {
-            absentees::note_newcomer(&groups, new.key, adder).await?;
-        }
-        carry_out(&groups, asked).await
-    });
+    let answering = services.runtime.spawn(async move { carry_out(&groups, asked).await });
     data::encode(&Bytes::from(answering.await.map_err(task_error)??))
 }
 
@@ -141,13 +148,14 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Reshares(hosts) => to_bytes(&grants::reshares(groups, hosts).await?),
             Request::IsListed => to_bytes(&()),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
-            Request::Joined(node) => to_bytes(&membership::hear_of_joining(&own.services, node).await?),
+            Request::Changed(node, change) => to_bytes(&news::hear(groups, node, change).await?),
             Request::Relieve { leaving, heirs } => {
                 to_bytes(&membership::relieve(groups, leaving, heirs).await?)
             }
-            Request::Retired(news) => to_bytes(&membership::hear_of_retirement(groups, news).await?),
-            Request::Missed(news) => to_bytes(&absentees::catch_up(groups, news).await?),
-            Request::Roster => to_bytes(&absentees::roster(groups)?),
+            Request::Compare(digest) => to_bytes(&news::compare(&own.services, digest)?),
+            Request::Trade(parts, told) => to_bytes(&news::trade(groups, parts, told)),
+            Request::List => to_bytes(&census::listed(groups)),
+            Request::Program(question) => to_bytes(&questions::answer(&own.services, question).await?),
         })
     }
     .boxed()

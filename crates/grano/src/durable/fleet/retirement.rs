@@ -8,8 +8,9 @@ use futures_util::{TryStreamExt, stream};
 use grano_vat::{Contact, Error, PublicKey, Result};
 use tokio::time::{Instant, sleep};
 
-use super::bequests::{Removal, Retired};
+use super::bequests::Removal;
 use super::census::{Answer, Canvass, Need};
+use super::history::Event;
 use super::membership::{Untold, invalid};
 use super::requests::{Request, is_unlisted, says_retired};
 use crate::durable::leadership::group::{Group, Groups, Tenant};
@@ -58,12 +59,12 @@ fn keys(nodes: &[Contact]) -> Vec<PublicKey> {
 impl Retirement {
     async fn run(self, heirs: Vec<PublicKey>) -> Result<Untold> {
         if self.is_over().await? {
-            return Ok(self.tell_all(Vec::new()).await);
+            return self.tell_all(Vec::new()).await;
         }
         let term = self.group.serving().await?;
         let _retiring = term.moves.retiring.write().await;
         if self.group.has_retired()? {
-            return Ok(self.tell_all(Vec::new()).await);
+            return self.tell_all(Vec::new()).await;
         } else if let Some(name) = term.ready_names()?.pop() {
             return Err(Error::failed(format!(
                 "it has yet to hear how the move of {name:?} to it has ended"
@@ -88,7 +89,7 @@ impl Retirement {
             term.mark_retired().await
         };
         emptying.await.map_err(|error| error.for_started())?;
-        Ok(self.tell_all(silent).await)
+        self.tell_all(silent).await
     }
 
     /// Its keepers may have let its ledger go already. After a restart it then cannot read its own last writes.
@@ -182,19 +183,27 @@ impl Retirement {
         Ok(())
     }
 
-    async fn tell_all(&self, mut untold: Untold) -> Untold {
-        // Those that hear of it must know whom to pass it on to.
-        let refusals = self.groups.tell(self.others_but(&untold), |_| Request::IsListed).await;
-        untold.extend(refusals.into_iter().filter(|(_, error)| error.is_broken()));
-        let news = Retired { node: self.group.home, absent: untold.iter().map(|(node, _)| *node).collect() };
+    /// Those that are silent hear of it from any that has.
+    async fn tell_all(&self, mut untold: Untold) -> Result<Untold> {
+        let (home, directory) = (self.group.home, &self.group.services.directory);
+        let others = self.others_but(&untold);
+        let is_in_touch = |node: &&Contact| others.iter().any(|it| it.key == node.key);
+        let fleet = directory.fleet.borrow().clone();
+        let next_seed = fleet.nodes.iter().find(is_in_touch).filter(|_| fleet.is_seed(home)).map(|it| it.key);
+        let change = directory.history.next(&home, Event::Retired { next_seed });
         // A keeper could not repeat it once the members know.
-        let others = self.others_but(&untold).into_iter();
-        let (keepers, rest) = others.partition(|node| stays::is_member(&self.group, node.key));
+        let (keepers, rest) = others.into_iter().partition(|node| stays::is_member(&self.group, node.key));
         for nodes in [rest, keepers] {
-            untold.extend(self.groups.tell(nodes, |_| Request::Retired(news.clone())).await);
+            untold.extend(self.groups.tell(nodes, |_| Request::Changed(home, change.clone())).await);
         }
         untold.retain(|(_, error)| !(self.group.is_own() && is_unlisted(error)));
-        untold
+        let silent = untold.iter().filter(|(_, error)| error.is_broken()).count();
+        if silent > 0 && silent == self.others_but(&Vec::new()).len() {
+            return Err(Error::failed(
+                "it has retired, but no other node has heard so. Start one, and repeat this",
+            ));
+        }
+        Ok(untold)
     }
 }
 

@@ -13,6 +13,7 @@ mod inquiry;
 mod limits;
 mod listing;
 mod mint;
+mod offshoots;
 mod open;
 mod parents;
 mod path;

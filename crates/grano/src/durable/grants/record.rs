@@ -175,5 +175,13 @@ impl GrantRecord {
             let host = if parent.host == key.host { &[][..] } else { &key.host.0 };
             visit(&[&parent.children()[..], &key.id.0].concat(), host);
         }
+        self.offshoot_entries(key).for_each(|entry| visit(&entry, &[]));
+    }
+
+    /// A neighbour's grant is among them, since a move may put that in another ledger.
+    pub(super) fn offshoot_entries(&self, key: GrantKey) -> impl Iterator<Item = Vec<u8>> {
+        let remote = self.remote_parents.iter().map(|parent| parent.key().host);
+        let hosts = remote.chain(self.foreign_parents.iter().map(|(host, _)| *host));
+        hosts.map(move |host| [&key.space().offshoots_of(&host)[..], &key.id.0].concat())
     }
 }

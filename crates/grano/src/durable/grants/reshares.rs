@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use grano_vat::{Error, PublicKey, Result};
 
-use super::listing::Stored;
 use super::tree::{GrantTreeEntry, Part};
 use crate::GrantId;
 use crate::durable::PATIENCE;
@@ -15,7 +14,6 @@ use crate::durable::fleet::census::{Answer, Canvass, Need};
 use crate::durable::fleet::requests::Request;
 use crate::durable::leadership::group::{Groups, Tenant};
 use crate::durable::leadership::sweep::tenants;
-use crate::durable::leadership::term::PAGE;
 
 /// The most grants in one ledger's answer.
 const MOST: usize = 20_000;
@@ -37,13 +35,8 @@ pub(in crate::durable) async fn reshares(
         // In this order, so that no tenant arrives unseen.
         let (arriving, mut branches, mut gap) = (ledgers.moving_here()?, Branches::new(), None);
         for tenant in Vec::from_iter(tenants(&group)) {
-            let (term, hosts) = (tenant.term_in(&ledgers)?, hosts.clone());
-            let is_under = move |grant: &Result<Stored>| {
-                grant
-                    .as_ref()
-                    .map_or(true, |(_, it)| it.remote_parents.iter().any(|it| hosts.contains(&it.key().host)))
-            };
-            let roots = Box::new(tenant.all_grants(&term, None, PAGE).filter(is_under));
+            let term = tenant.term_in(&ledgers)?;
+            let roots = tenant.offshoots(&term, hosts.clone()).await?;
             let mut part = Part::new(tenant, term, roots, true);
             branches.extend(part.page(MOST + 1 - branches.len()).await?);
             gap = gap.or(part.gap);
@@ -144,16 +137,17 @@ impl Grafter {
                 Err(gaps) => (canvass.into_incomplete(), Some(format!("{gaps} has not answered"))),
             })
         };
-        let (findings, mut gap) = services.spawn(asking).await?;
+        let ((findings, silent), mut said) = (services.spawn(asking).await?, None);
         for (node, (all, why)) in findings {
-            gap = why.map(|why| format!("node {node} says that {why}")).or(gap);
+            said = said.or(why.map(|why| format!("node {node} says that {why}")));
             for branch in all.chunk_by(|_, it| it.depth > 0) {
                 for &parent in &branch[0].grant.parents {
                     self.branches.entry(parent).or_default().extend_from_slice(branch);
                 }
             }
         }
-        self.gap = self.gap.take().or(gap);
+        let gap = Vec::from_iter(silent.into_iter().chain(said)).join(", and ");
+        self.gap = self.gap.take().or(Some(gap).filter(|gap| !gap.is_empty()));
         self.asked.extend(hosts);
         Ok(())
     }
