@@ -227,7 +227,7 @@ Examples:
 /// Commands that need a running node's admin file.
 #[derive(Subcommand)]
 pub(crate) enum AdminCommand {
-    /// Add, list, move, back up and remove tenants
+    /// Add, list, find, move, back up and remove tenants
     #[command(subcommand)]
     Tenant(TenantCommand),
     /// Create, list and delete saved objects
@@ -238,8 +238,11 @@ pub(crate) enum AdminCommand {
     Ticket(TicketCommand),
     /// Show the node's health, tenants, links and keepers once
     Status,
-    /// Watch links, tenants, rates, share latency, queues and keepers; q quits
+    /// Watch methods, tenants, links, rates, queues and keepers; q quits
     Top {
+        /// Watch the methods and nodes of the whole fleet
+        #[arg(long)]
+        fleet: bool,
         /// The time between updates
         #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
         interval: Duration,
@@ -271,7 +274,7 @@ pub(crate) enum AdminCommand {
         #[arg(long, value_name = "HOST:PORT")]
         listen: Option<String>,
     },
-    /// List, add and retire your nodes
+    /// List, check, add, retire and restart your nodes
     #[command(subcommand)]
     Fleet(FleetCommand),
     /// Replace a keeper, or go on without those that are gone
@@ -299,6 +302,11 @@ pub(crate) enum TenantCommand {
     Restore { file: PathBuf },
     /// List the tenants
     List,
+    /// Ask the whole fleet where a tenant is
+    Find {
+        /// The tenant's name, or the start of its key
+        name: String,
+    },
     /// Make another node of the fleet a tenant's home. Its tickets go on working
     Move {
         /// The tenant's name, or the start of its key
@@ -423,6 +431,10 @@ pub(crate) enum TicketCommand {
 pub(crate) enum FleetCommand {
     /// List the nodes
     List,
+    /// Ask every node how it is
+    Status,
+    /// Restart each node in turn as the program that is now installed there, and stop at one that does not come back
+    Restart(Rolling),
     /// Write a new node's folder, and tell every node of it
     Add {
         /// Where to write
@@ -442,6 +454,22 @@ pub(crate) enum FleetCommand {
         #[arg(long, value_name = "NODE")]
         to: Vec<String>,
     },
+}
+
+#[derive(Args)]
+pub(crate) struct Rolling {
+    /// Only these nodes, each by its address or id, or the start of its key [default: all]
+    #[arg(value_name = "NODE")]
+    pub nodes: Vec<String>,
+    /// After the first, restart up to this many together. No two of them share a ledger
+    #[arg(long, value_name = "COUNT", default_value = "1")]
+    pub at_once: std::num::NonZeroUsize,
+    /// Only the nodes that have been up for this long, as to go on after a stop
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
+    pub older_than: Duration,
+    /// How long a node may take to stop and be ready again
+    #[arg(long, value_name = "TIME", default_value = "3m", value_parser = humantime::parse_duration)]
+    pub patience: Duration,
 }
 
 #[derive(Subcommand)]

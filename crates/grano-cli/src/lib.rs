@@ -33,6 +33,7 @@ mod hooks;
 mod kinds;
 mod monitor;
 mod output;
+mod restart;
 mod secrets;
 mod serve;
 mod shell;

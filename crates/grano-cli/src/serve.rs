@@ -20,12 +20,13 @@ use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::admin::{self, Admin, Host};
-use crate::config::{FormerFile, LogFormat, NodeConfig, format_contact};
+use crate::config::{LogFormat, NodeConfig, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::hooks::Hooks;
 use crate::kinds::Kinds;
 use crate::monitor::{self, Monitor};
 use crate::output::{Output, shell_word};
+use crate::restart::{self, Restart};
 use crate::secrets;
 
 /// A node that does not serve after this long says why.
@@ -75,14 +76,18 @@ pub(crate) async fn run(
             tracing::info!("ignoring SIGHUP: the configuration is read only at a start");
         }
     });
-    let _flushes_the_log = start_logging(&config, log_level(&config)?, output);
+    let flushes_the_log = start_logging(&config, log_level(&config)?, output);
     // Each link is a socket, and the usual soft limit is 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?;
     hooks.apply_settings(&config)?;
     let kinds = Arc::new(kinds);
     let mut started = start(config.clone(), &kinds, None).await?;
-    while let Some(former) = run_until_stopped(started, &hooks, &mut signals, supervised, output).await? {
+    while let Some(restart) = run_until_stopped(started, &hooks, &mut signals, supervised, output).await? {
+        let Restart::AtNewAddress(former) = restart else {
+            drop(flushes_the_log);
+            return Err(restart::replace_process());
+        };
         let restart = async |setback| start(NodeConfig::load(&config.path)?, &kinds, setback).await;
         started = match restart(None).await {
             Ok(started) => started,
@@ -99,7 +104,7 @@ pub(crate) async fn run(
 struct Started {
     host: Arc<Host>,
     key: SecretKey,
-    restarts: mpsc::Receiver<FormerFile>,
+    restarts: mpsc::Receiver<Restart>,
 }
 
 async fn start(mut config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<String>) -> Outcome<Started> {
@@ -139,16 +144,16 @@ async fn start(mut config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<Strin
     Ok(Started { host, key, restarts })
 }
 
-/// Returns the file that has been replaced, if the node is to start again.
+/// Returns how the node is to start again, if it is.
 async fn run_until_stopped(
     started: Started,
     hooks: &Hooks,
     signals: &mut Signals,
     supervised: bool,
     output: Output,
-) -> Outcome<Option<FormerFile>> {
+) -> Outcome<Option<Restart>> {
     let Started { host, key, mut restarts } = started;
-    let (mut tasks, mut former, mut own_failure) = (JoinSet::new(), None, None);
+    let (mut tasks, mut restart, mut own_failure) = (JoinSet::new(), None, None);
     tasks.spawn(follow_fleet_file(host.clone()));
     let stop = tokio::select! {
         failure = serve(&host, &key, hooks, &mut tasks, output) => Err(failure),
@@ -156,8 +161,8 @@ async fn run_until_stopped(
             own_failure = Some(failure);
             Ok(Stop::HandOver)
         }
-        file = restarts.recv() => {
-            former = file;
+        asked = restarts.recv() => {
+            restart = asked;
             Ok(Stop::HandOver)
         }
         error = host.node.ledger_failure() => Err(Failure::new(Exit::Io, error)),
@@ -172,17 +177,17 @@ async fn run_until_stopped(
     loop {
         tokio::select! {
             _ = &mut closing => break tracing::info!("stopped"),
-            _ = signals.next() => if former.take().is_none() {
+            _ = signals.next() => if restart.take().is_none() {
                 return Err(Failure::new(Exit::Failed, "stopped by a second signal, before closing cleanly"));
             },
         }
     }
     // The next start needs their ports.
     tasks.shutdown().await;
-    if let (Some(ocapn), Some(_)) = (&host.ocapn, &former) {
+    if let (Some(ocapn), Some(_)) = (&host.ocapn, &restart) {
         ocapn.shutdown().await;
     }
-    own_failure.map_or(stop, Err).map(|_| former)
+    own_failure.map_or(stop, Err).map(|_| restart)
 }
 
 async fn follow_fleet_file(host: Arc<Host>) {
@@ -213,6 +218,7 @@ async fn serve(
         let listener = OptionFuture::from(binding).await.transpose();
         let listener = listener.map_err(|error| config.cannot_serve_metrics(&error))?;
         admin::install(node, key, &config.admin_file, Admin(host.clone()))?;
+        host.answer_fleet();
         // Only now, so that a node that says it is ready can be administered.
         let mut metrics = None;
         if let Some(listener) = listener {

@@ -70,10 +70,12 @@ pub fn expand(interface: &Interface) -> TokenStream {
         }),
         entry(quote!(call_detached(object: &::grano::This<#object>, #call) -> #future), |it| it.is_detached),
     ];
+    let labels = methods.iter().map(|method| format!("{name}.{}", method.name()));
     let turns = if methods.iter().any(Method::holds_turn) { quote!(AsyncSelf) } else { quote!(NoAsyncSelf) };
     quote! {
         #header {
             type Turns = ::grano::glue::#turns;
+            const LABELS: &'static [&'static str] = &[#(#labels),*];
 
             #(#finders)*
             #allows

@@ -58,6 +58,10 @@ pub fn this<T: ?Sized>() -> Ref<T> {
 /// An [`Object`] as a [`Servant`] of the untyped runtime.
 pub struct Hosted<O>(pub O);
 
+pub(crate) fn method_name<O: Object>(index: u32) -> Option<String> {
+    O::Interface::LABELS.get(index as usize).map(|&label| label.into())
+}
+
 const DESCRIBE: Method = Method { index: u32::MAX, exclusive: false, is_async: false };
 
 impl<O: Object> Servant for Hosted<O> {
@@ -123,6 +127,10 @@ impl<O: Object> Servant for Hosted<O> {
         let mut tracer = Tracer::new(&mut ignore);
         self.0.trace_references(&mut tracer);
         tracer.has_skipped
+    }
+
+    fn namer(&self) -> grano_vat::Namer {
+        method_name::<O>
     }
 
     fn type_name(&self) -> &'static str {

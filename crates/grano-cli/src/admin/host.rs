@@ -6,7 +6,7 @@ use std::time::Duration;
 use grano::{LedgerStatus, Node, Peer, PublicKey};
 use tokio::time::{sleep, timeout};
 
-use crate::config::{FormerFile, NodeConfig};
+use crate::config::NodeConfig;
 use crate::failure::{Exit, Failure, Outcome};
 use crate::kinds::Kinds;
 use crate::monitor::Monitor;
@@ -27,8 +27,8 @@ pub(crate) struct Host {
     pub ocapn: Option<grano_ocapn::Ocapn>,
     /// Held from the start of a change of keepers until the file says so.
     pub replacing: tokio::sync::Mutex<()>,
-    /// Has the node stop, and start again from its configuration file.
-    pub restart: tokio::sync::mpsc::Sender<FormerFile>,
+    /// Has the node stop, and start again.
+    pub restart: tokio::sync::mpsc::Sender<crate::restart::Restart>,
     /// Why it could not start at a new address, and so runs as it did before.
     pub setback: Option<String>,
     /// Read-locked while an object or a grant is being made, so that a removal can count it first.
@@ -39,7 +39,7 @@ fn several(name: &str) -> Failure {
     bad_input(format!("several tenants here are called `{name}`; give the key of one"))
 }
 
-fn has_key(peer: &Peer, start: &str) -> bool {
+pub(super) fn has_key(peer: &Peer, start: &str) -> bool {
     start.len() >= 12 && peer.key().to_string().starts_with(start)
 }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use grano::{Contact, Fleet, Ref};
 use serde_json::json;
 
+use super::{AdminAccess, rolling, survey};
 use crate::admin::{Admin, FleetIds, Untold};
 use crate::args::FleetCommand;
 use crate::config::layout::{self, Site};
@@ -13,8 +14,15 @@ use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, cell, note, progress, short, table};
 use crate::secrets;
 
-pub(super) async fn run(command: FleetCommand, admin: &Ref<Admin>, output: Output) -> Outcome {
+pub(super) async fn run(
+    command: FleetCommand,
+    admin: &Ref<Admin>,
+    access: &AdminAccess<'_>,
+    output: Output,
+) -> Outcome {
     match command {
+        FleetCommand::Status => survey::status(admin, output).await,
+        FleetCommand::Restart(options) => rolling::restart(admin, access, options, output).await,
         FleetCommand::List => output.show(&admin.fleet().await??, |FleetIds { seeds, nodes }| {
             let rows = |ids: &[String], is_seed: &str| {
                 Vec::from_iter(ids.iter().map(|id| [id.clone(), is_seed.into()]))

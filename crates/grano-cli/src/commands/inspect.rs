@@ -7,10 +7,11 @@ use crossterm::event::{self, KeyCode, KeyModifiers};
 use crossterm::{cursor, execute, queue, terminal};
 use grano::Ref;
 
+use super::survey;
 use crate::admin::Admin;
 use crate::failure::Outcome;
 use crate::monitor::retention::Retention;
-use crate::monitor::view;
+use crate::monitor::{fleet_view, view};
 use crate::output::{self, Output, progress};
 use crate::serve::Signals;
 
@@ -35,6 +36,30 @@ pub(super) async fn top(
     count: Option<usize>,
     output: Output,
 ) -> Outcome {
+    watch(async || admin.status().await?, view::render, interval, count, output).await
+}
+
+pub(super) async fn top_of_fleet(
+    admin: &Ref<Admin>,
+    interval: Duration,
+    count: Option<usize>,
+    output: Output,
+) -> Outcome {
+    let look = async || survey::reports(admin, &survey::keys(admin).await?, true).await;
+    let render = |now: &Vec<_>, earlier: Option<&Vec<_>>, height| {
+        fleet_view::top(now, earlier.map_or(&[], Vec::as_slice), height)
+    };
+    watch(look, render, interval, count, output).await
+}
+
+/// `render` is given the latest look, the one before it, and the screen's height.
+async fn watch<T: serde::Serialize>(
+    look: impl AsyncFn() -> Outcome<T>,
+    render: impl Fn(&T, Option<&T>, Option<usize>) -> String,
+    interval: Duration,
+    count: Option<usize>,
+    output: Output,
+) -> Outcome {
     let mut signals = Signals::listen()?;
     let interactive = !output.json && count.is_none() && io::stdout().is_terminal();
     let screen = interactive.then(Screen::take).transpose()?;
@@ -44,13 +69,12 @@ pub(super) async fn top(
         let mut earlier = None;
         for _ in 0..count.unwrap_or(usize::MAX) {
             ticks.tick().await;
-            let status = admin.status().await??;
+            let status = look().await?;
             match &screen {
-                Some(screen) => {
-                    screen.draw(|height| view::render(&status, earlier.as_ref(), Some(height)))?
+                Some(screen) => screen.draw(|height| render(&status, earlier.as_ref(), Some(height)))?,
+                None => {
+                    output.show(&status, |status| format!("\n{}", render(status, earlier.as_ref(), None)))?
                 }
-                None => output
-                    .show(&status, |status| format!("\n{}", view::render(status, earlier.as_ref(), None)))?,
             }
             if output::reader_has_gone() {
                 break;

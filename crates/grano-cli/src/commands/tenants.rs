@@ -35,6 +35,7 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
             let row = |TenantRow { name, key, home }: &TenantRow| [name.clone(), key.clone(), short(home)];
             table(["NAME", "KEY", "HOME NODE"], tenants.iter().map(row))
         }),
+        TenantCommand::Find { name } => super::survey::find(admin, name, output).await,
         TenantCommand::Import { list, out } => import(admin, &list, out.as_deref(), output).await,
         TenantCommand::Backup { name, file } => {
             super::operate::backup(|| admin.back_up_tenant(name), &file, output).await

@@ -3,10 +3,11 @@
 use std::fmt;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
+use super::calls::MethodStatus;
 use super::status::{Histogram, LedgerStatus, LinkState, Status, TenantStatus};
 use crate::output::short;
 
@@ -49,6 +50,9 @@ const NODE: &[Measure<Status>] = &[
     ("one_way_invalid_total", "One-way messages received that fitted no method.", |node| {
         node.counters.one_way_invalid
     }),
+    ("clients", "Open links to nodes outside the fleet.", |node| node.clients),
+    ("budget_bytes", "The memory budget.", |node| node.budget_bytes),
+    ("budget_used_bytes", "What counts against it.", |node| node.budget_used_bytes),
     ("relay_guests", "Nodes for which this one is a relay.", |node| node.relay_guests),
     ("relay_bytes_total", "Bytes forwarded for them.", |node| node.counters.relay_bytes),
     ("relay_drops_total", "Datagrams not forwarded, as for a quota.", |node| node.counters.relay_drops),
@@ -59,6 +63,15 @@ const NODE: &[Measure<Status>] = &[
 
 const CAUSE: &[Measure<(String, u64)>] =
     &[("packets_by_cause_total", "Packets sent, by why they were.", |(_, packets)| *packets)];
+
+const REFUSAL: &[Measure<(String, u64)>] =
+    &[("calls_refused_total", "Messages that were queued, and reached no method.", |(_, count)| *count)];
+
+const METHOD: &[Measure<MethodStatus>] =
+    &[("calls_total", "Calls and one-way messages that have started.", |method| method.waiting.count)];
+
+const ERROR: &[Measure<(String, &str, u64)>] =
+    &[("call_errors_total", "Those that have not ended well.", |(.., count)| *count)];
 
 const TENANT: &[Measure<TenantStatus>] = &[
     ("tenant_delivered_total", "Messages delivered.", |tenant| tenant.delivered),
@@ -115,17 +128,46 @@ impl Collector for Status {
             let count = self.links.iter().filter(|link| link.state == state).count();
             links.encode_family(&[("state", state.name())])?.encode_gauge(&count)?;
         }
-        let Histogram { buckets, count, sum_s } = &self.share_wait;
-        // The encoder adds the buckets up itself.
-        let mut below = 0;
-        let buckets: Vec<_> = buckets
-            .iter()
-            .map(|&(bound, count)| (bound, count - std::mem::replace(&mut below, count)))
-            .collect();
         let help = "From a certificate's arrival to its host's answer.";
-        page.encode_descriptor("share_wait_seconds", help, None, MetricType::Histogram)?
-            .encode_histogram::<NoLabelSet>(*sum_s, *count, &buckets, None)
+        let share_waits = page.encode_descriptor("share_wait_seconds", help, None, MetricType::Histogram)?;
+        encode_histogram(share_waits, &self.share_wait)?;
+        encode_rows(&mut page, REFUSAL, &self.refusals, |(why, _)| vec![("why", why.clone())])?;
+        encode_methods(&mut page, &self.methods)
     }
+}
+
+fn method_labels(name: &str) -> Vec<(&'static str, String)> {
+    let (type_name, method) = name.split_once('.').unwrap_or((name, ""));
+    vec![("type", type_name.into()), ("method", method.into())]
+}
+
+fn encode_methods(page: &mut DescriptorEncoder, methods: &[MethodStatus]) -> fmt::Result {
+    encode_rows(page, METHOD, methods, |method| method_labels(&method.name))?;
+    let errors = Vec::from_iter(methods.iter().flat_map(|it| {
+        let counts = [("failed", it.failed), ("invalid", it.invalid), ("panicked", it.panicked)];
+        counts.map(|(outcome, count)| (it.name.clone(), outcome, count))
+    }));
+    encode_rows(page, ERROR, &errors, |(name, outcome, _)| {
+        [method_labels(name), vec![("outcome", outcome.to_string())]].concat()
+    })?;
+    let mut encode_times = |name, help, times: fn(&MethodStatus) -> &Histogram| {
+        let mut family = page.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        methods
+            .iter()
+            .try_for_each(|it| encode_histogram(family.encode_family(&method_labels(&it.name))?, times(it)))
+    };
+    encode_times("call_wait_seconds", "From a message's arrival to its start.", |it| &it.waiting)?;
+    encode_times("call_run_seconds", "From there until its method returned.", |it| &it.running)
+}
+
+fn encode_histogram(
+    mut sample: MetricEncoder,
+    Histogram { buckets, count, sum_s }: &Histogram,
+) -> fmt::Result {
+    // The encoder adds the buckets up itself.
+    let mut below = 0;
+    let each = |&(bound, count): &(f64, u64)| (bound, count - std::mem::replace(&mut below, count));
+    sample.encode_histogram::<NoLabelSet>(*sum_s, *count, &Vec::from_iter(buckets.iter().map(each)), None)
 }
 
 fn encode_rows<T>(

@@ -15,6 +15,13 @@ pub(crate) struct Status {
     pub relay_guests: u64,
     /// From a certificate's arrival on this node to its host's answer.
     pub share_wait: Histogram,
+    /// Open links to nodes that are neither in its fleet nor members of its ledgers.
+    pub clients: u64,
+    pub budget_used_bytes: u64,
+    pub budget_bytes: u64,
+    pub methods: Vec<super::calls::MethodStatus>,
+    /// See [`grano::CallStats::refused`].
+    pub refusals: Vec<(String, u64)>,
     pub tenants: Vec<TenantStatus>,
     pub links: Vec<LinkStatus>,
     pub ledgers: Vec<LedgerStatus>,
@@ -156,6 +163,18 @@ impl Histogram {
             count: self.count.saturating_sub(earlier.count),
             sum_s: self.sum_s - earlier.sum_s,
         }
+    }
+
+    /// Adds the samples of one with the same bounds.
+    pub(crate) fn add(&mut self, other: &Self) {
+        let own = self.buckets.iter().map(|(_, count)| *count).chain(std::iter::repeat(0));
+        self.buckets =
+            other.buckets.iter().zip(own).map(|(&(bound, count), own)| (bound, count + own)).collect();
+        (self.count, self.sum_s) = (self.count + other.count, self.sum_s + other.sum_s);
+    }
+
+    pub(crate) fn mean_s(&self) -> f64 {
+        (self.sum_s / self.count.max(1) as f64).max(0.0)
     }
 
     /// The bound under which this share of the samples lie, or `None` with no samples.

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use indicatif::BinaryBytes;
 
-use super::status::{Counters, LedgerStatus, LinkStatus, Status, TenantStatus};
+use super::calls::Activity;
+use super::status::{Counters, Histogram, LedgerStatus, LinkStatus, Status, TenantStatus};
 use crate::output::{cell, short, table};
 
 /// The lines of a view other than the rows of ledgers, tenants and links.
@@ -19,16 +20,27 @@ pub(crate) fn render(now: &Status, earlier: Option<&Status>, height: Option<usiz
         Span { now, earlier: earlier.filter(|earlier| earlier.uptime_s < now.uptime_s).unwrap_or(&start) };
     let room =
         height.map_or(usize::MAX, |height| height.saturating_sub(FIXED_LINES + now.ledgers.len()).max(2));
+    let mut methods = Activity::default();
+    let address = now.id.split_once('@').map_or("", |(_, address)| address);
+    methods.add(address, &now.methods, &span.earlier.methods, now.uptime_s - span.earlier.uptime_s);
+    let method_table = (methods.len() > 0).then(|| methods.table((room / 4).max(1)));
+    let room = room.saturating_sub(method_table.as_ref().map_or(0, |it| it.lines().count() + 1)).max(2);
     let links = now.links.len().min((room / 2).max(room.saturating_sub(now.tenants.len())));
     let tenants = span.tenants();
     let messages = tenants.iter().map(|(load, _)| load.messages).sum();
-    [
-        span.summary(messages),
-        ledgers(&now.ledgers),
-        tenant_table(&tenants, room - links),
-        link_table(&now.links, links),
-    ]
-    .join("\n")
+    let upper = [span.summary(messages), ledgers(&now.ledgers)].into_iter().chain(method_table);
+    Vec::from_iter(upper.chain([tenant_table(&tenants, room - links), link_table(&now.links, links)]))
+        .join("\n")
+}
+
+/// The bound under which that share of the times lie.
+pub(super) fn quantile(times: &Histogram, share: f64) -> String {
+    let show = |bound: f64| Duration::from_micros((bound * 1e6).round() as u64);
+    match (times.quantile(share), times.buckets.last()) {
+        (Some(bound), _) if bound.is_finite() => format!("<= {:?}", show(bound)),
+        (Some(_), Some(&(highest, _))) => format!("over {:?}", show(highest)),
+        _ => "-".to_owned(),
+    }
 }
 
 struct Span<'a> {
@@ -74,11 +86,7 @@ impl Span<'_> {
         let rate =
             |counter: fn(&Counters) -> u64| self.rate(counter(counters), counter(&self.earlier.counters));
         let waits = self.now.share_wait.since(&self.earlier.share_wait);
-        let wait = |share| match waits.quantile(share) {
-            None => "-".to_owned(),
-            Some(bound) if bound.is_infinite() => "over 10s".to_owned(),
-            Some(bound) => format!("<= {:?}", Duration::from_micros((bound * 1e6).round() as u64)),
-        };
+        let wait = |share| quantile(&waits, share);
         format!(
             "node {} at {}, grano {version}, up {}: {}\n\
              per second: {messages} messages, {} packets, {} out, {} in\n\
@@ -139,7 +147,7 @@ fn ledgers(ledgers: &[LedgerStatus]) -> String {
     table(["LEDGER OF", "SERVED BY", "OTHER MEMBERS", "STATE", "TERM", "APPLIED"], ledgers.iter().map(row))
 }
 
-fn with_short_keys(text: &str) -> String {
+pub(super) fn with_short_keys(text: &str) -> String {
     let shorten = |word: &str| match crate::config::parse_public_key(word) {
         Ok(_) => short(word),
         Err(_) => word.to_owned(),
@@ -193,7 +201,7 @@ fn link_table(links: &[LinkStatus], rows: usize) -> String {
     table(heading, sorted.into_iter().take(rows).map(row)) + &left_out(links.len(), rows)
 }
 
-fn left_out(all: usize, shown: usize) -> String {
+pub(super) fn left_out(all: usize, shown: usize) -> String {
     if all > shown { format!("and {} more\n", all - shown) } else { String::new() }
 }
 

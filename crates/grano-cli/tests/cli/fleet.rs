@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use crate::site::{Site, eventually};
 
 /// Appends to one document through one ticket, which knows no seed but its own.
-struct Writer {
+pub struct Writer {
     is_done: Arc<AtomicBool>,
     count: Arc<AtomicUsize>,
     /// Gives each acknowledged line, and the number that it was given.
@@ -21,7 +21,7 @@ struct Writer {
 }
 
 impl Writer {
-    fn start(site: &Site, name: &str) -> Self {
+    pub fn start(site: &Site, name: &str) -> Self {
         let ticket: Ticket = site.read(&format!("{name}.ticket")).parse().unwrap();
         let (is_done, count) = (Arc::<AtomicBool>::default(), Arc::<AtomicUsize>::default());
         let (stop, counter) = (is_done.clone(), count.clone());
@@ -41,13 +41,13 @@ impl Writer {
         Self { is_done, count, thread: std::thread::spawn(move || runtime.block_on(writing)) }
     }
 
-    fn goes_on(&self) {
+    pub fn goes_on(&self) {
         let before = self.count.load(SeqCst);
         eventually("a writer goes on", || self.count.load(SeqCst) > before + 1);
     }
 
     /// `read` is the command that gives the document's text.
-    fn check(self, site: &Site, read: &str) {
+    pub fn check(self, site: &Site, read: &str) {
         self.goes_on();
         self.is_done.store(true, SeqCst);
         let (acknowledged, text) = (self.thread.join().unwrap(), site.run(read).text());

@@ -19,6 +19,7 @@ mod logs;
 mod memory;
 mod ocapn;
 mod operations;
+mod overview;
 mod posts;
 mod recovery;
 mod relays;

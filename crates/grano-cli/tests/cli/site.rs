@@ -135,11 +135,17 @@ impl Site {
 
     /// Starts a node from a shell that has run `prelude`, such as a `ulimit`.
     pub fn start_after(&mut self, prelude: &str, index: usize) {
-        let log =
-            File::options().create(true).append(true).open(self.path(&format!("node{index}.log"))).unwrap();
         let mut shell = Command::new("sh");
         shell.arg("-c").arg(format!("{prelude} && exec \"$0\" node --supervised -c node{index}")).arg(GRANO);
-        let child = self.inside(shell).stderr(log).spawn().unwrap();
+        self.start_as(shell, index);
+    }
+
+    /// Starts a node with a command of the test's own.
+    pub fn start_as(&mut self, program: Command, index: usize) {
+        let log =
+            File::options().create(true).append(true).open(self.path(&format!("node{index}.log"))).unwrap();
+        let child =
+            self.inside(program).env("GRANO_CONFIG", format!("node{index}")).stderr(log).spawn().unwrap();
         assert!(self.nodes.insert(index, child).is_none());
     }
 

@@ -101,6 +101,11 @@ pub trait Servant: Any + Send + Sync {
         false
     }
 
+    /// Names its methods in metrics and logs. Those that it gives no name are left out.
+    fn namer(&self) -> crate::Namer {
+        |_| None
+    }
+
     /// A name for reports.
     fn type_name(&self) -> &'static str {
         std::any::type_name::<Self>()

@@ -25,7 +25,7 @@ pub(crate) enum Command {
     /// What a freed object has left to drop.
     Dispose(PeerId, Box<dyn Send>),
     /// An async method or a late answer has ended, with this many bytes of arguments.
-    MethodEnded(Arc<Peer>, usize, Option<(Arc<Object>, Method)>),
+    MethodEnded(Arc<Peer>, usize, Option<(Arc<Object>, Method)>, Option<crate::timing::Lasting>),
     /// For what is taken where the lock may be held, and cannot be refused.
     Charge(Arc<Peer>, Resource, usize),
     Refund(Arc<Peer>, Resource, usize),
@@ -78,7 +78,8 @@ fn obey_some(state: &mut State) -> bool {
                 state.host.tenant(peer).remains.push(remains);
                 state.host.list(peer);
             }
-            Command::MethodEnded(peer, bytes, method) => {
+            Command::MethodEnded(peer, bytes, method, timed) => {
+                timed.into_iter().for_each(|it| state.host.time_ending(peer.id, it, method.is_some()));
                 state.host.tenant(peer.id).methods -= 1;
                 state.accounts.sub(peer.id, Resource::RunningMethods, 1);
                 state.accounts.sub(peer.id, Resource::RunningBytes, bytes);

@@ -20,6 +20,7 @@ use crate::peer::Peer;
 use crate::relay::party::Slip;
 use crate::run::Command;
 use crate::sends::{self, Counted, OneWay};
+use crate::timing::{self, Lasting, Named};
 use crate::turn::{Came, Context, Origin, Provenance, Tally, Turn};
 use crate::vat::{Links, State};
 
@@ -27,11 +28,11 @@ use crate::vat::{Links, State};
 const USUAL_STATE: usize = 256;
 
 /// Counts a method that has started and not ended against its peer, however it ends. With its object, if it holds that.
-pub(crate) struct Running(Arc<Peer>, usize, Option<(Arc<Object>, Method)>, WorkerId);
+pub(crate) struct Running(Arc<Peer>, usize, Option<(Arc<Object>, Method)>, WorkerId, Option<Lasting>);
 
 impl Drop for Running {
     fn drop(&mut self) {
-        let ended = Command::MethodEnded(self.0.clone(), self.1, self.2.take());
+        let ended = Command::MethodEnded(self.0.clone(), self.1, self.2.take(), self.4);
         self.0.vat.command_at(self.0.vat.workers.get(self.3), ended);
     }
 }
@@ -53,7 +54,7 @@ impl Peer {
     ///
     /// The method has run, so it is too late to refuse. See [`Servant::answers_later`](crate::Servant::answers_later).
     pub fn count_late_answer(self: &Arc<Self>, bytes: usize) -> impl Send + use<> {
-        self.count_method(&mut self.vat.lock(), bytes, None)
+        self.count_method(&mut self.vat.lock(), bytes, None, None)
     }
 
     /// Locks the vat, if a method that would go on after its turn may start.
@@ -87,6 +88,7 @@ impl Peer {
         state: &mut State,
         bytes: usize,
         method: Option<(Arc<Object>, Method)>,
+        timed: Option<Lasting>,
     ) -> Running {
         state.host.tenant(self.id).methods += 1;
         state.accounts.add(self.id, Resource::RunningMethods, 1);
@@ -98,7 +100,7 @@ impl Peer {
             *state.host.tenant(self.id).mailbox.readers.entry(object.id()).or_default() += 1;
             object.set(READ, true);
         }
-        Running(self.clone(), bytes, method, state.host.id)
+        Running(self.clone(), bytes, method, state.host.id, timed)
     }
 }
 
@@ -246,16 +248,22 @@ impl Turn {
 
     /// For a method that goes on after its turn. An async one is counted from here on.
     #[inline(never)]
-    fn admit_lasting(&self, method: Method, is_detached: bool) -> Result<Option<Running>> {
+    fn admit_lasting(
+        &self,
+        named @ Named { method, .. }: Named,
+        is_detached: bool,
+    ) -> Result<Option<Running>> {
         let (object, peer) = self.target.hosted().expect("it is hosted");
         let mut state = peer.admit_method(self)?;
         let held = (!is_detached).then(|| (object.clone(), method));
-        Ok(method.is_async.then(|| peer.count_method(&mut state, self.tally.came.cost as usize, held)))
+        let timed = Some(Lasting { named, object: object.id(), began: state.host.last_seen });
+        Ok(method.is_async.then(|| peer.count_method(&mut state, self.tally.came.cost as usize, held, timed)))
     }
 
     /// For a message that names none of the methods of a servant of this type, or whose object has been emptied.
     #[cold]
     fn answer_for(&self, kind: Option<&str>, call: Call) {
+        timing::set_method(None);
         match call.payload.split_call().map_or("", |(name, _)| name) {
             WITNESS => contain_panic(|| self.flush(call.responder)),
             name => {
@@ -274,6 +282,8 @@ impl Turn {
 
     #[cold]
     fn refuse(&self, call: Call, why: Error) {
+        timing::set_method(None);
+        self.target.hosted().into_iter().for_each(|(_, peer)| peer.vat.common.endings.note_refusal(&why));
         self.refuse_start(&why);
         contain_panic(|| call.responder.reply(Err(why)));
     }
@@ -320,11 +330,13 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
         turn.refuse(call, why);
         return None;
     }
+    let named = Named { namer: servant.namer(), method };
+    timing::set_method(Some(named));
     // Before the exit is put on, where a refusal could wait for a lease while the next message starts.
     let mut running = None;
     let is_lasting = method.is_async || servant.answers_later(method.index);
     if is_lasting {
-        match turn.admit_lasting(method, method.is_async && servant.is_detached(method.index)) {
+        match turn.admit_lasting(named, method.is_async && servant.is_detached(method.index)) {
             Ok(admitted) => running = admitted,
             Err(why) => {
                 drop((writer, reader));
@@ -345,11 +357,13 @@ fn start_unless_async(context: &Context, mut call: Call) -> Option<(Call, Method
         return Some((call, method, running));
     }
     contain_panic(|| {
-        context.enter(|| match (writer.as_deref_mut(), reader.as_deref()) {
-            (Some(Some(servant)), _) if method.exclusive => servant.call_mut(call),
-            (Some(Some(servant)), _) => servant.call(call),
-            (_, Some(Some(servant))) => servant.call(call),
-            _ => {}
+        context.enter(|| {
+            timing::noting_panic(|| match (writer.as_deref_mut(), reader.as_deref()) {
+                (Some(Some(servant)), _) if method.exclusive => servant.call_mut(call),
+                (Some(Some(servant)), _) => servant.call(call),
+                (_, Some(Some(servant))) => servant.call(call),
+                _ => {}
+            })
         })
     });
     None
@@ -374,7 +388,7 @@ fn start_async(
     let mut brake = context.brake().filter(|_| !method.exclusive);
     let (object, is_reading_call) = (object.clone(), !method.exclusive && running.2.is_some() && is_call);
     let (first_poll, task) = peer.task(async move {
-        let mut running = running;
+        let (named, mut running) = (running.4.map(|it| it.named), running);
         let mut turn = pin!(async {
             let (mut writer, reader);
             let body = if running.2.is_none() {
@@ -400,7 +414,8 @@ fn start_async(
             if let Some(brake) = brake.as_mut().filter(|_| context.is_late() && !object.has(BACKLOGGED)) {
                 ready!(brake.poll(cx));
             }
-            let poll = context.enter(|| turn.as_mut().poll(cx));
+            timing::set_method(named);
+            let poll = context.enter(|| timing::noting_panic(|| turn.as_mut().poll(cx)));
             context.end_start();
             poll
         })

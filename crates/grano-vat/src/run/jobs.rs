@@ -155,7 +155,7 @@ impl Vat {
             return state.unlocked(|| ());
         };
         let delivery = next.expect("it has been cleared");
-        let object = delivery.object().id();
+        let (object, arrived, began) = (delivery.object().id(), delivery.arrived, state.host.last_seen);
         invoke::open(
             state,
             peer,
@@ -163,6 +163,7 @@ impl Vat {
             #[inline(always)]
             |state, context, call, underway| self.start_turn(state, peer, context, call, (entered, underway)),
         );
+        state.host.time_turn(peer, object, arrived, began);
         state.host.common.claims.release(object);
     }
 
@@ -201,7 +202,9 @@ impl Vat {
         let (now, tenant) = (state.host.last_seen, state.host.tenant(peer));
         let task = tenant.tasks.pop_front().expect("it has one");
         tenant.polls_due = tenant.polls_due.saturating_sub(1);
+        crate::timing::set_method(None);
         self.as_job(state, peer, || contain_panic(|| self.env.poll(task)));
+        state.host.time_poll(peer, now);
         state.host.finish(peer, now, None);
     }
 

@@ -325,6 +325,11 @@ impl Node {
         self.raw().stats()
     }
 
+    /// How long each method's messages have waited and run, and how they have ended.
+    pub fn call_stats(&self) -> crate::CallStats {
+        self.raw().call_stats()
+    }
+
     /// The state of each link to another node.
     pub fn link_stats(&self) -> Vec<LinkStats> {
         self.raw().link_stats()

@@ -77,3 +77,60 @@ impl Tenant {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::try_join_all;
+
+    use super::*;
+    use crate::testing::Network;
+    use crate::{Fleet, Node, Peer, Promise, Ticket};
+
+    /// Its key is empty, or the ticket of another.
+    struct Note;
+
+    #[crate::object]
+    impl Note {
+        pub fn linked(&self) -> Result<Promise<Note>> {
+            Ok(Peer::current().unwrap().open(&crate::key().unwrap().parse()?))
+        }
+
+        pub async fn share(&self) -> Result<Ticket> {
+            Ok(Peer::current().unwrap().mint::<Note>("").under(&crate::access()?).await?.into_ticket())
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_tree_has_reshares_from_before_the_index_and_then_reads_no_other_grant() -> Result<()> {
+        let (network, builder) = (Network::new(), || Node::builder().temporary().restore(|_| Ok(Note)));
+        let nodes = [network.node(builder()).await?, network.node(builder()).await?];
+        let fleet = Fleet { seeds: nodes.iter().map(Node::contact).collect(), nodes: Vec::new() };
+        nodes.iter().for_each(|node| node.set_fleet(fleet.clone()));
+        let (carol, dave, alice) =
+            (nodes[0].peer("carol").await?, nodes[1].peer("dave").await?, network.peer().await);
+        let others = try_join_all((0..=FEW).map(|_| dave.mint::<Note>("").outright())).await?;
+        let alices = carol.mint::<Note>(&others[0].ticket().to_string()).outright().await?;
+        let daves = alice.open::<Note>(alices.ticket()).linked().await?;
+        let below = async || {
+            let mut tree = carol.grant_tree(Some(alices.id())).await?;
+            let count = tree.next_page(100).await?.len() - 1;
+            tree.next_page(100).await.map(|_| count)
+        };
+        daves.share().await?;
+
+        // As an earlier release has left it.
+        let tenant = Tenant::of(&dave)?;
+        let (term, index, mut batch) = (tenant.serving().await?, tenant.space.offshoots(), Batch::new());
+        term.scan(index.clone()).for_each(|entry| batch.delete(&[&index[..], &entry.unwrap().0].concat()));
+        assert!(!batch.is_empty());
+        term.write(batch)?.await?;
+        assert_eq!(below().await?, 1);
+
+        daves.share().await?;
+        let mut batch = Batch::new();
+        batch.put(&tenant.space.grant(others[1].id()), b"unreadable");
+        term.write(batch)?.await?;
+        assert_eq!(below().await?, 2);
+        Ok(())
+    }
+}

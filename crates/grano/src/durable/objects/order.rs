@@ -102,7 +102,7 @@ impl Turn<'_> {
     pub fn attempt(&self, step: impl FnOnce()) -> (std::thread::Result<()>, Output) {
         let step = || {
             hearing::overhear(&self.order.outbox, self.changes_undone(), || {
-                catch_unwind(AssertUnwindSafe(step))
+                catch_unwind(AssertUnwindSafe(step)).inspect_err(|_| grano_vat::note_panic())
             })
         };
         self.order.attend(self.epoch(), step)

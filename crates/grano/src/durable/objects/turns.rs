@@ -302,6 +302,13 @@ impl<O: Stored> Servant for Saved<O> {
         self.image.references.iter().for_each(visit);
     }
 
+    fn namer(&self) -> grano_vat::Namer {
+        |index| match posts::method_name(index) {
+            Some(name) => Some(format!("{}.{name}", <O::Interface as crate::Interface>::NAME)),
+            None => crate::object::method_name::<O>(index),
+        }
+    }
+
     fn type_name(&self) -> &'static str {
         O::NAME
     }

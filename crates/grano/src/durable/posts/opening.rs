@@ -35,6 +35,10 @@ pub(in crate::durable) fn method(name: &str) -> Option<Method> {
     Some(Method { index, exclusive: true, is_async: false })
 }
 
+pub(in crate::durable) fn method_name(index: u32) -> Option<&'static str> {
+    [LETTER, ALARM].into_iter().find(|name| method(name).is_some_and(|it| it.index == index))
+}
+
 pub(super) fn sealed(method: &str, argument: &impl Serialize) -> Payload {
     request(method, &[&records::to_bytes(argument)])
 }

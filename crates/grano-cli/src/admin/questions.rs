@@ -1,0 +1,185 @@
+//! What one node's operator asks of the others, through it.
+//!
+//! Questions and answers are JSON, so that nodes of different releases understand each other during an upgrade.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use grano::{Contact, Error, PublicKey};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::TenantRow;
+use super::host::{Host, has_key};
+use crate::config::parse_public_key;
+use crate::failure::{Exit, Failure, Outcome};
+use crate::monitor::NodeReport;
+use crate::restart::{self, Restart};
+
+const AT_ONCE: usize = 128;
+const FOR_ANSWER: Duration = Duration::from_secs(3);
+/// A node tries its program out first.
+const FOR_RESTART: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Summary {
+        with_methods: bool,
+    },
+    Find {
+        name: String,
+    },
+    /// Only that [run](crate::monitor::Summary::run) restarts, so a repeat does nothing.
+    Restart {
+        run: String,
+    },
+}
+
+/// Where the tenants of one name are.
+#[derive(Default, grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
+pub(crate) struct Search {
+    pub found: Vec<Found>,
+    /// The nodes for whose tenants nobody has answered.
+    pub unasked: Vec<String>,
+}
+
+#[derive(grano::Data, Serialize, Deserialize)]
+#[data(ignore_serde)]
+pub(crate) struct Found {
+    pub name: String,
+    pub key: String,
+    pub home: String,
+    /// The node that serves it, which is a keeper while its home is away.
+    pub served_by: String,
+    pub address: String,
+}
+
+/// One node's part of a search.
+#[derive(Serialize, Deserialize)]
+struct Findings {
+    tenants: Vec<TenantRow>,
+    /// The homes of the ledgers that it has searched.
+    ledgers: Vec<PublicKey>,
+}
+
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("it has no maps")
+}
+
+fn from_json<T: DeserializeOwned>(bytes: &[u8]) -> grano::Result<T> {
+    serde_json::from_slice(bytes)
+        .map_err(|error| Error::failed(format!("the two releases differ too much: {error}")))
+}
+
+fn address(node: &Contact) -> String {
+    node.hints.first().cloned().unwrap_or_default()
+}
+
+impl Host {
+    pub(crate) fn answer_fleet(self: &Arc<Self>) {
+        let host = Arc::downgrade(self);
+        self.node.answer_fleet(move |question| {
+            let host = host.upgrade().ok_or_else(|| Error::not_delivered("it has stopped"));
+            async move { host?.answer(from_json(&question)?).await }
+        });
+    }
+
+    async fn answer(&self, question: Question) -> grano::Result<Vec<u8>> {
+        Ok(match question {
+            Question::Summary { with_methods } => to_json(&self.monitor.summary(with_methods)),
+            Question::Find { name } => to_json(&self.findings(&name)),
+            Question::Restart { run } if run != self.monitor.run => to_json(&()),
+            Question::Restart { .. } => {
+                restart::try_program(&self.config).await.map_err(Error::failed)?;
+                tracing::info!("restarting, as the fleet's operator asks");
+                // It fails only if the node is already stopping.
+                let _ = self.restart.try_send(Restart::Program);
+                to_json(&())
+            }
+        })
+    }
+
+    fn findings(&self, name: &str) -> Findings {
+        let served =
+            || self.node.ledger_status().into_iter().filter(|it| it.is_serving).map(|it| (it.home, it.term));
+        let (before, mut peers) = (Vec::from_iter(served()), self.node.hosted_peers());
+        peers.retain(|peer| peer.name() == Some(name) || has_key(peer, name));
+        let ledgers = served().filter(|it| before.contains(it)).map(|(home, _)| home).collect();
+        Findings { tenants: peers.iter().map(TenantRow::of).collect(), ledgers }
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        node: PublicKey,
+        question: Vec<u8>,
+        patience: Duration,
+    ) -> grano::Result<T> {
+        from_json(&self.node.ask_node(node, question, patience).await?)
+    }
+
+    /// The answers are in the order of `nodes`.
+    async fn ask_each<T: DeserializeOwned>(
+        &self,
+        nodes: Vec<Contact>,
+        question: Question,
+    ) -> Vec<(Contact, grano::Result<T>)> {
+        let question = &to_json(&question);
+        let ask = |(place, node): (usize, Contact)| async move {
+            let answer = self.ask(node.key, question.clone(), FOR_ANSWER).await;
+            (place, (node, answer))
+        };
+        let asks = Vec::from_iter(nodes.into_iter().enumerate().map(ask));
+        let mut answers: Vec<_> = stream::iter(asks).buffer_unordered(AT_ONCE).collect().await;
+        answers.sort_by_key(|(place, _)| *place);
+        answers.into_iter().map(|(_, answer)| answer).collect()
+    }
+
+    /// Of the nodes with these keys, unless they have left the fleet.
+    pub(super) async fn survey(&self, keys: &[String], with_methods: bool) -> Outcome<Vec<NodeReport>> {
+        let keys =
+            std::collections::HashSet::<_>::from_iter(keys.iter().flat_map(|key| parse_public_key(key)));
+        let nodes = self.fleet()?.everyone().filter(|node| keys.contains(&node.key)).cloned().collect();
+        let report = |(node, answer): (Contact, grano::Result<_>)| NodeReport {
+            key: node.key.to_string(),
+            address: address(&node),
+            silence: answer.as_ref().err().map(|error| error.message().to_owned()),
+            summary: answer.ok(),
+        };
+        Ok(self.ask_each(nodes, Question::Summary { with_methods }).await.into_iter().map(report).collect())
+    }
+
+    pub(super) async fn find_tenant(&self, name: String) -> Outcome<Search> {
+        let search = self.search(&name).await?;
+        // One that has moved between two answers is in neither.
+        if search.found.is_empty() { self.search(&name).await } else { Ok(search) }
+    }
+
+    async fn search(&self, name: &str) -> Outcome<Search> {
+        let nodes = Vec::from_iter(self.fleet()?.everyone().cloned());
+        let (mut unasked, mut found) = (Vec::from_iter(nodes.iter().map(|node| node.key)), Vec::new());
+        for (node, answer) in self.ask_each(nodes, Question::Find { name: name.into() }).await {
+            let Ok(Findings { tenants, ledgers }) = answer else { continue };
+            unasked.retain(|home| !ledgers.contains(home));
+            for TenantRow { name, key, home } in tenants {
+                found.push(Found {
+                    name,
+                    key,
+                    home,
+                    served_by: node.key.to_string(),
+                    address: address(&node),
+                });
+            }
+        }
+        Ok(Search { found, unasked: unasked.iter().map(ToString::to_string).collect() })
+    }
+
+    pub(super) async fn restart_node(&self, node: &str, run: String) -> Outcome {
+        let asking = self.ask(self.fleet_node(node)?, to_json(&Question::Restart { run }), FOR_RESTART);
+        asking.await.map_err(|error| match error.is_broken() {
+            true => Failure::new(Exit::OutcomeUnknown, error.message()),
+            false => Failure::new(Exit::Failed, error.message()),
+        })
+    }
+}
