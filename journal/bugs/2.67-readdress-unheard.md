@@ -24,3 +24,5 @@ Now a node that hears of a newcomer from one that has missed a retirement notes 
 Refusing the command was considered, but the node cannot tell a retirement that it has missed from an addition that the others have.
 
 **Test.** `a_node_hears_of_a_retirement_that_the_one_which_added_it_had_missed`, in the same file.
+
+**Since then** joinings and retirements have come to [spread in one way](../membership-without-a-master.md), which replaced both of these mechanisms. Their tests remain.

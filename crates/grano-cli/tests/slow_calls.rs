@@ -141,8 +141,8 @@ fn a_node_names_its_slow_and_failing_methods() {
         r#"grano_call_errors_total{type="Desk",method="crash",outcome="panicked"} 1"#,
         r#"grano_call_errors_total{type="Desk",method="stall",outcome="invalid"} 1"#,
         r#"grano_call_errors_total{type="Drawer",method="crash_later",outcome="panicked"} 1"#,
-        r#"grano_call_wait_seconds_bucket{le="0.1",type="Desk",method="glance"} 0"#,
-        r#"grano_call_run_seconds_bucket{le="0.1",type="Drawer",method="poll_for_long"} 0"#,
+        r#"grano_call_wait_seconds_bucket{type="Desk",method="glance",le="0.1"} 0"#,
+        r#"grano_call_run_seconds_bucket{type="Drawer",method="poll_for_long",le="0.1"} 0"#,
         r#"grano_call_run_seconds_count{type="Drawer",method="poll_for_long"} 1"#,
         r#"grano_calls_refused_total{why="invalid"} 100"#,
     ] {

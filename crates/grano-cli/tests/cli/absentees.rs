@@ -45,7 +45,7 @@ fn a_node_that_was_down_hears_of_a_newcomer_while_another_is_down() {
     soon("it has heard", || lists(&site, 1, &newcomer));
     site.await_ready(1);
     site.run(&format!("-c node4 tenant move carol {}", site.address(1))).text();
-    let tree = site.run("-c node1 ticket tree carol").fails(69, &key(&site, 0));
+    let tree = site.run("-c node1 ticket tree carol").fails(1, &key(&site, 0));
     assert!((1..5).all(|node| !tree.contains(&key(&site, node))), "{tree}");
 }
 
