@@ -1,7 +1,7 @@
 """Runs three nodes for the packages' tests, prints their tickets as a line of JSON, and ends with its input.
 
-With `--relays` it runs two more, each by itself, as relays. With `--url URL` the three are at 10.0.0.1 to 10.0.0.3,
-which must be this machine's, and all advertise that.
+With `--relays` it runs two more, each by itself, as relays.
+With `--url URL` the three advertise that, and are at 10.0.0.1 to 10.0.0.3, which must be this machine's.
 
 `GRANO` names the program to run, which is grano-cli's example `desk`.
 """

@@ -1,7 +1,7 @@
 # A node with a crowd
 
 Each browser tab is a link. In 0.5.0 a node refused more than 16,384, admitted 500 a second, and spent half a core on 10,000 idle ones. At its limit it gave its keepers' links away (9.44).
-The aim was 100,000 idle clients on one core at 20 kB each, and 5,000 admitted a second. **That is not reached.** This page says what is, and what stands in the way.
+The aim was 100,000 idle clients on one core at 20 kB each, and 5,000 admitted a second. **That is not reached.** This page says what is, and what stands in the way. [The next round](crowds-on-workers.md) went on from here.
 
 All figures are from `grano bench crowd` in `--release` builds, over loopback, with the node on one core of an AMD EPYC virtual machine and the clients on 13 others. Other builds kept the rest of the machine full meanwhile.
 Each is **one run**, so trust counts and ratios more than rates. A process could open 20,000 files, so WebSockets stop at 18,000, and larger crowds use UDP.

@@ -1,0 +1,53 @@
+# A crowd on several cores
+
+[The last round](crowds.md) left a node admitting 1,000 clients a second, with a share p99 of 623 ms among 40,000, and every WebSocket on its first worker.
+
+All figures are from `bench crowd` in `--release` builds, on ten cores of a virtual machine whose other cores were full. Each is **one run**. The clients take more CPU than the node, so 100,000 and 200,000 did not fit, and **those targets are unmeasured**.
+
+## Where admission's time goes
+
+One core, 18,000 WebSockets, `cbb0bd26`, seed 53700: 1,150 a second, or 850 µs each.
+
+| | Part | Each | Could it go? |
+|---|---|---|---|
+| Four key agreements, one key and one signature check | 23% | 195 µs | Only with another handshake. This alone is a whole core at 5,000 a second. |
+| First touches of 24 kB, which this hypervisor makes dear | 8% | 70 µs | With less memory |
+| Waking the clients' threads, over loopback | 9% | 75 µs | It is the benchmark's |
+| The rest of the kernel: about 21 datagrams, and the socket | 29% | 245 µs | In part |
+| grano's own code, with the heartbeats of those who are in | 31% | 265 µs | No function has over 1% |
+
+So one core cannot reach 5,000, and the work had to be spread. Two faults were the benchmark's own. Past 14,000 connections from one address the kernel's search for a port took 45% of its time, and its timers starved while it read.
+
+## Moving links
+
+The workers' balance gave each link a connected socket, reviewed all of them every 10 ms, and scanned them each tick and for each return. None of that can serve 100,000.
+
+| Option for a crowd over UDP | |
+|---|---|
+| A socket for each link | It needs a descriptor each. With 40,000 and four threads, `cbb0bd26` collapsed (seed 53706): 19,717 were in after 68 s, and half of all datagrams were dropped. The benchmark was full too. |
+| A socket for each worker, steered by the connection's id | The id would have to name the worker for life, and the port's hand-over would have to replace a whole group. Not built. |
+| **The first worker reads, and all write** | Reading is the cheap half. It serves relayed links too. |
+
+A WebSocket moves with its link. Whoever has a datagram for a socket that it lacks sends a letter, so a relay can still write to its guest. Links of a crowd are dealt as they open and are never balanced, since each is too light to show and all wake at once.
+The datagram that opens one is kept unread until it has moved, because it brings the signature and the ticket.
+
+## Smaller causes
+
+- **The hold.** A cold heartbeat takes about the 25 µs that make a packet "dear". So a node with a crowd held its output for up to 256 ms to save packets, which never merged. It now holds only while it has a real queue.
+- **Bursts.** A tick's heartbeats left ahead of replies. They now have a queue of their own, and are spread over the tick.
+- **Later.** Those who were put off returned 5,000 a second, whatever the node could take, so most were refused three times. They now return at the measured pace. That first made things worse, from 5.8 to 6.8 s: the schedule filled sooner, and a few were sent to the far end while the node idled. It now fills all 7 s first.
+- **Over a WebSocket,** there are no cookies, copies of the handshake or lone acknowledgements. On one core these and the hold gained only 18.9 to 17.2 s.
+
+RESULTS
+
+## What stands in the way
+
+- **Idling** is unchanged on one core, at 0.38 cores for 18,000, and costs more on four: 0.46, and 1.07 for 50,000 over UDP, where each datagram wakes two threads. 100,000 on one core need a heartbeat at half of today's kernel cost alone, or a longer lease for clients.
+- **After a restart** each client makes two whole handshakes, since only a finished one can say that its link is over. The refusal could be sealed with the first two agreements, or the second link could keep the connection.
+- **A relay's forwarding** stays on the first worker, and a guest whose WebSocket has moved pays two more hops between threads. That was not measured.
+
+## The uploaders' test that failed once
+
+`so_do_those_of_a_node_that_listens_on_every_address` once lost 53 of 500 links at a load near 100. Confined to one busy core it fails twice in two runs, and so does its twin that listens on one address (one run). On two cores it passed.
+The host is one thread among 500, and got a tenth of a core: it ran 2.0 s and waited 13.5 s. Meanwhile its 501 sockets held 139 MB, so a heartbeat at the back of one waited longer than a lease.
+Those buffers are bounded in bytes and not in time. The test is unchanged. A fix would size them by the rate at which the node has lately read.
