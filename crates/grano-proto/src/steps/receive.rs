@@ -432,7 +432,7 @@ impl<H: Host> Link<H> {
             Frame::Queued { queued } => self.intake.note_queued(queued),
             Frame::Slow { session, quota } => self.on_slow(parties(session)?, quota),
             Frame::Listen { question, credit } => self.on_listen(question, credit),
-            Frame::Part { question, bytes } => self.on_part(question, &bytes)?,
+            Frame::Part { question, bytes } => self.on_part(question, bytes)?,
             Frame::Stay => {}
             Frame::Start if context.batch == self.arrivals.start => {}
             Frame::Start => return Err(Malformed("a Start in another batch than the first")),
