@@ -7,8 +7,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use grano_wire::{
-    CallOptions, Error, ExportId, Identity, Note, ObjectId, PartyId, Payload, Probe, PublicKey, Result,
-    Signature, Time, Unsent,
+    Error, ExportId, Identity, Note, ObjectId, PartyId, Payload, Probe, PublicKey, Result, Signature, Time,
+    Unsent,
 };
 
 use crate::duty::Duty;
@@ -16,6 +16,7 @@ use crate::following::Following;
 use crate::gatekeeper::{Arrival, Gatekeeper, Named, Outward};
 use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet, WorkerId};
 use crate::mandate::Unstarted;
+use crate::options::Options;
 use crate::receipt::Receipt;
 use crate::tab::Tab;
 
@@ -132,6 +133,8 @@ pub trait Host: Gatekeeper + Sized {
     /// Whether an export is behind gates, and keeps an object.
     fn may_die(packed: &Self::Packed) -> bool;
     fn weak_gates(cap: &Self::Cap) -> Self::WeakGates;
+    /// [`Self::is_dead`], of an object's own gates and of the present.
+    fn has_dead_gates(&self, object: &Self::Cap) -> bool;
     fn is_dead(gates: &Self::WeakGates, now: Time) -> bool;
     /// If an earlier look, at least `grace` ago, found such an export dead: the same reference without the object.
     fn tombstone(packed: &Self::Packed, now: Time, grace: Duration) -> Option<Self::Cap>;
@@ -321,8 +324,7 @@ pub struct Message<H: Host> {
     /// Messages may be piped on the answer.
     pub pipelined: bool,
     pub duty: Duty,
-    /// The endpoint fills in [`CallOptions::behalf`], unless that names a party.
-    pub options: CallOptions,
+    pub options: Options,
     /// The object that sent it. It stays on this node, and comes back if the message is [`Declined`].
     pub from: Option<ObjectId>,
 }

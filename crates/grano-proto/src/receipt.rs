@@ -85,7 +85,7 @@ pub struct Start {
 
 impl Start {
     #[inline]
-    pub(crate) fn of(receipt: &Receipt) -> Start {
+    pub fn of(receipt: &Receipt) -> Start {
         Start {
             session: receipt.session,
             flush: receipt.flush,

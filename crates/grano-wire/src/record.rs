@@ -15,12 +15,23 @@ use crate::frame::{
 use crate::gate::{Crossing, Marks, Note};
 use crate::keys::{Beacon, PublicKey};
 use crate::payload::buffer;
+use crate::pen::Pen;
 use crate::time::Time;
 
 /// What [`put`], [`decode`](crate::decode) and [`each`](crate::each) do, without serde.
 pub trait Record<'a>: Sized {
+    /// Writes it.
+    fn write(&self, out: &mut Pen<'_>);
+
     /// Appends it.
-    fn put(&self, out: &mut Vec<u8>);
+    #[inline(always)]
+    fn put(&self, out: &mut Vec<u8>) {
+        Pen::append(
+            out,
+            #[inline(always)]
+            |pen| self.write(pen),
+        );
+    }
 
     /// Takes one from the front of `input`.
     fn take(input: &mut &'a [u8]) -> Option<Self>;
@@ -57,9 +68,14 @@ pub trait Record<'a>: Sized {
     }
 }
 
-#[cold]
-pub fn put_rare(record: &impl serde::Serialize, out: &mut Vec<u8>) {
-    put(record, out);
+#[inline(always)]
+pub fn put_rare(record: &impl serde::Serialize, out: &mut Pen<'_>) {
+    #[cold]
+    #[inline(never)]
+    fn put_cold(record: &impl serde::Serialize, out: &mut Vec<u8>) {
+        put(record, out);
+    }
+    out.lend(|out| put_cold(record, out));
 }
 
 #[cold]
@@ -73,7 +89,7 @@ macro_rules! records {
     ($it:ident, $out:ident, $input:ident; $($type:ty: $put:expr, $take:expr;)*) => {$(
         impl<'a> $crate::Record<'a> for $type {
             #[inline(always)]
-            fn put(&self, $out: &mut Vec<u8>) {
+            fn write(&self, $out: &mut $crate::Pen<'_>) {
                 let $it = self;
                 $put
             }
@@ -96,7 +112,7 @@ macro_rules! structs {
                 Some($name { $($field: $crate::structs!(@take input $(, $fixed)?)),* });
         )*}
     };
-    (@put $value:expr, $out:ident) => { $value.put($out) };
+    (@put $value:expr, $out:ident) => { $value.write($out) };
     (@put $value:expr, $out:ident, $fixed:ty) => { $out.extend_from_slice(&$value.to_le_bytes()) };
     (@take $input:ident) => { Record::take($input)? };
     (@take $input:ident, $fixed:ty) => { <$fixed>::from_le_bytes($crate::record::take_array($input)?) };
@@ -113,7 +129,7 @@ macro_rules! enums {
                 match it {
                     $($name::$variant $({ $($field),* })? $(($only))? => {
                         out.push($tag);
-                        $($($field.put(out);)*)? $($only.put(out);)?
+                        $($($field.write(out);)*)? $($only.write(out);)?
                     })*
                     #[allow(unreachable_patterns)]
                     rare => $crate::record::put_rare(rare, out),
@@ -135,15 +151,6 @@ pub fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     let (array, rest) = input.split_first_chunk()?;
     *input = rest;
     Some(*array)
-}
-
-#[inline(always)]
-fn put_varint(mut number: u64, out: &mut Vec<u8>) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
 }
 
 /// It may have no more than `BITS` bits.
@@ -176,12 +183,12 @@ fn take_long_varint<const BITS: u32>(input: &[u8]) -> Option<(u64, usize)> {
 records! { it, out, input;
     u8: out.push(*it), take_array(input).map(|[byte]| byte);
     bool: out.push(u8::from(*it)), u8::take(input).filter(|&byte| byte <= 1).map(|byte| byte == 1);
-    u16: put_varint(u64::from(*it), out), take_varint::<16>(input).map(|number| number as u16);
-    u32: put_varint(u64::from(*it), out), take_varint::<32>(input).map(|number| number as u32);
-    u64: put_varint(*it, out), take_varint::<64>(input);
+    u16: out.push_varint(u64::from(*it)), take_varint::<16>(input).map(|number| number as u16);
+    u32: out.push_varint(u64::from(*it)), take_varint::<32>(input).map(|number| number as u32);
+    u64: out.push_varint(*it), take_varint::<64>(input);
     Bytes<'a>:
         {
-            put_varint(it.len() as u64, out);
+            out.push_varint(it.len() as u64);
             if !it.is_empty() {
                 out.extend_from_slice(it);
             }
@@ -190,14 +197,14 @@ records! { it, out, input;
             let len = usize::try_from(u64::take(input)?).ok()?;
             input.split_at_checked(len).map(|(bytes, rest)| (*input = rest, bytes.into()).1)
         };
-    &'a str: Bytes::from(it.as_bytes()).put(out), str::from_utf8(Bytes::take(input)?).ok();
-    ByteArray<64>: Bytes::from(&it[..]).put(out), Some(ByteArray::new(Bytes::take(input)?[..].try_into().ok()?));
-    PublicKey: Bytes::from(&it.0[..]).put(out), Bytes::take(input)?[..].try_into().ok().map(PublicKey);
+    &'a str: Bytes::from(it.as_bytes()).write(out), str::from_utf8(Bytes::take(input)?).ok();
+    ByteArray<64>: Bytes::from(&it[..]).write(out), Some(ByteArray::new(Bytes::take(input)?[..].try_into().ok()?));
+    PublicKey: Bytes::from(&it.0[..]).write(out), Bytes::take(input)?[..].try_into().ok().map(PublicKey);
     [u8; 4]: out.extend_from_slice(it), take_array(input);
     Beacon: out.extend_from_slice(&it.0), take_array(input).map(Beacon);
-    Time: it.0.put(out), u64::take(input).map(Time);
-    GuardId: it.0.put(out), u64::take(input).map(GuardId);
-    ExportId: it.0.put(out), u64::take(input).map(ExportId);
+    Time: it.0.write(out), u64::take(input).map(Time);
+    GuardId: it.0.write(out), u64::take(input).map(GuardId);
+    ExportId: it.0.write(out), u64::take(input).map(ExportId);
     ObjectId: out.extend_from_slice(&it.0.to_le_bytes()), take_array(input).map(u64::from_le_bytes).map(ObjectId);
     Note: put_rare(it, out), take_rare(input).map(|(note, rest)| (*input = rest, note).1);
     Marks<'a>: put_rare(it, out), take_rare(input).map(|(marks, rest)| (*input = rest, marks).1);
@@ -206,10 +213,10 @@ records! { it, out, input;
 
 impl<'a, T: Record<'a>> Record<'a> for Option<T> {
     #[inline(always)]
-    fn put(&self, out: &mut Vec<u8>) {
-        self.is_some().put(out);
+    fn write(&self, out: &mut Pen<'_>) {
+        self.is_some().write(out);
         if let Some(record) = self {
-            record.put(out);
+            record.write(out);
         }
     }
 
@@ -219,11 +226,55 @@ impl<'a, T: Record<'a>> Record<'a> for Option<T> {
     }
 }
 
+/// Most calls have no options.
+const NO_OPTIONS: [u8; 5] = [0; 5];
+
+impl<'a> Record<'a> for CallOptions {
+    #[inline(always)]
+    fn write(&self, out: &mut Pen<'_>) {
+        #[inline(never)]
+        fn put_each(
+            CallOptions { deadline, trace, is_for_share, behalf, guard }: &CallOptions,
+            out: &mut Vec<u8>,
+        ) {
+            Pen::append(out, |out| {
+                deadline.write(out);
+                trace.write(out);
+                is_for_share.write(out);
+                behalf.write(out);
+                guard.write(out);
+            });
+        }
+        if self.are_none() { out.extend_from_slice(&NO_OPTIONS) } else { out.lend(|out| put_each(self, out)) }
+    }
+
+    #[inline(always)]
+    fn take(input: &mut &'a [u8]) -> Option<Self> {
+        #[inline(never)]
+        fn take_each(mut input: &[u8]) -> Option<(CallOptions, &[u8])> {
+            let rest = &mut input;
+            let options = CallOptions {
+                deadline: Record::take(rest)?,
+                trace: Record::take(rest)?,
+                is_for_share: Record::take(rest)?,
+                behalf: Record::take(rest)?,
+                guard: Record::take(rest)?,
+            };
+            Some((options, input))
+        }
+        let options;
+        (options, *input) = match input.strip_prefix(&NO_OPTIONS) {
+            Some(rest) => (CallOptions::default(), rest),
+            None => take_each(input)?,
+        };
+        Some(options)
+    }
+}
+
 structs! {
     Pair { from, to }
     Asked { pipelined }
     Deadline { at, is_on_hosts_clock, is_binding }
-    CallOptions { deadline, trace, is_for_share, behalf, guard }
     Content<'a> { references, body }
     Barrier { after, number }
     Certificate<'a> { link as u128, export, object, barrier, recipient, gift as u64, expiry, is_shut, crossing }
@@ -251,7 +302,7 @@ enums! {
         2 ThirdPartyHosted { certificate, node, hints, host, marks, beacon },
     }
     Crossing<'a> { 0 None, }
-    Behalf { 0 Own, }
+    Behalf { 0 Own, 4 Method, }
 }
 
 #[cfg(test)]
@@ -320,6 +371,10 @@ mod tests {
                 guard: (number > 0).then_some(GuardId(number)),
             };
             assert_same!(Frame: Frame::Call { session: SESSION, number, after, target, asked, options, content });
+            for behalf in [Behalf::Own, Behalf::Method] {
+                let options = CallOptions { behalf, ..CallOptions::default() };
+                assert_same!(Frame: Frame::Call { session: SESSION, number, after, target, asked, options, content });
+            }
             assert_same!(Frame: Frame::Return { question: number, adopted: true, content });
         }
         for frame in [Frame::Finish { question: 9 }, Frame::Release { export, count: 2 }, Frame::Leaving] {

@@ -1,6 +1,6 @@
 //! A frame as it is being read.
 
-use grano_wire::{After, Asked, CallOptions, Pair, Target, Time, Tree};
+use grano_wire::{After, Asked, CallOptions, Deadline, Pair, Target, Time, Tree};
 
 use crate::host::Hand;
 
@@ -17,22 +17,31 @@ pub(crate) struct Context<'a> {
 }
 
 /// The fields of a [`Frame::Call`], besides its content.
-pub(crate) struct Call {
+pub(crate) struct Call<'a> {
     pub session: Pair,
     pub number: u64,
     pub after: After,
     pub target: Target,
     pub asked: Option<Asked>,
-    pub options: CallOptions,
+    pub options: &'a CallOptions,
 }
 
-impl Call {
-    /// Puts its deadline on our clock.
+impl Call<'_> {
+    /// What its turn is to know, unless that is nothing. The deadline is on our clock.
     #[inline(always)]
-    pub fn localise_deadline(&mut self, context: &Context<'_>) {
-        if let Some(deadline) = self.options.deadline.as_mut().filter(|it| !it.is_on_hosts_clock) {
-            // When our clock showed the echo, theirs had yet to show the stamp.
-            (deadline.at, deadline.is_on_hosts_clock) = (context.echo + (deadline.at - context.stamp), true);
-        }
+    pub fn kept_options(&self, context: &Context<'_>) -> Option<Box<CallOptions>> {
+        // When our clock showed the echo, theirs had yet to show the stamp.
+        let localise = |deadline: Deadline| match deadline.is_on_hosts_clock {
+            true => deadline,
+            false => Deadline {
+                at: context.echo + (deadline.at - context.stamp),
+                is_on_hosts_clock: true,
+                ..deadline
+            },
+        };
+        (!self.options.are_none()).then(|| {
+            let deadline = self.options.deadline.filter(|_| self.asked.is_some()).map(localise);
+            Box::new(CallOptions { deadline, ..*self.options })
+        })
     }
 }

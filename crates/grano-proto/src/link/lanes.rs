@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use grano_wire::{CallOptions, ExportId, Payload};
+use grano_wire::{ExportId, Payload};
 
 use crate::config::WINDOW;
 use crate::duty::Stake;
@@ -11,6 +11,7 @@ use crate::gatekeeper::Change;
 use crate::host::Host;
 use crate::ids::{Import, LinkKey, SessionId};
 use crate::link::references::Reference;
+use crate::options::Options;
 
 /// A longer body travels in chunks.
 pub const INLINE_BYTES: usize = 32 << 10;
@@ -37,7 +38,7 @@ pub struct Outgoing<H: Host> {
     pub number: u64,
     pub export: ExportId,
     pub payload: Payload<H::Cap>,
-    pub options: CallOptions,
+    pub options: Options,
     pub is_call: bool,
     /// It began to wait with a promise in it. What was sent on that earlier may yet get a higher number.
     pub had_promise: bool,

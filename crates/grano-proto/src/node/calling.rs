@@ -32,19 +32,35 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Sends a message to an import, of which `target` is a handle. Returns its number, or gives it back.
+    #[inline(always)]
     pub fn send(
         &mut self,
         import: Import,
         target: &H::Cap,
         message: Message<H>,
     ) -> Result<u64, (Message<H>, Error)> {
+        let mut unsent = Some(message);
+        match self.send_in_place(import, target, &mut unsent) {
+            Ok(number) => {
+                // It is empty, which the compiler cannot see.
+                std::mem::forget(unsent);
+                Ok(number)
+            }
+            Err(error) => Err((unsent.expect("one that is refused is left"), error)),
+        }
+    }
+
+    #[inline(never)]
+    fn send_in_place(
+        &mut self,
+        import: Import,
+        target: &H::Cap,
+        unsent: &mut Option<Message<H>>,
+    ) -> Result<u64> {
         self.with(
             import.session.link,
             #[inline(always)]
-            |link| match link {
-                Some(link) => link.send(import, target, message),
-                None => Err((message, link_ended())),
-            },
+            |link| link.ok_or_else(link_ended)?.send(import, target, unsent),
         )
     }
 

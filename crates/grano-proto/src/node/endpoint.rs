@@ -17,7 +17,7 @@ use crate::link::chores::Later;
 use crate::link::errands::Errands;
 use crate::link::errands::Presented;
 use crate::link::state::Link;
-use crate::node::table::Links;
+use crate::node::table::{KnownSlots, Links};
 use crate::rules::Rule;
 use crate::shared::Shared;
 use crate::shared::rota::Rest;
@@ -59,6 +59,7 @@ pub struct Endpoint<H: Host> {
     pub accounts: Lent<Accounts>,
     pub(super) node: Arc<Shared>,
     pub(super) links: Arc<Links<H>>,
+    slots: KnownSlots<H>,
     worker: WorkerId,
     pub(super) agenda: Agenda,
     /// Empty between calls, unless a simulator [holds](Self::hold_errands) them.
@@ -86,7 +87,18 @@ impl<H: Host> Endpoint<H> {
         let worker = WorkerId(node.ready.push(Default::default()).try_into().expect("there are few workers"));
         let (agenda, errands, defers_errands) = Default::default();
         let (last_tick, host, accounts) = (host.now(), Lent::new(host), Lent::new(accounts));
-        Endpoint { host, accounts, node, links, worker, agenda, errands, defers_errands, last_tick }
+        Endpoint {
+            host,
+            accounts,
+            node,
+            links,
+            slots: KnownSlots::new(),
+            worker,
+            agenda,
+            errands,
+            defers_errands,
+            last_tick,
+        }
     }
 
     #[inline]
@@ -103,7 +115,7 @@ impl<H: Host> Endpoint<H> {
             self.empty_tray(key);
         }
         self.pass_interlude();
-        let mut slot = self.links.lock(key);
+        let mut slot = self.slots.slot(key, &self.links).lock();
         let mut loan = slot
             .as_deref_mut()
             .filter(|link| link.id.key == key)

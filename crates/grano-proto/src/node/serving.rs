@@ -1,6 +1,6 @@
 //! Starting and answering the messages that have arrived.
 
-use grano_wire::{CallOptions, Error, ObjectId, PartyId, Payload, Ration, Result, Time};
+use grano_wire::{Error, ObjectId, PartyId, Payload, Ration, Result, Time};
 
 use crate::accounts::Resource;
 use crate::host::Host;
@@ -21,6 +21,20 @@ impl<H: Host> Endpoint<H> {
             return Verdict::Hold;
         }
         self.on(link, |link| link.clear(receipt, now, peer)).unwrap_or(Verdict::Drop)
+    }
+
+    /// The same and then [`Self::start`], in one hold of the link. With no permit, the message must be judged again.
+    #[inline]
+    pub fn start_if_clear(&mut self, receipt: &Receipt, now: Time, peer: Activity) -> Option<Permit> {
+        let link = receipt.session.link;
+        if self.is_stuck(link, receipt.peer) {
+            return None;
+        }
+        self.on(
+            link,
+            #[inline(always)]
+            |link| (link.clear(receipt, now, peer) == Verdict::Run).then(|| link.start_cleared(receipt)),
+        )?
     }
 
     /// If a queued message will never run, whatever it waits for, what its caller has yet to be told. A link that is busy
@@ -50,24 +64,18 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    /// Consumes a message that has been cleared, and returns its options. A leaver waits for it until
-    /// [`Self::end_start`], so as not to report a break before the method's first line.
-    #[inline]
-    pub fn start(&mut self, receipt: Receipt) -> (Start, Permit, Option<Box<CallOptions>>) {
+    /// Consumes a message that has been cleared. A leaver waits for it until [`Self::end_start`], so as not to report a
+    /// break before the method's first line.
+    pub fn start(&mut self, receipt: &Receipt) -> Permit {
         let link = receipt.session.link;
         if self.is_stuck(link, receipt.peer) {
-            let started = (Start::of(&receipt), Permit::default(), receipt.options.clone());
-            self.leave_step(link, Left::Start(receipt));
-            return started;
+            self.leave_step(link, Left::Start(Receipt { options: receipt.options.clone(), ..*receipt }));
+            return Permit::default();
         }
-        let begun = self.on(link, |link| {
-            link.start_turn(&receipt);
-            link.permit(&receipt).unwrap_or_default()
-        });
-        if begun.is_none() {
-            self.refund(&receipt);
-        }
-        (Start::of(&receipt), begun.unwrap_or_default(), receipt.options)
+        self.on(link, |link| link.start_cleared(receipt)).unwrap_or_else(|| {
+            self.refund(receipt);
+            Permit::default()
+        })
     }
 
     /// The method has returned, or has come to its first wait.

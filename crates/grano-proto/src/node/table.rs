@@ -28,11 +28,34 @@ impl<H: Host> Slot<H> {
 }
 
 pub(super) struct Links<H: Host> {
-    slots: boxcar::Vec<Slot<H>>,
+    slots: boxcar::Vec<Arc<Slot<H>>>,
     /// The names that empty slots will have next.
     free: Mutex<Vec<LinkKey>>,
     /// Whoever makes or binds a link holds this, and takes it before any link's lock.
     pub meeting: Mutex<()>,
+}
+
+/// One worker's list of the same slots, in which it finds one in a quarter of the instructions.
+pub(super) struct KnownSlots<H: Host>(Vec<Arc<Slot<H>>>);
+
+impl<H: Host> KnownSlots<H> {
+    pub fn new() -> Self {
+        KnownSlots(Vec::new())
+    }
+
+    #[inline(always)]
+    pub fn slot(&mut self, key: LinkKey, links: &Links<H>) -> &Slot<H> {
+        if key.0.slot as usize >= self.0.len() {
+            self.learn_through(key, links);
+        }
+        &self.0[key.0.slot as usize]
+    }
+
+    /// Slots are added one at a time, so all before a link's are there.
+    #[cold]
+    fn learn_through(&mut self, key: LinkKey, links: &Links<H>) {
+        self.0.extend((self.0.len()..=key.0.slot as usize).map(|slot| links.slots[slot].clone()));
+    }
 }
 
 impl<H: Host> Links<H> {
@@ -62,7 +85,7 @@ impl<H: Host> Links<H> {
 
     /// A name that no link has had, for a slot that is empty.
     pub fn new_key(&self) -> LinkKey {
-        let empty = || Slot { link: CachePadded::default(), tray: Arc::new(Tray::new()) };
+        let empty = || Arc::new(Slot { link: CachePadded::default(), tray: Arc::new(Tray::new()) });
         let grow = || LinkKey(Id { slot: self.slots.push(empty()) as u32, generation: 0 });
         self.free.lock().pop().unwrap_or_else(grow)
     }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use grano_wire::{After, CallOptions, ObjectId, Payload, Time};
+use grano_wire::{After, ObjectId, Payload, Time};
 
 use crate::duty::Stake;
 use crate::host::Host;
 use crate::ids::{SessionId, SessionSlot};
+use crate::options::Options;
 
 pub struct Question<H: Host> {
     pub session: SessionSlot,
@@ -64,7 +65,7 @@ impl<H: Host> Pipe<H> {
 
 pub struct Piped<H: Host> {
     pub payload: Payload<H::Cap>,
-    pub options: CallOptions,
+    pub options: Options,
     pub stake: Stake,
     pub from: Option<ObjectId>,
     pub number: u64,

@@ -46,7 +46,7 @@ impl<H: Host> Link<H> {
         let admit = || self.accounts.admit_many(peer, Resource::WaitingBytes, payload.cost(), 0);
         duty.check(Reason::Backlog, admit)?;
         let (payload, stake, is_call) = (Payload::default(), duty.stake, caller.is_some());
-        let message = Piped { payload, options: *options, stake, from: *from, number: 0, is_call };
+        let message = Piped { payload, options: options.clone(), stake, from: *from, number: 0, is_call };
         Ok(Some(Box::new(Kept { message, target: target.clone() })))
     }
 

@@ -49,17 +49,16 @@ impl<H: Host> Link<H> {
     /// goes all the same, and those that follow it must ask the link first.
     fn send_left(&mut self, import: Import, target: &H::Cap, message: Message<H>) {
         mark("a message was left for its link's owner");
-        let mut sent = self.send(import, target, message);
-        if let Some(s) = self.sessions.live(import.session)
-            && let Err((message, _)) = &sent
-            && message.caller.is_none()
+        let mut unsent = Some(message);
+        let mut sent = self.send(import, target, &mut unsent);
+        if let Some(message) = unsent.as_mut().filter(|message| message.caller.is_none())
+            && let Some(s) = self.sessions.live(import.session)
         {
             H::asks_first(&self.sessions[s].shared).store(true, Relaxed);
-            sent = sent.or_else(|(message, _)| {
-                self.send(import, target, Message { duty: Duty::accepted(message.duty.stake), ..message })
-            });
+            message.duty = Duty::accepted(message.duty.stake);
+            sent = self.send(import, target, &mut unsent);
         }
-        if let Err((message, error)) = sent {
+        if let Some((message, error)) = unsent.zip(sent.err()) {
             fail(message, error, &mut *self.host);
         }
     }

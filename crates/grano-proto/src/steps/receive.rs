@@ -330,7 +330,7 @@ impl<H: Host> Link<H> {
     #[inline(always)]
     fn on_frame(&mut self, context: &Context<'_>, frame: &Frame<'_>) -> Result<ControlFlow<()>, Malformed> {
         match *frame {
-            Frame::Call { session, number, after, target, asked, options, content } => {
+            Frame::Call { session, number, after, target, asked, ref options, content } => {
                 let flow =
                     self.on_call(context, Call { session, number, after, target, asked, options }, content)?;
                 if flow.is_continue() && matches!(target, Target::Export(_)) {

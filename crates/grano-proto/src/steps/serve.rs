@@ -5,8 +5,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    After, Asked, Body, CallOptions, Content, Error, ExportId, Frame, Malformed, ObjectId, PartyId, Payload,
-    Result, Target, Time,
+    After, Asked, Body, Content, Error, ExportId, Frame, Malformed, ObjectId, PartyId, Payload, Result,
+    Target, Time,
 };
 
 use crate::accounts::Resource;
@@ -44,10 +44,9 @@ impl<H: Host> Link<H> {
     pub(crate) fn on_call(
         &mut self,
         context: &Context<'_>,
-        mut call: Call,
+        call: Call<'_>,
         content: Content<'_>,
     ) -> Result<ControlFlow<()>, Malformed> {
-        call.localise_deadline(context);
         let body = self.take_body(content.body)?;
         let parties = self.names.parties(call.session)?;
         if !self.names.is_vouched(parties.remote) {
@@ -96,7 +95,9 @@ impl<H: Host> Link<H> {
         if let Some(asked) = call.asked {
             self.open_answer(s, &call, asked, is_urgent, Some(object))?;
         }
-        let receipt = Receipt { is_urgent, ..self.receipt(s, &call, object, payload.cost(), is_large) };
+        let options = call.kept_options(context);
+        let receipt =
+            Receipt { is_urgent, options, ..self.receipt(s, &call, object, payload.cost(), is_large) };
         let line = match call.target {
             Target::Answer(question) => Line::Answer { session: s, question },
             _ => Line::Object(Lane { session: s, object }),
@@ -211,41 +212,37 @@ impl<H: Host> Link<H> {
         cost: usize,
         is_large: bool,
     ) -> Receipt {
-        let session = &mut self.sessions[s];
-        let peer = session.peer;
+        let stake = Stake::of_arrival(call.asked.is_some(), call.options.behalf);
+        let (id, session) = (self.sessions.id(s), &mut self.sessions[s]);
+        let (peer, flush) = (session.peer, session.flush);
         (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
         session.unstarted += 1;
+        session.has_had_send |= stake.is_one_way();
         if let Some(party) = call.options.behalf.party() {
             self.relayed.count(party, cost as isize);
         }
-        let stake = Stake::of_arrival(call.asked.is_some(), call.options.behalf);
-        self.sessions[s].has_had_send |= stake.is_one_way();
         self.draining.add(stake);
         self.count_notice(call.options.guard, |it| it.waiting += 1);
         self.accounts.add(peer, Resource::InboxBytes, cost);
-        let options = (call.options != CallOptions::default()).then(|| {
-            let deadline = call.options.deadline.filter(|_| call.asked.is_some());
-            Box::new(CallOptions { deadline, ..call.options })
-        });
         let place = if is_large {
             self.change_backlog(Lane { session: s, object }, cost as isize, cost);
             Place::Backlog
         } else if matches!(call.target, Target::Export(_)) {
-            self.intake.enter(peer, self.sessions.id(s))
+            self.intake.enter(peer, id)
         } else {
             Place::Piped
         };
         Receipt {
-            session: self.sessions.id(s),
+            session: id,
             number: call.number,
             is_call: call.asked.is_some(),
             stake,
             is_urgent: false,
-            options,
+            options: None,
             peer,
             object,
             cost: cost as u32,
-            flush: self.sessions[s].flush,
+            flush,
             place,
         }
     }
@@ -391,9 +388,15 @@ impl<H: Host> Link<H> {
         }
     }
 
+    #[inline(always)]
+    pub(crate) fn start_cleared(&mut self, receipt: &Receipt) -> Permit {
+        self.start_turn(receipt);
+        self.permit(receipt).unwrap_or_default()
+    }
+
     /// For as long as it holds, [`Self::still_delivers`] would say yes. Whatever changes that must add a disturbance.
     #[inline]
-    pub(crate) fn permit(&self, receipt: &Receipt) -> Option<Permit> {
+    fn permit(&self, receipt: &Receipt) -> Option<Permit> {
         let s = self.sessions.live(receipt.session)?;
         let is_plain =
             self.is_open() && self.terms.is_some() && !self.is_suspended(s) && receipt.party().is_none();

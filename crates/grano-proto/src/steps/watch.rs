@@ -149,7 +149,7 @@ impl<H: Host> Link<H> {
     /// A one-way message has come. If its export is dead, the sender is told as a watcher would be.
     #[inline]
     pub(crate) fn tell_if_dead(&mut self, export: ExportId, target: &H::Cap) {
-        if H::gate_set(target).is_some() && H::is_dead(&H::weak_gates(target), self.host.now()) {
+        if self.host.has_dead_gates(target) {
             self.on_watch(export);
         }
     }

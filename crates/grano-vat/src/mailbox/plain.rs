@@ -2,7 +2,7 @@
 //!
 //! This only ever says yes. On any doubt the message stays where it is, and `queue` judges it.
 
-use grano_proto::{Activity, PeerId, Verdict};
+use grano_proto::{Activity, PeerId, Permit, Verdict};
 use grano_wire::Time;
 
 use super::queue::MOMENT;
@@ -51,21 +51,23 @@ impl Delivery {
     }
 }
 
+/// Another node's message is started on its link in the same step.
 #[inline(always)]
-fn link_allows(state: &mut State, source: &Source, now: Time, activity: Activity) -> bool {
+fn ask_link(state: &mut State, source: &Source, now: Time, activity: Activity) -> Option<Permit> {
     match source {
-        Source::Remote(_, receipt) => state.clear(receipt, now, activity) == Verdict::Run,
-        Source::Local { .. } => true,
+        Source::Remote(_, receipt) => state.start_if_clear(receipt, now, activity),
+        Source::Local { .. } => Some(Permit::default()),
     }
 }
 
 /// Like [`Deliver::clear_next`](super::queue::Deliver::clear_next), but changes nothing unless the message may start.
+/// `next` must be empty.
 #[inline(always)]
 pub(crate) fn clear_if_plain(
     state: &mut State,
     peer: PeerId,
     next: &mut Option<Delivery>,
-) -> Option<Entered> {
+) -> Option<(Entered, Permit)> {
     let (now, awake, is_draining) = (state.host.last_seen, state.host.awake, !state.host.drains.is_empty());
     let tenant = state.host.tenant(peer);
     let (activity, mailbox) = (tenant.activity(), &mut tenant.mailbox);
@@ -76,13 +78,15 @@ pub(crate) fn clear_if_plain(
     }
     let entered = Entered::new(first.target.gates());
     if first.is_unopposed(now) {
-        let delivery = next.insert(mailbox.pop_queue()?);
-        if link_allows(state, &delivery.source, now, activity) {
+        // An assignment would copy it twice, for the sake of dropping nothing.
+        std::mem::forget(std::mem::replace(next, mailbox.pop_queue()));
+        let delivery = next.as_ref()?;
+        if let Some(permit) = ask_link(state, &delivery.source, now, activity) {
             if is_last && state.host.tenant(peer).mailbox.queue.is_empty() {
                 state.host.keep_spare(peer);
             }
             delivery.object().set(BUSY, true);
-            return Some(entered);
+            return Some((entered, permit));
         }
         state.host.tenant(peer).mailbox.unpop(next.take()?);
     }

@@ -102,15 +102,15 @@ impl Peer {
     }
 }
 
-/// Takes a message that has been cleared off its peer's account, and gives its turn to `run`.
+/// Takes a message that has been cleared, and started on its link, off its peer's account, and gives its turn to `run`.
 ///
 /// Both are large, and so stay where they are.
 #[inline(always)]
 pub(crate) fn open<'a>(
     state: &mut Links<'a>,
     peer: PeerId,
-    delivery: Delivery,
-    run: impl FnOnce(&mut Links<'a>, &mut Option<Context>, Call, Underway),
+    (delivery, permit): (Delivery, Permit),
+    run: impl FnOnce(&mut Links<'a>, &mut Option<Context>, &mut Option<Call>, Underway),
 ) {
     let Delivery {
         target,
@@ -124,14 +124,12 @@ pub(crate) fn open<'a>(
         ..
     } = delivery;
     let (cost, mut from, mut provenance) = (payload.cost(), ObjectId::default(), None);
-    let mut permit = Permit::default();
     let (stake, is_for_share, responder, origin, options, underway);
     match source {
         Source::Remote(session, receipt) => {
             let question = receipt.is_call.then_some(receipt.number);
             stake = receipt.stake;
-            let start = state.start(receipt);
-            (underway, permit, options) = (Underway::Remote(start.0), start.1, start.2);
+            (underway, options) = (Underway::Remote(Start::of(&receipt)), receipt.options);
             // Another node's call may be a long poll, and is owed only its start.
             token = token.filter(|_| stake.is_one_way());
             is_for_share = options.as_ref().is_some_and(|it| it.is_for_share);
@@ -177,7 +175,7 @@ pub(crate) fn open<'a>(
         permit,
         tally: Tally::new(came, provenance, token),
     }));
-    run(state, context, Call { method: 0, payload, responder }, underway);
+    run(state, context, &mut Some(Call { method: 0, payload, responder }), underway);
 }
 
 impl Provenance {
@@ -201,13 +199,13 @@ pub(crate) enum Underway {
 impl Underway {
     /// [`start`], which also decides whether a one-way message has started.
     #[inline(always)]
-    pub fn start(&mut self, context: &mut Option<Context>, call: Call) -> Started {
+    pub fn start(&mut self, context: &mut Option<Context>, call: &mut Option<Call>) -> Started {
         let one_way = match self {
             Underway::Remote(start) => start.one_way().map(OneWay::Remote),
             Underway::Local(.., counted) => counted.take().map(OneWay::Local),
         };
         let outer = one_way.map(sends::begin_turn);
-        let target = start(context, call);
+        let target = start(context, call.take().expect("a turn starts once"));
         if outer.is_some_and(|outer| !sends::end_turn(outer))
             && let Underway::Remote(start) = self
         {

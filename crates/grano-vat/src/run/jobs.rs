@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano_proto::{Declined, PeerId};
+use grano_proto::{Declined, PeerId, Permit};
 use grano_wire::{Result, Time};
 
 use crate::call::slot::Notice;
@@ -10,10 +10,10 @@ use crate::call::{Payload, Responder};
 use crate::cap::Call;
 use crate::flat::contain_panic;
 use crate::gate::Entered;
-use crate::mailbox::Delivery;
 use crate::mailbox::plain::clear_if_plain;
 use crate::mailbox::queue::Deliver;
 use crate::mailbox::sweep::sweep;
+use crate::mailbox::{Delivery, Source};
 use crate::run::invoke::{self, Underway};
 use crate::run::schedule::{
     Job, REMAINS_PER_JOB, URGENT, Work, has_protocol_jobs, next_check, next_job, next_slow_job,
@@ -149,31 +149,34 @@ impl Vat {
     #[inline(never)]
     fn run_turn(&self, state: &mut Links<'_>, peer: PeerId, is_urgent: bool) {
         let mut next = None;
-        let Some(entered) =
+        let Some((entered, permit)) =
             clear_if_plain(state, peer, &mut next).or_else(|| clear_any(state, peer, is_urgent, &mut next))
         else {
             return state.unlocked(|| ());
         };
-        let delivery = next.expect("it has been cleared");
-        let object = delivery.object().id();
+        let object = next.as_ref().expect("it has been cleared").object().id();
+        let Some(delivery) = next else { return };
         invoke::open(
             state,
             peer,
-            delivery,
+            (delivery, permit),
             #[inline(always)]
-            |state, context, call, underway| self.start_turn(state, peer, context, call, (entered, underway)),
+            |state, context, call, underway| {
+                self.start_turn(state, peer, context, call, (&mut Some(entered), &mut Some(underway)));
+            },
         );
         state.host.common.claims.release(object);
     }
 
+    /// Its parts are borrowed, or they would be copied from closure to closure on the way out of the lock.
     #[inline(always)]
     fn start_turn(
         &self,
         state: &mut Links<'_>,
         peer: PeerId,
         context: &mut Option<Context>,
-        call: Call,
-        (entered, mut underway): (Entered, Underway),
+        call: &mut Option<Call>,
+        (entered, underway): (&mut Option<Entered>, &mut Option<Underway>),
     ) {
         let now = state.host.last_seen;
         state.host.started += 1;
@@ -187,9 +190,9 @@ impl Vat {
             peer,
             #[inline(always)]
             || {
-                let target = underway.start(context, call);
-                drop(entered);
-                (target, underway.end())
+                let target = underway.as_mut().expect("it has been opened").start(context, call);
+                drop(entered.take());
+                (target, underway.take().and_then(Underway::end))
             },
         );
         state.host.finish(peer, now, Some(target));
@@ -237,13 +240,18 @@ fn clear_any(
     peer: PeerId,
     is_urgent: bool,
     next: &mut Option<Delivery>,
-) -> Option<Entered> {
+) -> Option<(Entered, Permit)> {
     let now = state.host.last_seen;
     // As a job by itself it could take every visit, once a round of the peers lasts for a tick.
     if state.host.tenant(peer).mailbox.is_sweep_due {
         sweep(state, peer, now);
     }
-    state.clear_next(peer, is_urgent, now, next)
+    let entered = state.clear_next(peer, is_urgent, now, next)?;
+    let permit = match &next.as_ref()?.source {
+        Source::Remote(_, receipt) => state.start(receipt),
+        Source::Local { .. } => Permit::default(),
+    };
+    Some((entered, permit))
 }
 
 impl Effect {

@@ -252,8 +252,9 @@ impl Tenant {
                 [has_mail && !must_poll, has_tasks, !self.remains.is_empty()]
             }
         };
-        let order = [[1, 2, 0], [2, 0, 1], [0, 1, 2]][usize::from(self.rotation)];
-        order.into_iter().find(|&kind: &u8| is_ready[usize::from(kind)])
+        let ready = u8::from(is_ready[0]) | u8::from(is_ready[1]) << 1 | u8::from(is_ready[2]) << 2;
+        let after_last = ready >> (self.rotation + 1) << (self.rotation + 1);
+        (ready != 0).then(|| if after_last != 0 { after_last } else { ready }.trailing_zeros() as u8)
     }
 
     #[inline(always)]
@@ -261,7 +262,11 @@ impl Tenant {
         if LINE != FREEING {
             self.rotation = kind;
         }
-        [Work::Turn { is_urgent: LINE == URGENT }, Work::Task, Work::Dispose][usize::from(kind)]
+        match kind {
+            0 => Work::Turn { is_urgent: LINE == URGENT },
+            1 => Work::Task,
+            _ => Work::Dispose,
+        }
     }
 
     #[inline(always)]
